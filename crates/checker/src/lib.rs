@@ -1,0 +1,1 @@
+//! The `checker` component of livetier.

@@ -1,0 +1,1 @@
+//! The `cluster` component of livetier.

@@ -1,0 +1,1 @@
+//! The `cmaf` component of livetier.

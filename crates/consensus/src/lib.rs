@@ -1,0 +1,1 @@
+//! The `consensus` component of livetier.

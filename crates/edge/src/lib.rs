@@ -1,0 +1,1 @@
+//! The `edge` component of livetier.

@@ -1,0 +1,1 @@
+//! The `harness` component of livetier.

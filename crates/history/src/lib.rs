@@ -1,0 +1,1 @@
+//! The `history` component of livetier.

@@ -1,0 +1,1 @@
+//! The `manifest` component of livetier.

@@ -1,0 +1,1 @@
+//! The `origin` component of livetier.

@@ -1,0 +1,1 @@
+//! The `publisher` component of livetier.

@@ -1,0 +1,1 @@
+//! The `shield` component of livetier.

@@ -1,0 +1,1 @@
+//! The `synthetic` component of livetier.

@@ -1,0 +1,1 @@
+//! The `timeline` component of livetier.
