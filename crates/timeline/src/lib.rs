@@ -1,1 +1,26 @@
-//! The `timeline` component of livetier.
+//! The timeline: the only source of numbers, durations, dates and checksums.
+//!
+//! The origins commit one ordered list of [`Record`]s. Every node that applies the same prefix of
+//! that list holds the same [`Timeline`], so two edges cannot disagree about a stream. This crate
+//! performs no I/O and makes no decisions; `livetier-sequencer` decides which records exist.
+
+mod definition;
+mod identifiers;
+mod record;
+mod steering;
+mod timeline;
+mod track;
+
+pub use definition::{
+    DefinitionError, MAX_TRACKS, StreamDefinition, TrackDefinition, TrackKind, validate_name,
+};
+pub use identifiers::{Checksum, ChecksumHasher, Epoch, InitId, PartKey, Position, TrackId};
+pub use record::{Part, Record, SegmentHeader, TrackChange};
+pub use steering::{SHARE_TOTAL, SteeringPolicy, SteeringUpdate};
+pub use timeline::{ApplyError, Stream, Timeline};
+pub use track::{PartLookup, Segment, Track};
+
+/// The largest part that an origin accepts.
+pub const MAX_PART_BYTES: u32 = 16 << 20;
+/// The largest initialization section that an origin accepts.
+pub const MAX_INIT_BYTES: usize = 256 << 10;

@@ -1,0 +1,257 @@
+//! A stream's definition and its validation.
+
+use std::{fmt::Display, ops::RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+
+use crate::TrackId;
+
+/// The largest number of tracks in one stream.
+pub const MAX_TRACKS: usize = 64;
+
+/// The fixed properties of a stream: the body of `PUT /v1/streams/{stream}`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StreamDefinition {
+    /// No segment's duration, rounded to the nearest second, exceeds this.
+    pub target_duration_s: u32,
+    /// No part's duration exceeds this.
+    pub part_target_s: f64,
+    /// The length of the rewind window.
+    #[serde(default = "get_default_window_s")]
+    pub window_s: u32,
+    /// The nominal segment duration of a CMAF stream. Only a stream that has one gets a DASH manifest.
+    pub segment_duration_us: Option<u32>,
+    pub tracks: Vec<TrackDefinition>,
+}
+
+/// One rendition of a stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrackDefinition {
+    pub name: String,
+    pub kind: TrackKind,
+    /// Bits per second.
+    pub bandwidth: u64,
+    /// An RFC 6381 codec list, such as `avc1.64001e`.
+    pub codecs: String,
+    /// `WIDTHxHEIGHT` in pixels.
+    pub resolution: Option<String>,
+    /// An RFC 5646 language tag.
+    pub language: Option<String>,
+    /// Frames per second.
+    pub frame_rate: Option<f64>,
+    /// The number of audio channels.
+    pub channels: Option<u16>,
+}
+
+/// The media type of a track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TrackKind {
+    #[serde(alias = "Video", alias = "VIDEO")]
+    Video,
+    #[serde(alias = "Audio", alias = "AUDIO")]
+    Audio,
+}
+
+/// Names the invalid field, its value and the rule that it breaks.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct DefinitionError(String);
+
+impl StreamDefinition {
+    /// Checks every limit. All text in a valid definition is safe without escaping in a URI path, a
+    /// header, a quoted playlist attribute and XML.
+    pub fn validate(&self) -> Result<(), DefinitionError> {
+        let target_duration_s = self.target_duration_s;
+        validate_range("target_duration_s", target_duration_s, 1..=30)?;
+        validate_range(
+            "part_target_s",
+            self.part_target_s,
+            0.02..=target_duration_s.into(),
+        )?;
+        validate_range("window_s", self.window_s, 1..=86_400)?;
+        if let Some(duration_us) = self.segment_duration_us {
+            let range = 100_000..=self.max_segment_duration_us();
+            validate_range("segment_duration_us", duration_us.into(), range)?;
+        }
+        validate_range("the number of tracks", self.tracks.len(), 1..=MAX_TRACKS)?;
+        for (index, track) in self.tracks.iter().enumerate() {
+            track
+                .validate()
+                .map_err(|error| DefinitionError(format!("tracks[{index}]: {error}")))?;
+            if self.find_track(&track.name).map(usize::from) != Some(index) {
+                return Err(DefinitionError(format!(
+                    "track name {:?} is repeated",
+                    track.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the track called `name`.
+    pub fn find_track(&self, name: &str) -> Option<TrackId> {
+        self.track_ids()
+            .find(|&track| self.tracks[usize::from(track)].name == name)
+    }
+
+    /// The identifiers of all tracks, in the order of the definition.
+    pub fn track_ids(&self) -> impl Iterator<Item = TrackId> + use<> {
+        (0..=u8::MAX).map(TrackId).take(self.tracks.len())
+    }
+
+    /// The target duration in microseconds.
+    pub fn target_duration_us(&self) -> u64 {
+        u64::from(self.target_duration_s) * 1_000_000
+    }
+
+    /// The longest duration that still rounds to the target duration.
+    pub fn max_segment_duration_us(&self) -> u64 {
+        self.target_duration_us() + 499_999
+    }
+
+    /// The part target in microseconds.
+    pub fn part_target_us(&self) -> u64 {
+        (self.part_target_s * 1e6).round() as u64
+    }
+
+    /// The rewind window in microseconds. HLS requires at least three target durations.
+    pub fn window_us(&self) -> u64 {
+        (u64::from(self.window_s) * 1_000_000).max(3 * self.target_duration_us())
+    }
+
+    /// The span of the short playlist, and so of the tail from which a cold node starts.
+    pub fn live_window_us(&self) -> u64 {
+        (7 * self.target_duration_us())
+            .max(30_000_000)
+            .min(self.window_us())
+    }
+}
+
+impl TrackDefinition {
+    /// Returns the width and height in `resolution`.
+    pub fn parse_resolution(&self) -> Option<(u32, u32)> {
+        let (width, height) = self.resolution.as_ref()?.split_once(['x', 'X'])?;
+        Some((width.parse().ok()?, height.parse().ok()?))
+    }
+
+    fn validate(&self) -> Result<(), DefinitionError> {
+        validate_name("name", &self.name)?;
+        validate_range("bandwidth", self.bandwidth, 1..=10_000_000_000)?;
+        validate_text("codecs", &self.codecs, 128, ".,-+_ ")?;
+        if let Some(resolution) = &self.resolution
+            && self
+                .parse_resolution()
+                .is_none_or(|(width, height)| width == 0 || height == 0)
+        {
+            return Err(DefinitionError(format!(
+                "resolution {resolution:?} must have the form WIDTHxHEIGHT, such as 640x360"
+            )));
+        }
+        if let Some(language) = &self.language {
+            validate_text("language", language, 35, "-")?;
+        }
+        if let Some(frame_rate) = self.frame_rate {
+            validate_range("frame_rate", frame_rate, 0.1..=1000.0)?;
+        }
+        self.channels.map_or(Ok(()), |channels| {
+            validate_range("channels", channels, 1..=64)
+        })
+    }
+}
+
+/// Checks the name of a stream, track or writer. `field` labels it in the error.
+pub fn validate_name(field: &str, name: &str) -> Result<(), DefinitionError> {
+    validate_text(field, name, 64, "-_.")?;
+    if name.starts_with('.') {
+        return Err(DefinitionError(format!(
+            "{field} {name:?} must not start with a dot"
+        )));
+    }
+    Ok(())
+}
+
+fn get_default_window_s() -> u32 {
+    7200
+}
+
+fn validate_text(
+    field: &str,
+    text: &str,
+    max_length: usize,
+    punctuation: &str,
+) -> Result<(), DefinitionError> {
+    validate_range(
+        &format!("the length of {field}"),
+        text.len(),
+        1..=max_length,
+    )?;
+    let is_allowed =
+        |character: char| character.is_ascii_alphanumeric() || punctuation.contains(character);
+    if text.chars().all(is_allowed) {
+        return Ok(());
+    }
+    Err(DefinitionError(format!(
+        "{field} {text:?} may contain only ASCII letters, digits and the characters {punctuation:?}"
+    )))
+}
+
+fn validate_range<T: PartialOrd + Display>(
+    field: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<(), DefinitionError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let (minimum, maximum) = range.into_inner();
+    Err(DefinitionError(format!(
+        "{field} is {value}, but must be from {minimum} to {maximum}"
+    )))
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub(crate) fn create_definition() -> StreamDefinition {
+        serde_json::from_str(
+            r#"{"target_duration_s": 2, "part_target_s": 1, "tracks": [{"name": "v0",
+                "kind": "video", "bandwidth": 400000, "codecs": "avc1.64001e", "resolution": "640x360"}]}"#,
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn window_defaults_to_two_hours() {
+        let definition = create_definition();
+        assert_eq!(definition.validate(), Ok(()));
+        assert_eq!(definition.window_s, 7200);
+    }
+
+    #[test]
+    fn error_names_the_invalid_field() {
+        type Mutation = fn(&mut StreamDefinition);
+        let cases: [(&str, Mutation); 7] = [
+            ("part_target_s", |stream| stream.part_target_s = f64::NAN),
+            ("target_duration_s", |stream| stream.target_duration_s = 0),
+            ("number of tracks", |stream| stream.tracks.clear()),
+            ("repeated", |stream| stream.tracks.extend_from_within(..)),
+            ("codecs", |stream| {
+                stream.tracks[0].codecs = "a\"\n#EXT-X-ENDLIST".into()
+            }),
+            ("dot", |stream| stream.tracks[0].name = "..".into()),
+            ("resolution", |stream| {
+                stream.tracks[0].resolution = Some("1x1,A=B".into())
+            }),
+        ];
+        for (expected, mutate) in cases {
+            let mut definition = create_definition();
+            mutate(&mut definition);
+            let message = definition.validate().unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

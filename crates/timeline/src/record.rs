@@ -1,0 +1,117 @@
+//! The records from which every node builds its timeline.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Checksum, Epoch, InitId, PartKey, SteeringPolicy, StreamDefinition, TrackId};
+
+/// One committed change. The cluster's records are numbered contiguously from 1; that number is
+/// the record's *sequence*.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    StreamCreated {
+        epoch: Epoch,
+        name: Arc<str>,
+        definition: Arc<StreamDefinition>,
+    },
+    /// Closes every open segment. No part follows.
+    StreamEnded {
+        epoch: Epoch,
+    },
+    /// The stream was deleted, or has ended and expired.
+    StreamDeleted {
+        epoch: Epoch,
+    },
+    TrackChanged {
+        epoch: Epoch,
+        track: TrackId,
+        change: TrackChange,
+    },
+    SteeringChanged(SteeringPolicy),
+}
+
+/// A change to one track.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TrackChange {
+    /// Adds an initialization section, just before the first segment that refers to it.
+    InitAdded(Bytes),
+    /// Appends a part. With `header`, it closes the open segment and is part 0 of a new one.
+    PartAdded {
+        index: u64,
+        header: Option<SegmentHeader>,
+        part: Part,
+    },
+    /// Closes the open segment, whose last part was not marked as such.
+    SegmentClosed,
+    /// Closes the open segment and appends a whole segment without media.
+    GapAdded {
+        header: SegmentHeader,
+        duration_us: u32,
+    },
+    /// Removes every segment before `first_msn`, and so every part before `first_part_index`.
+    Expired {
+        first_msn: u64,
+        first_part_index: u64,
+    },
+}
+
+/// The committed description of one part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub duration_us: u32,
+    /// The size in bytes, at least 1.
+    pub length: u32,
+    pub checksum: Checksum,
+    /// A decoder can start at this part.
+    pub independent: bool,
+    /// The encoder marked this part as the end of its segment.
+    pub last: bool,
+}
+
+/// The properties of a segment that are fixed by its first part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentHeader {
+    pub msn: u64,
+    /// The program date of the first sample, in microseconds since the Unix epoch.
+    pub date_us: i64,
+    /// The number of discontinuities before this segment's media. It is equal in all tracks.
+    pub discontinuity_sequence: u64,
+    /// Absent only for a gap in a track that has not had a part yet.
+    pub init: Option<InitId>,
+    /// The decode time of the first sample, if the publisher stated it. DASH periods need it.
+    pub decode_time_us: Option<u64>,
+}
+
+impl Record {
+    /// The stream that this record changes.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::StreamCreated { epoch, .. }
+            | Self::StreamEnded { epoch }
+            | Self::StreamDeleted { epoch }
+            | Self::TrackChanged { epoch, .. } => Some(*epoch),
+            Self::SteeringChanged(_) => None,
+        }
+    }
+
+    /// The part that this record adds.
+    pub fn as_part(&self) -> Option<(PartKey, &Part)> {
+        match self {
+            Self::TrackChanged {
+                epoch,
+                track,
+                change: TrackChange::PartAdded { index, part, .. },
+            } => Some((
+                PartKey {
+                    epoch: *epoch,
+                    track: *track,
+                    index: *index,
+                },
+                part,
+            )),
+            _ => None,
+        }
+    }
+}

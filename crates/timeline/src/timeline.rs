@@ -1,0 +1,331 @@
+//! The state of all streams after a prefix of the records.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Epoch, Part, PartKey, PartLookup, Record, SteeringPolicy, StreamDefinition, Track, TrackId,
+};
+
+/// All streams and the steering policy, as of one sequence.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timeline {
+    sequence: u64,
+    streams: BTreeMap<Epoch, Stream>,
+    epochs: BTreeMap<Arc<str>, Epoch>,
+    steering: SteeringPolicy,
+}
+
+/// One stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stream {
+    pub epoch: Epoch,
+    pub name: Arc<str>,
+    pub definition: Arc<StreamDefinition>,
+    /// In the order of the definition.
+    pub tracks: Vec<Track>,
+    pub ended: bool,
+}
+
+/// A record that does not follow from the timeline's state. The timeline is left unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyError {
+    #[error("the name or the epoch of stream {0} is already in use")]
+    DuplicateStream(Epoch),
+    #[error("stream {0}, or the track that the record names, does not exist")]
+    UnknownTarget(Epoch),
+    #[error("expected part index {expected}, but the record has {actual}")]
+    UnexpectedPartIndex { expected: u64, actual: u64 },
+    #[error("expected media sequence number {expected}, but the record has {actual}")]
+    UnexpectedMsn { expected: u64, actual: u64 },
+    #[error("part index {index} has no segment header, and no segment is open")]
+    NoOpenSegment { index: u64 },
+}
+
+impl Timeline {
+    /// The sequence of the last applied record; 0 if there is none.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    /// All streams, ordered by epoch.
+    pub fn streams(&self) -> impl ExactSizeIterator<Item = &Stream> {
+        self.streams.values()
+    }
+
+    /// The steering policy.
+    pub fn steering(&self) -> &SteeringPolicy {
+        &self.steering
+    }
+
+    /// Returns the stream with `epoch`.
+    pub fn get_stream(&self, epoch: Epoch) -> Option<&Stream> {
+        self.streams.get(&epoch)
+    }
+
+    /// Returns the stream called `name`.
+    pub fn find_stream(&self, name: &str) -> Option<&Stream> {
+        self.get_stream(*self.epochs.get(name)?)
+    }
+
+    /// Returns one track of the stream with `epoch`.
+    pub fn get_track(&self, epoch: Epoch, track: TrackId) -> Option<&Track> {
+        self.get_stream(epoch)?.tracks.get(usize::from(track))
+    }
+
+    /// Returns one track, for [`Track::prepend_history`].
+    pub fn get_track_mut(&mut self, epoch: Epoch, track: TrackId) -> Option<&mut Track> {
+        self.streams
+            .get_mut(&epoch)?
+            .tracks
+            .get_mut(usize::from(track))
+    }
+
+    /// Looks a part up by its key. `None` means that the stream or the track is unknown.
+    pub fn find_part(&self, key: PartKey) -> Option<PartLookup<'_>> {
+        Some(self.get_track(key.epoch, key.track)?.find_part(key.index))
+    }
+
+    /// Applies the record whose sequence is `self.sequence() + 1`.
+    pub fn apply_record(&mut self, record: &Record) -> Result<(), ApplyError> {
+        match record {
+            Record::StreamCreated {
+                epoch,
+                name,
+                definition,
+            } => {
+                if self.streams.contains_key(epoch) || self.epochs.contains_key(name) {
+                    return Err(ApplyError::DuplicateStream(*epoch));
+                }
+                let stream = Stream {
+                    epoch: *epoch,
+                    name: name.clone(),
+                    definition: definition.clone(),
+                    tracks: vec![Track::default(); definition.tracks.len()],
+                    ended: false,
+                };
+                self.epochs.insert(name.clone(), *epoch);
+                self.streams.insert(*epoch, stream);
+            }
+            Record::StreamEnded { epoch } => {
+                let stream = self
+                    .streams
+                    .get_mut(epoch)
+                    .ok_or(ApplyError::UnknownTarget(*epoch))?;
+                stream.tracks.iter_mut().for_each(Track::close_segment);
+                stream.ended = true;
+            }
+            Record::StreamDeleted { epoch } => {
+                let stream = self
+                    .streams
+                    .remove(epoch)
+                    .ok_or(ApplyError::UnknownTarget(*epoch))?;
+                self.epochs.remove(&stream.name);
+            }
+            Record::TrackChanged {
+                epoch,
+                track,
+                change,
+            } => {
+                self.get_track_mut(*epoch, *track)
+                    .ok_or(ApplyError::UnknownTarget(*epoch))?
+                    .apply_change(change)?;
+            }
+            Record::SteeringChanged(policy) => self.steering = policy.clone(),
+        }
+        self.sequence += 1;
+        Ok(())
+    }
+
+    /// Copies the state from which a cold node starts: everything but the segments that are older
+    /// than the short playlist. Its size does not depend on the rewind window.
+    pub fn to_tail(&self) -> Self {
+        Self {
+            sequence: self.sequence,
+            streams: self
+                .streams()
+                .map(|stream| (stream.epoch, stream.to_tail()))
+                .collect(),
+            epochs: self.epochs.clone(),
+            steering: self.steering.clone(),
+        }
+    }
+}
+
+impl Stream {
+    /// Iterates over the tracks with their identifiers.
+    pub fn iter_tracks(&self) -> impl Iterator<Item = (TrackId, &Track)> {
+        self.definition.track_ids().zip(&self.tracks)
+    }
+
+    /// Iterates over all loaded parts, track by track, oldest first.
+    pub fn iter_parts(&self) -> impl Iterator<Item = (PartKey, &Part)> {
+        let epoch = self.epoch;
+        self.iter_tracks().flat_map(move |(id, track)| {
+            let parts = track
+                .segments()
+                .iter()
+                .flat_map(|segment| segment.part_indices().zip(&segment.parts));
+            parts.map(move |(index, part)| {
+                (
+                    PartKey {
+                        epoch,
+                        track: id,
+                        index,
+                    },
+                    part,
+                )
+            })
+        })
+    }
+
+    fn to_tail(&self) -> Self {
+        // The margin lets an edge render a playlist that ends before the newest committed part.
+        let duration_us =
+            self.definition.live_window_us() + 4 * self.definition.target_duration_us();
+        Self {
+            epoch: self.epoch,
+            name: self.name.clone(),
+            definition: self.definition.clone(),
+            tracks: self
+                .tracks
+                .iter()
+                .map(|track| track.to_tail(duration_us))
+                .collect(),
+            ended: self.ended,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Checksum, Position, SegmentHeader, TrackChange, definition::tests::create_definition,
+    };
+
+    const EPOCH: Epoch = Epoch(7);
+    const TRACK: TrackId = TrackId(0);
+
+    fn create_part_record(index: u64) -> Record {
+        let is_first = index.is_multiple_of(2);
+        let header = SegmentHeader {
+            msn: 100 + index / 2,
+            date_us: 0,
+            discontinuity_sequence: 0,
+            init: None,
+            decode_time_us: None,
+        };
+        let checksum = Checksum::compute(&index.to_le_bytes());
+        let part = Part {
+            duration_us: 1_000_000,
+            length: 8,
+            checksum,
+            independent: is_first,
+            last: false,
+        };
+        let change = TrackChange::PartAdded {
+            index,
+            header: is_first.then_some(header),
+            part,
+        };
+        Record::TrackChanged {
+            epoch: EPOCH,
+            track: TRACK,
+            change,
+        }
+    }
+
+    fn create_timeline(part_count: u64) -> Timeline {
+        let mut timeline = Timeline::default();
+        let created = Record::StreamCreated {
+            epoch: EPOCH,
+            name: "final".into(),
+            definition: create_definition().into(),
+        };
+        for record in [created]
+            .into_iter()
+            .chain((0..part_count).map(create_part_record))
+        {
+            timeline.apply_record(&record).unwrap();
+        }
+        timeline
+    }
+
+    fn find_part(timeline: &Timeline, index: u64) -> PartLookup<'_> {
+        timeline
+            .find_part(PartKey {
+                epoch: EPOCH,
+                track: TRACK,
+                index,
+            })
+            .unwrap()
+    }
+
+    #[test]
+    fn tail_with_records_and_history_equals_the_full_timeline() {
+        let mut full = create_timeline(401);
+        let mut cold = full.to_tail();
+        assert_eq!(find_part(&cold, 50), PartLookup::NotLoaded);
+
+        let lagging = full.clone();
+        let change = TrackChange::Expired {
+            first_msn: 110,
+            first_part_index: 20,
+        };
+        for record in [
+            create_part_record(401),
+            Record::TrackChanged {
+                epoch: EPOCH,
+                track: TRACK,
+                change,
+            },
+        ] {
+            full.apply_record(&record).unwrap();
+            cold.apply_record(&record).unwrap();
+        }
+        let track = cold.get_track_mut(EPOCH, TRACK).unwrap();
+        while let Some(missing) = track.get_missing_history() {
+            let page = lagging
+                .get_track(EPOCH, TRACK)
+                .unwrap()
+                .get_history(missing.end, 64);
+            assert_ne!(track.prepend_history(page), 0);
+        }
+        assert_eq!(cold, full);
+        assert_eq!(find_part(&cold, 19), PartLookup::Expired);
+        assert_eq!(find_part(&cold, 402), PartLookup::Future);
+        assert!(matches!(
+            find_part(&cold, 51),
+            PartLookup::Found {
+                position: Position { msn: 125, part: 1 },
+                ..
+            }
+        ));
+    }
+
+    #[test]
+    fn skipped_record_is_rejected_without_a_change() {
+        let mut timeline = create_timeline(3);
+        let error = timeline.apply_record(&create_part_record(4)).unwrap_err();
+        assert_eq!(
+            error,
+            ApplyError::UnexpectedPartIndex {
+                expected: 3,
+                actual: 4
+            }
+        );
+        assert_eq!(timeline, create_timeline(3));
+    }
+
+    #[test]
+    fn timeline_round_trips_through_its_binary_encoding() {
+        let timeline = create_timeline(9);
+        let encoded = postcard::to_vec(&timeline).unwrap();
+        assert_eq!(
+            postcard::from_bytes::<Timeline>(&encoded).unwrap(),
+            timeline
+        );
+    }
+}

@@ -1,0 +1,337 @@
+//! The segments of one track.
+
+use std::{
+    collections::{BTreeMap, VecDeque, vec_deque},
+    ops::Range,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ApplyError, InitId, Part, Position, SegmentHeader, TrackChange};
+
+/// The retained segments of one track.
+///
+/// A cold node first loads only the newest segments. Until [`Track::prepend_history`] has supplied
+/// the others, it knows that they exist but not what they contain.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Track {
+    /// The oldest retained segment, loaded or not. `None` before the first segment.
+    first_msn: Option<u64>,
+    /// The indices of the retained parts, loaded or not.
+    part_indices: Range<u64>,
+    /// The total duration of all segments so far, expired ones included.
+    end_us: u64,
+    segments: VecDeque<Segment>,
+    inits: BTreeMap<InitId, InitSection>,
+}
+
+/// One segment, complete or growing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    pub header: SegmentHeader,
+    /// The total duration of the track's earlier segments. Unlike the date, it never jumps.
+    pub start_us: u64,
+    /// The total duration of `parts`, or the duration of the gap.
+    pub duration_us: u32,
+    pub first_part_index: u64,
+    /// Empty only in a gap.
+    pub parts: Vec<Part>,
+    /// No further part will be added.
+    pub closed: bool,
+}
+
+/// The result of [`Track::find_part`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PartLookup<'a> {
+    Found {
+        position: Position,
+        part: &'a Part,
+    },
+    /// Not committed as of this timeline's sequence.
+    Future,
+    /// Retained, but in history that this node has not loaded yet.
+    NotLoaded,
+    Expired,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct InitSection {
+    bytes: Bytes,
+    /// The newest segment that refers to this section.
+    last_msn: u64,
+}
+
+impl Segment {
+    /// Whether this is a declared gap.
+    pub fn is_gap(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// The indices of the segment's parts so far.
+    pub fn part_indices(&self) -> Range<u64> {
+        self.first_part_index..self.first_part_index + self.parts.len() as u64
+    }
+
+    /// The size of the segment's parts so far, in bytes.
+    pub fn length(&self) -> u64 {
+        self.parts.iter().map(|part| u64::from(part.length)).sum()
+    }
+
+    /// The track time at which the segment's media ends so far.
+    pub fn end_us(&self) -> u64 {
+        self.start_us + u64::from(self.duration_us)
+    }
+
+    /// The program date at which the segment's media ends so far.
+    pub fn end_date_us(&self) -> i64 {
+        self.header.date_us + i64::from(self.duration_us)
+    }
+}
+
+impl Track {
+    /// The loaded segments, oldest first. Their numbers are contiguous.
+    pub fn segments(&self) -> &VecDeque<Segment> {
+        &self.segments
+    }
+
+    /// The number of the oldest retained segment, loaded or not.
+    pub fn first_msn(&self) -> Option<u64> {
+        self.first_msn
+    }
+
+    /// The indices of the retained parts, loaded or not. The end is the index of the next part.
+    pub fn part_indices(&self) -> Range<u64> {
+        self.part_indices.clone()
+    }
+
+    /// The total duration of all segments so far, expired ones included.
+    pub fn end_us(&self) -> u64 {
+        self.end_us
+    }
+
+    /// The newest segment, if it can still grow.
+    pub fn get_open_segment(&self) -> Option<&Segment> {
+        self.segments.back().filter(|segment| !segment.closed)
+    }
+
+    /// The number of the first segment that has not begun. `None` before the first segment.
+    pub fn next_segment_msn(&self) -> Option<u64> {
+        self.segments
+            .back()
+            .map(|segment| segment.header.msn + 1)
+            .or(self.first_msn)
+    }
+
+    /// The lowest position that is still free. `None` before the first segment.
+    pub fn next_position(&self) -> Option<Position> {
+        match self.get_open_segment() {
+            Some(segment) => Some(Position {
+                msn: segment.header.msn,
+                part: segment.parts.len() as u32,
+            }),
+            None => self.next_segment_msn().map(|msn| Position { msn, part: 0 }),
+        }
+    }
+
+    /// Returns segment `msn`, if it is loaded.
+    pub fn get_segment(&self, msn: u64) -> Option<&Segment> {
+        let offset = msn.checked_sub(self.segments.front()?.header.msn)?;
+        self.segments.get(usize::try_from(offset).ok()?)
+    }
+
+    /// Returns the part with `index`, or the reason for its absence.
+    pub fn find_part(&self, index: u64) -> PartLookup<'_> {
+        if index >= self.part_indices.end {
+            return PartLookup::Future;
+        }
+        if index < self.part_indices.start {
+            return PartLookup::Expired;
+        }
+        let offset = self
+            .segments
+            .partition_point(|segment| segment.part_indices().end <= index);
+        match self.segments.get(offset) {
+            Some(segment) if segment.part_indices().contains(&index) => {
+                let part = (index - segment.first_part_index) as u32;
+                let position = Position {
+                    msn: segment.header.msn,
+                    part,
+                };
+                PartLookup::Found {
+                    position,
+                    part: &segment.parts[part as usize],
+                }
+            }
+            _ => PartLookup::NotLoaded,
+        }
+    }
+
+    /// Returns an initialization section to which a retained segment refers.
+    pub fn get_init(&self, id: InitId) -> Option<&Bytes> {
+        self.inits.get(&id).map(|init| &init.bytes)
+    }
+
+    /// All retained initialization sections.
+    pub fn inits(&self) -> impl Iterator<Item = (InitId, &Bytes)> {
+        self.inits.iter().map(|(id, init)| (*id, &init.bytes))
+    }
+
+    /// Returns the loaded segments that overlap the last `duration_us` of media.
+    pub fn get_window(&self, duration_us: u64) -> vec_deque::Iter<'_, Segment> {
+        let start_us = self.end_us.saturating_sub(duration_us);
+        let offset = self
+            .segments
+            .partition_point(|segment| segment.end_us() <= start_us);
+        self.segments.range(offset..)
+    }
+
+    /// Returns the numbers of the segments that are retained but not loaded, if there are any.
+    pub fn get_missing_history(&self) -> Option<Range<u64>> {
+        let missing = self.first_msn?..self.segments.front()?.header.msn;
+        (!missing.is_empty()).then_some(missing)
+    }
+
+    /// Returns up to `max_count` loaded segments that end just before `before_msn`, oldest first.
+    pub fn get_history(&self, before_msn: u64, max_count: usize) -> Vec<Segment> {
+        let end = self
+            .segments
+            .partition_point(|segment| segment.header.msn < before_msn);
+        self.segments
+            .range(end.saturating_sub(max_count)..end)
+            .cloned()
+            .collect()
+    }
+
+    /// Adds a page from another node's [`Track::get_history`], and returns the number of segments
+    /// added. Segments that are loaded, have expired or do not adjoin the loaded ones are ignored,
+    /// so the other node may be at any sequence.
+    pub fn prepend_history(&mut self, page: Vec<Segment>) -> usize {
+        let previous_count = self.segments.len();
+        for segment in page.into_iter().rev() {
+            let is_next = self
+                .get_missing_history()
+                .and_then(|mut missing| missing.next_back())
+                == Some(segment.header.msn);
+            if is_next && segment.closed {
+                self.segments.push_front(segment);
+            }
+        }
+        self.segments.len() - previous_count
+    }
+
+    pub(crate) fn to_tail(&self, duration_us: u64) -> Self {
+        Self {
+            first_msn: self.first_msn,
+            part_indices: self.part_indices(),
+            end_us: self.end_us,
+            segments: self.get_window(duration_us).cloned().collect(),
+            inits: self.inits.clone(),
+        }
+    }
+
+    pub(crate) fn apply_change(&mut self, change: &TrackChange) -> Result<(), ApplyError> {
+        match change {
+            TrackChange::InitAdded(bytes) => {
+                // A slice would keep its whole receive buffer alive for the length of the window.
+                let init = InitSection {
+                    bytes: Bytes::copy_from_slice(bytes),
+                    last_msn: u64::MAX,
+                };
+                self.inits.insert(InitId::compute(bytes), init);
+            }
+            TrackChange::PartAdded {
+                index,
+                header,
+                part,
+            } => self.append_part(*index, *header, *part)?,
+            TrackChange::SegmentClosed => self.close_segment(),
+            TrackChange::GapAdded {
+                header,
+                duration_us,
+            } => {
+                self.append_segment(*header, *duration_us)?;
+                self.close_segment();
+            }
+            TrackChange::Expired {
+                first_msn,
+                first_part_index,
+            } => self.expire_segments(*first_msn, *first_part_index),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn close_segment(&mut self) {
+        if let Some(segment) = self.segments.back_mut() {
+            segment.closed = true;
+            segment.parts.shrink_to_fit();
+        }
+    }
+
+    fn append_part(
+        &mut self,
+        index: u64,
+        header: Option<SegmentHeader>,
+        part: Part,
+    ) -> Result<(), ApplyError> {
+        let expected = self.part_indices.end;
+        if index != expected {
+            return Err(ApplyError::UnexpectedPartIndex {
+                expected,
+                actual: index,
+            });
+        }
+        if let Some(header) = header {
+            self.append_segment(header, 0)?;
+        }
+        let open_segment = self.segments.back_mut().filter(|segment| !segment.closed);
+        let segment = open_segment.ok_or(ApplyError::NoOpenSegment { index })?;
+        segment.parts.push(part);
+        segment.duration_us = segment.duration_us.saturating_add(part.duration_us);
+        self.end_us += u64::from(part.duration_us);
+        self.part_indices.end += 1;
+        if part.last {
+            self.close_segment();
+        }
+        Ok(())
+    }
+
+    fn append_segment(
+        &mut self,
+        header: SegmentHeader,
+        duration_us: u32,
+    ) -> Result<(), ApplyError> {
+        let expected = self.next_segment_msn().unwrap_or(header.msn);
+        if header.msn != expected {
+            return Err(ApplyError::UnexpectedMsn {
+                expected,
+                actual: header.msn,
+            });
+        }
+        self.close_segment();
+        self.first_msn.get_or_insert(header.msn);
+        if let Some(init) = header.init.and_then(|id| self.inits.get_mut(&id)) {
+            init.last_msn = header.msn;
+        }
+        self.segments.push_back(Segment {
+            header,
+            start_us: self.end_us,
+            duration_us,
+            first_part_index: self.part_indices.end,
+            parts: Vec::new(),
+            closed: false,
+        });
+        self.end_us += u64::from(duration_us);
+        Ok(())
+    }
+
+    fn expire_segments(&mut self, first_msn: u64, first_part_index: u64) {
+        let count = self
+            .segments
+            .partition_point(|segment| segment.header.msn < first_msn);
+        self.segments.drain(..count);
+        self.inits.retain(|_, init| init.last_msn >= first_msn);
+        self.first_msn = Some(first_msn);
+        self.part_indices.start = first_part_index;
+    }
+}
