@@ -1,0 +1,122 @@
+//! The entries of the replicated log, and their results.
+
+use bytes::Bytes;
+use livetier_timeline::{
+    DefinitionError, Epoch, Part, PartKey, Position, SteeringUpdate, StreamDefinition,
+};
+use serde::{Deserialize, Serialize};
+
+/// One entry of the replicated log. The proposer supplies every random number and clock reading.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    CreateStream {
+        stream: String,
+        definition: StreamDefinition,
+        epoch: Epoch,
+    },
+    /// `writer` is empty if the request named none.
+    PutInit {
+        stream: String,
+        track: String,
+        writer: String,
+        bytes: Bytes,
+    },
+    /// Must be proposed only after the part's bytes are synced on a quorum.
+    PutPart {
+        stream: String,
+        track: String,
+        upload: PartUpload,
+    },
+    /// A request that repeats a recent `request_id` has no further effect, even after later parts.
+    Discontinuity {
+        stream: String,
+        request_id: Option<u64>,
+    },
+    EndStream {
+        stream: String,
+    },
+    DeleteStream {
+        stream: String,
+    },
+    Steer(SteeringUpdate),
+    /// Advances the replicated clock, which drives expiry, gap padding and gradual steering.
+    ///
+    /// The leader proposes one about every 500 ms with the monotonic time since its previous tick
+    /// or its election, and never proposes the same interval twice. So the replicated clock never
+    /// runs ahead of real time, and a jump of a wall clock deletes nothing.
+    Tick {
+        elapsed_ms: u32,
+    },
+}
+
+/// The parameters of one part upload.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartUpload {
+    pub position: Position,
+    pub part: Part,
+    /// Empty if the request named no writer.
+    pub writer: String,
+    /// The `date` parameter, in microseconds since the Unix epoch.
+    pub date_us: Option<i64>,
+    /// The `decode_time_us` parameter. Only that of a segment's first part is kept.
+    pub decode_time_us: Option<u64>,
+    /// The wall clock of the origin that received the upload: the default for `date_us`.
+    pub received_at_us: i64,
+}
+
+/// The result of an accepted command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The command took effect.
+    Applied,
+    /// The state was already as the command requested.
+    Unchanged,
+    PartCommitted(PartKey),
+    /// The same bytes, duration and flags were already committed at the position.
+    PartDuplicate(PartKey),
+    /// All tracks continue at part 0 of `next_msn`. It is 0 if the stream has no part yet.
+    Discontinuity {
+        next_msn: u64,
+    },
+}
+
+/// The reason for which a command had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// A parameter is invalid, or a stated limit is reached.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("stream {0:?} does not exist")]
+    UnknownStream(String),
+    #[error("track {0:?} is not in the stream's definition")]
+    UnknownTrack(String),
+    #[error("stream {0:?} exists with another definition")]
+    DefinitionConflict(String),
+    /// `next` is the track's lowest free position.
+    #[error("{conflict}; the next position is {next}")]
+    Conflict { conflict: Conflict, next: Position },
+}
+
+/// The reason for which a position cannot take an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Conflict {
+    #[error("other bytes, another duration or other flags are committed at this position")]
+    OtherValue,
+    #[error("this position is in a closed segment, in a gap or before the window")]
+    PositionPassed,
+    #[error("this position would leave a gap")]
+    PositionAhead,
+    #[error("another writer owns this segment")]
+    OtherWriter,
+    #[error("this writer has not sent an initialization section for the track")]
+    MissingInit,
+    #[error("the stream has ended")]
+    StreamEnded,
+}
+
+impl From<DefinitionError> for Rejection {
+    fn from(error: DefinitionError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}

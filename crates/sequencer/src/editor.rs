@@ -1,0 +1,135 @@
+//! The ingest state of one stream, and the handle through which commands change it.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use livetier_timeline::{Epoch, Record, Stream, Timeline, Track, TrackChange, TrackId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Conflict, Outcome, Rejection, get_next_position};
+
+/// Applies records to the timeline and collects them for the feed.
+pub(crate) struct Recorder<'a> {
+    pub timeline: &'a mut Timeline,
+    pub records: &'a mut Vec<Record>,
+}
+
+/// Changes one stream.
+pub(crate) struct StreamEditor<'a> {
+    pub epoch: Epoch,
+    pub state: &'a mut StreamState,
+    pub clock_ms: u64,
+    pub recorder: Recorder<'a>,
+}
+
+/// The state of a stream that only origins need. Times are on the replicated clock.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StreamState {
+    /// The newest period. `None` before the first part.
+    pub period: Option<Period>,
+    /// The next part begins a new period.
+    pub discontinuity_pending: bool,
+    /// Recent discontinuity request identifiers, each with the `next_msn` that it was given.
+    pub discontinuity_requests: VecDeque<(u64, u64)>,
+    /// The time of the last part, or of the stream's end.
+    pub updated_at_ms: u64,
+    pub tracks: Vec<TrackState>,
+}
+
+/// The segments between two discontinuities. All tracks begin it at one number and one date.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Period {
+    pub first_msn: u64,
+    pub date_us: i64,
+    pub discontinuity_sequence: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TrackState {
+    /// Each writer's initialization section, least recently sent first.
+    pub inits: VecDeque<(String, Bytes)>,
+    /// The writer of the newest segment's first part.
+    pub owner: String,
+    /// For how long other tracks have kept committing since this track's last part.
+    pub silence_ms: u64,
+    /// The time of the last change to each retained segment, oldest first.
+    pub segment_times_ms: VecDeque<u64>,
+}
+
+impl Recorder<'_> {
+    pub fn emit_record(&mut self, record: Record) {
+        self.timeline
+            .apply_record(&record)
+            .expect("the record was derived from this timeline");
+        self.records.push(record);
+    }
+}
+
+impl StreamState {
+    pub fn new(track_count: usize) -> Self {
+        Self {
+            tracks: vec![TrackState::default(); track_count],
+            ..Self::default()
+        }
+    }
+}
+
+impl StreamEditor<'_> {
+    pub fn stream(&self) -> &Stream {
+        self.recorder
+            .timeline
+            .get_stream(self.epoch)
+            .expect("an editor does not outlive its stream")
+    }
+
+    pub fn get_track(&self, track: TrackId) -> &Track {
+        &self.stream().tracks[usize::from(track)]
+    }
+
+    pub fn get_state(&self, track: TrackId) -> &TrackState {
+        &self.state.tracks[usize::from(track)]
+    }
+
+    pub fn get_state_mut(&mut self, track: TrackId) -> &mut TrackState {
+        &mut self.state.tracks[usize::from(track)]
+    }
+
+    pub fn find_track(&self, name: &str) -> Result<TrackId, Rejection> {
+        self.stream()
+            .definition
+            .find_track(name)
+            .ok_or_else(|| Rejection::UnknownTrack(name.into()))
+    }
+
+    pub fn emit_change(&mut self, track: TrackId, change: TrackChange) {
+        self.recorder.emit_record(Record::TrackChanged {
+            epoch: self.epoch,
+            track,
+            change,
+        });
+    }
+
+    pub fn create_rejection(&self, track: TrackId, conflict: Conflict) -> Rejection {
+        Rejection::Conflict {
+            conflict,
+            next: get_next_position(self.stream(), track).unwrap_or_default(),
+        }
+    }
+
+    pub fn check_not_ended(&self, track: TrackId) -> Result<(), Rejection> {
+        if self.stream().ended {
+            return Err(self.create_rejection(track, Conflict::StreamEnded));
+        }
+        Ok(())
+    }
+
+    pub fn end_stream(&mut self) -> Outcome {
+        if self.stream().ended {
+            return Outcome::Unchanged;
+        }
+        self.state.updated_at_ms = self.clock_ms;
+        self.recorder
+            .emit_record(Record::StreamEnded { epoch: self.epoch });
+        Outcome::Applied
+    }
+}
