@@ -1,1 +1,26 @@
-//! The `node` component of livetier.
+//! What every node has, whatever its role: configuration, TLS, tokens, metrics, logs, the admin
+//! listener and the process lifecycle.
+//!
+//! A role exports `async fn run(context: NodeContext)`, which [`run_process`] calls.
+
+mod admin;
+mod client;
+mod config;
+mod context;
+mod metrics;
+mod process;
+mod reload;
+mod server;
+pub mod settings;
+pub mod status;
+pub mod tls;
+mod tokens;
+
+pub use client::ClusterAccess;
+pub use config::{
+    CONFIG_FILE_NAME, CONFIG_VERSION, Config, Listener, NodeConfig, Role, read_text_file,
+};
+pub use context::NodeContext;
+pub use process::{initialize_process, run_process, watch_termination_signals};
+pub use server::{HttpServer, ServerLimits, build_error_response};
+pub use tokens::{InvalidToken, Permission, TokenEntry, TokenScope, extract_token};

@@ -1,0 +1,72 @@
+//! One module per command.
+
+mod check;
+mod drain;
+mod fleet;
+mod init;
+mod node;
+mod publish;
+mod scenario;
+mod status;
+mod steer;
+mod up;
+
+use anyhow::Result;
+
+/// The result of a command that ran to its end. An `Err` is a usage or set-up error: status 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Exit status 0.
+    Success,
+    /// Exit status 1: a broken promise or a missed gate.
+    Failure,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Up(up::Arguments),
+    Init(init::Arguments),
+    Node(node::Arguments),
+    Publish(publish::Arguments),
+    Fleet(fleet::Arguments),
+    Check(check::Arguments),
+    Scenario(scenario::Arguments),
+    Status(status::Arguments),
+    Steer(steer::Arguments),
+    Drain(drain::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> Result<Outcome> {
+        livetier_node::initialize_process(matches!(self, Self::Node(_)))?;
+        match self {
+            Self::Up(arguments) => block_on(up::run(arguments)),
+            Self::Init(arguments) => init::run(arguments),
+            Self::Node(arguments) => node::run(arguments),
+            Self::Publish(arguments) => block_on(publish::run(arguments)),
+            Self::Fleet(arguments) => block_on(fleet::run(arguments)),
+            Self::Check(arguments) => block_on(check::run(arguments)),
+            Self::Scenario(arguments) => block_on(scenario::run(arguments)),
+            Self::Status(arguments) => block_on(status::run(arguments)),
+            Self::Steer(arguments) => block_on(steer::run(arguments)),
+            Self::Drain(arguments) => block_on(drain::run(arguments)),
+        }
+    }
+}
+
+impl Outcome {
+    pub fn from_success(is_success: bool) -> Self {
+        if is_success {
+            Self::Success
+        } else {
+            Self::Failure
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<Outcome>>) -> Result<Outcome> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(command);
+    runtime.shutdown_background();
+    outcome
+}

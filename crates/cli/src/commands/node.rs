@@ -1,0 +1,42 @@
+//! `livetier node`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use livetier_node::{NodeContext, Role};
+
+use super::Outcome;
+
+/// Run one node of a cluster
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The node's name in that file
+    #[arg(long)]
+    name: String,
+}
+
+pub fn run(arguments: Arguments) -> Result<Outcome> {
+    livetier_node::run_process(&arguments.config, &arguments.name, run_role)?;
+    Ok(Outcome::Success)
+}
+
+async fn run_role(context: NodeContext) -> Result<()> {
+    match context.node().role {
+        Role::Origin => wait_for_shutdown(context).await,
+
+        Role::Shield => wait_for_shutdown(context).await,
+
+        Role::Edge => wait_for_shutdown(context).await,
+
+        Role::Gateway => wait_for_shutdown(context).await,
+    }
+}
+
+async fn wait_for_shutdown(context: NodeContext) -> Result<()> {
+    context.set_ready(true);
+    context.shutdown_token().cancelled().await;
+    Ok(())
+}

@@ -1,0 +1,12 @@
+//! `livetier up`.
+
+use anyhow::{Result, bail};
+
+use super::Outcome;
+
+#[derive(clap::Args)]
+pub struct Arguments {}
+
+pub async fn run(_arguments: Arguments) -> Result<Outcome> {
+    bail!("up is not implemented")
+}

@@ -1,0 +1,154 @@
+//! The handle through which a role uses the services of its process.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
+};
+
+use anyhow::{Context, Result};
+use axum::Router;
+use parking_lot::{Mutex, MutexGuard};
+use prometheus_client::registry::{Metric, Registry};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::{Config, NodeConfig, status::NodeStatus, tls::NodeTls};
+
+/// The state that a role shares with the admin listener and the reloader. Clones share it.
+#[derive(Clone)]
+pub struct NodeContext(Arc<SharedState>);
+
+type StatusSource = Box<dyn Fn(&mut NodeStatus) + Send + Sync>;
+
+struct SharedState {
+    config_path: PathBuf,
+    node: NodeConfig,
+    config: watch::Sender<Arc<Config>>,
+    tls: NodeTls,
+    registry: Mutex<Registry>,
+    is_ready: AtomicBool,
+    status_sources: Mutex<Vec<StatusSource>>,
+    admin_routes: Mutex<Router>,
+    shutdown: CancellationToken,
+    start_time: Instant,
+}
+
+impl NodeContext {
+    /// Loads the configuration and the certificates of the node `name`, and creates its `data_dir`.
+    pub fn load(config_path: &Path, name: &str) -> Result<Self> {
+        let config = Config::load(config_path)?;
+        let node = config
+            .find_node(name)
+            .with_context(|| config_path.display().to_string())?
+            .clone();
+        let tls = NodeTls::load(&config, &node)?;
+        std::fs::create_dir_all(&node.data_dir)
+            .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;
+        Ok(Self(Arc::new(SharedState {
+            config_path: config_path.to_owned(),
+            node,
+            config: watch::Sender::new(Arc::new(config)),
+            tls,
+            registry: Mutex::new(Registry::with_prefix("livetier")),
+            is_ready: AtomicBool::new(false),
+            status_sources: Mutex::default(),
+            admin_routes: Mutex::default(),
+            shutdown: CancellationToken::new(),
+            start_time: Instant::now(),
+        })))
+    }
+
+    /// This node's entry, as it was when the process started.
+    pub fn node(&self) -> &NodeConfig {
+        &self.0.node
+    }
+
+    /// The latest valid configuration. Call it per request to follow token rotation.
+    pub fn config(&self) -> Arc<Config> {
+        self.0.config.borrow().clone()
+    }
+
+    /// The path of the configuration file.
+    pub fn config_path(&self) -> &Path {
+        &self.0.config_path
+    }
+
+    /// Subscribes to reloads, through which shields and edges join and leave.
+    pub fn watch_config(&self) -> watch::Receiver<Arc<Config>> {
+        self.0.config.subscribe()
+    }
+
+    /// This node's certificates.
+    pub fn tls(&self) -> &NodeTls {
+        &self.0.tls
+    }
+
+    /// Exports `metric` as `livetier_{name}` and returns it. A counter gets the suffix `_total`.
+    pub fn register_metric<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        self.lock_registry().register(name, help, metric.clone());
+        metric
+    }
+
+    /// Locks the metrics registry, whose prefix is `livetier`.
+    pub fn lock_registry(&self) -> MutexGuard<'_, Registry> {
+        self.0.registry.lock()
+    }
+
+    /// Sets the answer of `/readyz`. A node starts as not ready.
+    pub fn set_ready(&self, is_ready: bool) {
+        if self.0.is_ready.swap(is_ready, Ordering::Relaxed) != is_ready {
+            tracing::info!(is_ready, "readiness changed");
+        }
+    }
+
+    /// Whether the role is ready and shutdown has not begun.
+    pub fn is_ready(&self) -> bool {
+        self.0.is_ready.load(Ordering::Relaxed) && !self.0.shutdown.is_cancelled()
+    }
+
+    /// Adds a function that fills in its fields of each status report. It must not block.
+    pub fn add_status_source(&self, source: impl Fn(&mut NodeStatus) + Send + Sync + 'static) {
+        self.0.status_sources.lock().push(Box::new(source));
+    }
+
+    /// Builds the status report from all sources.
+    pub fn collect_status(&self) -> NodeStatus {
+        let mut status = NodeStatus {
+            name: self.0.node.name.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            pid: std::process::id(),
+            ready: self.is_ready(),
+            uptime_s: self.0.start_time.elapsed().as_secs(),
+            ..NodeStatus::default()
+        };
+        for source in self.0.status_sources.lock().iter() {
+            source(&mut status);
+        }
+        status
+    }
+
+    /// Adds `routes` to the admin listener. Methods other than GET and HEAD need the admin token.
+    pub fn add_admin_routes(&self, routes: Router) {
+        let mut router = self.0.admin_routes.lock();
+        *router = std::mem::take(&mut *router).merge(routes);
+    }
+
+    /// The token that SIGTERM and SIGINT cancel. The role then drains and returns from `run`.
+    pub fn shutdown_token(&self) -> &CancellationToken {
+        &self.0.shutdown
+    }
+
+    pub(crate) fn admin_routes(&self) -> Router {
+        self.0.admin_routes.lock().clone()
+    }
+
+    pub(crate) fn publish_config(&self, config: Config) {
+        if config != *self.config() {
+            self.0.config.send_replace(Arc::new(config));
+        }
+    }
+}

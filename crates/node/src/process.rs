@@ -1,0 +1,122 @@
+//! The lifecycle of a process: logs, limits, the runtime, signals and shutdown.
+
+use std::{io::IsTerminal, path::Path, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+use crate::{
+    HttpServer, NodeContext, Role, ServerLimits, admin::build_admin_router, reload::watch_files,
+};
+
+/// The time that a role has to drain after SIGTERM.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
+const DEFAULT_LOG_FILTER: &str = "warn,livetier=info,openraft=off";
+const MAX_ADMIN_CONNECTIONS: usize = 256;
+
+/// Sends logs to standard error and raises the open-file limit. Call it once, first.
+///
+/// `LIVETIER_LOG` overrides the log filter. With `is_service`, logs that do not go to a terminal
+/// are JSON lines.
+pub fn initialize_process(is_service: bool) -> Result<()> {
+    let directives =
+        std::env::var("LIVETIER_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.to_owned());
+    let filter = EnvFilter::try_new(&directives)
+        .with_context(|| format!("invalid LIVETIER_LOG {directives:?}"))?;
+    let is_terminal = std::io::stderr().is_terminal();
+    // Reporting a failed log write would panic, and a full log disk must not stop the node.
+    let logger = tracing_subscriber::fmt()
+        .log_internal_errors(false)
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(is_terminal);
+    if is_service && !is_terminal {
+        logger.json().flatten_event(true).init();
+    } else {
+        logger.init();
+    }
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
+    Ok(())
+}
+
+/// Runs the node `name` until `run_role` returns. A panic on any thread aborts the process.
+pub fn run_process(
+    config_path: &Path,
+    name: &str,
+    run_role: impl AsyncFnOnce(NodeContext) -> Result<()>,
+) -> Result<()> {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+    let context = NodeContext::load(config_path, name)?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(choose_thread_count(context.node().role)?)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(supervise_role(context, run_role));
+    runtime.shutdown_background();
+    result
+}
+
+/// Cancels `token` at the first SIGTERM or SIGINT.
+pub fn watch_termination_signals(token: CancellationToken) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        token.cancel();
+    });
+    Ok(())
+}
+
+async fn supervise_role(
+    context: NodeContext,
+    run_role: impl AsyncFnOnce(NodeContext) -> Result<()>,
+) -> Result<()> {
+    let node = context.node();
+    tracing::info!(name = node.name, role = %node.role, version = env!("CARGO_PKG_VERSION"), "node starting");
+    watch_termination_signals(context.shutdown_token().clone())?;
+    let hangup = signal(SignalKind::hangup())?;
+    let admin_server = HttpServer {
+        listener: node.admin.bind_socket()?,
+        tls: None,
+        limits: ServerLimits {
+            max_connections: MAX_ADMIN_CONNECTIONS,
+            max_streams: 4,
+            ..ServerLimits::default()
+        },
+    };
+    // The admin listener stays open while the role drains.
+    tokio::spawn(admin_server.serve(
+        build_admin_router(context.clone()),
+        CancellationToken::new(),
+    ));
+    let shutdown_deadline = async {
+        context.shutdown_token().cancelled().await;
+        tracing::info!("node draining");
+        tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+    };
+    tokio::select! {
+        result = run_role(context.clone()) => result,
+        result = watch_files(context.clone(), hangup) => result,
+        () = shutdown_deadline => bail!("{} did not drain within {SHUTDOWN_TIMEOUT:?}", node.name),
+    }
+}
+
+/// The runtime is small so that hundreds of nodes fit on one machine. An edge serves viewers on
+/// separate threads.
+fn choose_thread_count(role: Role) -> Result<usize> {
+    let maximum = match role {
+        Role::Origin | Role::Shield => 4,
+        Role::Gateway => 2,
+        Role::Edge => 1,
+    };
+    Ok(std::thread::available_parallelism()?.get().min(maximum))
+}

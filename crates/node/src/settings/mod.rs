@@ -1,0 +1,11 @@
+//! The per-role tables of the configuration file.
+
+mod edge;
+mod gateway;
+mod origin;
+mod shield;
+
+pub use edge::*;
+pub use gateway::*;
+pub use origin::*;
+pub use shield::*;

@@ -1,0 +1,86 @@
+//! The reply to `GET /v1/status` on the admin listener, which `livetier status` and the dashboard
+//! display. Counters are totals since the process started.
+
+use serde::{Deserialize, Serialize};
+
+/// A node's report about itself. A role fills in the fields that apply to it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    pub name: String,
+    pub version: String,
+    pub pid: u32,
+    pub ready: bool,
+    pub uptime_s: u64,
+    /// The sequence number of the newest timeline record that the node has applied.
+    pub sequence: Option<u64>,
+    /// The time since the node was last confirmed to be at the live edge.
+    pub lag_ms: Option<u64>,
+    /// The names of the streams in the node's timeline.
+    pub streams: Vec<String>,
+    /// The viewers that an edge is serving now.
+    pub viewers: Option<u64>,
+    /// Requests from viewers, downstream nodes or publishers.
+    pub requests: u64,
+    /// Requests and connections refused because of overload.
+    pub shed_requests: u64,
+    /// Bytes sent to viewers or downstream nodes.
+    pub sent_bytes: u64,
+    pub cache: Option<CacheStatus>,
+    pub upstreams: Vec<UpstreamStatus>,
+    pub replication: Option<ReplicationStatus>,
+    pub encoders: Vec<EncoderStatus>,
+    /// Conditions that need an operator, such as a full disk. One sentence each.
+    pub warnings: Vec<String>,
+}
+
+/// The part cache of a shield or an edge. Each lookup is a hit, a collapsed miss or a fill.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CacheStatus {
+    /// Lookups that found the complete part.
+    pub hits: u64,
+    /// Lookups that joined a fill in progress.
+    pub collapsed: u64,
+    /// Lookups that started a fill.
+    pub fills: u64,
+    pub used_bytes: u64,
+}
+
+/// The link to one upstream node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UpstreamStatus {
+    pub name: String,
+    pub healthy: bool,
+    /// Whether the node follows this upstream now.
+    pub active: bool,
+    pub round_trip_ms: Option<f64>,
+}
+
+/// An origin's consensus and repair state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicationStatus {
+    /// For example `leader`, `follower` or `learner`.
+    pub state: String,
+    pub leader: Option<String>,
+    /// Committed parts whose bytes this origin still has to copy from a peer.
+    pub missing_parts: u64,
+    pub repaired_parts: u64,
+    pub stored_bytes: u64,
+}
+
+/// The encoder of one stream, as a gateway or an origin sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct EncoderStatus {
+    pub stream: String,
+    /// The time since the last accepted part.
+    pub idle_ms: Option<u64>,
+    /// Parts that are spooled and not yet acknowledged.
+    pub pending_parts: u64,
+    pub rejected_requests: u64,
+    /// The cause of the latest rejection, until the encoder recovers.
+    pub last_error: Option<String>,
+}

@@ -1,0 +1,256 @@
+//! Mutual TLS between nodes, and TLS on public listeners.
+//!
+//! An identity certificate has one DNS name, `NAME.ROLE.livetier.internal`. Nodes verify that name
+//! and ignore the address, so a proxy or a NAT can be on any link. The certificate of an `https`
+//! listener is a separate one with no such name.
+
+use std::{io, path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::RwLock;
+use rustls::{
+    CipherSuite, ClientConfig, RootCertStore, ServerConfig,
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
+    sign::{CertifiedKey, SingleCertAndKey},
+    version::TLS13,
+};
+use tokio::{net::TcpStream, time::timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use crate::{Config, NodeConfig, Role, read_text_file};
+
+/// The time limit of a TLS handshake.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const IDENTITY_SUFFIX: &str = ".livetier.internal";
+
+/// The name and role in a node's certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Identity {
+    pub name: String,
+    pub role: Role,
+}
+
+/// A node's certificates. Clones share them, and new connections use the latest reloaded files.
+#[derive(Clone, Debug)]
+pub struct NodeTls(Arc<RwLock<Credentials>>);
+
+impl Identity {
+    /// The DNS name that represents this identity in a certificate.
+    pub fn to_dns_name(&self) -> String {
+        format!("{}.{}{IDENTITY_SUFFIX}", self.name, self.role)
+    }
+
+    fn from_certificate(certificate: &CertificateDer) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let dns_name = certificate.valid_dns_names().next()?;
+        let (name, role) = dns_name.strip_suffix(IDENTITY_SUFFIX)?.split_once('.')?;
+        Some(Self {
+            name: name.to_owned(),
+            role: role.parse().ok()?,
+        })
+    }
+}
+
+impl NodeConfig {
+    /// The identity that this node's certificate must have.
+    pub fn identity(&self) -> Identity {
+        Identity {
+            name: self.name.clone(),
+            role: self.role,
+        }
+    }
+}
+
+impl NodeTls {
+    /// Reads the certificate authorities and the certificates of `node`.
+    pub fn load(config: &Config, node: &NodeConfig) -> Result<Self> {
+        Ok(Self(Arc::new(RwLock::new(Credentials::load(
+            config, node,
+        )?))))
+    }
+
+    /// Runs the client handshake on `stream`. It fails unless the server is `peer`.
+    pub async fn connect_peer(
+        &self,
+        stream: TcpStream,
+        peer: &Identity,
+    ) -> io::Result<client::TlsStream<TcpStream>> {
+        stream.set_nodelay(true)?;
+        let server_name = ServerName::try_from(peer.to_dns_name()).map_err(io::Error::other)?;
+        let connector = TlsConnector::from(self.0.read().client.clone());
+        timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, stream)).await?
+    }
+
+    /// Runs the server handshake on `stream`. It fails unless the client has one of
+    /// `allowed_roles` and is listed in the current configuration.
+    pub async fn accept_peer(
+        &self,
+        stream: TcpStream,
+        allowed_roles: &[Role],
+    ) -> io::Result<(server::TlsStream<TcpStream>, Identity)> {
+        stream.set_nodelay(true)?;
+        let acceptor = TlsAcceptor::from(self.0.read().server.clone());
+        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let cause = match chain.first().and_then(Identity::from_certificate) {
+            None => "the client certificate has no node identity".to_owned(),
+            Some(peer) if !allowed_roles.contains(&peer.role) => {
+                format!(
+                    "{} has role {}, which this listener does not accept",
+                    peer.name, peer.role
+                )
+            }
+            Some(peer) if !self.0.read().members.contains(&peer) => {
+                format!("{} {} is not in the configuration", peer.role, peer.name)
+            }
+            Some(peer) => return Ok((stream, peer)),
+        };
+        Err(io::Error::new(io::ErrorKind::PermissionDenied, cause))
+    }
+
+    /// Builds the TLS configuration of the `https` listener, with ALPN `h2` and `http/1.1` and
+    /// session tickets. It follows certificate rotation, so build it once.
+    pub fn build_public_config(&self) -> Result<ServerConfig> {
+        let mut config = ServerConfig::builder_with_provider(build_crypto_provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(self.clone()));
+        config.ignore_client_order = true;
+        config.ticketer = aws_lc_rs::Ticketer::new()?;
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(config)
+    }
+
+    pub(crate) fn reload(&self, config: &Config, node: &NodeConfig) -> Result<()> {
+        let credentials = Credentials::load(config, node)?;
+        *self.0.write() = credentials;
+        Ok(())
+    }
+}
+
+impl ResolvesServerCert for NodeTls {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        self.0.read().https.clone()
+    }
+}
+
+/// Returns the aws-lc provider with AES-128-GCM, the cheapest cipher per byte, in first position.
+pub fn build_crypto_provider() -> Arc<CryptoProvider> {
+    let mut provider = aws_lc_rs::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| {
+        !matches!(
+            suite.suite(),
+            CipherSuite::TLS13_AES_128_GCM_SHA256
+                | CipherSuite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256
+                | CipherSuite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256
+        )
+    });
+    Arc::new(provider)
+}
+
+/// Reads the certificate authorities in the PEM file at `path`.
+pub fn read_root_store(path: &Path) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates(path)? {
+        roots
+            .add(certificate)
+            .with_context(|| path.display().to_string())?;
+    }
+    Ok(roots)
+}
+
+/// Reads the certificates in the PEM file at `path`. There is at least one.
+pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(read_text_file(path)?.as_bytes())
+        .collect::<Result<_, _>>()
+        .with_context(|| format!("{} is not valid PEM", path.display()))?;
+    ensure!(
+        !certificates.is_empty(),
+        "{} contains no certificate",
+        path.display()
+    );
+    Ok(certificates)
+}
+
+#[derive(Debug)]
+struct Credentials {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    https: Option<Arc<CertifiedKey>>,
+    members: Vec<Identity>,
+}
+
+impl Credentials {
+    fn load(config: &Config, node: &NodeConfig) -> Result<Self> {
+        let provider = build_crypto_provider();
+        let roots = Arc::new(read_root_store(&config.ca_certificate)?);
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+
+        let path = config.identity_path(&node.name);
+        let identity = read_certified_key(&path, &path)?;
+        let certificate = identity.end_entity_cert()?;
+        verifier
+            .verify_client_cert(certificate, &identity.cert[1..], UnixTime::now())
+            .with_context(|| {
+                format!(
+                    "cannot verify {} with {}",
+                    path.display(),
+                    config.ca_certificate.display()
+                )
+            })?;
+        ensure!(
+            Identity::from_certificate(certificate) == Some(node.identity()),
+            "{} was not issued to {} {}",
+            path.display(),
+            node.role,
+            node.name
+        );
+
+        let resolver = Arc::new(SingleCertAndKey::from(identity));
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_cert_resolver(resolver.clone());
+        let server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(resolver);
+        Ok(Self {
+            client: Arc::new(client),
+            server: Arc::new(server),
+            https: node
+                .https
+                .as_ref()
+                .map(|_| read_https_key(config, node))
+                .transpose()?,
+            members: config.nodes.iter().map(NodeConfig::identity).collect(),
+        })
+    }
+}
+
+fn read_https_key(config: &Config, node: &NodeConfig) -> Result<Arc<CertifiedKey>> {
+    let generated_path = config.https_certificate_path(&node.name);
+    let chain_path = node.https_certificate.as_ref().unwrap_or(&generated_path);
+    read_certified_key(
+        chain_path,
+        node.https_private_key.as_ref().unwrap_or(chain_path),
+    )
+}
+
+fn read_certified_key(chain_path: &Path, key_path: &Path) -> Result<Arc<CertifiedKey>> {
+    let chain = read_certificates(chain_path)?;
+    let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
+        .with_context(|| format!("{} contains no private key", key_path.display()))?;
+    CertifiedKey::from_der(chain, key, &build_crypto_provider())
+        .map(Arc::new)
+        .with_context(|| {
+            format!(
+                "cannot use the key in {} with {}",
+                key_path.display(),
+                chain_path.display()
+            )
+        })
+}
