@@ -1,1 +1,20 @@
-//! The `http` component of livetier.
+//! The edge's HTTP server: GET, HEAD and OPTIONS over HTTP/2 and HTTP/1.1, with or without TLS.
+//!
+//! Each worker thread owns its connections and one [`Handler`]. The handler is synchronous. It
+//! answers a request through a [`Responder`] at once, or keeps the [`RequestId`] and answers when
+//! a message or a timer arrives. [`ResponseHead`] and [`Chunk`] are built once per thread and
+//! shared by any number of responses. This crate knows nothing of HLS.
+
+mod handler;
+mod request;
+mod response;
+mod server;
+mod tls;
+mod worker;
+
+pub use handler::{ConnectionInfo, Handler, Load, Responder, SendState};
+pub use http::{HeaderName, HeaderValue, StatusCode, header};
+pub use request::{Method, Request, RequestId};
+pub use response::{Chunk, ResponseHead};
+pub use server::{Mailbox, Server, ServerConfig, Statistics};
+pub use tls::TlsConfig;

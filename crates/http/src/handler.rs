@@ -1,0 +1,129 @@
+//! The contract between a worker thread and the application.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use crate::{Chunk, Request, RequestId, ResponseHead};
+
+/// The application logic of one worker thread. No method may block.
+///
+/// Responses produced by one call, and by all messages that were queued together, leave in one
+/// write per connection.
+pub trait Handler: 'static {
+    /// What other threads send through a [`Mailbox`](crate::Mailbox).
+    type Message: Send + 'static;
+    /// State that the server stores with each connection.
+    type Connection: 'static;
+
+    /// Called before a connection's first request, and after its TLS handshake if it has one.
+    fn open_connection(&mut self, info: &ConnectionInfo) -> Self::Connection;
+
+    /// Called once for each opened connection.
+    fn close_connection(&mut self, _connection: Self::Connection) {}
+
+    /// Handles a request. The handler must answer or reset `request.id`, now or later: the server
+    /// puts no time limit on a held request.
+    fn handle_request(
+        &mut self,
+        connection: &mut Self::Connection,
+        request: &Request<'_>,
+        responder: &mut dyn Responder,
+    );
+
+    /// Handles a message. Messages from one sender arrive in order.
+    fn handle_message(&mut self, message: Self::Message, responder: &mut dyn Responder);
+
+    /// Called once when the thread starts, and then when the deadline of
+    /// [`Responder::set_timer`] has passed.
+    fn handle_timer(&mut self, _responder: &mut dyn Responder) {}
+
+    /// A request that the handler had not finished or reset was cancelled, or its connection
+    /// closed. Answering a stale `id` is harmless, so a handler may ignore this call.
+    fn handle_cancel(&mut self, _id: RequestId, _responder: &mut dyn Responder) {}
+
+    /// A response for which [`Responder::send_chunk`] returned [`SendState::Full`] has drained.
+    fn handle_writable(&mut self, _id: RequestId, _responder: &mut dyn Responder) {}
+}
+
+/// What a [`Handler`] can do. Calls with a stale [`RequestId`] have no effect.
+///
+/// The server discards the body of a response to HEAD. A body whose length differs from the
+/// head's `content_length` is reset, never ended cleanly.
+pub trait Responder {
+    /// Sends a whole response. Returns false if `id` is stale or its response has started.
+    fn respond(&mut self, id: RequestId, head: &ResponseHead, body: &[Chunk]) -> bool {
+        if !self.start_response(id, head) {
+            return false;
+        }
+        for chunk in body {
+            self.send_chunk(id, chunk);
+        }
+        self.finish_response(id);
+        true
+    }
+
+    /// Sends the head of a streamed response. Returns false if `id` is stale or its response has
+    /// started.
+    fn start_response(&mut self, id: RequestId, head: &ResponseHead) -> bool;
+
+    /// Queues a reference to `chunk`, however much is queued already.
+    fn send_chunk(&mut self, id: RequestId, chunk: &Chunk) -> SendState;
+
+    /// Ends a streamed response cleanly, after its queued chunks.
+    fn finish_response(&mut self, id: RequestId);
+
+    /// Aborts a response so that the client sees a failure: RST_STREAM on HTTP/2, and a closed
+    /// connection with an incomplete body on HTTP/1.1.
+    fn reset_response(&mut self, id: RequestId);
+
+    /// Whether `id` still waits for the handler to start, continue or finish its response.
+    fn is_open(&self, id: RequestId) -> bool;
+
+    /// Closes the connection of `id` once its current requests are answered (GOAWAY or
+    /// `Connection: close`). Call it before answering `id`.
+    fn drain_connection(&mut self, id: RequestId);
+
+    /// Reads the monotonic clock. The value is never cached.
+    fn now(&self) -> Instant;
+
+    /// Schedules [`Handler::handle_timer`]. A thread has one timer, and the earlier of `deadline`
+    /// and a pending deadline applies.
+    fn set_timer(&mut self, deadline: Instant);
+
+    /// The recent load of this thread.
+    fn get_load(&self) -> Load;
+
+    /// While `is_accepting` is false, this thread closes new connections before any TLS work.
+    fn set_accepting(&mut self, is_accepting: bool);
+}
+
+/// The outcome of [`Responder::send_chunk`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SendState {
+    /// The chunk is queued, and the response can take more.
+    Ready,
+    /// The chunk is queued. Wait for [`Handler::handle_writable`] before producing more.
+    Full,
+    /// The request is gone, or needs no body.
+    Closed,
+}
+
+/// A new connection.
+#[derive(Clone, Copy, Debug)]
+pub struct ConnectionInfo {
+    /// The client's address.
+    pub peer_address: SocketAddr,
+    /// Whether the connection uses TLS.
+    pub is_tls: bool,
+}
+
+/// The load of one worker thread over about the last second.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Load {
+    /// The fraction of wall time in which the thread had work, from 0 to 1.
+    pub utilization: f64,
+    /// The longest time that a ready response waited for the thread to write it.
+    pub queue_delay: Duration,
+    /// Open connections, including those in a handshake.
+    pub connection_count: usize,
+}
