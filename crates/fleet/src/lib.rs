@@ -1,1 +1,5 @@
-//! The `fleet` component of livetier.
+//! A fleet of simulated LL-HLS players that verifies every response.
+
+mod config;
+
+pub use config::{Endpoint, FleetConfig, Group, HttpVersion};
