@@ -1,1 +1,31 @@
-//! The `manifest` component of livetier.
+//! HLS playlists, DASH manifests and steering manifests, as pure functions of the timeline.
+//!
+//! A [`StreamListing`] is an immutable copy of the prefix of a stream that an edge shows to
+//! players. It renders and compresses each playlist on first use, once, at a cost that does not
+//! depend on the length of the rewind window. This crate performs no I/O.
+
+/// Appends formatted text to a `String`, which cannot fail.
+macro_rules! append {
+    ($output:expr, $($argument:tt)*) => {{
+        use std::fmt::Write as _;
+        let _ = write!($output, $($argument)*);
+    }};
+}
+
+mod dash;
+mod document;
+mod format;
+mod listing;
+mod media_playlist;
+mod multivariant;
+mod paths;
+mod steering;
+
+pub use dash::{DashOptions, render_dash_manifest};
+pub use document::{Document, Encoding};
+pub use format::Date;
+pub use listing::{StreamListing, TrackListing};
+pub use media_playlist::{PlaylistVariant, Span};
+pub use multivariant::render_multivariant_playlist;
+pub use paths::{MediaFile, TrackFile, format_part_path, parse_decimal};
+pub use steering::{Delivery, Pathway, PathwayClone, SteeringManifest};

@@ -1,0 +1,293 @@
+//! The prefix of a stream that an edge lists, in a form that is cheap to copy and to extend.
+
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use livetier_timeline::{
+    Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, Track, TrackId,
+};
+
+use crate::{Document, PlaylistVariant, Span, document::Fragment, media_playlist};
+
+/// The number of old segments that are rendered and compressed together.
+pub(crate) const BLOCK_LENGTH: usize = 64;
+
+/// One immutable version of a stream's playlists.
+#[derive(Debug)]
+pub struct StreamListing {
+    pub epoch: Epoch,
+    pub name: Arc<str>,
+    pub definition: Arc<StreamDefinition>,
+    /// In the order of the definition.
+    pub tracks: Vec<Arc<TrackListing>>,
+    /// The stream has ended, and all its parts are listed.
+    pub ended: bool,
+    playlists: Vec<[OnceLock<Document>; PlaylistVariant::COUNT]>,
+}
+
+/// The listed segments of one track. A clone shares them.
+#[derive(Clone, Debug, Default)]
+pub struct TrackListing {
+    /// The numbers of the segments in `history` and `tail`. `None` before the first segment.
+    msns: Option<Range<u64>>,
+    part_end: u64,
+    is_missing_history: bool,
+    pub(crate) history: Arc<History>,
+    /// The segments after `history`; they cover at least the short playlist.
+    tail: VecDeque<Arc<Segment>>,
+    /// The first segment of each run that has one discontinuity sequence and one initialization section.
+    pub(crate) period_starts: Arc<VecDeque<Entry>>,
+}
+
+/// Old segments. The rewind window starts within the first block.
+#[derive(Debug, Default)]
+pub(crate) struct History {
+    pub blocks: Vec<Arc<Block>>,
+    /// The text of all blocks but the first.
+    pub fragment: OnceLock<Arc<Fragment>>,
+}
+
+/// Exactly [`BLOCK_LENGTH`] closed segments.
+#[derive(Debug)]
+pub(crate) struct Block {
+    entries: Vec<Entry>,
+    pub fragment: OnceLock<Arc<Fragment>>,
+}
+
+/// A segment without its parts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub header: SegmentHeader,
+    pub end_us: u64,
+    pub duration_us: u32,
+    pub is_gap: bool,
+    pub closed: bool,
+}
+
+impl StreamListing {
+    /// Combines one listing for each track of `stream`. Nothing is rendered yet.
+    pub fn new(stream: &Stream, tracks: Vec<Arc<TrackListing>>) -> Self {
+        let mut pairs = stream.tracks.iter().zip(&tracks);
+        let is_complete =
+            pairs.all(|(track, listing)| listing.part_end == track.part_indices().end);
+        Self {
+            epoch: stream.epoch,
+            name: stream.name.clone(),
+            definition: stream.definition.clone(),
+            ended: stream.ended && is_complete,
+            playlists: tracks.iter().map(|_| Default::default()).collect(),
+            tracks,
+        }
+    }
+
+    /// Returns a media playlist, which the first caller renders. Returns `None` while the track has
+    /// had no segment, or while the history that the playlist spans is still loading.
+    pub fn get_playlist(&self, track: TrackId, variant: PlaylistVariant) -> Option<&Document> {
+        let listing = self.tracks.get(usize::from(track))?;
+        let is_loading = variant.span == Span::Dvr && listing.is_missing_history;
+        if is_loading || (listing.msns.is_none() && !self.ended) {
+            return None;
+        }
+        let playlist = &self.playlists[usize::from(track)][variant.to_index()];
+        Some(playlist.get_or_init(|| media_playlist::render_playlist(self, track, variant)))
+    }
+}
+
+impl TrackListing {
+    /// The index of the first part that is not listed: the preload hint.
+    pub fn part_end(&self) -> u64 {
+        self.part_end
+    }
+
+    /// The position of the last listed part. A gap counts as its part 0.
+    pub fn last_position(&self) -> Option<Position> {
+        self.tail.back().map(|segment| Position {
+            msn: segment.header.msn,
+            part: segment.parts.len().saturating_sub(1) as u32,
+        })
+    }
+
+    /// The lowest position that is still free. All segments before its `msn` are complete.
+    pub fn next_position(&self) -> Option<Position> {
+        match self.tail.back().filter(|segment| !segment.closed) {
+            Some(segment) => Some(Position {
+                msn: segment.header.msn,
+                part: segment.parts.len() as u32,
+            }),
+            None => Some(Position {
+                msn: self.msns.as_ref()?.end,
+                part: 0,
+            }),
+        }
+    }
+
+    /// Whether this listing shows everything that `track` has at its live edge.
+    pub fn has_reached(&self, track: &Track) -> bool {
+        self.next_position() == track.next_position()
+    }
+
+    /// Whether `track` has gained history that this listing lacks, or has lost listed segments.
+    pub fn needs_rebuild(&self, track: &Track, definition: &StreamDefinition) -> bool {
+        let Some(last) = self.tail.back() else {
+            return false;
+        };
+        (self.is_missing_history && track.get_missing_history().is_none())
+            || track.get_segment(last.header.msn).is_none()
+            || track.first_msn() > Some(self.find_window(definition.window_us()).start)
+    }
+
+    /// Extends the listing to everything in `track` that precedes the part with index `part_end`.
+    pub fn extend(&mut self, track: &Track, part_end: u64, definition: &StreamDefinition) {
+        if self.tail.is_empty() || self.needs_rebuild(track, definition) {
+            let has_expired = track.segments().is_empty();
+            *self = Self {
+                msns: track
+                    .first_msn()
+                    .filter(|_| has_expired)
+                    .map(|msn| msn..msn),
+                is_missing_history: track.get_missing_history().is_some(),
+                ..Self::default()
+            };
+        }
+        self.part_end = part_end;
+        let next_msn = self.next_position().map_or(0, |position| position.msn);
+        let offset = track
+            .segments()
+            .partition_point(|segment| segment.header.msn < next_msn);
+        for segment in track.segments().range(offset..) {
+            if segment.first_part_index + u64::from(!segment.is_gap()) > part_end {
+                break;
+            }
+            let mut listed = segment.clone();
+            listed
+                .parts
+                .truncate((part_end - segment.first_part_index) as usize);
+            listed.duration_us -= (segment.parts[listed.parts.len()..].iter())
+                .map(|part| part.duration_us)
+                .sum::<u32>();
+            listed.closed &= listed.parts.len() == segment.parts.len();
+            self.append_segment(listed);
+        }
+        self.move_window(definition);
+    }
+
+    /// Returns the numbers of the segments that overlap the last `duration_us` of media.
+    pub(crate) fn find_window(&self, duration_us: u64) -> Range<u64> {
+        let Range {
+            start: mut low,
+            end,
+        } = self.msns.clone().unwrap_or_default();
+        let start_us = self.end_us().saturating_sub(duration_us);
+        let mut high = end;
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.get_entry(middle) {
+                Some(entry) if entry.end_us <= start_us => low = middle + 1,
+                _ => high = middle,
+            }
+        }
+        low..end
+    }
+
+    pub(crate) fn get_entry(&self, msn: u64) -> Option<Entry> {
+        let offset = usize::try_from(msn.checked_sub(self.msns.as_ref()?.start)?).ok()?;
+        match self.history.blocks.get(offset / BLOCK_LENGTH) {
+            Some(block) => Some(block.entries[offset % BLOCK_LENGTH]),
+            None => self.get_recent_segment(msn).map(Entry::from),
+        }
+    }
+
+    /// Returns a segment with its parts. All segments of the short playlist are recent.
+    pub(crate) fn get_recent_segment(&self, msn: u64) -> Option<&Segment> {
+        let offset = msn.checked_sub(self.tail.front()?.header.msn)?;
+        self.tail
+            .get(usize::try_from(offset).ok()?)
+            .map(Arc::as_ref)
+    }
+
+    /// The duration so far of the segment that is still growing, or 0.
+    pub(crate) fn open_duration_us(&self) -> u64 {
+        let open_segment = self.tail.back().filter(|segment| !segment.closed);
+        open_segment.map_or(0, |segment| segment.duration_us.into())
+    }
+
+    fn end_us(&self) -> u64 {
+        self.tail.back().map_or(0, |segment| segment.end_us())
+    }
+
+    /// Appends `segment`, or replaces the shorter version of it.
+    fn append_segment(&mut self, segment: Segment) {
+        let header = segment.header;
+        let get_period = |header: SegmentHeader| (header.discontinuity_sequence, header.init);
+        if self
+            .period_starts
+            .back()
+            .map(|start| get_period(start.header))
+            != Some(get_period(header))
+        {
+            Arc::make_mut(&mut self.period_starts).push_back(Entry::from(&segment));
+        }
+        self.msns.get_or_insert(header.msn..header.msn).end = header.msn + 1;
+        self.tail.pop_back_if(|last| last.header.msn == header.msn);
+        self.tail.push_back(Arc::new(segment));
+    }
+
+    /// Moves old segments from the tail into blocks, and drops what has left the rewind window.
+    fn move_window(&mut self, definition: &StreamDefinition) {
+        let Some(tail_msn) = self.tail.front().map(|segment| segment.header.msn) else {
+            return;
+        };
+        let window = self.find_window(definition.window_us());
+        while self
+            .period_starts
+            .get(1)
+            .is_some_and(|start| start.header.msn <= window.start)
+        {
+            Arc::make_mut(&mut self.period_starts).pop_front();
+        }
+        let live_msn = self.find_window(definition.live_window_us()).start;
+        let new_block_count = live_msn.saturating_sub(tail_msn) as usize / BLOCK_LENGTH;
+        let is_expired = |block: &Arc<Block>| block.msns().end <= window.start;
+        if new_block_count == 0 && !self.history.blocks.first().is_some_and(is_expired) {
+            return;
+        }
+        let mut blocks = self.history.blocks.clone();
+        for _ in 0..new_block_count {
+            let segments = self.tail.drain(..BLOCK_LENGTH);
+            let entries = segments.map(|segment| Entry::from(&*segment)).collect();
+            blocks.push(Arc::new(Block {
+                entries,
+                fragment: OnceLock::new(),
+            }));
+        }
+        blocks.retain(|block| !is_expired(block));
+        let segment_count = blocks.len() * BLOCK_LENGTH + self.tail.len();
+        self.msns = Some(window.end - segment_count as u64..window.end);
+        self.history = Arc::new(History {
+            blocks,
+            fragment: OnceLock::new(),
+        });
+    }
+}
+
+impl Block {
+    pub fn msns(&self) -> Range<u64> {
+        let first_msn = self.entries[0].header.msn;
+        first_msn..first_msn + BLOCK_LENGTH as u64
+    }
+}
+
+impl From<&Segment> for Entry {
+    fn from(segment: &Segment) -> Self {
+        Self {
+            header: segment.header,
+            end_us: segment.end_us(),
+            duration_us: segment.duration_us,
+            is_gap: segment.is_gap(),
+            closed: segment.closed,
+        }
+    }
+}

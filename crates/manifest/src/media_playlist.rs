@@ -1,0 +1,225 @@
+//! LL-HLS media playlists. Section numbers refer to draft-pantos-hls-rfc8216bis.
+
+use std::{ops::Range, sync::Arc};
+
+use livetier_timeline::{StreamDefinition, TrackId};
+
+use crate::{
+    Date, Document, MediaFile, StreamListing, TrackFile, TrackListing,
+    document::Fragment,
+    format::Seconds,
+    listing::{Block, Entry},
+};
+
+/// The skip boundary in target durations: the minimum of section 4.4.3.8.
+const SKIP_BOUNDARY: u64 = 6;
+/// Parts are listed for this many target durations (section 6.2.2).
+const PART_WINDOW: u64 = 3;
+
+/// How much of a stream a playlist spans.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Span {
+    /// About 30 s.
+    Live,
+    /// The whole rewind window.
+    Dvr,
+}
+
+/// One of the media playlists of a track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlaylistVariant {
+    pub span: Span,
+    /// Old segments are replaced by `EXT-X-SKIP`.
+    pub is_delta: bool,
+}
+
+impl PlaylistVariant {
+    /// The number of variants.
+    pub const COUNT: usize = 4;
+
+    /// Returns a distinct number below [`Self::COUNT`].
+    pub fn to_index(self) -> usize {
+        2 * self.span as usize + usize::from(self.is_delta)
+    }
+}
+
+pub(crate) fn render_playlist(
+    stream: &StreamListing,
+    track: TrackId,
+    variant: PlaylistVariant,
+) -> Document {
+    let (definition, listing) = (&*stream.definition, &*stream.tracks[usize::from(track)]);
+    let target_duration_us = definition.target_duration_us();
+    let window = listing.find_window(match variant.span {
+        Span::Live => definition.live_window_us(),
+        Span::Dvr => definition.window_us(),
+    });
+    let writer = SegmentWriter {
+        listing,
+        first_msn: window.start,
+        first_msn_with_parts: listing.find_window(PART_WINDOW * target_duration_us).start,
+    };
+    let mut text = String::with_capacity(4096);
+    write_header(
+        &mut text,
+        definition,
+        window.start,
+        listing.get_entry(window.start),
+    );
+
+    let mut fragments = Vec::new();
+    let mut next_msn = window.start;
+    if variant.is_delta {
+        let kept_us = SKIP_BOUNDARY * target_duration_us + listing.open_duration_us();
+        next_msn = listing.find_window(kept_us).start.max(window.start);
+        if next_msn > window.start {
+            append!(
+                text,
+                "#EXT-X-SKIP:SKIPPED-SEGMENTS={}\n",
+                next_msn - window.start
+            );
+        }
+    } else if let (Span::Dvr, [first, .., last]) = (variant.span, &listing.history.blocks[..]) {
+        writer.write_segments(&mut text, window.start..first.msns().end);
+        fragments.push(Fragment::new(std::mem::take(&mut text)));
+        fragments.push(writer.render_history());
+        next_msn = last.msns().end;
+    }
+    writer.write_segments(&mut text, next_msn..window.end);
+    write_trailer(&mut text, stream, track, variant.span);
+    fragments.push(Fragment::new(text));
+    Document::from_fragments(fragments)
+}
+
+fn write_header(
+    text: &mut String,
+    definition: &StreamDefinition,
+    first_msn: u64,
+    first: Option<Entry>,
+) {
+    append!(
+        text,
+        "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:{}\n\
+         #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={},CAN-SKIP-UNTIL={}\n\
+         #EXT-X-PART-INF:PART-TARGET={}\n\
+         #EXT-X-MEDIA-SEQUENCE:{first_msn}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+        definition.target_duration_s,
+        Seconds(3 * definition.part_target_us()),
+        SKIP_BOUNDARY * u64::from(definition.target_duration_s),
+        Seconds(definition.part_target_us()),
+        first.map_or(0, |entry| entry.header.discontinuity_sequence),
+    );
+}
+
+fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span: Span) {
+    if stream.ended {
+        return text.push_str("#EXT-X-ENDLIST\n");
+    }
+    let hint = MediaFile::Part(stream.tracks[usize::from(track)].part_end());
+    append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"\n");
+    for (index, other) in stream.tracks.iter().enumerate() {
+        if let Some(last) = other
+            .last_position()
+            .filter(|_| index != usize::from(track))
+        {
+            append!(
+                text,
+                "#EXT-X-RENDITION-REPORT:URI=\"../{}/{}\",LAST-MSN={},LAST-PART={}\n",
+                stream.definition.tracks[index].name,
+                TrackFile::Playlist(span),
+                last.msn,
+                last.part,
+            );
+        }
+    }
+}
+
+struct SegmentWriter<'a> {
+    listing: &'a TrackListing,
+    /// The first segment of the full playlist.
+    first_msn: u64,
+    first_msn_with_parts: u64,
+}
+
+impl SegmentWriter<'_> {
+    /// Returns the text of all blocks but the first. None of their segments is the first of the
+    /// playlist or has parts, so the text is the same in every version of the playlist.
+    fn render_history(&self) -> Arc<Fragment> {
+        let history = &self.listing.history;
+        let join_blocks = || {
+            let blocks = history.blocks.iter().skip(1);
+            Fragment::join(
+                &blocks
+                    .map(|block| self.render_block(block))
+                    .collect::<Vec<_>>(),
+            )
+        };
+        history.fragment.get_or_init(join_blocks).clone()
+    }
+
+    fn render_block(&self, block: &Block) -> Arc<Fragment> {
+        let render_text = || {
+            let mut text = String::new();
+            self.write_segments(&mut text, block.msns());
+            text.shrink_to_fit();
+            Fragment::new(text)
+        };
+        block.fragment.get_or_init(render_text).clone()
+    }
+
+    fn write_segments(&self, text: &mut String, msns: Range<u64>) {
+        let previous_msn = (self.first_msn..msns.start).next_back();
+        let mut previous = previous_msn.and_then(|msn| self.listing.get_entry(msn));
+        for entry in msns.filter_map(|msn| self.listing.get_entry(msn)) {
+            self.write_segment(text, entry, previous);
+            previous = Some(entry);
+        }
+    }
+
+    fn write_segment(&self, text: &mut String, entry: Entry, previous: Option<Entry>) {
+        let (header, previous) = (entry.header, previous.map(|entry| entry.header));
+        for _ in previous.unwrap_or(header).discontinuity_sequence..header.discontinuity_sequence {
+            text.push_str("#EXT-X-DISCONTINUITY\n");
+        }
+        if let Some(init) = header.init
+            && previous.and_then(|previous| previous.init) != header.init
+        {
+            append!(text, "#EXT-X-MAP:URI=\"{}\"\n", MediaFile::Init(init));
+        }
+        // With a date on every segment, no player derives one by summing from a start that moves.
+        append!(text, "#EXT-X-PROGRAM-DATE-TIME:{}\n", Date(header.date_us));
+        if header.msn >= self.first_msn_with_parts {
+            self.write_parts(text, header.msn);
+        }
+        if entry.is_gap {
+            text.push_str("#EXT-X-GAP\n");
+        }
+        if entry.closed {
+            let duration = Seconds(entry.duration_us.into());
+            append!(
+                text,
+                "#EXTINF:{duration},\n{}\n",
+                MediaFile::Segment(header.msn)
+            );
+        }
+    }
+
+    fn write_parts(&self, text: &mut String, msn: u64) {
+        let Some(segment) = self.listing.get_recent_segment(msn) else {
+            return;
+        };
+        for (index, part) in segment.part_indices().zip(&segment.parts) {
+            append!(
+                text,
+                "#EXT-X-PART:DURATION={},URI=\"{}\"{}\n",
+                Seconds(part.duration_us.into()),
+                MediaFile::Part(index),
+                if part.independent {
+                    ",INDEPENDENT=YES"
+                } else {
+                    ""
+                },
+            );
+        }
+    }
+}
