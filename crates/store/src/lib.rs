@@ -1,1 +1,169 @@
-//! The `store` component of livetier.
+//! Append-only files of parts, addressed by checksum.
+//!
+//! A checksum names one byte string, so racing uploads cannot replace each other, and every read is
+//! verified. All methods that take or return bytes block on the disk. The file formats are
+//! described in `docs/origin.md`.
+
+mod format;
+mod garbage;
+mod index;
+mod writer;
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use format::{FileId, Location};
+pub use garbage::collect_checksums;
+use index::Index;
+use livetier_timeline::Checksum;
+use parking_lot::Mutex;
+use writer::Writer;
+
+/// Parts leave this much of the file system free, or 5% if that is less, for the replicated log.
+const MAX_RESERVED_BYTES: u64 = 256 << 20;
+
+/// The settings of a [`Store`].
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Whether a write returns only when its bytes are on stable storage.
+    pub sync: bool,
+    /// A write that would take the files past this size fails with [`ErrorKind::StorageFull`].
+    pub max_bytes: Option<u64>,
+    /// The size at which a file is sealed. Space is reclaimed in whole files.
+    pub file_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            sync: true,
+            max_bytes: None,
+            file_bytes: 64 << 20,
+        }
+    }
+}
+
+/// The size of a [`Store`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub part_count: usize,
+    pub file_count: usize,
+    /// The size of all data files, garbage included.
+    pub disk_bytes: u64,
+}
+
+/// A directory of parts. Only one `Store` may use a directory at a time.
+pub struct Store {
+    directory: PathBuf,
+    options: Options,
+    index: Mutex<Index>,
+    live_writer: Writer,
+    /// Has its own file, so that the fsync of a live part never includes bulk data.
+    bulk_writer: Writer,
+}
+
+impl Store {
+    /// Opens or creates `directory`. Torn and corrupt entries of unsealed files are dropped.
+    pub fn open(directory: &Path, options: Options) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let mut index = Index::default();
+        for file in format::list_files(directory)? {
+            index.add_file(file, fs::metadata(file.to_data_path(directory))?.len());
+            match format::load_entries(directory, file) {
+                Ok(entries) => index.insert_entries(&entries),
+                Err(error) => tracing::warn!(%file, %error, "skipping an unreadable part file"),
+            }
+        }
+        Ok(Self {
+            directory: directory.into(),
+            options,
+            index: Mutex::new(index),
+            live_writer: Writer::default(),
+            bulk_writer: Writer::default(),
+        })
+    }
+
+    /// Stores `bytes`, whose checksum must be `checksum`, unless an intact copy is stored already.
+    pub fn put(&self, checksum: Checksum, bytes: &[u8]) -> io::Result<()> {
+        let is_indexed = self.index.lock().renew_entry(checksum);
+        if is_indexed && matches!(self.get(checksum), Ok(Some(_))) {
+            return Ok(());
+        }
+        self.live_writer.append_parts(self, &[(checksum, bytes)])
+    }
+
+    /// Stores `parts` with one fsync, apart from the writes of [`Self::put`].
+    pub fn put_bulk(&self, parts: &[(Checksum, Bytes)]) -> io::Result<()> {
+        self.bulk_writer.append_parts(self, parts)
+    }
+
+    /// Returns the verified bytes with `checksum`, or `None` if they are not stored.
+    ///
+    /// A corrupt or unreadable copy returns an error once, and counts as not stored from then on.
+    pub fn get(&self, checksum: Checksum) -> io::Result<Option<Bytes>> {
+        loop {
+            let Some(location) = self.index.lock().find_location(checksum) else {
+                return Ok(None);
+            };
+            let result = match File::open(location.file.to_data_path(&self.directory)) {
+                // An error such as EMFILE says nothing about the copy.
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                file => file.and_then(|file| format::read_part(&file, checksum, location)),
+            };
+            // If the entry has changed, garbage collection moved or deleted it during the read.
+            if result.is_ok() || self.index.lock().remove_entry(checksum, location) {
+                return result.map(Some);
+            }
+        }
+    }
+
+    /// Whether a copy is indexed. It performs no I/O.
+    pub fn contains(&self, checksum: Checksum) -> bool {
+        self.index.lock().find_location(checksum).is_some()
+    }
+
+    /// Returns all checksums in the order of their bytes on the disk. It performs no I/O.
+    pub fn list_checksums(&self) -> Vec<Checksum> {
+        let mut entries: Vec<_> = self.index.lock().iter_entries().collect();
+        entries.sort_unstable_by_key(|&(_, Location { file, offset, .. })| (file, offset));
+        entries.into_iter().map(|(checksum, _)| checksum).collect()
+    }
+
+    /// Returns the current size. It performs no I/O.
+    pub fn get_usage(&self) -> Usage {
+        self.index.lock().get_usage()
+    }
+
+    fn check_space(&self, length: u64) -> io::Result<()> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
+        let reserved_bytes = MAX_RESERVED_BYTES.min(total_bytes / 20);
+        let message = match self.options.max_bytes {
+            Some(max_bytes) if self.get_usage().disk_bytes + length > max_bytes => {
+                format!("the part files have reached their limit of {max_bytes} bytes")
+            }
+            _ if free_bytes < reserved_bytes + length => {
+                format!("the disk is full: {free_bytes} bytes are free, {reserved_bytes} reserved")
+            }
+            _ => return Ok(()),
+        };
+        Err(io::Error::new(ErrorKind::StorageFull, message))
+    }
+
+    fn delete_file(&self, file: FileId) -> io::Result<()> {
+        let directory = &self.directory;
+        for path in [file.to_index_path(directory), file.to_data_path(directory)] {
+            match fs::remove_file(path) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        self.index.lock().remove_file(file);
+        Ok(())
+    }
+}

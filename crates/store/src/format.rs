@@ -1,0 +1,152 @@
+//! The formats of data files and of the index files that seal them.
+
+use std::{
+    fmt,
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use livetier_timeline::{Checksum, MAX_PART_BYTES};
+
+/// The size of the checksum and the length that precede each part.
+pub(crate) const HEADER_BYTES: usize = 20;
+
+/// The format version is in the file name, where no corrupt block can change it.
+const DATA_SUFFIX: &str = ".v1.parts";
+const INDEX_SUFFIX: &str = ".v1.index";
+const INDEX_ENTRY_BYTES: usize = HEADER_BYTES + 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct FileId(pub u64);
+
+/// Where a part's bytes are, after their header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Location {
+    pub file: FileId,
+    pub offset: u64,
+    pub length: u32,
+}
+
+pub(crate) type Entry = (Checksum, Location);
+
+impl FileId {
+    pub fn to_data_path(self, directory: &Path) -> PathBuf {
+        directory.join(format!("{self}{DATA_SUFFIX}"))
+    }
+
+    pub fn to_index_path(self, directory: &Path) -> PathBuf {
+        directory.join(format!("{self}{INDEX_SUFFIX}"))
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:012}", self.0)
+    }
+}
+
+/// Returns the data files of `directory`, oldest first.
+pub(crate) fn list_files(directory: &Path) -> io::Result<Vec<FileId>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if let Some(number) = name.strip_suffix(DATA_SUFFIX) {
+            files.extend(number.parse().map(FileId));
+        } else if name.ends_with(".parts") {
+            let message = format!("part file {name} does not have format version 1");
+            return Err(io::Error::new(ErrorKind::Unsupported, message));
+        }
+    }
+    files.sort_unstable();
+    Ok(files)
+}
+
+pub(crate) fn encode_header(checksum: Checksum, length: u32) -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_BYTES];
+    header[..16].copy_from_slice(&checksum.0);
+    header[16..].copy_from_slice(&length.to_le_bytes());
+    header
+}
+
+pub(crate) fn read_part(file: &File, checksum: Checksum, location: Location) -> io::Result<Bytes> {
+    let mut bytes = vec![0; location.length as usize];
+    file.read_exact_at(&mut bytes, location.offset)?;
+    if Checksum::compute(&bytes) != checksum {
+        let Location { file, offset, .. } = location;
+        let message = format!("part file {file} does not match {checksum} at offset {offset}");
+        return Err(io::Error::new(ErrorKind::InvalidData, message));
+    }
+    Ok(bytes.into())
+}
+
+/// Reads the index file of `file`. Without an intact one, it scans and seals the data file.
+pub(crate) fn load_entries(directory: &Path, file: FileId) -> io::Result<Vec<Entry>> {
+    let data = File::open(file.to_data_path(directory))?;
+    let data_bytes = data.metadata()?.len();
+    let encoded = fs::read(file.to_index_path(directory)).unwrap_or_default();
+    if let Some(mut entries) = decode_index(&encoded, file) {
+        entries.retain(|(_, location)| location.offset + u64::from(location.length) <= data_bytes);
+        return Ok(entries);
+    }
+    // After a process crash, bytes that are readable may still be only in the page cache.
+    data.sync_data()?;
+    let entries = scan_entries(&data, file);
+    write_index(directory, file, &entries);
+    Ok(entries)
+}
+
+/// An index file only saves a scan, so it is not synced and a failure is not an error.
+pub(crate) fn write_index(directory: &Path, file: FileId, entries: &[Entry]) {
+    let mut encoded = Vec::new();
+    for &(checksum, location) in entries {
+        encoded.extend(encode_header(checksum, location.length));
+        encoded.extend(location.offset.to_le_bytes());
+    }
+    encoded.extend(Checksum::compute(&encoded).0);
+    if let Err(error) = fs::write(file.to_index_path(directory), encoded) {
+        tracing::warn!(%file, %error, "cannot write the index of a part file");
+    }
+}
+
+fn decode_header(header: &[u8], file: FileId, offset: u64) -> Option<Entry> {
+    let (checksum, remainder) = header.split_first_chunk()?;
+    let length = u32::from_le_bytes(*remainder.first_chunk()?);
+    let location = Location {
+        file,
+        offset,
+        length,
+    };
+    (1..=MAX_PART_BYTES)
+        .contains(&length)
+        .then_some((Checksum(*checksum), location))
+}
+
+fn decode_index(encoded: &[u8], file: FileId) -> Option<Vec<Entry>> {
+    let (entries, checksum) = encoded.split_last_chunk()?;
+    if Checksum::compute(entries).0 != *checksum {
+        return None;
+    }
+    entries
+        .chunks(INDEX_ENTRY_BYTES)
+        .map(|entry| decode_header(entry, file, u64::from_le_bytes(*entry.last_chunk()?)))
+        .collect()
+}
+
+/// Returns the intact entries before the first invalid header.
+fn scan_entries(data: &File, file: FileId) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    let (mut header, mut offset) = ([0; HEADER_BYTES], 0);
+    while data.read_exact_at(&mut header, offset).is_ok()
+        && let Some((checksum, location)) =
+            decode_header(&header, file, offset + HEADER_BYTES as u64)
+    {
+        if read_part(data, checksum, location).is_ok() {
+            entries.push((checksum, location));
+        }
+        offset = location.offset + u64::from(location.length);
+    }
+    entries
+}

@@ -1,0 +1,137 @@
+//! Appends parts to a file. Concurrent writes share one fsync.
+
+use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
+
+use livetier_timeline::Checksum;
+use parking_lot::Mutex;
+
+use crate::{
+    Store,
+    format::{self, Entry, FileId, HEADER_BYTES, Location},
+    index::WriteLease,
+};
+
+#[derive(Default)]
+pub(crate) struct Writer {
+    current: Mutex<Option<Arc<OpenFile>>>,
+}
+
+struct OpenFile {
+    id: FileId,
+    file: File,
+    written: Mutex<Written>,
+    /// The number of durable entries. It is `None` after a failed fsync: the kernel has then dropped
+    /// the dirty pages, and a later fsync would succeed without writing them.
+    synced_count: Mutex<Option<usize>>,
+    _lease: WriteLease,
+}
+
+#[derive(Default)]
+struct Written {
+    entries: Vec<Entry>,
+    length: u64,
+}
+
+impl Writer {
+    /// Writes `parts`, and indexes them once they are durable.
+    pub fn append_parts(
+        &self,
+        store: &Store,
+        parts: &[(Checksum, impl AsRef<[u8]>)],
+    ) -> io::Result<()> {
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let lengths = parts
+            .iter()
+            .map(|(_, bytes)| HEADER_BYTES + bytes.as_ref().len());
+        let length = lengths.sum::<usize>() as u64;
+        store.check_space(length)?;
+
+        let mut current = self.current.lock();
+        let file = current.take().map_or_else(|| OpenFile::create(store), Ok)?;
+        store.index.lock().grow_file(file.id, length);
+        let entries = file.write_parts(parts)?;
+        let is_full = file.written.lock().length >= store.options.file_bytes;
+        *current = (!is_full).then(|| file.clone());
+        drop(current);
+
+        let result = if is_full {
+            file.seal(store)
+        } else {
+            file.sync_entries(store)
+        };
+        match result {
+            Ok(()) => store.index.lock().insert_entries(&entries),
+            Err(_) => drop(self.current.lock().take_if(|current| current.id == file.id)),
+        }
+        result
+    }
+
+    /// Seals the current file if it is mostly garbage, so that its space can be reclaimed.
+    pub fn seal_sparse_file(&self, store: &Store) -> io::Result<()> {
+        let is_sparse = |file: &mut Arc<OpenFile>| store.index.lock().is_file_sparse(file.id);
+        let file = self.current.lock().take_if(is_sparse);
+        file.map_or(Ok(()), |file| file.seal(store))
+    }
+}
+
+impl OpenFile {
+    fn create(store: &Store) -> io::Result<Arc<Self>> {
+        let (id, lease) = store.index.lock().allocate_file();
+        let file = File::create_new(id.to_data_path(&store.directory))?;
+        // An index file that outlived an earlier data file of this number must not seal this one.
+        File::create(id.to_index_path(&store.directory))?;
+        if store.options.sync {
+            File::open(&store.directory)?.sync_all()?;
+        }
+        Ok(Arc::new(Self {
+            id,
+            file,
+            written: Mutex::default(),
+            synced_count: Mutex::new(Some(0)),
+            _lease: lease,
+        }))
+    }
+
+    fn write_parts(&self, parts: &[(Checksum, impl AsRef<[u8]>)]) -> io::Result<Vec<Entry>> {
+        let mut written = self.written.lock();
+        let first_index = written.entries.len();
+        for (checksum, bytes) in parts {
+            let location = Location {
+                file: self.id,
+                offset: written.length + HEADER_BYTES as u64,
+                length: u32::try_from(bytes.as_ref().len()).map_err(io::Error::other)?,
+            };
+            let header = format::encode_header(*checksum, location.length);
+            self.file.write_all_at(&header, written.length)?;
+            self.file.write_all_at(bytes.as_ref(), location.offset)?;
+            written.length = location.offset + u64::from(location.length);
+            written.entries.push((*checksum, location));
+        }
+        Ok(written.entries[first_index..].to_vec())
+    }
+
+    /// Makes all entries that were written before this call durable.
+    fn sync_entries(&self, store: &Store) -> io::Result<()> {
+        if !store.options.sync {
+            return Ok(());
+        }
+        let required_count = self.written.lock().entries.len();
+        let mut synced_count = self.synced_count.lock();
+        let create_error = || io::Error::other(format!("an fsync of part file {} failed", self.id));
+        if synced_count.ok_or_else(create_error)? < required_count {
+            let written_count = self.written.lock().entries.len();
+            *synced_count = None;
+            self.file.sync_data()?;
+            *synced_count = Some(written_count);
+        }
+        Ok(())
+    }
+
+    fn seal(&self, store: &Store) -> io::Result<()> {
+        self.sync_entries(store)?;
+        format::write_index(&store.directory, self.id, &self.written.lock().entries);
+        Ok(())
+    }
+}

@@ -1,0 +1,202 @@
+//! The store's behaviour across restarts, corruption and garbage collection.
+
+use std::{
+    collections::HashSet,
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
+
+use livetier_store::{Options, Store};
+use livetier_timeline::Checksum;
+use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
+use tempfile::tempdir;
+
+const PART_BYTES: usize = 1000;
+/// Four parts fill a file.
+const OPTIONS: Options = Options {
+    sync: false,
+    max_bytes: None,
+    file_bytes: 4000,
+};
+
+fn compute_checksum(seed: u8) -> Checksum {
+    Checksum::compute(&[seed; PART_BYTES])
+}
+
+fn put_part(store: &Store, seed: u8) -> std::io::Result<()> {
+    store.put(compute_checksum(seed), &[seed; PART_BYTES])
+}
+
+fn create_store(directory: &Path, part_count: u8) -> Store {
+    let store = Store::open(directory, OPTIONS).unwrap();
+    (0..part_count).for_each(|seed| put_part(&store, seed).unwrap());
+    store
+}
+
+fn assert_stored(store: &Store, seeds: impl IntoIterator<Item = u8>) {
+    for seed in seeds {
+        let bytes = store.get(compute_checksum(seed)).unwrap();
+        assert_eq!(
+            bytes.as_deref(),
+            Some(&[seed; PART_BYTES][..]),
+            "seed {seed}"
+        );
+    }
+}
+
+fn list_paths(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
+    paths.sort();
+    paths
+}
+
+fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+fn run_collections(store: &Store, count: usize, live_seeds: &[u8]) {
+    for _ in 0..count {
+        store
+            .collect_garbage(|| live_seeds.iter().copied().map(compute_checksum).collect())
+            .unwrap();
+    }
+}
+
+#[test]
+fn concurrent_synced_writes_survive_reopening() {
+    let directory = tempdir().unwrap();
+    let store = Store::open(
+        directory.path(),
+        Options {
+            sync: true,
+            ..OPTIONS
+        },
+    )
+    .unwrap();
+    std::thread::scope(|scope| {
+        for seed in 0..30 {
+            let store = &store;
+            scope.spawn(move || put_part(store, seed).unwrap());
+        }
+    });
+    assert_stored(&store, 0..30);
+    assert_stored(&create_store(directory.path(), 0), 0..30);
+}
+
+#[test]
+fn repeated_write_uses_no_space() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 2);
+    let usage = store.get_usage();
+    put_part(&store, 1).unwrap();
+    assert_eq!(store.get_usage(), usage);
+}
+
+#[test]
+fn torn_write_is_dropped_on_opening() {
+    let directory = tempdir().unwrap();
+    create_store(directory.path(), 3);
+    edit_file(&list_paths(directory.path())[1], |bytes| {
+        bytes[2500..].fill(0)
+    });
+    let store = create_store(directory.path(), 0);
+    assert_stored(&store, 0..2);
+    assert!(!store.contains(compute_checksum(2)));
+}
+
+#[test]
+fn corrupt_copy_is_reported_once_and_can_be_replaced() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 2);
+    edit_file(&list_paths(directory.path())[1], |bytes| bytes.fill(9));
+    assert_eq!(
+        store.get(compute_checksum(0)).unwrap_err().kind(),
+        ErrorKind::InvalidData
+    );
+    assert_eq!(store.get(compute_checksum(0)).unwrap(), None);
+    (0..2).for_each(|seed| put_part(&store, seed).unwrap());
+    assert_stored(&store, 0..2);
+}
+
+#[test]
+fn collection_deletes_empty_files_and_compacts_sparse_files() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 14);
+    let live_seeds = [4, 8, 9, 10, 11];
+    run_collections(&store, 6, &live_seeds);
+    assert_eq!(store.get_usage().disk_bytes, 5 * 1020);
+    let reopened = create_store(directory.path(), 0);
+    assert_eq!(reopened.get_usage(), store.get_usage());
+    assert_stored(&reopened, live_seeds);
+}
+
+#[test]
+fn part_that_is_written_again_during_a_collection_is_kept() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 4);
+    run_collections(&store, 1, &[]);
+    let list_live = || {
+        put_part(&store, 2).unwrap();
+        HashSet::new()
+    };
+    store.collect_garbage(list_live).unwrap();
+    assert_eq!(store.list_checksums(), [compute_checksum(2)]);
+    assert_stored(&store, [2]);
+}
+
+#[test]
+fn full_store_rejects_writes_until_space_is_reclaimed() {
+    let directory = tempdir().unwrap();
+    let store = Store::open(
+        directory.path(),
+        Options {
+            max_bytes: Some(2500),
+            ..OPTIONS
+        },
+    )
+    .unwrap();
+    (0..2).for_each(|seed| put_part(&store, seed).unwrap());
+    assert_eq!(
+        put_part(&store, 2).unwrap_err().kind(),
+        ErrorKind::StorageFull
+    );
+    assert_stored(&store, 0..2);
+    run_collections(&store, 3, &[]);
+    put_part(&store, 2).unwrap();
+}
+
+#[test]
+fn unknown_format_version_is_rejected() {
+    let directory = tempdir().unwrap();
+    fs::write(directory.path().join("000000000000.v2.parts"), b"").unwrap();
+    let error = Store::open(directory.path(), OPTIONS).err().unwrap();
+    assert_eq!(error.kind(), ErrorKind::Unsupported);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn damaged_file_never_yields_other_bytes(file: Index, offset: Index, garbage: Vec<u8>) {
+        let directory = tempdir().unwrap();
+        create_store(directory.path(), 7);
+        edit_file(file.get::<PathBuf>(&list_paths(directory.path())), |bytes| {
+            bytes.truncate(offset.index(bytes.len() + 1));
+            bytes.extend(garbage);
+        });
+        let store = create_store(directory.path(), 0);
+        for seed in 0..7 {
+            if let Ok(Some(bytes)) = store.get(compute_checksum(seed)) {
+                prop_assert_eq!(&bytes[..], [seed; PART_BYTES]);
+            }
+            put_part(&store, seed).unwrap();
+        }
+        assert_stored(&store, 0..7);
+    }
+}
