@@ -28,9 +28,11 @@ pub enum Command {
         upload: PartUpload,
     },
     /// A request that repeats a recent `request_id` has no further effect, even after later parts.
+    /// A `writer` becomes the only one that may add parts, until the next discontinuity.
     Discontinuity {
         stream: String,
         request_id: Option<u64>,
+        writer: Option<String>,
     },
     EndStream {
         stream: String,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use livetier_timeline::{Epoch, Record, Stream, Timeline, Track, TrackChange, TrackId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Conflict, Outcome, Rejection, get_next_position};
+use crate::{Conflict, Outcome, Rejection, WriterLease, get_next_position};
 
 /// Applies records to the timeline and collects them for the feed.
 pub(crate) struct Recorder<'a> {
@@ -31,6 +31,7 @@ pub(crate) struct StreamState {
     pub discontinuity_pending: bool,
     /// Recent discontinuity request identifiers, each with the `next_msn` that it was given.
     pub discontinuity_requests: VecDeque<(u64, u64)>,
+    pub lease: WriterLease,
     /// The time of the last part, or of the stream's end.
     pub updated_at_ms: u64,
     pub tracks: Vec<TrackState>,

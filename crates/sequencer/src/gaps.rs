@@ -1,6 +1,8 @@
 //! Keeps tracks aligned when an encoder restarts or one of its tracks goes silent.
 
-use livetier_timeline::{Segment, SegmentHeader, Track, TrackChange, TrackId, TrackKind};
+use livetier_timeline::{
+    Segment, SegmentHeader, Track, TrackChange, TrackId, TrackKind, validate_name,
+};
 
 use crate::{Outcome, Rejection, editor::StreamEditor, get_next_position};
 
@@ -10,7 +12,12 @@ const MIN_SILENCE_MS: u64 = 6000;
 const MAX_DISCONTINUITY_REQUESTS: usize = 16;
 
 impl StreamEditor<'_> {
-    pub fn insert_discontinuity(&mut self, request_id: Option<u64>) -> Result<Outcome, Rejection> {
+    pub fn insert_discontinuity(
+        &mut self,
+        request_id: Option<u64>,
+        writer: Option<&str>,
+    ) -> Result<Outcome, Rejection> {
+        writer.map_or(Ok(()), |writer| validate_name("writer", writer))?;
         self.check_not_ended(TrackId(0))?;
         let mut requests = self.state.discontinuity_requests.iter();
         if let Some(&(_, next_msn)) = requests.find(|(id, _)| Some(*id) == request_id) {
@@ -31,6 +38,8 @@ impl StreamEditor<'_> {
             self.get_state_mut(track).silence_ms = 0;
         }
         self.state.discontinuity_pending = true;
+        self.state.lease.writer = writer.map(String::from);
+        self.state.lease.writer_term += 1;
         let requests = &mut self.state.discontinuity_requests;
         requests.extend(request_id.map(|id| (id, next_msn)));
         if requests.len() > MAX_DISCONTINUITY_REQUESTS {

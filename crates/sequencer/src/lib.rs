@@ -35,7 +35,22 @@ pub struct Sequencer {
     clock_ms: u64,
 }
 
+/// Lets redundant encoders agree on one writer for all tracks of a stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterLease {
+    /// The writer that the latest discontinuity named. Parts from other writers are rejected.
+    pub writer: Option<String>,
+    /// The number of discontinuity requests so far. Contenders derive their `request_id` from it,
+    /// so that only the first of their requests takes effect.
+    pub writer_term: u64,
+}
+
 impl Sequencer {
+    /// Returns the lease of the stream `epoch`.
+    pub fn get_writer_lease(&self, epoch: Epoch) -> Option<&WriterLease> {
+        Some(&self.streams.get(&epoch)?.lease)
+    }
+
     /// The timeline after all commands so far.
     pub fn timeline(&self) -> &Timeline {
         &self.timeline
@@ -67,9 +82,13 @@ impl Sequencer {
                 track,
                 upload,
             } => self.edit_stream(stream, records)?.put_part(track, upload),
-            Command::Discontinuity { stream, request_id } => self
+            Command::Discontinuity {
+                stream,
+                request_id,
+                writer,
+            } => self
                 .edit_stream(stream, records)?
-                .insert_discontinuity(*request_id),
+                .insert_discontinuity(*request_id, writer.as_deref()),
             Command::EndStream { stream } => Ok(self.edit_stream(stream, records)?.end_stream()),
             Command::DeleteStream { stream } => self.delete_stream(stream, records),
             Command::Steer(update) => {

@@ -71,6 +71,15 @@ impl StreamEditor<'_> {
             return Ok(Outcome::PartDuplicate(key));
         }
         self.check_not_ended(track)?;
+        if self
+            .state
+            .lease
+            .writer
+            .as_ref()
+            .is_some_and(|writer| *writer != upload.writer)
+        {
+            return Err(self.create_rejection(track, Conflict::OtherWriter));
+        }
         let part_target_us = self.stream().definition.part_target_us();
         validate_size(
             "duration_us, which part_target_s limits,",

@@ -89,6 +89,7 @@ impl Fixture {
         self.apply_command(Command::Discontinuity {
             stream: STREAM.into(),
             request_id,
+            writer: None,
         })
         .unwrap()
     }
@@ -131,6 +132,39 @@ fn create_conflict(conflict: Conflict, msn: u64, part: u32) -> Result<Outcome, R
         conflict,
         next: Position { msn, part },
     })
+}
+
+#[test]
+fn first_contender_takes_the_lease_and_fences_other_writers() {
+    let mut fixture = Fixture::new();
+    fixture.publish_segments(&[0, 1], 0..1);
+    for writer in ["b", "a"] {
+        let command = Command::Discontinuity {
+            stream: STREAM.into(),
+            request_id: Some(7),
+            writer: Some(writer.into()),
+        };
+        assert_eq!(
+            fixture.apply_command(command),
+            Ok(Outcome::Discontinuity { next_msn: 1 })
+        );
+    }
+    let result = fixture.put_part(0, 1, 0);
+    assert!(matches!(
+        result,
+        Err(Rejection::Conflict {
+            conflict: Conflict::OtherWriter,
+            ..
+        })
+    ));
+    let upload = PartUpload {
+        writer: "b".into(),
+        ..create_upload(1, 0)
+    };
+    fixture.put_upload(0, upload).unwrap();
+
+    fixture.insert_discontinuity(None);
+    fixture.put_part(0, 2, 0).unwrap();
 }
 
 #[test]
