@@ -120,9 +120,10 @@ struct FileHeader {
     version: u32,
 }
 
-/// The hash of a body in the record: XXH3 with 64 bits and the default seed.
+/// The hash of a body in the record: CRC-64/NVME, so that the hash of a segment can be computed
+/// from the hashes and lengths of its parts.
 pub fn compute_hash(bytes: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(bytes)
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
 }
 
 /// Reads the clock of the record and of payload headers.
