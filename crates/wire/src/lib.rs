@@ -1,1 +1,53 @@
-//! The `wire` component of livetier.
+//! The protocol between tiers: HTTP/2 over mutual TLS. `docs/relay.md` lists its requests.
+//!
+//! An origin or a shield implements [`Source`] and passes it to a [`Server`]. A shield or an edge
+//! reaches a server through [`client::Connection`].
+
+mod backlog;
+mod batcher;
+pub mod client;
+mod fetch;
+mod framing;
+mod load;
+mod message;
+mod server;
+mod session;
+mod source;
+
+pub use backlog::Backlog;
+pub use batcher::Batcher;
+pub use fetch::{FetchError, FetchRequest, PartBody, PartHeader, Priority};
+pub use load::{LoadEntry, LoadReport, MAX_LOAD_REPORT_BYTES};
+pub use message::{
+    ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer, ProbeError,
+};
+pub use server::Server;
+pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
+
+/// The protocol version. Nodes with different versions refuse each other's requests.
+pub const PROTOCOL_VERSION: &str = "1";
+
+const VERSION_HEADER: &str = "livetier-protocol";
+const CHECKSUM_HEADER: &str = "livetier-checksum";
+
+/// The reason for which a request or a connection failed.
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Http2(#[from] h2::Error),
+    #[error(transparent)]
+    Http(#[from] http::Error),
+    #[error("invalid message: {0}")]
+    Encoding(String),
+    #[error("status {status}: {message}")]
+    Status {
+        status: http::StatusCode,
+        message: String,
+    },
+    #[error("the response has no valid {0} header")]
+    MissingHeader(&'static str),
+    #[error("the stream was closed")]
+    Closed,
+}

@@ -1,0 +1,167 @@
+//! The request and the response of a fetch.
+
+use std::{fmt, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use http::Uri;
+use livetier_timeline::{Checksum, Part, PartKey, TrackId};
+use serde::{Deserialize, Serialize};
+
+/// The order in which requests are served under overload, most important first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    /// The live tail. Never shed.
+    Live,
+    /// Recent parts, for a viewer who joins.
+    Join,
+    /// The remainder of the window.
+    Rewind,
+}
+
+/// Asks for one part. The source holds the request until the part is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FetchRequest {
+    pub key: PartKey,
+    /// The number of leading bytes that the requester already has.
+    pub offset: u32,
+    pub priority: Priority,
+}
+
+/// The length and the checksum of a whole part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartHeader {
+    pub length: u32,
+    pub checksum: Checksum,
+}
+
+/// A source's answer to a fetch.
+pub struct PartBody {
+    pub header: PartHeader,
+    /// The whole part from byte 0; the server skips the request's offset. An error, or an end
+    /// before `header.length`, resets the response.
+    pub chunks: BoxStream<'static, Result<Bytes, FetchError>>,
+    /// Dropped when the requester has received the last byte, or when the transfer fails.
+    pub delivery_guard: Option<Box<dyn Send>>,
+}
+
+/// The reason for which a source does not supply a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FetchError {
+    /// Status 410.
+    #[error("the part has left the window, or its stream was deleted or ended before it")]
+    Gone,
+    /// Status 503.
+    #[error("the part is unavailable; retry after {retry_after:?}")]
+    Unavailable { retry_after: Duration },
+}
+
+impl Priority {
+    /// The name in URLs and metric labels.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Live => "live",
+            Self::Join => "join",
+            Self::Rewind => "rewind",
+        }
+    }
+}
+
+impl FetchRequest {
+    pub(crate) fn parse_uri(uri: &Uri) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Query {
+            offset: u32,
+            priority: Priority,
+        }
+
+        let mut fields = uri.path().strip_prefix("/v1/parts/")?.splitn(3, '/');
+        let key = PartKey {
+            epoch: fields.next()?.parse().ok()?,
+            track: TrackId(fields.next()?.parse().ok()?),
+            index: fields.next()?.parse().ok()?,
+        };
+        let Query { offset, priority } = serde_urlencoded::from_str(uri.query()?).ok()?;
+        Some(Self {
+            key,
+            offset,
+            priority,
+        })
+    }
+}
+
+/// Formats the request's path and query.
+impl fmt::Display for FetchRequest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            key,
+            offset,
+            priority,
+        } = self;
+        let priority = priority.as_str();
+        write!(
+            formatter,
+            "/v1/parts/{key}?offset={offset}&priority={priority}"
+        )
+    }
+}
+
+impl From<&Part> for PartHeader {
+    fn from(part: &Part) -> Self {
+        Self {
+            length: part.length,
+            checksum: part.checksum,
+        }
+    }
+}
+
+impl PartBody {
+    /// Wraps a part that is complete in memory.
+    pub fn from_bytes(header: impl Into<PartHeader>, bytes: Bytes) -> Self {
+        Self {
+            header: header.into(),
+            chunks: stream::iter([Ok(bytes)]).boxed(),
+            delivery_guard: None,
+        }
+    }
+}
+
+impl FetchError {
+    /// [`Self::Unavailable`] with the shortest delay that `Retry-After` can express.
+    pub const UNAVAILABLE: Self = Self::Unavailable {
+        retry_after: Duration::from_secs(1),
+    };
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_timeline::Epoch;
+    use proptest::{prelude::*, sample::select, test_runner::RngSeed};
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn request_round_trips_through_its_uri(
+            epoch: u64, track: u8, index: u64, offset: u32,
+            priority in select(vec![Priority::Live, Priority::Join, Priority::Rewind]),
+        ) {
+            let key = PartKey { epoch: Epoch(epoch), track: TrackId(track), index };
+            let request = FetchRequest { key, offset, priority };
+            let uri = request.to_string().parse().unwrap();
+            prop_assert_eq!(FetchRequest::parse_uri(&uri), Some(request));
+        }
+
+        #[test]
+        fn path_with_a_fourth_field_is_rejected(fields in "([0-9a-z]{0,20}/){3}[0-9a-z]{0,20}") {
+            let uri = format!("/v1/parts/{fields}?offset=0&priority=live").parse().unwrap();
+            prop_assert_eq!(FetchRequest::parse_uri(&uri), None);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The messages of feeds, probes and history requests.
+
+use livetier_timeline::{Epoch, Record, Timeline, TrackId};
+use serde::{Deserialize, Serialize};
+
+use crate::{LoadEntry, LoadReport};
+
+/// A random number chosen when the origins form a cluster. Sequences of different clusters are
+/// unrelated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+/// A prefix of one cluster's records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub cluster: ClusterId,
+    /// The sequence of the last record of the prefix.
+    pub sequence: u64,
+}
+
+/// The result of a probe: a prefix with every record that was committed before the probe arrived.
+pub type Commit = Result<Cursor, ProbeError>;
+
+/// The reason for which a source cannot tell what is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ProbeError {
+    /// The origin reaches no leader. During an election every path gives this answer.
+    #[error("the origin reaches no leader")]
+    NoLeader,
+    /// The shield reaches no origin.
+    #[error("the shield reaches no origin")]
+    NoPath,
+}
+
+/// One message of a feed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FeedMessage {
+    /// The result of [`Timeline::to_tail`], for a follower whose cursor is outside the backlog.
+    Tail {
+        cluster: ClusterId,
+        timeline: Box<Timeline>,
+    },
+    /// The records that directly follow `after`.
+    Records { after: Cursor, records: Vec<Record> },
+}
+
+/// Asks what is committed now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub id: u64,
+    /// A viewer waits for the answer, so a shield does not defer it to its next periodic probe.
+    pub urgent: bool,
+    pub load: Option<LoadReport>,
+}
+
+/// The answer to the [`Probe`] with the same `id`. Answers can arrive in any order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeAnswer {
+    pub id: u64,
+    pub commit: Commit,
+    /// The time between the probe's arrival and this answer. The remainder is the link's delay.
+    pub held_us: u32,
+    pub load_table: Option<Vec<LoadEntry>>,
+}
+
+/// Asks for the segments of one track that end just before `before_msn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryRequest {
+    pub epoch: Epoch,
+    pub track: TrackId,
+    pub before_msn: u64,
+}

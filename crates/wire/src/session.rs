@@ -1,0 +1,239 @@
+//! The handlers of one caller's requests.
+
+use std::{future::poll_fn, sync::Arc, time::Instant};
+
+use bytes::{Buf, Bytes};
+use futures::{StreamExt, stream::FuturesUnordered};
+use h2::{Reason, RecvStream, SendStream, server::SendResponse};
+use http::{Request, Response, StatusCode, header};
+use livetier_timeline::Segment;
+
+use crate::{
+    Batcher, CHECKSUM_HEADER, Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest,
+    MAX_LOAD_REPORT_BYTES, PROTOCOL_VERSION, PartBody, Probe, ProbeAnswer, Server, Source, Tier,
+    VERSION_HEADER, WireError,
+    framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
+};
+
+/// About 160 kB for the reference stream.
+const HISTORY_PAGE_SEGMENTS: usize = 1024;
+const MAX_PENDING_PROBES: usize = 1024;
+
+type Responder = SendResponse<Bytes>;
+
+pub(crate) struct Session<S> {
+    pub(crate) server: Arc<Server<S>>,
+    pub(crate) caller: Caller,
+    /// One run is one HTTP/2 ping, which follows all data written before it. `false` is a failure.
+    pub(crate) pings: Batcher<bool>,
+}
+
+impl<S: Source> Session<S> {
+    pub(crate) async fn handle_request(
+        &self,
+        request: Request<RecvStream>,
+        mut responder: Responder,
+    ) -> Result<(), WireError> {
+        let (head, body) = request.into_parts();
+        let version = head.headers.get(VERSION_HEADER);
+        if version.is_none_or(|version| version != PROTOCOL_VERSION) {
+            let message = format!(
+                "expected protocol version {PROTOCOL_VERSION}, but the request has {version:?}"
+            );
+            return send_refusal(&mut responder, StatusCode::UPGRADE_REQUIRED, message);
+        }
+        if S::TIER == Tier::Origin && self.caller.role != CallerRole::Shield {
+            let message = format!(
+                "{} is not a shield, so it may not read from an origin",
+                self.caller.name
+            );
+            return send_refusal(&mut responder, StatusCode::FORBIDDEN, message);
+        }
+        let shutdown = &self.server.shutdown;
+        match head.uri.path() {
+            "/v1/feed" => shutdown
+                .run_until_cancelled(self.serve_feed(body, responder))
+                .await
+                .unwrap_or(Ok(())),
+            "/v1/probes" => shutdown
+                .run_until_cancelled(self.serve_probes(body, responder))
+                .await
+                .unwrap_or(Ok(())),
+            "/v1/history" => self.serve_history(body, responder).await,
+            _ => match FetchRequest::parse_uri(&head.uri) {
+                Some(request) => self.serve_fetch(request, responder).await,
+                None => send_refusal(
+                    &mut responder,
+                    StatusCode::BAD_REQUEST,
+                    format!("invalid request URI {}", head.uri),
+                ),
+            },
+        }
+    }
+
+    async fn serve_feed(
+        &self,
+        body: RecvStream,
+        mut responder: Responder,
+    ) -> Result<(), WireError> {
+        let mut cursor: Option<Cursor> = MessageReader::new(body, MAX_REQUEST_BYTES)
+            .read_message()
+            .await?;
+        let mut stream = responder.send_response(Response::new(()), false)?;
+        let source = &self.server.source;
+        let mut changes = source.backlog().watch_records();
+        loop {
+            let message = source.read_timeline(|cluster, timeline| {
+                source
+                    .backlog()
+                    .get_feed_message(cluster, timeline, &mut cursor)
+            });
+            match message.flatten() {
+                Some(message) => send_bytes(&mut stream, encode_message(&message)?, false).await?,
+                None => run_until_reset(&mut stream, changes.changed())
+                    .await?
+                    .map_err(|_| WireError::Closed)?,
+            }
+        }
+    }
+
+    async fn serve_probes(
+        &self,
+        body: RecvStream,
+        mut responder: Responder,
+    ) -> Result<(), WireError> {
+        let mut probes = MessageReader::new(body, MAX_REQUEST_BYTES);
+        let mut stream = responder.send_response(Response::new(()), false)?;
+        let mut answers = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                probe = probes.read_message(), if answers.len() < MAX_PENDING_PROBES => {
+                    answers.push(self.answer_probe(probe?));
+                }
+                Some(answer) = answers.next() => {
+                    send_bytes(&mut stream, encode_message(&answer)?, false).await?;
+                }
+            }
+        }
+    }
+
+    async fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
+        let arrived_at = Instant::now();
+        let load_table = probe
+            .load
+            .filter(|report| report.payload.len() <= MAX_LOAD_REPORT_BYTES)
+            .and_then(|report| {
+                self.server
+                    .loads
+                    .lock()
+                    .exchange_report(&self.caller.name, report, arrived_at)
+            });
+        let commit = self
+            .server
+            .source
+            .probe_commit(&self.caller, probe.urgent)
+            .await;
+        let held_us = arrived_at
+            .elapsed()
+            .as_micros()
+            .try_into()
+            .unwrap_or(u32::MAX);
+        ProbeAnswer {
+            id: probe.id,
+            commit,
+            held_us,
+            load_table,
+        }
+    }
+
+    async fn serve_history(
+        &self,
+        body: RecvStream,
+        mut responder: Responder,
+    ) -> Result<(), WireError> {
+        let request: HistoryRequest = MessageReader::new(body, MAX_REQUEST_BYTES)
+            .read_message()
+            .await?;
+        let page = self.server.source.read_timeline(|_, timeline| {
+            let track = timeline.get_track(request.epoch, request.track)?;
+            Some(track.get_history(request.before_msn, HISTORY_PAGE_SEGMENTS))
+        });
+        let page: Vec<Segment> = page.flatten().unwrap_or_default();
+        let mut stream = responder.send_response(Response::new(()), false)?;
+        send_bytes(&mut stream, encode_message(&page)?, true).await
+    }
+
+    async fn serve_fetch(
+        &self,
+        request: FetchRequest,
+        mut responder: Responder,
+    ) -> Result<(), WireError> {
+        let result = tokio::select! {
+            biased;
+            _ = poll_fn(|context| responder.poll_reset(context)) => return Ok(()),
+            result = self.server.source.fetch_part(&self.caller, request) => result,
+            () = self.server.shutdown.cancelled() => Err(FetchError::UNAVAILABLE),
+        };
+        let mut body = match result {
+            Ok(body) => body,
+            Err(error) => return send_fetch_error(&mut responder, error),
+        };
+        let (offset, length) = (request.offset, body.header.length);
+        if offset >= length {
+            let message = format!("offset {offset} is not below the part's length {length}");
+            return send_refusal(&mut responder, StatusCode::RANGE_NOT_SATISFIABLE, message);
+        }
+        let response = Response::builder()
+            .header(header::CONTENT_LENGTH, length - offset)
+            .header(CHECKSUM_HEADER, body.header.checksum.to_string())
+            .body(())?;
+        let mut stream = responder.send_response(response, false)?;
+        send_part(&mut stream, &mut body, offset as usize)
+            .await
+            .inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))?;
+        if body.delivery_guard.is_some() {
+            self.pings.join_next_run().await;
+        }
+        Ok(())
+    }
+}
+
+async fn send_part(
+    stream: &mut SendStream<Bytes>,
+    body: &mut PartBody,
+    offset: usize,
+) -> Result<(), WireError> {
+    let (mut position, length) = (0, body.header.length as usize);
+    while position < length {
+        let Some(Ok(mut chunk)) = run_until_reset(stream, body.chunks.next()).await? else {
+            return Err(WireError::Closed);
+        };
+        let skipped_count = offset.saturating_sub(position).min(chunk.len());
+        position += chunk.len();
+        chunk.advance(skipped_count);
+        send_bytes(stream, chunk, position == length).await?;
+    }
+    Ok(())
+}
+
+fn send_fetch_error(responder: &mut Responder, error: FetchError) -> Result<(), WireError> {
+    let response = match error {
+        FetchError::Gone => Response::builder().status(StatusCode::GONE),
+        FetchError::Unavailable { retry_after } => Response::builder()
+            .status(StatusCode::SERVICE_UNAVAILABLE)
+            .header(header::RETRY_AFTER, retry_after.as_secs().max(1)),
+    };
+    responder.send_response(response.body(())?, true)?;
+    Ok(())
+}
+
+fn send_refusal(
+    responder: &mut Responder,
+    status: StatusCode,
+    message: String,
+) -> Result<(), WireError> {
+    let response = Response::builder().status(status).body(())?;
+    Ok(responder
+        .send_response(response, false)?
+        .send_data(message.into(), true)?)
+}

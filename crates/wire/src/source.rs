@@ -1,0 +1,72 @@
+//! What a server needs from the origin or shield behind it.
+
+use std::{pin::pin, sync::Arc};
+
+use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
+
+use crate::{Backlog, ClusterId, Commit, FetchError, FetchRequest, PartBody};
+
+/// An origin or a shield, as the next tier sees it. The server drops a returned future when the
+/// requester cancels.
+pub trait Source: Send + Sync + 'static {
+    /// Decides which callers the server admits.
+    const TIER: Tier;
+
+    /// The recent records. Append each record after it is visible through `read_timeline`.
+    fn backlog(&self) -> &Backlog;
+
+    /// Calls `read` with the committed timeline. Returns `None` while there is no such timeline.
+    fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T>;
+
+    /// Returns a cursor that covers every record committed before this call. Origins implement it
+    /// with a linearizable read behind a [`crate::Batcher`], and ignore both parameters.
+    fn probe_commit(&self, caller: &Caller, urgent: bool) -> impl Future<Output = Commit> + Send;
+
+    /// Supplies a part, after waiting for as long as it is not committed: see [`wait_for_record`].
+    fn fetch_part(
+        &self,
+        caller: &Caller,
+        request: FetchRequest,
+    ) -> impl Future<Output = Result<PartBody, FetchError>> + Send;
+}
+
+/// The tier of a [`Source`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tier {
+    /// Admits shields only.
+    Origin,
+    /// Admits shields and edges.
+    Shield,
+}
+
+/// The node at the other end of a connection, according to its certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Caller {
+    pub name: Arc<str>,
+    pub role: CallerRole,
+}
+
+/// The roles that send requests in this protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallerRole {
+    Shield,
+    Edge,
+}
+
+/// Waits, without a timeout, until `source` has the record of `key`. An unknown stream is waited
+/// for too, because `source` may be behind the requester.
+pub async fn wait_for_record(source: &impl Source, key: PartKey) -> Result<Part, FetchError> {
+    loop {
+        let changed = pin!(source.backlog().watch_track(key));
+        let result = source.read_timeline(|_, timeline| match timeline.find_part(key)? {
+            PartLookup::Found { part, .. } => Some(Ok(*part)),
+            PartLookup::Expired => Some(Err(FetchError::Gone)),
+            PartLookup::NotLoaded => Some(Err(FetchError::UNAVAILABLE)),
+            PartLookup::Future => None,
+        });
+        match result.flatten() {
+            Some(result) => return result,
+            None => changed.await,
+        }
+    }
+}
