@@ -123,8 +123,7 @@ impl HttpServer {
     }
 }
 
-/// The order is the eviction order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 struct Activity {
     has_succeeded: bool,
     /// The time of the accept or of the latest successful response.
@@ -218,6 +217,17 @@ impl Connection {
     }
 }
 
+impl Activity {
+    /// A running handler counts as a success, because a refused request returns at once and an
+    /// encoder's first upload can last for a whole segment.
+    fn eviction_order(&self) -> (bool, Instant) {
+        (
+            self.has_succeeded || self.request_count > 0,
+            self.idle_since,
+        )
+    }
+}
+
 impl Drop for RequestGuard {
     fn drop(&mut self) {
         self.0.send_modify(|activity| activity.request_count -= 1);
@@ -229,7 +239,7 @@ fn evict_connection(
 ) {
     let oldest = connections
         .iter()
-        .min_by_key(|(_, (_, activity))| *activity.borrow());
+        .min_by_key(|(_, (_, activity))| activity.borrow().eviction_order());
     if let Some((task, _)) = oldest
         .map(|(&id, _)| id)
         .and_then(|id| connections.remove(&id))

@@ -49,13 +49,13 @@ impl Config {
         headers: &HeaderMap,
         permission: Permission,
     ) -> Result<(), InvalidToken> {
-        let hash = hash_token(&extract_token(headers).ok_or(InvalidToken)?);
+        let token = extract_token(headers).ok_or(InvalidToken)?;
         let mut candidates = self
             .tokens
             .iter()
             .filter(|entry| entry.has_permission(permission));
         candidates
-            .any(|entry| constant_time::verify_slices_are_equal(&entry.sha256, &hash).is_ok())
+            .any(|entry| entry.matches_token(&token))
             .then_some(())
             .ok_or(InvalidToken)
     }
@@ -69,6 +69,11 @@ impl TokenEntry {
             sha256: hash_token(token),
             streams: None,
         }
+    }
+
+    /// Whether this entry has the hash of `token`. The comparison takes constant time.
+    pub fn matches_token(&self, token: &str) -> bool {
+        constant_time::verify_slices_are_equal(&self.sha256, &hash_token(token)).is_ok()
     }
 
     fn has_permission(&self, permission: Permission) -> bool {

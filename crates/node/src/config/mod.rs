@@ -52,12 +52,16 @@ pub struct Config {
 impl Config {
     /// Reads and validates the file at `path`. Relative paths are resolved against its directory.
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config =
-            Self::parse(&read_text_file(path)?).with_context(|| path.display().to_string())?;
+        let mut config = Self::load_unresolved(path)?;
         let mut directory = std::path::absolute(path)?;
         directory.pop();
         config.resolve_paths(&directory);
         Ok(config)
+    }
+
+    /// Reads and validates the file at `path` for editing: relative paths stay relative.
+    pub fn load_unresolved(path: &Path) -> Result<Self> {
+        Self::parse(&read_text_file(path)?).with_context(|| path.display().to_string())
     }
 
     /// Parses and validates `text`, and leaves relative paths as they are.
@@ -113,7 +117,8 @@ impl Config {
         Ok(read_text_file(&self.token_path(scope))?.trim().to_owned())
     }
 
-    fn resolve_paths(&mut self, directory: &Path) {
+    /// Resolves each relative path against `directory`.
+    pub fn resolve_paths(&mut self, directory: &Path) {
         let node_paths = self.nodes.iter_mut().flat_map(|node| {
             [&mut node.data_dir]
                 .into_iter()

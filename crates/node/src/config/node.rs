@@ -113,6 +113,13 @@ impl Listener {
             .unwrap_or_else(|| self.bind.to_string())
     }
 
+    /// The host of [`Listener::advertised_address`], without the brackets of an IPv6 address.
+    pub fn advertised_host(&self) -> String {
+        let address = self.advertised_address();
+        let (host, _) = address.rsplit_once(':').unwrap_or_default();
+        host.trim_matches(['[', ']']).to_owned()
+    }
+
     /// Opens the listening socket.
     pub fn bind_socket(&self) -> Result<TcpListener> {
         let socket = match self.bind {
