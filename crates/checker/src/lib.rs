@@ -1,1 +1,20 @@
-//! The `checker` component of livetier.
+//! Judges a run against every promise and gate of docs/promises.md, from outside.
+//!
+//! The evidence is the publisher's record, the players' history, and the observations of taps and
+//! audits. A node's own counters are never used.
+
+mod availability;
+pub mod document;
+mod evidence;
+pub mod gates;
+mod measurements;
+pub mod observation;
+mod predicates;
+pub mod publication;
+pub mod report;
+pub mod run;
+pub mod selector;
+pub mod time;
+
+pub use evidence::Evidence;
+pub use report::Report;

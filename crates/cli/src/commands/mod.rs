@@ -45,7 +45,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Publish(arguments) => block_on(publish::run(arguments)),
             Self::Fleet(arguments) => block_on(fleet::run(arguments)),
-            Self::Check(arguments) => block_on(check::run(arguments)),
+            Self::Check(arguments) => check::run(arguments),
             Self::Scenario(arguments) => block_on(scenario::run(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Steer(arguments) => block_on(steer::run(arguments)),

@@ -1,0 +1,177 @@
+//! The experience of the audience: D3, D4 and D5.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use livetier_history::{Cohort, Predicate};
+
+use super::{Context, Findings};
+use crate::{
+    gates::Metric,
+    measurements::measure_cohort,
+    run::{FaultKind, Role},
+    time::{IntervalSet, SECOND},
+};
+
+const WINDOW_SECONDS: u64 = 10;
+const MIN_TIMELY_PERCENT: f64 = 99.9;
+
+pub fn check_audience(context: &Context, findings: &mut Findings) {
+    let (groups, _) = context.split_cohorts();
+    check_timeliness(context, &groups, findings);
+    check_smoothness(context, &groups, findings);
+    check_provider_independence(context, findings);
+}
+
+/// Takes the due and timely parts of each second, and returns the lowest percentage of timely
+/// parts in any 10 s, with the first second of that window.
+pub fn find_worst_window(seconds: &BTreeMap<u64, (u64, u64)>) -> Option<(f64, u64)> {
+    let mut busy_seconds = seconds
+        .iter()
+        .filter(|(_, counts)| counts.0 > 0)
+        .map(|(second, _)| *second);
+    let first = busy_seconds.next()?;
+    let last_start = busy_seconds
+        .next_back()
+        .unwrap_or(first)
+        .saturating_sub(WINDOW_SECONDS - 1);
+    let windows = (first..=last_start.max(first)).filter_map(|start| {
+        let counts = seconds
+            .range(start..start + WINDOW_SECONDS)
+            .map(|(_, counts)| counts);
+        let (due, timely) = counts.fold((0, 0), |sum, counts| (sum.0 + counts.0, sum.1 + counts.1));
+        (due > 0).then(|| (100.0 * timely as f64 / due as f64, start))
+    });
+    windows.min_by(|left, right| left.0.total_cmp(&right.0))
+}
+
+fn check_timeliness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings: &mut Findings) {
+    let tracks = &context.evidence.publication.tracks;
+    if tracks.is_empty() {
+        return;
+    }
+    let mut seconds: BTreeMap<u64, (u64, u64)> = BTreeMap::new();
+    for cohort in groups.values() {
+        for (&second, counts) in &cohort.seconds {
+            let (due, timely) = seconds.entry(second).or_default();
+            (*due, *timely) = (*due + counts.due_parts, *timely + counts.on_time_parts);
+            findings.count_checks(Predicate::D3, counts.due_parts);
+        }
+        // Players count from the scheduled send, and D3 from the acknowledgement.
+        for (id, late_parts) in &cohort.late_parts {
+            for (position, late) in late_parts {
+                let part = tracks.get(id).and_then(|track| track.find_part(*position));
+                let Some(ack_us) = part.and_then(|part| part.ack_us) else {
+                    continue;
+                };
+                let timely = late
+                    .ends_us
+                    .range(..=ack_us + SECOND + context.clock_error_us);
+                seconds.entry(late.scheduled_us / SECOND).or_default().1 +=
+                    timely.map(|(_, count)| count).sum::<u64>();
+            }
+        }
+    }
+    if let Some((percent, start)) = find_worst_window(&seconds)
+        && percent < MIN_TIMELY_PERCENT
+    {
+        let message = format!(
+            "in the worst 10 s, {percent:.3}% of the due parts arrived within 1 s of their acknowledgement"
+        );
+        findings.add_timing_violation(Predicate::D3, start * SECOND, message);
+    }
+}
+
+/// Holds every group to the stall and join limits by itself, so that no large group hides a small one.
+fn check_smoothness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings: &mut Findings) {
+    let events = context.availability.collect_intervals(|fault| {
+        let restarts_edge = fault.fault.kind.ends_process()
+            && fault
+                .targets
+                .iter()
+                .any(|name| context.has_role(name, Role::Edge));
+        restarts_edge
+            || matches!(
+                fault.fault.kind,
+                FaultKind::Evict | FaultKind::Steer | FaultKind::Drain
+            )
+    });
+    let Some(first_event) = events.iter().next() else {
+        return;
+    };
+    for (name, cohort) in groups {
+        let values = measure_cohort(cohort);
+        findings.count_checks(Predicate::D4, cohort.joined_viewers);
+        for metric in [
+            Metric::StallFreePercent,
+            Metric::JoinP50Ms,
+            Metric::JoinP99Ms,
+        ] {
+            let limit = context.evidence.run.gates.get_limit(metric);
+            if let Some((&value, limit)) = values.get(&metric).zip(limit)
+                && !metric.meets_limit(value, limit)
+            {
+                let message =
+                    format!("group {name:?} has {metric} = {value:.2}; the limit is {limit}");
+                findings.add_timing_violation(Predicate::D4, first_event.start_us, message);
+            }
+        }
+    }
+}
+
+fn check_provider_independence(context: &Context, findings: &mut Findings) {
+    let edges = || {
+        context
+            .evidence
+            .run
+            .nodes
+            .iter()
+            .filter(|node| node.role == Role::Edge)
+    };
+    let providers: BTreeSet<_> = edges().map(|edge| &edge.provider).collect();
+    for &provider in providers.iter().filter(|_| providers.len() > 1) {
+        let reachable: IntervalSet = edges()
+            .filter(|edge| edge.provider == *provider)
+            .flat_map(|edge| {
+                context
+                    .find_unreachable_times(&edge.name)
+                    .find_gaps(context.span)
+            })
+            .chain(
+                context
+                    .availability
+                    .collect_intervals(|fault| fault.fault.kind == FaultKind::HostStall)
+                    .iter(),
+            )
+            .collect();
+        for outage in reachable.find_gaps(context.span) {
+            let seconds = outage.start_us / SECOND..=outage.end_us / SECOND;
+            let traffic = context
+                .evidence
+                .history
+                .edges
+                .values()
+                .flat_map(|edge| edge.range(seconds.clone()));
+            findings.count_checks(
+                Predicate::D5,
+                traffic.map(|(_, second)| second.responses).sum(),
+            );
+            let proofs = findings
+                .violations
+                .proofs
+                .values()
+                .chain(findings.timing_violations.proofs.values());
+            let gates = &context.evidence.run.gates;
+            let broken = proofs.flatten().find(|proof| {
+                (outage.start_us..=outage.end_us).contains(&proof.time_us)
+                    && !gates.is_waived(proof.predicate)
+            });
+            if let Some(proof) = broken {
+                let message = format!(
+                    "{} was broken while provider {provider} was down",
+                    proof.predicate
+                );
+                findings.add_timing_violation(Predicate::D5, proof.time_us, message);
+            }
+        }
+    }
+}

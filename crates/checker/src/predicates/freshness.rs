@@ -1,0 +1,214 @@
+//! P3b: playlists trail the live edge by at most three parts.
+
+use livetier_history::{EdgeFreshness, FailureKind, Position, Predicate, RequestClass};
+
+use super::{Context, Findings, GRACE_US};
+use crate::{
+    publication::Track,
+    selector::VIEWERS,
+    time::{Interval, IntervalSet, MILLISECOND, SECOND, convert_to_seconds, to_microseconds},
+};
+
+const MAX_TRAIL_PARTS: usize = 3;
+/// The constant term of `d`.
+const DELAY_ALLOWANCE_US: u64 = 50 * MILLISECOND;
+
+/// The instant at which one state of one playlist was furthest behind, outside the exceptions.
+struct Trail<'a> {
+    edge: &'a str,
+    track: &'a Track,
+    last: Position,
+    /// Whether a viewer was waiting for a reload, as opposed to sending one that got this playlist.
+    is_waiting: bool,
+    time_us: u64,
+    part_count: usize,
+}
+
+/// What the faults imply for one edge.
+struct EdgeConditions {
+    /// The second after the edge starts or resumes or its path returns.
+    grace: Vec<Interval>,
+    /// When it may leave a viewer without news.
+    outages: Vec<Interval>,
+    base_delay_us: u64,
+    path_delays: Vec<(Interval, u64)>,
+    viewer_delays: Vec<(Interval, u64)>,
+}
+
+pub fn check_freshness(context: &Context, findings: &mut Findings) {
+    visit_trails(context, |trail| {
+        findings.count_checks(Predicate::P3b, 1);
+        if trail.part_count > MAX_TRAIL_PARTS {
+            findings.add_timing_violation(
+                Predicate::P3b,
+                trail.time_us,
+                trail.describe_violation(),
+            );
+        }
+    });
+}
+
+/// Returns the most parts by which any playlist trailed.
+pub fn measure_largest_trail(context: &Context) -> Option<usize> {
+    let mut largest = None;
+    visit_trails(context, |trail| {
+        largest = largest.max(Some(trail.part_count))
+    });
+    largest
+}
+
+fn visit_trails(context: &Context, mut visit: impl FnMut(Trail)) {
+    let history = &context.evidence.history;
+    for edge in history.edges.keys() {
+        let conditions = EdgeConditions::new(context, edge);
+        for (id, track) in &context.evidence.publication.tracks {
+            let evidence = history
+                .tracks
+                .get(id)
+                .and_then(|evidence| evidence.freshness.get(edge));
+            let Some(EdgeFreshness { sent, waiting }) = evidence else {
+                continue;
+            };
+            let bursts = track.list_bursts().map(|burst| burst.widen(0, GRACE_US));
+            let mut exceptions: Vec<_> = bursts.chain(conditions.grace.iter().copied()).collect();
+            // An edge without a path must answer 503, so an outage excuses no stale 200.
+            let sent_exceptions = context.widen_intervals(exceptions.clone(), 0);
+            exceptions.extend(&conditions.outages);
+            let waiting_exceptions = context.widen_intervals(exceptions, 0);
+            for (is_waiting, states, exceptions) in [
+                (false, sent, sent_exceptions),
+                (true, waiting, waiting_exceptions),
+            ] {
+                for (&last, times) in states {
+                    let times = times.iter().map(|(start, end)| Interval::new(start, end));
+                    if let Some((live_count, time_us)) =
+                        conditions.find_worst(track, times, &exceptions)
+                    {
+                        let part_count = live_count.saturating_sub(track.count_parts_up_to(last));
+                        visit(Trail {
+                            edge,
+                            track,
+                            last,
+                            is_waiting,
+                            time_us,
+                            part_count,
+                        });
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl EdgeConditions {
+    fn new(context: &Context, edge: &str) -> Self {
+        let name = context.resolve_name(edge);
+        let paths = context.availability.get_paths(name);
+        let unreachable = context.find_unreachable_times(edge);
+        let outages: IntervalSet = paths
+            .no_live_path
+            .into_iter()
+            .chain(unreachable.iter())
+            .collect();
+        let to_grace = |outage: Interval| Interval::new(outage.end_us, 0).widen(0, GRACE_US);
+        let faults = context.availability.list_faults();
+        let viewer_faults = faults.filter(|fault| fault.affects_link(name, VIEWERS));
+        Self {
+            grace: outages.iter().map(to_grace).collect(),
+            outages: outages
+                .iter()
+                .chain(list_overload_refusals(context, edge))
+                .collect(),
+            base_delay_us: context.get_origin_delay_us(edge)
+                + DELAY_ALLOWANCE_US
+                + context.clock_error_us,
+            path_delays: paths.injected_delays,
+            viewer_delays: viewer_faults
+                .map(|fault| (fault.interval, to_microseconds(fault.fault.delay)))
+                .collect(),
+        }
+    }
+
+    /// Returns the highest `L(track, t - d)` over `times` outside `exceptions`, with its `t`.
+    fn find_worst(
+        &self,
+        track: &Track,
+        times: impl Iterator<Item = Interval>,
+        exceptions: &IntervalSet,
+    ) -> Option<(usize, u64)> {
+        let instants = times
+            .flat_map(|interval| exceptions.find_gaps(interval))
+            .map(|gap| gap.end_us);
+        let count_parts = |time_us: u64| {
+            track.count_acknowledged_parts(time_us.saturating_sub(self.compute_delay_us(time_us)))
+        };
+        instants
+            .map(|time_us| (count_parts(time_us), time_us))
+            .max()
+    }
+
+    /// Returns `d`. An injected delay counts until the last delayed byte has arrived.
+    fn compute_delay_us(&self, time_us: u64) -> u64 {
+        let find_delay = |delays: &[(Interval, u64)]| {
+            let active = delays.iter().filter(|(interval, delay_us)| {
+                interval
+                    .widen(0, *delay_us)
+                    .overlaps(Interval::new(time_us, time_us))
+            });
+            active.map(|(_, delay_us)| *delay_us).max().unwrap_or(0)
+        };
+        self.base_delay_us + find_delay(&self.path_delays) + find_delay(&self.viewer_delays)
+    }
+}
+
+/// Returns the seconds of a scheduled overload in which `edge` refused reloads, with their Retry-After.
+fn list_overload_refusals(context: &Context, edge: &str) -> Vec<Interval> {
+    let overloads = context.find_overload_times(edge);
+    let refusals = context.evidence.history.failures.iter().filter(|(key, _)| {
+        let is_reload = matches!(
+            key.class,
+            RequestClass::PlainReload | RequestClass::BlockingReload
+        );
+        key.edge == edge && key.kind == FailureKind::Refused && is_reload
+    });
+    let intervals = refusals.map(|(key, failures)| {
+        let retry_after_s = u64::from(failures.example.retry_after_s.unwrap_or(0));
+        Interval::new(
+            failures.first_end_us,
+            (key.second + 1 + retry_after_s) * SECOND,
+        )
+    });
+    intervals
+        .filter(|interval| overloads.overlaps(*interval))
+        .collect()
+}
+
+impl Trail<'_> {
+    fn describe_violation(&self) -> String {
+        let Self {
+            edge,
+            track,
+            last,
+            part_count,
+            ..
+        } = self;
+        let time_s = convert_to_seconds(self.time_us);
+        let observation = if self.is_waiting {
+            format!("at {time_s:.3} a viewer with a reload open at {edge} knew only of")
+        } else {
+            format!("a reload sent to {edge} at {time_s:.3} got a playlist that ends at")
+        };
+        let mut message = format!(
+            "{observation} {} part {last}, {part_count} parts behind",
+            track.name
+        );
+        for part in track.parts[track.count_parts_up_to(*last)..]
+            .iter()
+            .take(MAX_TRAIL_PARTS + 1)
+        {
+            let ack_s = convert_to_seconds(part.live_edge_us.unwrap_or_default());
+            message += &format!("\n  {ack_s:.3} part {} was acknowledged", part.position);
+        }
+        message
+    }
+}

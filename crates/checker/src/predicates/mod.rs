@@ -1,0 +1,285 @@
+//! The predicates that need more than one player's view: the publisher's record, faults or taps.
+
+mod audience;
+mod content;
+mod durability;
+mod freshness;
+mod requests;
+mod shedding;
+mod upstream;
+
+use std::collections::{BTreeMap, HashMap};
+
+use livetier_history::{Cohort, Merge, Predicate, RequestRecord, Violation, Violations};
+
+pub(crate) use self::{
+    audience::find_worst_window, freshness::measure_largest_trail, upstream::group_origin_fetches,
+};
+use crate::{
+    Evidence,
+    availability::Availability,
+    observation::{PartId, Transfer},
+    publication::{Part, Track},
+    run::{FaultKind, Node, Role},
+    selector::VIEWERS,
+    time::{Interval, IntervalSet, MILLISECOND, SECOND, convert_to_seconds, to_microseconds},
+};
+
+/// The fair exception after an edge starts or resumes, a path returns or a burst ends.
+const GRACE_US: u64 = SECOND;
+
+/// The evidence, with the indexes that several predicates share.
+pub(crate) struct Context<'a> {
+    pub evidence: &'a Evidence,
+    pub availability: Availability<'a>,
+    pub clock_error_us: u64,
+    /// The time for which players ran.
+    pub span: Interval,
+    /// The nodes by name and by address.
+    nodes: HashMap<&'a str, &'a Node>,
+    parts: HashMap<PartId, PublishedPart<'a>>,
+}
+
+/// An acknowledged part.
+pub(crate) struct PublishedPart<'a> {
+    pub track: &'a Track,
+    pub part: &'a Part,
+    pub ack_us: u64,
+    pub expiry_us: u64,
+}
+
+/// The outcome of all predicates.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// How many pieces of evidence each predicate was evaluated on.
+    pub check_counts: BTreeMap<Predicate, u64>,
+    /// Violations that no slowness of the test machine can explain.
+    pub violations: Violations,
+    /// Missed time limits.
+    pub timing_violations: Violations,
+}
+
+/// Evaluates every predicate.
+pub(crate) fn check_predicates(context: &Context) -> Findings {
+    let violations = context.evidence.history.violations.clone();
+    let mut findings = Findings {
+        violations,
+        ..Findings::default()
+    };
+    content::check_content(context, &mut findings);
+    requests::check_requests(context, &mut findings);
+    freshness::check_freshness(context, &mut findings);
+    durability::check_durability(context, &mut findings);
+    upstream::check_upstream_load(context, &mut findings);
+    shedding::check_shedding(context, &mut findings);
+    audience::check_audience(context, &mut findings);
+    findings
+}
+
+impl<'a> Context<'a> {
+    pub fn new(evidence: &'a Evidence) -> Self {
+        let Evidence {
+            run, publication, ..
+        } = evidence;
+        let mut nodes = HashMap::new();
+        for node in &run.nodes {
+            let keys = node.addresses.iter().chain([&node.name]);
+            nodes.extend(keys.map(|key| (key.as_str(), node)));
+        }
+        let mut parts = HashMap::new();
+        for track in publication.tracks.values() {
+            for part in &track.parts {
+                if let Some((id, ack_us)) = part.to_part_id(track).zip(part.ack_us) {
+                    parts.insert(
+                        id,
+                        PublishedPart {
+                            track,
+                            part,
+                            ack_us,
+                            expiry_us: part.expiry_us,
+                        },
+                    );
+                }
+            }
+        }
+        Self {
+            evidence,
+            availability: Availability::new(run, publication.compute_ladder_mbit_per_s()),
+            clock_error_us: to_microseconds(run.clock_error),
+            span: evidence.compute_span(),
+            nodes,
+            parts,
+        }
+    }
+
+    /// Returns the node with this name or address.
+    pub fn find_node(&self, key: &str) -> Option<&'a Node> {
+        self.nodes.get(key).copied()
+    }
+
+    /// Returns the name of the node with this name or address.
+    pub fn resolve_name<'b>(&'b self, key: &'b str) -> &'b str {
+        self.find_node(key).map_or(key, |node| &node.name)
+    }
+
+    pub fn has_role(&self, key: &str, role: Role) -> bool {
+        self.find_node(key).is_some_and(|node| node.role == role)
+    }
+
+    pub fn get_origin_delay_us(&self, key: &str) -> u64 {
+        self.find_node(key)
+            .map_or(0, |node| to_microseconds(node.origin_delay))
+    }
+
+    pub fn find_part(&self, id: &PartId) -> Option<&PublishedPart<'a>> {
+        self.parts.get(id)
+    }
+
+    /// Iterates over the tapped fetches that a node of `role` received.
+    pub fn list_transfers_to(&self, role: Role) -> impl Iterator<Item = &'a Transfer> {
+        let transfers = self.evidence.transfers.iter();
+        transfers.filter(move |transfer| self.has_role(&transfer.server, role))
+    }
+
+    /// Iterates over the requests that a shield refused although their parts existed.
+    pub fn list_shed_transfers(&self) -> impl Iterator<Item = &'a Transfer> {
+        self.list_transfers_to(Role::Shield).filter(|transfer| {
+            let part = self.find_part(&transfer.part);
+            let exists = part.is_some_and(|part| part.ack_us < transfer.end_us);
+            transfer.is_refused() && !transfer.is_optional && exists
+        })
+    }
+
+    /// Unites `intervals`, each widened by the clock error and extended by `after_us`.
+    pub fn widen_intervals(
+        &self,
+        intervals: impl IntoIterator<Item = Interval>,
+        after_us: u64,
+    ) -> IntervalSet {
+        let error_us = self.clock_error_us;
+        intervals
+            .into_iter()
+            .map(|interval| interval.widen(error_us, error_us + after_us))
+            .collect()
+    }
+
+    /// Returns when `edge` was halted, or cut off from its viewers.
+    pub fn find_unreachable_times(&self, edge: &str) -> IntervalSet {
+        let edge = self.resolve_name(edge);
+        self.availability.collect_intervals(|fault| {
+            let is_rate_cap = fault.fault.kind == FaultKind::RateCap;
+            fault.halts(edge)
+                || fault.cuts_link(edge, VIEWERS)
+                || (is_rate_cap && fault.affects_link(edge, VIEWERS))
+        })
+    }
+
+    /// Returns when an overload was scheduled on the node `key`, or on any node of a tier above it.
+    pub fn find_overload_times(&self, key: &str) -> IntervalSet {
+        let role = self.find_node(key).map_or(Role::Edge, |node| node.role);
+        let is_relevant = |target: &String| {
+            target == self.resolve_name(key)
+                || self.find_node(target).is_some_and(|node| node.role < role)
+        };
+        self.availability.collect_intervals(|fault| {
+            fault.fault.kind == FaultKind::Overload && fault.targets.iter().any(is_relevant)
+        })
+    }
+
+    /// Returns the judged viewers by group, and apart from them those whose own edge was faulty.
+    pub fn split_cohorts(&self) -> (BTreeMap<&'a str, Cohort>, Cohort) {
+        let (mut groups, mut displaced) = (BTreeMap::<_, Cohort>::new(), Cohort::default());
+        for (key, cohort) in self
+            .evidence
+            .history
+            .cohorts
+            .iter()
+            .filter(|(key, _)| key.judged)
+        {
+            if key
+                .failed_edge
+                .as_deref()
+                .is_some_and(|edge| self.has_edge_fault(edge))
+            {
+                displaced.merge_from(cohort.clone());
+            } else {
+                groups
+                    .entry(key.group.as_str())
+                    .or_default()
+                    .merge_from(cohort.clone());
+            }
+        }
+        (groups, displaced)
+    }
+
+    /// Describes a transfer on one line of a proof.
+    fn describe_transfer(&self, transfer: &Transfer) -> String {
+        let Transfer {
+            client,
+            server,
+            byte_count,
+            outcome,
+            ..
+        } = transfer;
+        let part = match self.find_part(&transfer.part) {
+            Some(published) => format!("{} part {}", published.track.name, published.part.position),
+            None => format!("{:?}", transfer.part),
+        };
+        let status = transfer
+            .status
+            .map_or("no response".into(), |status| status.to_string());
+        let to_ms = |time_us: u64| time_us.saturating_sub(transfer.arrival_us) / MILLISECOND;
+        let first_byte = transfer
+            .first_byte_us
+            .map(|us| format!(" from {} ms", to_ms(us)));
+        format!(
+            "\n  {:.3} {client} to {server}: {} fetch of {part} -> {status}, {byte_count} bytes{}, {outcome:?} after {} ms",
+            convert_to_seconds(transfer.arrival_us),
+            if transfer.is_rewind { "rewind" } else { "live" },
+            first_byte.unwrap_or_default(),
+            to_ms(transfer.end_us),
+        )
+    }
+
+    fn has_edge_fault(&self, edge: &str) -> bool {
+        let no_path = self
+            .availability
+            .get_paths(self.resolve_name(edge))
+            .no_live_path;
+        let unreachable = self.find_unreachable_times(edge);
+        no_path
+            .into_iter()
+            .chain(unreachable.iter())
+            .any(|interval| interval.overlaps(self.span))
+    }
+}
+
+impl Findings {
+    fn count_checks(&mut self, predicate: Predicate, count: u64) {
+        *self.check_counts.entry(predicate).or_default() += count;
+    }
+
+    fn add_violation(&mut self, predicate: Predicate, time_us: u64, message: String) {
+        self.violations
+            .record(create_violation(predicate, time_us, message, None));
+    }
+
+    fn add_timing_violation(&mut self, predicate: Predicate, time_us: u64, message: String) {
+        self.timing_violations
+            .record(create_violation(predicate, time_us, message, None));
+    }
+}
+
+fn create_violation(
+    predicate: Predicate,
+    time_us: u64,
+    message: String,
+    request: Option<&RequestRecord>,
+) -> Violation {
+    Violation {
+        predicate,
+        time_us,
+        message,
+        requests: request.into_iter().cloned().collect(),
+    }
+}

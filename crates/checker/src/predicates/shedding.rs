@@ -1,0 +1,125 @@
+//! P5b: a shield starts or sheds each request within 1.5 s, and sheds only under overload.
+
+use std::collections::{BTreeSet, HashMap};
+
+use livetier_history::Predicate;
+
+use super::{Context, Findings, GRACE_US};
+use crate::{
+    observation::{Transfer, TransferOutcome},
+    run::Role,
+    time::{IntervalSet, MILLISECOND, SECOND},
+};
+
+/// The queues of a scheduled overload may cause refusals for this long after its end.
+pub const RECOVERY_US: u64 = 2 * SECOND;
+const QUEUE_LIMIT_US: u64 = 1_500 * MILLISECOND;
+/// Bytes that a link fault held back pass the tap just after the fault's recorded end.
+const RELEASE_MARGIN_US: u64 = 100 * MILLISECOND;
+
+/// When the failures on one link to a shield are excused.
+struct Excuses {
+    /// The shield was not running, its client was not reading, or the link was cut.
+    interrupted: IntervalSet,
+    no_path: IntervalSet,
+    overload: IntervalSet,
+}
+
+pub fn check_shedding(context: &Context, findings: &mut Findings) {
+    let mut excuses_by_link = HashMap::new();
+    for transfer in context.list_transfers_to(Role::Shield) {
+        let Some(part) = context.find_part(&transfer.part) else {
+            continue;
+        };
+        let excuses = excuses_by_link
+            .entry((&transfer.client, &transfer.server))
+            .or_insert_with(|| Excuses::new(context, &transfer.client, &transfer.server));
+        if transfer.end_us >= part.expiry_us || excuses.interrupted.overlaps(transfer.to_interval())
+        {
+            continue;
+        }
+        findings.count_checks(Predicate::P5b, 1);
+        if let Some(problem) = judge_transfer(context, transfer, part.ack_us, excuses) {
+            let message = format!(
+                "{} {problem}{}",
+                transfer.server,
+                context.describe_transfer(transfer)
+            );
+            findings.add_timing_violation(Predicate::P5b, transfer.end_us, message);
+        }
+    }
+    check_priorities(context, findings);
+}
+
+impl Excuses {
+    fn new(context: &Context, client: &str, shield: &str) -> Self {
+        let interrupted = context.availability.collect_intervals(|fault| {
+            fault.halts(shield) || fault.halts(client) || fault.cuts_link(client, shield)
+        });
+        let no_path = context.availability.get_paths(shield).no_media_path;
+        Self {
+            interrupted: context.widen_intervals(interrupted.iter(), RELEASE_MARGIN_US),
+            no_path: context.widen_intervals(no_path, GRACE_US),
+            overload: context
+                .widen_intervals(context.find_overload_times(shield).iter(), RECOVERY_US),
+        }
+    }
+}
+
+fn judge_transfer(
+    context: &Context,
+    transfer: &Transfer,
+    ack_us: u64,
+    excuses: &Excuses,
+) -> Option<&'static str> {
+    let due_us = transfer.arrival_us.max(ack_us + context.clock_error_us);
+    if transfer.first_byte_us.unwrap_or(transfer.end_us) > due_us + QUEUE_LIMIT_US {
+        return Some("neither started nor shed a request within 1.5 s");
+    }
+    let has_path = !excuses.no_path.overlaps(transfer.to_interval());
+    if transfer.first_byte_us.is_some() {
+        let has_stalled = transfer.longest_pause_us > QUEUE_LIMIT_US && has_path;
+        return has_stalled.then_some("made no progress on a body for 1.5 s");
+    }
+    let was_available =
+        ack_us + context.get_origin_delay_us(&transfer.server) + context.clock_error_us
+            < transfer.end_us;
+    match transfer.status {
+        _ if transfer.is_optional || !was_available => None,
+        Some(503) if !transfer.has_retry_after => Some("answered 503 without a valid Retry-After"),
+        Some(503) => (has_path && !excuses.overload.overlaps(transfer.to_interval()))
+            .then_some("refused a request, with a path and no scheduled overload"),
+        Some(200..300) | None => (transfer.outcome == TransferOutcome::ServerReset)
+            .then_some("reset a request instead of shedding it"),
+        Some(_) => Some("answered a request for an acknowledged part with an error other than 503"),
+    }
+}
+
+/// Reports each live request that a shield shed between two seconds in which it admitted rewinds.
+fn check_priorities(context: &Context, findings: &mut Findings) {
+    let admitted_rewinds: BTreeSet<_> = context
+        .list_transfers_to(Role::Shield)
+        .filter(|transfer| transfer.is_rewind && transfer.byte_count > 0)
+        .map(|transfer| (&transfer.server, transfer.arrival_us))
+        .collect();
+    for transfer in context
+        .list_shed_transfers()
+        .filter(|transfer| !transfer.is_rewind)
+    {
+        let (shield, time_us) = (&transfer.server, transfer.end_us);
+        let has_admission = |start_us, end_us| {
+            admitted_rewinds
+                .range((shield, start_us)..=(shield, end_us))
+                .next()
+                .is_some()
+        };
+        if has_admission(time_us.saturating_sub(SECOND), time_us)
+            && has_admission(time_us, time_us + SECOND)
+            && context.find_overload_times(shield).contains(time_us)
+        {
+            let proof = context.describe_transfer(transfer);
+            let message = format!("{shield} shed a live request while it admitted rewinds{proof}");
+            findings.add_timing_violation(Predicate::P5b, time_us, message);
+        }
+    }
+}
