@@ -1,1 +1,44 @@
-//! The `cmaf` component of livetier.
+//! Splits a CMAF byte stream into initialization sections and fragments, and reads the properties
+//! that delivery needs from them. No I/O. Box layouts are those of ISO/IEC 14496-12.
+
+mod boxes;
+mod codecs;
+mod fragment;
+mod init;
+mod splitter;
+
+pub use fragment::{Fragment, shift_decode_time};
+pub use init::{InitSection, MediaFormat};
+pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
+
+/// The reason for which input is not a usable CMAF track.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CmafError {
+    #[error("the input is not fragmented MP4: a box header is invalid")]
+    InvalidBoxHeader,
+    #[error("the input ends inside a box or a fragment")]
+    Truncated,
+    #[error("the input is not CMAF: the {0} box is missing")]
+    MissingBox(&'static str),
+    #[error("the {0} box is out of order: expected ftyp and moov, then pairs of moof and mdat")]
+    UnexpectedBox(String),
+    #[error("the input has {0} tracks, but CMAF needs one track per file or URL")]
+    TrackCount(usize),
+    #[error("sample entry {0:?} is not a supported audio or video codec")]
+    UnsupportedCodec(String),
+    #[error("{0} is out of range")]
+    OutOfRange(&'static str),
+    #[error("{object} is larger than the limit of {limit_bytes} bytes")]
+    TooLarge {
+        object: &'static str,
+        limit_bytes: usize,
+    },
+}
+
+type Result<T> = std::result::Result<T, CmafError>;
+
+impl From<bytes::TryGetError> for CmafError {
+    fn from(_: bytes::TryGetError) -> Self {
+        Self::Truncated
+    }
+}

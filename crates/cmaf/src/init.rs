@@ -1,0 +1,106 @@
+//! Reads a track's properties from its initialization section.
+
+use bytes::{Buf, Bytes};
+
+use crate::{
+    CmafError, Result,
+    boxes::{filter_boxes, find_box, find_full_box, iterate_boxes, skip_bytes},
+    codecs,
+};
+
+/// The fixed fields before the child boxes of a sample entry.
+const VISUAL_ENTRY_BYTES: usize = 78;
+const AUDIO_ENTRY_BYTES: usize = 28;
+
+/// The initialization section of one track.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InitSection {
+    pub bytes: Bytes,
+    pub format: MediaFormat,
+    /// The RFC 6381 codec string.
+    pub codecs: String,
+    /// Ticks per second, above 0.
+    pub timescale: u32,
+    /// The ISO 639-2 code, unless it is `und`.
+    pub language: Option<String>,
+    /// The highest rate in bits per second that the encoder declared.
+    pub bitrate: Option<u32>,
+    pub(crate) default_sample_duration: u32,
+    pub(crate) default_sample_flags: u32,
+}
+
+/// The media type of a track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MediaFormat {
+    Video { width: u16, height: u16 },
+    Audio { channels: u16 },
+}
+
+impl InitSection {
+    /// Parses the bytes of an [`Item::Init`](crate::Item::Init).
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        let moov = find_box(bytes, "moov")?;
+        match filter_boxes(moov, "trak").count() {
+            1 => {}
+            track_count => return Err(CmafError::TrackCount(track_count)),
+        }
+        let trex = find_box(moov, "mvex/trex")?;
+        let mdia = find_box(moov, "trak/mdia")?;
+        let (timescale, language) = parse_media_header(mdia)?;
+        let entries = skip_bytes(find_box(mdia, "minf/stbl/stsd")?, 8)?;
+        let (kind, entry) = iterate_boxes(entries).next().ok_or(CmafError::Truncated)?;
+        let (format, children) = match skip_bytes(find_box(mdia, "hdlr")?, 8)?.first_chunk() {
+            Some(b"vide") => {
+                let mut size = skip_bytes(entry, 24)?;
+                let (width, height) = (size.try_get_u16()?, size.try_get_u16()?);
+                (
+                    MediaFormat::Video { width, height },
+                    skip_bytes(entry, VISUAL_ENTRY_BYTES)?,
+                )
+            }
+            Some(b"soun") => {
+                let children = skip_bytes(entry, AUDIO_ENTRY_BYTES)?;
+                let declared_channels = skip_bytes(entry, 16)?.try_get_u16()?;
+                let channels =
+                    codecs::count_channels(&kind, children)?.unwrap_or(declared_channels);
+                (MediaFormat::Audio { channels }, children)
+            }
+            _ => return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string())),
+        };
+        Ok(Self {
+            // The copy keeps a long-lived section from retaining its whole receive buffer.
+            bytes: Bytes::copy_from_slice(bytes),
+            format,
+            codecs: codecs::format_codecs(&kind, children)?,
+            timescale,
+            language,
+            bitrate: parse_bitrate(children).ok().filter(|&bitrate| bitrate > 0),
+            default_sample_duration: skip_bytes(trex, 12)?.try_get_u32()?,
+            default_sample_flags: skip_bytes(trex, 20)?.try_get_u32()?,
+        })
+    }
+
+    /// Whether the track is video rather than audio.
+    pub fn is_video(&self) -> bool {
+        matches!(self.format, MediaFormat::Video { .. })
+    }
+}
+
+fn parse_media_header(mdia: &[u8]) -> Result<(u32, Option<String>)> {
+    let (version, _, mdhd) = find_full_box(mdia, "mdhd")?;
+    let time_bytes = if version == 0 { 4 } else { 8 };
+    let mut fields = skip_bytes(mdhd, 2 * time_bytes)?;
+    let timescale = fields.try_get_u32()?;
+    if timescale == 0 {
+        return Err(CmafError::OutOfRange("the timescale"));
+    }
+    let packed = skip_bytes(fields, time_bytes)?.try_get_u16()?;
+    let letters = [10, 5, 0].map(|shift| char::from(0x60 + (packed >> shift & 0x1f) as u8));
+    let is_defined = letters.iter().all(char::is_ascii_lowercase) && letters != ['u', 'n', 'd'];
+    Ok((timescale, is_defined.then(|| letters.iter().collect())))
+}
+
+fn parse_bitrate(children: &[u8]) -> Result<u32> {
+    let mut rates = skip_bytes(find_box(children, "btrt")?, 4)?;
+    Ok(rates.try_get_u32()?.max(rates.try_get_u32()?))
+}

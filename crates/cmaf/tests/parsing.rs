@@ -1,0 +1,117 @@
+//! Parses the output of ffmpeg, and mutations of it.
+
+use livetier_cmaf::{
+    CmafError, Fragment, InitSection, Item, MediaFormat, Splitter, shift_decode_time,
+};
+use proptest::{prelude::*, test_runner::RngSeed};
+
+const VIDEO: &[u8] = include_bytes!("../../publisher/demo/video-180p.mp4");
+const AUDIO: &[u8] = include_bytes!("../../publisher/demo/audio.mp4");
+
+fn parse_track(bytes: &[u8]) -> Result<(InitSection, Vec<Fragment>), CmafError> {
+    let (mut init, mut fragments) = (Err(CmafError::MissingBox("moov")), Vec::new());
+    for item in Splitter::split_bytes(bytes)? {
+        match item {
+            Item::Init(bytes) => init = InitSection::parse(&bytes),
+            Item::Fragment(bytes) => fragments.push(Fragment::parse(bytes, &init.clone()?)?),
+        }
+    }
+    Ok((init?, fragments))
+}
+
+#[test]
+fn video_has_a_key_frame_in_every_sixth_fragment() {
+    let (init, fragments) = parse_track(VIDEO).unwrap();
+    assert_eq!(
+        init.format,
+        MediaFormat::Video {
+            width: 320,
+            height: 180
+        }
+    );
+    assert!(init.codecs.starts_with("avc1.6400"), "{}", init.codecs);
+    assert_eq!(fragments.len(), 24);
+    for (index, fragment) in fragments.iter().enumerate() {
+        assert_eq!(fragment.start_us, index as i64 * 1_000_000 / 3);
+        assert_eq!(fragment.sample_count, 10);
+        assert_eq!(
+            [fragment.independent, fragment.starts_segment],
+            [index % 6 == 0; 2]
+        );
+    }
+}
+
+#[test]
+fn audio_durations_add_up_without_rounding_error() {
+    let (init, fragments) = parse_track(AUDIO).unwrap();
+    assert_eq!(
+        (init.format, &*init.codecs),
+        (MediaFormat::Audio { channels: 1 }, "mp4a.40.2")
+    );
+    assert_eq!((init.bitrate, init.language), (Some(24_000), None));
+    assert_eq!(
+        fragments.iter().map(Fragment::duration_us).sum::<i64>(),
+        8_000_000
+    );
+}
+
+#[test]
+fn shifted_fragment_keeps_its_duration() {
+    let (init, fragments) = parse_track(AUDIO).unwrap();
+    let shifted = shift_decode_time(&fragments[0].bytes, 48_000 << 32).unwrap();
+    let shifted = Fragment::parse(shifted.into(), &init).unwrap();
+    assert_eq!(
+        (shifted.start_us, shifted.duration_us()),
+        (1_000_000 << 32, 341_333)
+    );
+}
+
+#[test]
+fn invalid_input_is_refused_with_its_cause() {
+    let cases: [(&[u8], &str); 6] = [
+        (b"#EXTM3U\n#EXT-X-VERSION", "not fragmented MP4"),
+        (b"\0\0\0\0moof", "not fragmented MP4"),
+        (b"\0\0\0\x08mdat", "mdat box is out of order"),
+        (b"\0\x10\0\0moov", "limit of 262144"),
+        (
+            b"\0\0\0\x01moof\xff\xff\xff\xff\xff\xff\xff\xff",
+            "limit of 16777216",
+        ),
+        (&VIDEO[..VIDEO.len() - 1], "ends inside"),
+    ];
+    for (input, expected) in cases {
+        let message = parse_track(input).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn chunk_size_does_not_change_the_items(chunk_size in 1..3000usize) {
+        let (mut splitter, mut items) = (Splitter::default(), Vec::new());
+        for chunk in AUDIO.chunks(chunk_size) {
+            splitter.push_bytes(chunk);
+            while let Some(item) = splitter.poll_item()? {
+                items.push(item);
+            }
+        }
+        prop_assert_eq!(items, Splitter::split_bytes(AUDIO)?);
+    }
+
+    #[test]
+    fn mutated_headers_give_an_error_or_valid_timing(
+        input in prop::sample::select(vec![VIDEO, AUDIO]),
+        mutations in prop::collection::vec((0..1100usize, prop_oneof![Just(0), Just(255), any::<u8>()]), 1..8),
+    ) {
+        let mut input = input.to_vec();
+        for (offset, value) in mutations {
+            input[offset] = value;
+        }
+        for fragment in parse_track(&input).map_or(Vec::new(), |(_, fragments)| fragments) {
+            prop_assert!((1..=30_000_000).contains(&fragment.duration_us()));
+            prop_assert_eq!(shift_decode_time(&fragment.bytes, 0)?, fragment.bytes);
+        }
+    }
+}
