@@ -1,0 +1,115 @@
+//! The documents of the ingest API.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The body of `PUT /v1/streams/{stream}`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StreamDefinition<Track = TrackDefinition> {
+    pub target_duration_s: u32,
+    pub part_target_s: f64,
+    pub window_s: u32,
+    /// The nominal segment duration of a CMAF stream.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub segment_duration_us: Option<u32>,
+    pub tracks: Vec<Track>,
+}
+
+/// One rendition of a stream.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TrackDefinition {
+    pub name: String,
+    pub kind: TrackKind,
+    /// Bits per second.
+    pub bandwidth: u64,
+    pub codecs: String,
+    pub resolution: Option<String>,
+    pub language: Option<String>,
+    pub frame_rate: Option<f64>,
+    pub channels: Option<u16>,
+}
+
+/// The media type of a track.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TrackKind {
+    #[default]
+    Video,
+    Audio,
+}
+
+/// The reply to `GET /v1/streams/{stream}`.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct StreamStatus {
+    #[serde(flatten)]
+    pub definition: StreamDefinition<TrackStatus>,
+    /// The stream has had a part.
+    pub started: bool,
+    pub ended: bool,
+    /// The only writer that may add parts, if the latest discontinuity named one.
+    pub writer: Option<String>,
+    /// The number of discontinuity requests so far.
+    pub writer_term: u64,
+}
+
+/// A track and its lowest free position.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct TrackStatus {
+    #[serde(flatten)]
+    pub definition: TrackDefinition,
+    pub next_msn: u64,
+    pub next_part: u32,
+}
+
+/// One part and the parameters of its upload.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PartUpload {
+    pub stream: String,
+    pub track: String,
+    pub msn: u64,
+    pub part: u32,
+    pub duration_us: u32,
+    pub independent: bool,
+    pub last: bool,
+    pub writer: Option<String>,
+    /// Microseconds since the Unix epoch. The origin uses it only in the first segment of the
+    /// stream, and in the first after a discontinuity.
+    pub date_us: Option<i64>,
+    /// The media timestamp of a CMAF part.
+    pub decode_time_us: Option<u64>,
+    pub bytes: Bytes,
+}
+
+/// The `reason` in the body of a 409 reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictReason {
+    OtherValue,
+    PositionPassed,
+    PositionAhead,
+    OtherWriter,
+    MissingInit,
+    StreamEnded,
+    #[default]
+    #[serde(other)]
+    Unspecified,
+}
+
+impl<Track> StreamDefinition<Track> {
+    /// The longest part that the origin accepts.
+    pub fn part_target_us(&self) -> i64 {
+        (self.part_target_s * 1e6).round() as i64
+    }
+}
+
+/// Checks the name of a stream, track or writer. A valid name needs no escaping in a URL or a file
+/// path. `field` labels the name in the error.
+pub fn validate_name(field: &str, name: &str) -> anyhow::Result<()> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    anyhow::ensure!(
+        (1..=64).contains(&name.len()) && !name.starts_with('.') && name.bytes().all(is_allowed),
+        "{field} {:?} must have 1 to 64 ASCII letters, digits, '-', '_' or '.', and must not start with '.'",
+        &name[..name.floor_char_boundary(80)]
+    );
+    Ok(())
+}

@@ -1,0 +1,367 @@
+//! Publishes one stream on an open-loop schedule: a part is due when its media time has passed.
+//!
+//! History is the same schedule with a start date in the past, so it joins the live media with no
+//! discontinuity.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use livetier_synthetic::{
+    InitRecord, PayloadHeader, StreamRecord, TrackRecord, UploadEvent, compute_hash,
+    get_unix_time_us,
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tokio_util::task::TaskTracker;
+
+use crate::{
+    PublishOptions,
+    api::{PartUpload, StreamDefinition, TrackKind},
+    options::convert_to_us,
+    source::{MediaSource, PartLayout},
+    uploader::{Uploader, retry_while_unavailable},
+};
+
+const DEFAULT_WINDOW_S: u32 = 7200;
+/// With `--duration`, the publisher fails if parts are unacknowledged this long after the end.
+const DRAIN_TIMEOUT_S: f64 = 60.0;
+
+pub(crate) struct StreamPublisher {
+    pub name: String,
+    pub seed: u64,
+    pub options: Arc<PublishOptions>,
+    pub source: Arc<dyn MediaSource>,
+    pub uploader: Arc<Uploader>,
+    /// Repeated and conflicting uploads, which must not delay the next part.
+    pub fault_tasks: TaskTracker,
+}
+
+/// The media between two discontinuities. Times are in microseconds since the Unix epoch.
+#[derive(Clone, Copy)]
+struct Period {
+    first_msn: u64,
+    date_us: u64,
+    /// The date of the run's first live media. `None` while history is written.
+    live_start_us: Option<u64>,
+}
+
+struct TrackCursor {
+    track: usize,
+    name: String,
+    /// The number of parts published in the period, and in the run.
+    ordinal: u64,
+    index: u64,
+    random: StdRng,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum UploadFault {
+    Cut,
+    Repeated,
+    Conflicting,
+}
+
+impl StreamPublisher {
+    /// Publishes until `--duration` has passed. Calls `on_live` once each track has a live part.
+    pub async fn publish_stream(&self, on_live: impl FnOnce(&str)) -> Result<()> {
+        let (definition, first_msn) = self.open_stream().await?;
+        let tracks = definition.tracks.iter().enumerate();
+        let mut cursors =
+            try_join_all(tracks.map(|(index, track)| self.open_track(index, &track.name))).await?;
+        let date_us = get_unix_time_us().saturating_sub(convert_to_us(self.options.prefill));
+        let mut period = Period {
+            first_msn,
+            date_us,
+            live_start_us: None,
+        };
+        let live_start_us = self.write_history(period, &mut cursors).await?;
+        period.live_start_us = Some(live_start_us);
+
+        let end_us = self.options.duration.map_or(u64::MAX, |duration_s| {
+            live_start_us + convert_to_us(duration_s)
+        });
+        let publish_live = async {
+            let first_parts_end_us = cursors
+                .iter()
+                .map(|cursor| self.describe_next_part(cursor).end_us)
+                .max();
+            self.publish_until(
+                period,
+                &mut cursors,
+                end_us.min(date_us + first_parts_end_us.unwrap_or(0)),
+            )
+            .await?;
+            on_live(&self.name);
+            let mut times_us: Vec<_> = self
+                .options
+                .discontinuity_at
+                .iter()
+                .map(|&at_s| live_start_us + convert_to_us(at_s))
+                .collect();
+            times_us.sort_unstable();
+            for time_us in times_us.into_iter().filter(|&time_us| time_us < end_us) {
+                self.publish_until(period, &mut cursors, time_us).await?;
+                period = Period {
+                    first_msn: self.insert_discontinuity().await?,
+                    date_us: time_us,
+                    ..period
+                };
+                cursors.iter_mut().for_each(|cursor| cursor.ordinal = 0);
+            }
+            self.publish_until(period, &mut cursors, end_us).await
+        };
+        let stall_s: f64 = self.options.stall.iter().map(|stall| stall.value).sum();
+        let timeout = self.options.duration.map_or(Duration::MAX, |duration_s| {
+            Duration::from_secs_f64(duration_s + stall_s + DRAIN_TIMEOUT_S)
+        });
+        tokio::time::timeout(timeout, publish_live)
+            .await
+            .with_context(|| {
+                format!("parts were still unacknowledged {DRAIN_TIMEOUT_S} s after --duration")
+            })?
+    }
+
+    pub async fn end_stream(&self) -> Result<()> {
+        let sent_us = get_unix_time_us();
+        self.uploader.client.end_stream(&self.name).await?;
+        self.uploader.record_event(&UploadEvent::End {
+            stream: self.name.clone(),
+            sent_us,
+            reply_us: get_unix_time_us(),
+        });
+        Ok(())
+    }
+
+    /// Creates or continues the stream. Returns its definition and the number of its next segment.
+    async fn open_stream(&self) -> Result<(StreamDefinition, u64)> {
+        let client = &self.uploader.client;
+        let status = client.get_stream(&self.name).await?;
+        ensure!(
+            !status.as_ref().is_some_and(|status| status.ended),
+            "the stream has ended: delete it, or use another name"
+        );
+        let window_s = self
+            .options
+            .window
+            .or(status.as_ref().map(|status| status.definition.window_s));
+        let definition = self
+            .source
+            .create_definition(window_s.unwrap_or(DEFAULT_WINDOW_S));
+        client.create_stream(&self.name, &definition).await?;
+        let tracks = definition.tracks.iter().map(|track| TrackRecord {
+            name: track.name.clone(),
+            is_video: track.kind == TrackKind::Video,
+            bandwidth: track.bandwidth,
+        });
+        self.uploader
+            .record_event(&UploadEvent::Stream(StreamRecord {
+                stream: self.name.clone(),
+                seed: definition
+                    .segment_duration_us
+                    .is_none()
+                    .then_some(self.seed),
+                target_duration_s: definition.target_duration_s,
+                part_target_s: definition.part_target_s,
+                window_s: definition.window_s,
+                tracks: tracks.collect(),
+            }));
+        let first_msn = match status {
+            Some(status) if status.started => self.insert_discontinuity().await?,
+            _ => self.options.first_msn,
+        };
+        Ok((definition, first_msn))
+    }
+
+    async fn open_track(&self, track: usize, name: &str) -> Result<TrackCursor> {
+        let header = PayloadHeader {
+            seed: self.seed,
+            track: track as u8,
+            init: true,
+            ..PayloadHeader::default()
+        };
+        let bytes = self
+            .source
+            .create_bytes(header, 0, self.options.size_scale)?;
+        self.uploader.record_event(&UploadEvent::Init(InitRecord {
+            stream: self.name.clone(),
+            track: name.into(),
+            length: bytes.len() as u32,
+            hash: compute_hash(&bytes),
+            sent_us: get_unix_time_us(),
+        }));
+        self.uploader
+            .client
+            .put_init(&self.name, name, None, bytes)
+            .await?;
+        let random = StdRng::seed_from_u64(self.seed.rotate_left(8) ^ track as u64);
+        Ok(TrackCursor {
+            track,
+            name: name.into(),
+            ordinal: 0,
+            index: 0,
+            random,
+        })
+    }
+
+    async fn insert_discontinuity(&self) -> Result<u64> {
+        let (stream, request_id) = (&self.name, rand::random());
+        let next_msn = retry_while_unavailable(stream, || {
+            self.uploader
+                .client
+                .insert_discontinuity(stream, request_id, None)
+        })
+        .await?;
+        self.uploader.record_event(&UploadEvent::Discontinuity {
+            stream: stream.clone(),
+            next_msn,
+            reply_us: get_unix_time_us(),
+        });
+        Ok(next_msn)
+    }
+
+    /// Publishes parts until none is overdue, and returns the date from which the media is live.
+    /// Tracks advance in steps, so that none is far ahead of another.
+    async fn write_history(&self, period: Period, cursors: &mut [TrackCursor]) -> Result<u64> {
+        const STEP_US: u64 = 4_000_000;
+        let (start_time, mut written_until_us) = (Instant::now(), period.date_us);
+        loop {
+            let next = cursors
+                .iter()
+                .map(|cursor| self.describe_next_part(cursor))
+                .min_by_key(|layout| layout.end_us);
+            let (next, now_us) = (next.unwrap_or_default(), get_unix_time_us());
+            if self.options.prefill == 0.0 || period.date_us + next.end_us > now_us {
+                return Ok(period.date_us + next.start_us);
+            }
+            written_until_us = now_us.min(written_until_us + STEP_US);
+            self.publish_until(period, cursors, written_until_us)
+                .await?;
+            self.uploader.record_prefill_duration(start_time.elapsed());
+        }
+    }
+
+    /// Publishes the parts that are due by `end_us`.
+    async fn publish_until(
+        &self,
+        period: Period,
+        cursors: &mut [TrackCursor],
+        end_us: u64,
+    ) -> Result<()> {
+        let tracks = cursors
+            .iter_mut()
+            .map(|cursor| self.publish_track(period, cursor, end_us));
+        try_join_all(tracks).await.map(drop)
+    }
+
+    async fn publish_track(
+        &self,
+        period: Period,
+        cursor: &mut TrackCursor,
+        end_us: u64,
+    ) -> Result<()> {
+        while period.date_us + self.describe_next_part(cursor).end_us <= end_us {
+            self.publish_part(period, cursor).await?;
+            cursor.ordinal += 1;
+            cursor.index += 1;
+        }
+        Ok(())
+    }
+
+    async fn publish_part(&self, period: Period, cursor: &mut TrackCursor) -> Result<()> {
+        let (header, upload) = self.create_upload(period, cursor)?;
+        if let Some(delay_us) = header.scheduled_us.checked_sub(get_unix_time_us()) {
+            tokio::time::sleep(Duration::from_micros(delay_us)).await;
+        }
+        let has_fault = !header.prefill
+            && cursor
+                .random
+                .random_bool(self.options.upload_fault_fraction);
+        let faults = [
+            UploadFault::Cut,
+            UploadFault::Repeated,
+            UploadFault::Conflicting,
+        ];
+        let fault = has_fault.then(|| faults[cursor.random.random_range(0..faults.len())]);
+        if fault == Some(UploadFault::Cut) {
+            self.uploader.send_cut_upload(&upload, &header).await;
+        }
+        self.uploader.upload_part(&upload, &header).await?;
+        let upload = match fault {
+            Some(UploadFault::Repeated) => upload,
+            Some(UploadFault::Conflicting) => {
+                let other = PayloadHeader {
+                    seed: !header.seed,
+                    length: upload.bytes.len() as u32,
+                    ..header
+                };
+                PartUpload {
+                    bytes: other.generate_payload().into(),
+                    ..upload
+                }
+            }
+            _ => return Ok(()),
+        };
+        let (uploader, expects_success) =
+            (self.uploader.clone(), fault == Some(UploadFault::Repeated));
+        self.fault_tasks.spawn(async move {
+            uploader
+                .send_second_upload(&upload, &header, expects_success)
+                .await
+        });
+        Ok(())
+    }
+
+    fn create_upload(
+        &self,
+        period: Period,
+        cursor: &TrackCursor,
+    ) -> Result<(PayloadHeader, PartUpload)> {
+        let layout = self.describe_next_part(cursor);
+        let due_us = period.date_us + layout.end_us;
+        let live_time_s = period
+            .live_start_us
+            .map(|start_us| due_us.saturating_sub(start_us) as f64 / 1e6);
+        let stall_s = live_time_s.map_or(0.0, |time_s| self.options.get_stall_delay_s(time_s));
+        let header = PayloadHeader {
+            seed: self.seed,
+            track: cursor.track as u8,
+            msn: period
+                .first_msn
+                .checked_add(layout.segment)
+                .context("the media sequence number exceeds 64 bits")?,
+            part: layout.part,
+            index: cursor.index,
+            duration_us: (layout.end_us - layout.start_us) as u32,
+            scheduled_us: due_us + convert_to_us(stall_s),
+            independent: layout.independent,
+            last: layout.last,
+            prefill: live_time_s.is_none(),
+            ..PayloadHeader::default()
+        };
+        let upload = PartUpload {
+            stream: self.name.clone(),
+            track: cursor.name.clone(),
+            msn: header.msn,
+            part: header.part.into(),
+            duration_us: header.duration_us,
+            independent: header.independent,
+            last: header.last,
+            writer: None,
+            date_us: (cursor.ordinal == 0).then_some(period.date_us as i64),
+            decode_time_us: layout.decode_time_us,
+            bytes: self.source.create_bytes(
+                header,
+                cursor.ordinal,
+                self.options.get_size_scale(live_time_s),
+            )?,
+        };
+        Ok((header, upload))
+    }
+
+    fn describe_next_part(&self, cursor: &TrackCursor) -> PartLayout {
+        self.source.describe_part(cursor.track, cursor.ordinal)
+    }
+}
