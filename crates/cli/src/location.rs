@@ -11,10 +11,10 @@ pub const DEFAULT_STATE_DIRECTORY: &str = ".livetier";
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterLocation {
     /// The state directory of `livetier up`
-    #[arg(long, value_name = "DIRECTORY", default_value = DEFAULT_STATE_DIRECTORY)]
+    #[arg(long, global = true, value_name = "DIRECTORY", default_value = DEFAULT_STATE_DIRECTORY)]
     state_dir: PathBuf,
     /// The cluster's configuration file
-    #[arg(long, value_name = "FILE", conflicts_with = "state_dir")]
+    #[arg(long, global = true, value_name = "FILE", conflicts_with = "state_dir")]
     config: Option<PathBuf>,
 }
 

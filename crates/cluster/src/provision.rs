@@ -2,8 +2,8 @@
 
 use std::{fs::DirBuilder, io::Write, os::unix::fs::DirBuilderExt, path::Path};
 
-use anyhow::{Context, Result};
-use livetier_node::{CONFIG_FILE_NAME, Config, TokenEntry, TokenScope};
+use anyhow::{Context, Result, ensure};
+use livetier_node::{CONFIG_FILE_NAME, Config, Role, TokenEntry, TokenScope};
 use tempfile::NamedTempFile;
 
 use crate::{Authority, write_config};
@@ -17,6 +17,13 @@ pub fn provision_directory(directory: &Path, mut config: Config) -> Result<Confi
     let authority = Authority::load_or_create(&resolved)?;
     for node in &resolved.nodes {
         authority.issue_certificates(&resolved, node)?;
+        let ticket_key_path = node
+            .provider
+            .as_ref()
+            .map(|provider| resolved.ticket_key_path(provider));
+        if let Some(path) = ticket_key_path.filter(|path| !path.exists()) {
+            write_private_file(&path, generate_token())?;
+        }
     }
     for scope in [TokenScope::Ingest, TokenScope::Admin] {
         // A token whose entry the operator removed is revoked, and must not be listed again.
@@ -36,6 +43,33 @@ pub fn provision_directory(directory: &Path, mut config: Config) -> Result<Confi
     Ok(Config {
         tokens: config.tokens,
         ..resolved
+    })
+}
+
+/// Returns the nodes of `config` with the tokens and settings of the configuration that is
+/// already in `directory`, if there is one.
+pub fn inherit_settings(directory: &Path, config: Config) -> Result<Config> {
+    let path = directory.join(CONFIG_FILE_NAME);
+    if !path.exists() {
+        return Ok(config);
+    }
+    let existing = Config::load_unresolved(&path)?;
+    // Origins that all start with other names or empty directories would form a new, empty cluster.
+    let list_origins = |config: &Config| -> Vec<_> {
+        config
+            .nodes_with_role(Role::Origin)
+            .map(|node| format!("{} in {}", node.name, node.data_dir.display()))
+            .collect()
+    };
+    ensure!(
+        list_origins(&existing) == list_origins(&config),
+        "{} has the origins {}; their names, order and data directories must not change",
+        path.display(),
+        list_origins(&existing).join(", ")
+    );
+    Ok(Config {
+        nodes: config.nodes,
+        ..existing
     })
 }
 

@@ -122,7 +122,7 @@ impl NodeContext {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             pid: std::process::id(),
             ready: self.is_ready(),
-            uptime_s: self.0.start_time.elapsed().as_secs(),
+            uptime_ms: self.0.start_time.elapsed().as_millis() as u64,
             ..NodeStatus::default()
         };
         for source in self.0.status_sources.lock().iter() {

@@ -11,7 +11,7 @@ pub struct NodeStatus {
     pub version: String,
     pub pid: u32,
     pub ready: bool,
-    pub uptime_s: u64,
+    pub uptime_ms: u64,
     /// The sequence number of the newest timeline record that the node has applied.
     pub sequence: Option<u64>,
     /// The time since the node was last confirmed to be at the live edge.
@@ -29,6 +29,8 @@ pub struct NodeStatus {
     pub cache: Option<CacheStatus>,
     pub upstreams: Vec<UpstreamStatus>,
     pub replication: Option<ReplicationStatus>,
+    /// An origin's steering policy, as `GET /v1/steering` returns it.
+    pub steering: Option<serde_json::Value>,
     pub encoders: Vec<EncoderStatus>,
     /// Conditions that need an operator, such as a full disk. One sentence each.
     pub warnings: Vec<String>,

@@ -71,6 +71,11 @@ impl TokenEntry {
         }
     }
 
+    /// The start of the hash, which names the token without revealing it.
+    pub fn id(&self) -> String {
+        hex::encode(&self.sha256[..6])
+    }
+
     /// Whether this entry has the hash of `token`. The comparison takes constant time.
     pub fn matches_token(&self, token: &str) -> bool {
         constant_time::verify_slices_are_equal(&self.sha256, &hash_token(token)).is_ok()

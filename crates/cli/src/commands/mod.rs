@@ -9,6 +9,7 @@ mod publish;
 mod scenario;
 mod status;
 mod steer;
+mod token;
 mod up;
 
 use anyhow::Result;
@@ -26,6 +27,7 @@ pub enum Outcome {
 pub enum Command {
     Up(up::Arguments),
     Init(init::Arguments),
+    Token(token::Arguments),
     Node(node::Arguments),
     Publish(publish::Arguments),
     Fleet(fleet::Arguments),
@@ -42,6 +44,7 @@ impl Command {
         match self {
             Self::Up(arguments) => block_on(up::run(arguments)),
             Self::Init(arguments) => init::run(arguments),
+            Self::Token(arguments) => token::run(arguments),
             Self::Node(arguments) => node::run(arguments),
             Self::Publish(arguments) => block_on(publish::run(arguments)),
             Self::Fleet(arguments) => block_on(fleet::run(arguments)),

@@ -19,7 +19,12 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<Outcome> {
-    livetier_node::run_process(&arguments.config, &arguments.name, run_role)?;
+    livetier_node::run_process(&arguments.config, &arguments.name, async |context| {
+        if context.node().role == Role::Origin {
+            livetier_control::add_dashboard(&context)?;
+        }
+        run_role(context).await
+    })?;
     Ok(Outcome::Success)
 }
 

@@ -1,12 +1,142 @@
 //! `livetier status`.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
+use livetier_control::{ClusterReport, ControlClient, Health, NodeReport};
+use livetier_node::status::{CacheStatus, NodeStatus};
+use livetier_timeline::SHARE_TOTAL;
 
 use super::Outcome;
+use crate::{
+    location::ClusterLocation,
+    output::{escape_controls, print_json, print_line, print_table},
+};
 
+const HEADER: [&str; 10] = [
+    "NODE", "ROLE", "REGION", "PROVIDER", "HEALTH", "LAG_MS", "VIEWERS", "HIT", "SHED", "DETAIL",
+];
+
+/// Show the health and load of every node
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(flatten)]
+    location: ClusterLocation,
+    /// Exit with status 1 unless every node is ready or drained
+    #[arg(long)]
+    check: bool,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
 
-pub async fn run(_arguments: Arguments) -> Result<Outcome> {
-    bail!("status is not implemented")
+pub async fn run(arguments: Arguments) -> Result<Outcome> {
+    let report = ControlClient::new(arguments.location.load_access()?.config.into())?
+        .collect_report()
+        .await;
+    if arguments.json {
+        print_json(&report)?;
+    } else {
+        print_table(HEADER, report.nodes.iter().map(format_node))?;
+        print_line("")?;
+        summarize_report(&report)
+            .iter()
+            .map(|line| escape_controls(line))
+            .try_for_each(print_line)?;
+    }
+    ensure!(
+        report
+            .nodes
+            .iter()
+            .any(|node| node.health != Health::Unreachable),
+        "no node in {} is reachable",
+        arguments.location.config_path().display()
+    );
+    Ok(Outcome::from_success(
+        report.is_healthy() || !arguments.check,
+    ))
+}
+
+fn format_node(node: &NodeReport) -> [String; HEADER.len()] {
+    let status = node.status.as_ref();
+    let format_number = |select: fn(&NodeStatus) -> Option<u64>| Some(select(status?)?.to_string());
+    [
+        Some(node.name.clone()),
+        Some(node.role.to_string()),
+        Some(node.region.clone()),
+        node.provider.clone(),
+        Some(node.health.to_string()),
+        format_number(|status| status.lag_ms),
+        format_number(|status| status.viewers),
+        status.and_then(|status| format_hit_ratio(status.cache.as_ref()?)),
+        format_number(|status| Some(status.shed_requests)),
+        status.map(format_detail),
+    ]
+    .map(|cell| cell.unwrap_or_else(|| "-".to_owned()))
+}
+
+/// A collapsed miss counts as a hit, since it causes no upstream fetch.
+fn format_hit_ratio(cache: &CacheStatus) -> Option<String> {
+    let hit_count = cache.hits as f64 + cache.collapsed as f64;
+    let lookup_count = hit_count + cache.fills as f64;
+    (lookup_count > 0.0).then(|| format!("{:.1}%", 100.0 * hit_count / lookup_count))
+}
+
+fn format_detail(status: &NodeStatus) -> String {
+    let upstreams: Vec<_> = status
+        .upstreams
+        .iter()
+        .filter(|upstream| upstream.active)
+        .map(|upstream| upstream.name.as_str())
+        .collect();
+    if let Some(replication) = &status.replication {
+        format!(
+            "{}, parts to repair: {}",
+            replication.state, replication.missing_parts
+        )
+    } else if status.upstreams.is_empty() {
+        format!("encoders: {}", status.encoders.len())
+    } else {
+        format!("follows {}", upstreams.join(", "))
+    }
+}
+
+fn summarize_report(report: &ClusterReport) -> Vec<String> {
+    let ready_count = report
+        .nodes
+        .iter()
+        .filter(|node| node.health == Health::Ready)
+        .count();
+    let streams = Vec::from_iter(report.streams.iter().cloned());
+    let mut lines = vec![
+        format!("Nodes ready: {ready_count} of {}", report.nodes.len()),
+        format!("Streams ({}): {}", streams.len(), streams.join(", ")),
+    ];
+    for (provider, regions) in &report.viewers {
+        let share = report
+            .steering
+            .as_ref()
+            .map_or("unknown".to_owned(), |policy| {
+                let share = match policy.shares.get(provider) {
+                    Some(&share) => f64::from(share) / f64::from(SHARE_TOTAL),
+                    None if policy.shares.is_empty() => 1.0 / report.viewers.len() as f64,
+                    None => 0.0,
+                };
+                format!("{:.0}%", 100.0 * share)
+            });
+        let viewers: Vec<_> = regions
+            .iter()
+            .map(|(region, count)| format!("{count} in {region}"))
+            .collect();
+        lines.push(format!(
+            "Provider {provider}: share {share}, viewers {}",
+            viewers.join(", ")
+        ));
+    }
+    for node in &report.nodes {
+        lines.extend(
+            node.problems
+                .iter()
+                .map(|problem| format!("Problem on {}: {problem}", node.name)),
+        );
+    }
+    lines
 }

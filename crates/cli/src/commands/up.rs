@@ -13,9 +13,9 @@ use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
 use livetier_cluster::{
     DESCRIPTOR_FILE_NAME, LocalCluster, Process, ProcessSpec, Topology, check_listeners,
-    write_private_file,
+    inherit_settings, write_private_file,
 };
-use livetier_node::{CONFIG_FILE_NAME, Config, NodeConfig, Role, watch_termination_signals};
+use livetier_node::{Config, NodeConfig, Role, watch_termination_signals};
 use tokio_util::sync::CancellationToken;
 
 use super::Outcome;
@@ -108,18 +108,12 @@ fn build_config(arguments: &Arguments) -> Result<Config> {
         &arguments.regions,
     );
     let mut ports = arguments.base_port.get()..=u16::MAX;
-    let mut config = topology.build_local_config(|| {
+    let config = topology.build_local_config(|| {
         ports
             .next()
             .with_context(|| format!("--base-port {} leaves too few ports", arguments.base_port))
     })?;
-    let path = arguments.state_dir.join(CONFIG_FILE_NAME);
-    if path.exists() {
-        config = Config {
-            nodes: config.nodes,
-            ..Config::load_unresolved(&path)?
-        };
-    }
+    let mut config = inherit_settings(&arguments.state_dir, config)?;
     let cores_per_edge = std::thread::available_parallelism()?
         .get()
         .div_ceil(arguments.edges.into());
@@ -224,7 +218,7 @@ fn print_addresses(cluster: &LocalCluster, has_demo: bool) -> Result<()> {
     print_line(format_args!(
         "The cluster is ready. Press Ctrl-C to stop it.
 
-  Player       {edge_url}/player?stream={stream}
+  Player       {edge_url}/?stream={stream}
   Dashboard    {dashboard_url}/
   Playlist     {edge_url}/live/{stream}/master.m3u8
   CMAF ingest  {gateway_url}/v1/cmaf/STREAM/manifest.mpd

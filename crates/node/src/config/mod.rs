@@ -112,6 +112,16 @@ impl Config {
         self.secrets_dir.join(format!("{scope}.token"))
     }
 
+    /// The file with the secret from which the edges of `provider` derive their TLS ticket keys.
+    pub fn ticket_key_path(&self, provider: &str) -> PathBuf {
+        self.secrets_dir.join(format!("{provider}.ticket.key"))
+    }
+
+    /// The file with the keys of playback tokens.
+    pub fn playback_keys_path(&self) -> PathBuf {
+        self.secrets_dir.join("playback.keys")
+    }
+
     /// Reads a plaintext token. The operator has both; a gateway has an ingest token.
     pub fn read_token(&self, scope: TokenScope) -> Result<String> {
         Ok(read_text_file(&self.token_path(scope))?.trim().to_owned())

@@ -1,0 +1,206 @@
+// Renders the read-only panels from a cluster report.
+
+/** @import { ClusterReport, NodeReport, Rates } from "./report.d.ts" */
+
+import { createElement, createSparkline, createTable, formatDuration, formatPercent, formatQuantity, getElement } from "./elements.js";
+
+const LAG_WARNING_MS = 700;
+const ENCODER_IDLE_WARNING_MS = 3000;
+const HISTORY_LENGTH = 120;
+
+/** @type {Map<string, number[]>} */
+const indicatorHistory = new Map();
+
+/** @param {ClusterReport} report */
+export function renderSummary(report) {
+  const readyCount = report.nodes.filter((node) => node.health === "ready").length;
+  const problems = report.nodes.flatMap((node) => {
+    const causes = node.health === "unready" ? ["not ready", ...node.problems] : node.problems;
+    return causes.map((cause) => createElement("li", [createElement("strong", [node.name]), ` ${cause}`]));
+  });
+  getElement("problems").replaceChildren(...problems);
+  getElement("summary").textContent = `${readyCount} of ${report.nodes.length} nodes ready`;
+  getElement("summary").dataset.health = problems.length > 0 ? "warning" : "ready";
+  getElement("update-time").textContent = `Updated ${new Date().toLocaleTimeString()}`;
+}
+
+/** @param {ClusterReport} report */
+export function renderIndicators(report) {
+  const edges = report.nodes.filter((node) => node.role === "edge");
+  const shields = report.nodes.filter((node) => node.role === "shield");
+  getElement("indicators").replaceChildren(
+    createIndicator("Viewers", countViewers(edges), formatQuantity),
+    createIndicator("Edge egress", 8 * sumRates(edges, "sentBytes"), (rate) => formatQuantity(rate, "bit/s")),
+    createIndicator("Edge requests/s", sumRates(edges, "requests"), formatQuantity),
+    createIndicator("Worst edge lag", Math.max(...edges.flatMap((edge) => edge.status?.lag_ms ?? [])), formatDuration),
+    createIndicator("Edge hit ratio", computeHitRatio(edges), formatPercent),
+    createIndicator("Shield collapse ratio", computeCollapseRatio(shields), formatPercent),
+    createIndicator("Edges shed/s", sumRates(edges, "shed"), formatQuantity),
+    createIndicator("Shields shed/s", sumRates(shields, "shed"), formatQuantity),
+  );
+}
+
+/**
+ * Creates an empty tile per node. Tiles persist between reports, so that they keep the focus.
+ * @param {NodeReport[]} nodes
+ * @param {(name: string) => void} selectNode
+ */
+export function buildTopology(nodes, selectNode) {
+  /** @param {NodeReport[]} members */
+  const createGroups = (members) =>
+    [...Map.groupBy(members, getGroupId)].flatMap(([id, group]) => {
+      const tiles = group.map(({ name }) => createElement("button", [], { id: `tile-${name}`, onclick: () => selectNode(name) }));
+      const className = group[0]?.role === "edge" ? "tiles" : "tiles wide";
+      return [createElement("h4", [], { id }), createElement("div", tiles, { className })];
+    });
+  const caches = nodes
+    .filter((node) => !isIngestNode(node))
+    .sort((left, right) => (left.provider ?? "").localeCompare(right.provider ?? ""));
+  const regions = [...Map.groupBy(caches, (node) => node.region)].map(([region, members]) =>
+    createElement("div", [createElement("h3", [region]), ...createGroups(members)], { className: "region" }),
+  );
+  getElement("topology").replaceChildren(...createGroups(nodes.filter(isIngestNode)), createElement("div", regions, { className: "row" }));
+}
+
+/**
+ * @param {NodeReport[]} nodes
+ * @param {string | undefined} selectedName
+ */
+export function renderTopology(nodes, selectedName) {
+  for (const [id, group] of Map.groupBy(nodes, getGroupId)) {
+    const provider = group[0]?.provider;
+    const tier = group.some(isIngestNode) ? "Origins and gateways" : "Shields";
+    getElement(id).textContent = provider ? `Provider ${provider}: ${formatQuantity(countViewers(group))} viewers` : tier;
+  }
+  for (const node of nodes) {
+    const hasWarning = node.health === "ready" && (node.problems.length > 0 || (node.status?.lag_ms ?? 0) > LAG_WARNING_MS);
+    const tile = getElement(`tile-${node.name}`);
+    tile.dataset.health = hasWarning ? "warning" : node.health;
+    tile.ariaPressed = String(node.name === selectedName);
+    tile.title = `${node.name}: ${node.role === "edge" ? "viewers · lag" : node.role}`;
+    tile.replaceChildren(createElement("strong", [`${hasWarning ? "! " : ""}${node.name}`]), createElement("small", [describeTile(node)]));
+  }
+}
+
+/** @param {NodeReport} node */
+export function renderNodeDetails(node) {
+  const { status, rates } = node;
+  const upstreams = status?.upstreams
+    .filter((upstream) => upstream.active || !upstream.healthy)
+    .map(({ name, healthy, round_trip_ms }) => `${name} (${healthy ? formatDuration(round_trip_ms) : "no answer"})`);
+  const details = {
+    Health: [node.health, ...node.problems].join("\n"),
+    Location: node.provider ? `${node.region}, provider ${node.provider}` : node.region,
+    Process: status && `version ${status.version}, up ${formatDuration(status.uptime_ms)}`,
+    Viewers: status?.viewers?.toLocaleString(),
+    Lag: status?.lag_ms != null && formatDuration(status.lag_ms),
+    Load: rates && `${formatQuantity(rates.requests)} requests/s, ${formatQuantity(rates.shed)} shed/s`,
+    Egress: status?.cache && rates && formatQuantity(8 * rates.sentBytes, "bit/s"),
+    Cache: status?.cache && `${formatQuantity(status.cache.used_bytes, "B")}, hit ${formatPercent(computeHitRatio([node]))}, collapse ${formatPercent(computeCollapseRatio([node]))}`,
+    Upstreams: upstreams?.join(", "),
+  };
+  getElement("node-name").textContent = node.name;
+  getElement("node-details").replaceChildren(
+    ...Object.entries(details).flatMap(([label, text]) => (text ? [createElement("dt", [label]), createElement("dd", [text])] : [])),
+  );
+}
+
+/** @param {ClusterReport} report */
+export function renderReplication(report) {
+  const rows = report.nodes
+    .filter((node) => node.role === "origin")
+    .map(({ name, health, status }) => [
+      name,
+      status?.replication?.state ?? createFailure(health),
+      status?.sequence?.toLocaleString() ?? formatQuantity(null),
+      formatQuantity(status?.replication?.stored_bytes, "B"),
+      formatQuantity(status?.replication?.missing_parts),
+      formatQuantity(status?.replication?.repaired_parts),
+    ]);
+  getElement("replication").replaceChildren(createTable(["Origin", "State", "Record", "Stored", "To repair", "Repaired"], rows));
+}
+
+/** @param {ClusterReport} report */
+export function renderEncoders(report) {
+  const rows = report.nodes
+    .flatMap(({ name, status }) => status?.encoders.map((encoder) => ({ name, ...encoder })) ?? [])
+    .sort((left, right) => Number(!left.last_error) - Number(!right.last_error))
+    .map((encoder) => {
+      const isLive = (encoder.idle_ms ?? Infinity) < ENCODER_IDLE_WARNING_MS;
+      const activity = isLive ? "live" : `idle ${formatDuration(encoder.idle_ms)}`;
+      return [encoder.stream, encoder.name, encoder.last_error ? createFailure("rejected") : activity, formatQuantity(encoder.pending_parts), formatQuantity(encoder.rejected_requests)];
+    });
+  getElement("encoders").replaceChildren(
+    rows.length > 0
+      ? createTable(["Stream", "Node", "State", "Pending", "Rejected"], rows)
+      : createElement("p", ["No encoder is publishing."], { className: "muted" }),
+  );
+}
+
+/** @param {NodeReport[]} nodes */
+export function countViewers(nodes) {
+  return nodes.reduce((total, node) => total + (node.status?.viewers ?? 0), 0);
+}
+
+/**
+ * Appends `value` to the history of the indicator `label`, and returns its element.
+ * @param {string} label
+ * @param {number} value
+ * @param {(value: number) => string} formatValue
+ */
+function createIndicator(label, value, formatValue) {
+  const history = [...(indicatorHistory.get(label) ?? []), Number.isFinite(value) ? value : 0].slice(-HISTORY_LENGTH);
+  indicatorHistory.set(label, history);
+  return createElement("section", [createElement("span", [label], { className: "muted" }), createElement("strong", [formatValue(value)]), createSparkline(history)]);
+}
+
+/** @param {string} text */
+function createFailure(text) {
+  return createElement("strong", [text], { className: "failure" });
+}
+
+/** @param {NodeReport} node */
+function describeTile({ role, health, status }) {
+  if (!status) return "down";
+  if (health === "unready") return health;
+  if (role === "origin") return status.replication?.state ?? health;
+  if (role === "gateway") return `encoders: ${status.encoders.length}`;
+  if (role === "shield") return `lag ${formatDuration(status.lag_ms)}`;
+  return `${formatQuantity(status.viewers)} · ${health === "drained" ? health : formatDuration(status.lag_ms)}`;
+}
+
+/** @param {NodeReport} node */
+function isIngestNode(node) {
+  return node.role === "origin" || node.role === "gateway";
+}
+
+/** @param {NodeReport} node */
+function getGroupId(node) {
+  return isIngestNode(node) ? "group" : `group.${node.region}.${node.provider ?? ""}`;
+}
+
+/**
+ * @param {NodeReport[]} nodes
+ * @param {keyof Rates} key
+ */
+function sumRates(nodes, key) {
+  return nodes.reduce((total, node) => total + (node.rates?.[key] ?? 0), 0);
+}
+
+/**
+ * The fraction of lookups that caused no upstream fetch.
+ * @param {NodeReport[]} nodes
+ */
+function computeHitRatio(nodes) {
+  const hitRate = sumRates(nodes, "hits") + sumRates(nodes, "collapsed");
+  return hitRate / (hitRate + sumRates(nodes, "fills"));
+}
+
+/**
+ * The fraction of misses that joined a fill in progress.
+ * @param {NodeReport[]} nodes
+ */
+function computeCollapseRatio(nodes) {
+  const collapsedRate = sumRates(nodes, "collapsed");
+  return collapsedRate / (collapsedRate + sumRates(nodes, "fills"));
+}

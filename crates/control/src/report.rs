@@ -1,0 +1,135 @@
+//! The state of a whole cluster, as `livetier status --json` prints it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use livetier_node::{NodeConfig, Role, status::NodeStatus};
+use livetier_timeline::SteeringPolicy;
+use serde::{Deserialize, Serialize};
+
+/// One poll of every node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterReport {
+    /// The number of viewers, by provider and then by region.
+    pub viewers: BTreeMap<String, BTreeMap<String, u64>>,
+    pub streams: BTreeSet<String>,
+    /// `None` if no origin reported a policy.
+    pub steering: Option<SteeringPolicy>,
+    pub nodes: Vec<NodeReport>,
+}
+
+/// One node in a [`ClusterReport`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub role: Role,
+    pub region: String,
+    pub provider: Option<String>,
+    pub url: Option<String>,
+    pub http_url: Option<String>,
+    pub health: Health,
+    /// Why the node is unreachable, or its warnings and encoder errors.
+    pub problems: Vec<String>,
+    /// `None` if the node is unreachable.
+    pub status: Option<NodeStatus>,
+}
+
+/// Whether a node is in service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Health {
+    Ready,
+    /// The operator has drained this edge.
+    Drained,
+    /// The node answers, but it is starting, catching up, cut off or shutting down.
+    Unready,
+    Unreachable,
+}
+
+impl ClusterReport {
+    pub(crate) fn new(mut nodes: Vec<NodeReport>) -> Self {
+        let origins = nodes
+            .iter()
+            .filter(|node| node.role == Role::Origin)
+            .filter_map(|node| node.status.as_ref());
+        let newest = origins
+            .max_by_key(|status| status.sequence)
+            .cloned()
+            .unwrap_or_default();
+        let steering: Option<SteeringPolicy> = newest
+            .steering
+            .and_then(|policy| serde_json::from_value(policy).ok());
+        let mut viewers: BTreeMap<_, BTreeMap<_, u64>> = BTreeMap::new();
+        for node in &mut nodes {
+            let Some(provider) = &node.provider else {
+                continue;
+            };
+            let total = viewers
+                .entry(provider.clone())
+                .or_default()
+                .entry(node.region.clone())
+                .or_default();
+            let Some(status) = &node.status else { continue };
+            *total = total.saturating_add(status.viewers.unwrap_or(0));
+            if steering
+                .as_ref()
+                .is_some_and(|policy| policy.drained.contains(&node.name))
+            {
+                node.health = Health::Drained;
+            }
+        }
+        Self {
+            viewers,
+            streams: newest.streams.into_iter().collect(),
+            steering,
+            nodes,
+        }
+    }
+
+    /// Whether every node is ready or deliberately drained.
+    pub fn is_healthy(&self) -> bool {
+        self.nodes
+            .iter()
+            .all(|node| matches!(node.health, Health::Ready | Health::Drained))
+    }
+}
+
+impl NodeReport {
+    pub(crate) fn new(node: &NodeConfig, status: anyhow::Result<NodeStatus>) -> Self {
+        let (health, problems) = match &status {
+            Ok(status) if status.ready => (Health::Ready, list_problems(status)),
+            Ok(status) => (Health::Unready, list_problems(status)),
+            Err(error) => (
+                Health::Unreachable,
+                vec![format!("unreachable: {}", error.root_cause())],
+            ),
+        };
+        Self {
+            name: node.name.clone(),
+            role: node.role,
+            region: node.region.clone(),
+            provider: node.provider.clone(),
+            url: node.https_url(),
+            http_url: node.http_url(),
+            health,
+            problems,
+            status: status.ok(),
+        }
+    }
+}
+
+fn list_problems(status: &NodeStatus) -> Vec<String> {
+    let encoder_errors = status.encoders.iter().filter_map(|encoder| {
+        Some(format!(
+            "the encoder of stream {:?} is rejected: {}",
+            encoder.stream,
+            encoder.last_error.as_ref()?
+        ))
+    });
+    status
+        .warnings
+        .iter()
+        .cloned()
+        .chain(encoder_errors)
+        .collect()
+}
