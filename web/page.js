@@ -1,0 +1,107 @@
+// The player page. Query parameters: stream, token, dvr and steering.
+
+import { createPathwayLoader, Pathways } from "./pathway-loader.js";
+
+/** @import Hls from "hls.js" */
+
+const HLS_JS_URL = "https://cdn.jsdelivr.net/npm/hls.js@1.7.5/dist/hls.min.js";
+const HLS_JS_INTEGRITY = "sha384-OYXwUsBNRex9vwWB4Qxhv5BJQXmysScivKT6Q/AC3xiCOcczxtUcVMrTZ4DbM7M2";
+const RETRY_DELAY_MS = 2000;
+const REFRESH_INTERVAL_MS = 250;
+
+const parameters = new URLSearchParams(location.search);
+const streamName = parameters.get("stream") ?? "demo";
+const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+let stallCount = 0;
+
+showText("stream", streamName);
+video.addEventListener("playing", () => showText("message", ""));
+video.addEventListener("waiting", () => {
+  if (!video.seeking && video.played.length > 0) showText("stalls", String(++stallCount));
+});
+loadLibrary().then(startPlayback, (error) => showText("message", error.message));
+
+/** @returns {Promise<typeof Hls>} */
+function loadLibrary() {
+  const source =
+    document.documentElement.dataset.localHlsJs === "true"
+      ? { src: "/player/hls.js" }
+      : { src: HLS_JS_URL, integrity: HLS_JS_INTEGRITY, crossOrigin: "anonymous" };
+  return new Promise((resolve, reject) => {
+    const script = Object.assign(document.createElement("script"), source);
+    script.onload = () => resolve(Reflect.get(window, "Hls"));
+    script.onerror = () =>
+      reject(new Error(`Cannot load ${source.src}. Set edge.hls_js_path to a copy of hls.min.js.`));
+    document.head.append(script);
+  });
+}
+
+/** @param {typeof Hls} HlsClass */
+function startPlayback(HlsClass) {
+  if (!HlsClass.isSupported()) {
+    video.src = buildPlaylistUrl();
+    return;
+  }
+  const pathways = new Pathways();
+  const hls = new HlsClass({
+    loader: createPathwayLoader(pathways),
+    maxLiveSyncPlaybackRate: 1.1,
+    backBufferLength: 60,
+  });
+  const timer = setInterval(() => showStatistics(hls, pathways), REFRESH_INTERVAL_MS);
+  hls.on(HlsClass.Events.ERROR, (_event, { fatal, details, response }) => {
+    if (!fatal) return;
+    showText(
+      "message",
+      `${describeStatus(response?.code) ?? `Playback failed: ${details}.`} Retrying…`,
+    );
+    clearInterval(timer);
+    hls.destroy();
+    setTimeout(startPlayback, RETRY_DELAY_MS, HlsClass);
+  });
+  hls.loadSource(buildPlaylistUrl());
+  hls.attachMedia(video);
+}
+
+function buildPlaylistUrl() {
+  const name = isEnabled("dvr") ? "dvr" : "master";
+  const url = new URL(`/live/${encodeURIComponent(streamName)}/${name}.m3u8`, location.href);
+  if (isEnabled("steering")) url.searchParams.set("steering", "true");
+  const token = parameters.get("token");
+  if (token) url.searchParams.set("token", token);
+  return url.href;
+}
+
+/** @param {string} name */
+function isEnabled(name) {
+  return ["", "1", "true"].includes(parameters.get(name)?.toLowerCase() ?? "false");
+}
+
+/** @param {number | undefined} status */
+function describeStatus(status) {
+  if (status === 404) return "The stream does not exist.";
+  if (status === 401 || status === 403) return "The playback token is missing, invalid or expired.";
+  return undefined;
+}
+
+/**
+ * The latency is from the date of the displayed frame to this device's clock.
+ * @param {Hls} hls
+ * @param {Pathways} pathways
+ */
+function showStatistics(hls, pathways) {
+  const date = hls.playingDate;
+  if (!date) return;
+  showText("latency", `${((Date.now() - date.getTime()) / 1000).toFixed(2)} s`);
+  showText("buffer", `${(hls.mainForwardBufferInfo?.len ?? 0).toFixed(2)} s`);
+  showText("rendition", video.videoHeight ? `${video.videoWidth}×${video.videoHeight}` : "audio");
+  showText("pathway", pathways.getActiveId() ?? location.host);
+}
+
+/**
+ * @param {string} id
+ * @param {string} text
+ */
+function showText(id, text) {
+  document.getElementById(id)?.replaceChildren(text);
+}
