@@ -1,1 +1,28 @@
-//! The `relay` component of livetier.
+//! The part of a shield or an edge that faces upstream.
+//!
+//! A [`Relay`] follows the timeline, confirms its freshness with probes, prefetches the live tail
+//! and fills a bounded cache. All decisions are made by [`engine::Engine`], which performs no I/O;
+//! one task drives it over the network. `docs/relay.md` describes the behaviour.
+
+pub mod admission;
+mod cache;
+mod driver;
+pub mod engine;
+mod event;
+mod fill;
+mod handle;
+mod link;
+mod metrics;
+mod node;
+mod shared;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+pub use driver::{PartDisk, RelayOptions};
+pub use engine::RelayRole;
+pub use event::{Confirmation, Event, Freshness, LoadTable, PathState, RelayState};
+pub use fill::{Fill, FillError, FillReader};
+pub use handle::Relay;
+pub use link::{Connector, Transport};
+pub use livetier_wire::{LoadEntry, MAX_LOAD_REPORT_BYTES, Priority};
+pub use shared::{Requester, Shared};

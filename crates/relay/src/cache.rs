@@ -1,0 +1,329 @@
+//! The parts in memory: fills in progress, and complete parts within a byte limit.
+//!
+//! Eviction is a segmented LRU. A part starts in probation and is protected once it is requested
+//! again, so a scan of the window displaces only other probationary parts. The live tail is pinned,
+//! and is evicted only if it exceeds the limit by itself.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use livetier_timeline::{Epoch, PartKey, TrackId};
+use livetier_wire::{PartHeader, Priority};
+
+use crate::{Fill, Requester, metrics::Metrics};
+
+/// The bookkeeping memory that is charged to each part.
+const ENTRY_OVERHEAD_BYTES: u64 = 320;
+/// Protected parts are evicted while probation holds less than the limit divided by this.
+const PROBATION_DIVISOR: u64 = 4;
+
+pub(crate) type TrackKey = (Epoch, TrackId);
+
+pub(crate) fn build_key((epoch, track): TrackKey, index: u64) -> PartKey {
+    PartKey {
+        epoch,
+        track,
+        index,
+    }
+}
+
+pub(crate) fn build_key_range(track: TrackKey, indices: Range<u64>) -> Range<PartKey> {
+    build_key(track, indices.start.min(indices.end))..build_key(track, indices.end)
+}
+
+pub(crate) struct Cache {
+    pub(crate) capacity_bytes: u64,
+    pending: HashMap<PartKey, PendingFill>,
+    entries: BTreeMap<PartKey, Entry>,
+    /// Indexed by [`Class`].
+    queues: [Queue; 3],
+    use_count: u64,
+    tracks: HashMap<TrackKey, TrackState>,
+    metrics: Metrics,
+}
+
+struct PendingFill {
+    fill: Arc<Fill>,
+    /// The kinds of request of which the engine was told.
+    demands: Vec<(Priority, Requester)>,
+}
+
+struct Entry {
+    fill: Arc<Fill>,
+    header: PartHeader,
+    class: Class,
+    last_use: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Probation,
+    Protected,
+    Pinned,
+}
+
+#[derive(Default)]
+struct Queue {
+    keys_by_use: BTreeMap<u64, PartKey>,
+    byte_count: u64,
+}
+
+#[derive(Default)]
+struct TrackState {
+    tail_start: u64,
+    held_end: Option<u64>,
+}
+
+impl Cache {
+    pub(crate) fn new(capacity_bytes: u64, metrics: Metrics) -> Self {
+        Self {
+            capacity_bytes,
+            pending: HashMap::new(),
+            entries: BTreeMap::new(),
+            queues: Default::default(),
+            use_count: 0,
+            tracks: HashMap::new(),
+            metrics,
+        }
+    }
+
+    /// Looks `key` up for a request. The flag says that the engine must be told of the request.
+    pub(crate) fn open_fill(
+        &mut self,
+        key: PartKey,
+        priority: Priority,
+        requester: Requester,
+    ) -> (Arc<Fill>, bool) {
+        if let Some(fill) = self.record_hit(key) {
+            return (fill, false);
+        }
+        match self.pending.contains_key(&key) {
+            true => self.metrics.collapsed_lookups.inc(),
+            false => self.metrics.missed_lookups.inc(),
+        };
+        let pending = self.get_or_insert_pending(key);
+        let is_new_demand = !pending.demands.contains(&(priority, requester));
+        if is_new_demand {
+            pending.demands.push((priority, requester));
+        }
+        (pending.fill.clone(), is_new_demand)
+    }
+
+    /// Returns the fill that a prefetch of `key` must supply, unless the part is complete.
+    pub(crate) fn open_prefetch(&mut self, key: PartKey) -> Option<Arc<Fill>> {
+        (!self.entries.contains_key(&key)).then(|| self.get_or_insert_pending(key).fill.clone())
+    }
+
+    pub(crate) fn get_complete_part(&mut self, key: PartKey) -> Option<Bytes> {
+        self.record_hit(key)?.get_result()?.ok()
+    }
+
+    pub(crate) fn get_header(&self, key: PartKey) -> Option<PartHeader> {
+        Some(self.entries.get(&key)?.header)
+    }
+
+    /// Removes the pending fill of `key`, and stores it if it is complete with `header`.
+    pub(crate) fn finish_fill(&mut self, key: PartKey, header: Option<PartHeader>) {
+        let (Some(PendingFill { fill, .. }), Some(header)) = (self.pending.remove(&key), header)
+        else {
+            return;
+        };
+        let track = self.tracks.get(&(key.epoch, key.track));
+        let is_pinned = track.is_some_and(|track| key.index >= track.tail_start);
+        self.insert_entry(
+            fill,
+            header,
+            if is_pinned {
+                Class::Pinned
+            } else {
+                Class::Probation
+            },
+        );
+        self.evict_to_capacity();
+    }
+
+    /// Removes the pending `fill` if only the cache and the caller refer to it.
+    pub(crate) fn remove_unread_fill(&mut self, fill: &Arc<Fill>) -> bool {
+        Arc::strong_count(fill) <= 2 && self.pending.remove(&fill.key()).is_some()
+    }
+
+    /// Pins the track's parts from `tail_start` on, and unpins the earlier ones.
+    pub(crate) fn set_tail_start(&mut self, track: TrackKey, tail_start: u64) {
+        let previous = std::mem::replace(
+            &mut self.tracks.entry(track).or_default().tail_start,
+            tail_start,
+        );
+        for entry in self.remove_range(build_key_range(track, previous..tail_start)) {
+            self.insert_entry(entry.fill, entry.header, Class::Probation);
+        }
+    }
+
+    pub(crate) fn get_held_end(&self, track: TrackKey) -> Option<u64> {
+        self.tracks.get(&track)?.held_end
+    }
+
+    pub(crate) fn set_held_end(&mut self, track: TrackKey, held_end: u64) {
+        self.tracks.entry(track).or_default().held_end = Some(held_end);
+    }
+
+    pub(crate) fn remove_parts(&mut self, track: TrackKey, indices: Range<u64>) {
+        self.remove_range(build_key_range(track, indices));
+    }
+
+    pub(crate) fn remove_track(&mut self, track: TrackKey) {
+        self.tracks.remove(&track);
+        self.remove_parts(track, 0..u64::MAX);
+    }
+
+    pub(crate) fn evict_all(&mut self) {
+        self.metrics.evictions.inc_by(self.entries.len() as u64);
+        self.metrics.cache_bytes.set(0);
+        self.entries.clear();
+        self.queues = Default::default();
+    }
+
+    fn get_or_insert_pending(&mut self, key: PartKey) -> &mut PendingFill {
+        self.pending.entry(key).or_insert_with(|| PendingFill {
+            fill: Fill::new(key),
+            demands: Vec::new(),
+        })
+    }
+
+    fn record_hit(&mut self, key: PartKey) -> Option<Arc<Fill>> {
+        let entry = self.entries.get(&key)?;
+        let (fill, header) = (entry.fill.clone(), entry.header);
+        if entry.class != Class::Pinned {
+            self.insert_entry(fill.clone(), header, Class::Protected);
+        }
+        self.metrics.hit_lookups.inc();
+        Some(fill)
+    }
+
+    fn insert_entry(&mut self, fill: Arc<Fill>, header: PartHeader, class: Class) {
+        let key = fill.key();
+        self.remove_entry(key);
+        self.use_count += 1;
+        let entry = Entry {
+            fill,
+            header,
+            class,
+            last_use: self.use_count,
+        };
+        let queue = &mut self.queues[class as usize];
+        queue.keys_by_use.insert(entry.last_use, key);
+        queue.byte_count += entry.get_size();
+        self.metrics.cache_bytes.inc_by(entry.get_size() as i64);
+        self.entries.insert(key, entry);
+    }
+
+    fn remove_entry(&mut self, key: PartKey) -> Option<Entry> {
+        let entry = self.entries.remove(&key)?;
+        let queue = &mut self.queues[entry.class as usize];
+        queue.keys_by_use.remove(&entry.last_use);
+        queue.byte_count -= entry.get_size();
+        self.metrics.cache_bytes.dec_by(entry.get_size() as i64);
+        Some(entry)
+    }
+
+    fn remove_range(&mut self, range: Range<PartKey>) -> Vec<Entry> {
+        let keys: Vec<_> = self.entries.range(range).map(|(key, _)| *key).collect();
+        keys.into_iter()
+            .filter_map(|key| self.remove_entry(key))
+            .collect()
+    }
+
+    fn evict_to_capacity(&mut self) {
+        while self
+            .queues
+            .iter()
+            .map(|queue| queue.byte_count)
+            .sum::<u64>()
+            > self.capacity_bytes
+        {
+            let mut order = [Class::Probation, Class::Protected, Class::Pinned];
+            if self.queues[Class::Probation as usize].byte_count
+                < self.capacity_bytes / PROBATION_DIVISOR
+            {
+                order.swap(0, 1);
+            }
+            let oldest = order
+                .iter()
+                .find_map(|&class| self.queues[class as usize].keys_by_use.values().next());
+            let Some(&key) = oldest else { return };
+            self.remove_entry(key);
+            self.metrics.evictions.inc();
+        }
+    }
+}
+
+impl Entry {
+    fn get_size(&self) -> u64 {
+        u64::from(self.header.length) + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_timeline::Checksum;
+
+    use super::*;
+
+    const TRACK: TrackKey = (Epoch(1), TrackId(0));
+    const PART_BYTES: u64 = 1000;
+
+    fn create_cache(part_capacity: u64) -> Cache {
+        let mut cache = Cache::new(
+            part_capacity * (PART_BYTES + ENTRY_OVERHEAD_BYTES),
+            Metrics::default(),
+        );
+        cache.set_tail_start(TRACK, 10_000);
+        cache
+    }
+
+    fn request_parts(cache: &mut Cache, indices: Range<u64>) {
+        let header = PartHeader {
+            length: PART_BYTES as u32,
+            checksum: Checksum([0; 16]),
+        };
+        for key in indices.map(|index| build_key(TRACK, index)) {
+            cache.open_fill(key, Priority::Rewind, Requester::Downstream);
+            cache.finish_fill(key, Some(header));
+        }
+    }
+
+    fn count_parts(cache: &Cache, indices: Range<u64>) -> usize {
+        cache.entries.range(build_key_range(TRACK, indices)).count()
+    }
+
+    #[test]
+    fn scan_evicts_neither_the_live_tail_nor_hot_parts() {
+        let mut cache = create_cache(100);
+        for indices in [10_000..10_020, 0..30, 0..30, 100..5000] {
+            request_parts(&mut cache, indices);
+        }
+        assert_eq!(count_parts(&cache, 10_000..10_020), 20);
+        assert_eq!(count_parts(&cache, 0..30), 30);
+        assert_eq!(count_parts(&cache, 0..u64::MAX), 100);
+    }
+
+    #[test]
+    fn live_tail_above_the_limit_loses_its_oldest_parts() {
+        let mut cache = create_cache(10);
+        request_parts(&mut cache, 10_000..10_050);
+        assert_eq!(count_parts(&cache, 0..10_040), 0);
+        assert_eq!(count_parts(&cache, 10_040..10_050), 10);
+    }
+
+    #[test]
+    fn parts_that_leave_the_live_tail_become_evictable() {
+        let mut cache = create_cache(30);
+        request_parts(&mut cache, 10_000..10_020);
+        cache.set_tail_start(TRACK, 10_015);
+        request_parts(&mut cache, 0..100);
+        assert_eq!(count_parts(&cache, 10_000..10_020), 5);
+    }
+}

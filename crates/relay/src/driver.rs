@@ -1,0 +1,269 @@
+//! The task that connects the engine to the network, the disk and the clock.
+
+use std::{
+    collections::HashMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::BoxFuture};
+use livetier_node::status::UpstreamStatus;
+use livetier_wire::{
+    FetchError, FetchRequest, HistoryRequest, PartHeader, Priority, client::Connection,
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, watch},
+    time::{sleep_until, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Connector, Event, LoadTable, RelayState, Shared,
+    engine::{Action, AttemptId, Engine, Input, RelayRole, UpstreamId, UpstreamSpec},
+    link::{Command, Link},
+};
+
+const MAX_BATCH_INPUTS: usize = 4096;
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The parameters of a relay.
+pub struct RelayOptions {
+    pub role: RelayRole,
+    /// The region named in load reports.
+    pub region: Arc<str>,
+    /// In the order of preference.
+    pub upstreams: Vec<UpstreamSpec>,
+    pub connector: Connector,
+    /// The limit for complete parts in memory. Fills in progress may add half as much again.
+    pub cache_bytes: u64,
+    /// Used by shields only.
+    pub disk: Option<Arc<dyn PartDisk>>,
+}
+
+/// A shield's second cache level.
+pub trait PartDisk: Send + Sync {
+    /// Returns the part if the disk has it with a matching checksum. The future must complete
+    /// within about 2 s even if the disk does not respond.
+    fn read_part(self: Arc<Self>, header: PartHeader) -> BoxFuture<'static, Option<Bytes>>;
+
+    /// Stores the part without blocking. A later `read_part` finds it unless the disk has failed.
+    fn write_part(&self, header: PartHeader, bytes: Bytes);
+}
+
+/// The channels between the driver, its tasks and the handles.
+pub(crate) struct Channels {
+    inputs: mpsc::UnboundedSender<Input>,
+    pub(crate) region: Arc<str>,
+    pub(crate) is_probe_requested: AtomicBool,
+    pub(crate) state: watch::Sender<RelayState>,
+    pub(crate) load_table: watch::Sender<Option<LoadTable>>,
+    pub(crate) upstreams: Mutex<Vec<UpstreamStatus>>,
+}
+
+pub(crate) struct Driver {
+    engine: Engine,
+    inputs: mpsc::UnboundedReceiver<Input>,
+    channels: Arc<Channels>,
+    events: mpsc::UnboundedSender<Event>,
+    connector: Connector,
+    disk: Option<Arc<dyn PartDisk>>,
+    links: HashMap<UpstreamId, Link>,
+    fetches: HashMap<AttemptId, AbortOnDropHandle<()>>,
+}
+
+impl Channels {
+    pub(crate) fn send_input(&self, input: Input) {
+        let _ = self.inputs.send(input);
+    }
+}
+
+impl Driver {
+    pub(crate) fn new(
+        options: RelayOptions,
+        shared: Arc<Shared>,
+    ) -> (Self, Arc<Channels>, mpsc::UnboundedReceiver<Event>) {
+        let (input_sender, inputs) = mpsc::unbounded_channel();
+        let (events, event_receiver) = mpsc::unbounded_channel();
+        let channels = Arc::new(Channels {
+            inputs: input_sender,
+            region: options.region,
+            is_probe_requested: AtomicBool::new(false),
+            state: watch::Sender::default(),
+            load_table: watch::Sender::default(),
+            upstreams: Mutex::default(),
+        });
+        channels.send_input(Input::UpstreamsChanged(options.upstreams));
+        let driver = Self {
+            engine: Engine::new(shared, Instant::now()),
+            inputs,
+            channels: channels.clone(),
+            events,
+            connector: options.connector,
+            disk: options.disk,
+            links: HashMap::new(),
+            fetches: HashMap::new(),
+        };
+        (driver, channels, event_receiver)
+    }
+
+    pub(crate) async fn run(mut self) {
+        let (mut batch, mut next_status_at) = (Vec::new(), Instant::now());
+        let mut timer = pin!(sleep_until(self.engine.next_deadline().into()));
+        loop {
+            tokio::select! {
+                biased;
+                _ = self.inputs.recv_many(&mut batch, MAX_BATCH_INPUTS) => {}
+                () = &mut timer => {}
+            }
+            // The flag is cleared before the clock is read, so that the probe's send time follows
+            // every call of `request_probe` that found the flag set.
+            if batch
+                .iter()
+                .any(|input| matches!(input, Input::ProbeRequested))
+            {
+                self.channels
+                    .is_probe_requested
+                    .store(false, Ordering::SeqCst);
+            }
+            let now = Instant::now();
+            batch
+                .drain(..)
+                .for_each(|input| self.engine.handle_input(input, now));
+            self.engine.advance_to(now);
+            let state = self.engine.get_state();
+            self.channels
+                .state
+                .send_if_modified(|current| std::mem::replace(current, state) != state);
+            while let Some(action) = self.engine.poll_action() {
+                self.perform_action(action);
+            }
+            if now >= next_status_at {
+                next_status_at = now + STATUS_INTERVAL;
+                *self.channels.upstreams.lock() = self.engine.describe_upstreams();
+            }
+            timer.as_mut().reset(self.engine.next_deadline().into());
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::AddUpstream(id, name) => {
+                self.links.insert(
+                    id,
+                    Link::start(id, name, self.connector.clone(), self.channels.clone()),
+                );
+            }
+            Action::RemoveUpstream(id) => drop(self.links.remove(&id)),
+            Action::SetReconnecting(id, is_set) => {
+                self.send_command(id, Command::SetReconnecting(is_set))
+            }
+            Action::SendProbe(id, probe) => self.send_command(id, Command::SendProbe(probe)),
+            Action::OpenFeed(id, cursor) => self.send_command(id, Command::OpenFeed(cursor)),
+            Action::CloseFeed(id) => self.send_command(id, Command::CloseFeed),
+            Action::FetchHistory(id, request) => self.start_history_fetch(id, request),
+            Action::StartFetch(attempt, id, request) => self.start_part_fetch(attempt, id, request),
+            Action::CloseFetch(attempt) => drop(self.fetches.remove(&attempt)),
+            Action::ReadDisk(key, header) => match self.disk.clone() {
+                None => self.channels.send_input(Input::DiskRead(key, header, None)),
+                Some(disk) => {
+                    let channels = self.channels.clone();
+                    tokio::spawn(async move {
+                        channels.send_input(Input::DiskRead(
+                            key,
+                            header,
+                            disk.read_part(header).await,
+                        ))
+                    });
+                }
+            },
+            Action::WriteDisk(header, bytes) => {
+                if let Some(disk) = &self.disk {
+                    disk.write_part(header, bytes);
+                }
+            }
+            Action::Emit(event) => drop(self.events.send(event)),
+            Action::PublishLoadTable(entries) => {
+                let table = LoadTable {
+                    received_at: Instant::now(),
+                    entries: entries.into(),
+                };
+                self.channels.load_table.send_replace(Some(table));
+            }
+        }
+    }
+
+    fn send_command(&self, id: UpstreamId, command: Command) {
+        if let Some(link) = self.links.get(&id) {
+            link.send_command(command);
+        }
+    }
+
+    fn get_connection(&self, id: UpstreamId, priority: Priority) -> Option<Connection> {
+        self.links.get(&id)?.get_connection(priority)
+    }
+
+    fn start_history_fetch(&self, id: UpstreamId, request: HistoryRequest) {
+        let (connection, channels) = (
+            self.get_connection(id, Priority::Rewind),
+            self.channels.clone(),
+        );
+        tokio::spawn(async move {
+            let page = async {
+                timeout(HISTORY_TIMEOUT, connection?.fetch_history(request))
+                    .await
+                    .ok()?
+                    .ok()
+            };
+            channels.send_input(Input::HistoryReceived(
+                request,
+                page.await.unwrap_or_default(),
+            ));
+        });
+    }
+
+    fn start_part_fetch(&mut self, attempt: AttemptId, id: UpstreamId, request: FetchRequest) {
+        let (connection, channels) = (
+            self.get_connection(id, request.priority),
+            self.channels.clone(),
+        );
+        let task = tokio::spawn(async move {
+            if let Err(error) = forward_part(connection, attempt, request, &channels).await {
+                channels.send_input(Input::FetchFailed(attempt, error));
+            }
+        });
+        self.fetches.insert(attempt, AbortOnDropHandle::new(task));
+    }
+}
+
+/// The error is `None` for a reset or a lost connection.
+async fn forward_part(
+    connection: Option<Connection>,
+    attempt: AttemptId,
+    request: FetchRequest,
+    channels: &Channels,
+) -> Result<(), Option<FetchError>> {
+    let mut response = connection
+        .ok_or(None)?
+        .fetch_part(request)
+        .await
+        .or(Err(None))??;
+    let mut offset = request.offset as usize;
+    while offset < response.header.length as usize {
+        let chunk = response
+            .chunks
+            .next()
+            .await
+            .and_then(Result::ok)
+            .ok_or(None)?;
+        offset += chunk.len();
+        channels.send_input(Input::ChunkReceived(attempt, response.header, chunk));
+    }
+    Ok(())
+}

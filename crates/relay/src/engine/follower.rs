@@ -1,0 +1,218 @@
+//! Applies feeds to the timeline, and turns probe answers into confirmations.
+//!
+//! Several feeds repeat each other, and any of them may be behind or of an earlier cluster. Within
+//! a cluster, only a higher sequence is accepted. The cluster changes only on the evidence of a
+//! probe, which a cluster without a quorum cannot answer.
+
+use std::time::Duration;
+
+use livetier_timeline::{Record, Timeline};
+use livetier_wire::{ClusterId, Cursor, FeedMessage};
+
+use super::Environment;
+use crate::{Confirmation, Event};
+
+/// How long the followed cluster must have answered no probe before another one replaces it.
+const CLUSTER_CHANGE_DELAY: Duration = Duration::from_secs(1);
+const MAX_UNAPPLIED_ANSWERS: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Follower {
+    /// The cursor of the timeline.
+    cursor: Option<Cursor>,
+    /// The accepted answer with the newest send time. It names the cluster to follow.
+    newest_answer: Option<Confirmation>,
+    /// A record did not apply, so only a tail can continue the timeline.
+    needs_tail: bool,
+    /// Answers whose records may not be applied yet, each with whether it came from a parent.
+    unapplied_answers: Vec<(Confirmation, bool)>,
+    confirmation: Option<Confirmation>,
+    direct_confirmation: Option<Confirmation>,
+}
+
+pub(super) enum FeedOutcome {
+    Ignored,
+    /// The records begin after the timeline's end.
+    Discontiguous,
+    /// A record does not follow from the timeline.
+    Invalid,
+    Applied {
+        last_sequence: u64,
+        records: Vec<Record>,
+    },
+    Replaced {
+        cursor: Cursor,
+        is_new_cluster: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum AnswerOutcome {
+    Accepted,
+    /// Accepted, and the timeline must be replaced by one of the answer's cluster.
+    ClusterChanged,
+    OtherCluster,
+}
+
+impl Follower {
+    pub(super) fn confirmation(&self) -> Option<Confirmation> {
+        self.confirmation
+    }
+
+    pub(super) fn direct_confirmation(&self) -> Option<Confirmation> {
+        self.direct_confirmation
+    }
+
+    pub(super) fn get_feed_cursor(&self) -> Option<Cursor> {
+        self.cursor.filter(|_| !self.needs_tail)
+    }
+
+    pub(super) fn apply_message(
+        &mut self,
+        message: FeedMessage,
+        environment: &Environment,
+    ) -> FeedOutcome {
+        match message {
+            FeedMessage::Tail { cluster, timeline } => {
+                self.apply_tail(cluster, *timeline, environment)
+            }
+            FeedMessage::Records { after, records } => {
+                self.apply_records(after, records, environment)
+            }
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, answer: Confirmation, is_direct: bool) -> AnswerOutcome {
+        let followed = self
+            .newest_answer
+            .map(|newest| newest.cursor)
+            .or(self.cursor);
+        let is_other_cluster =
+            followed.is_some_and(|cursor| cursor.cluster != answer.cursor.cluster);
+        let newest_sent_at = self.newest_answer.map(|newest| newest.sent_at);
+        if is_other_cluster {
+            if newest_sent_at.is_some_and(|sent_at| answer.sent_at < sent_at + CLUSTER_CHANGE_DELAY)
+            {
+                return AnswerOutcome::OtherCluster;
+            }
+            tracing::warn!(
+                cluster = answer.cursor.cluster.0,
+                "the origins are a new cluster"
+            );
+            self.unapplied_answers.clear();
+            (self.confirmation, self.direct_confirmation) = (None, None);
+        }
+        replace_if_newer(&mut self.newest_answer, answer);
+        if self.unapplied_answers.len() < MAX_UNAPPLIED_ANSWERS {
+            self.unapplied_answers.push((answer, is_direct));
+        }
+        if is_other_cluster {
+            AnswerOutcome::ClusterChanged
+        } else {
+            AnswerOutcome::Accepted
+        }
+    }
+
+    pub(super) fn confirm_applied_answers(&mut self, environment: &mut Environment) {
+        let Some(cursor) = self.get_feed_cursor() else {
+            return;
+        };
+        let applied_answers = self.unapplied_answers.extract_if(.., |(answer, _)| {
+            answer.cursor.cluster == cursor.cluster && answer.cursor.sequence <= cursor.sequence
+        });
+        for (answer, is_direct) in applied_answers {
+            if is_direct {
+                replace_if_newer(&mut self.direct_confirmation, answer);
+            }
+            if replace_if_newer(&mut self.confirmation, answer) {
+                environment.emit_event(Event::Confirmed(answer));
+            }
+        }
+    }
+
+    fn apply_tail(
+        &mut self,
+        cluster: ClusterId,
+        timeline: Timeline,
+        environment: &Environment,
+    ) -> FeedOutcome {
+        let cursor = Cursor {
+            cluster,
+            sequence: timeline.sequence(),
+        };
+        let probed_cluster = self.newest_answer.map(|answer| answer.cursor.cluster);
+        let is_accepted = match self.cursor {
+            None => probed_cluster.is_none_or(|probed| probed == cluster),
+            Some(current) if current.cluster != cluster => probed_cluster == Some(cluster),
+            Some(current) => cursor.sequence > current.sequence,
+        };
+        if !is_accepted {
+            return FeedOutcome::Ignored;
+        }
+        let previous = self.cursor.replace(cursor);
+        self.needs_tail = false;
+        // Under the lock, so that no feed combines the new cluster with the old records.
+        let mut guard = environment.shared.timeline.write();
+        *guard = Some((cluster, timeline));
+        environment.shared.backlog.reset_to(cursor.sequence);
+        let is_new_cluster = previous.is_some_and(|previous| previous.cluster != cluster);
+        FeedOutcome::Replaced {
+            cursor,
+            is_new_cluster,
+        }
+    }
+
+    fn apply_records(
+        &mut self,
+        after: Cursor,
+        mut records: Vec<Record>,
+        environment: &Environment,
+    ) -> FeedOutcome {
+        let Some(cursor) = self
+            .cursor
+            .as_mut()
+            .filter(|cursor| cursor.cluster == after.cluster && !self.needs_tail)
+        else {
+            return FeedOutcome::Ignored;
+        };
+        let Some(applied_count) = cursor.sequence.checked_sub(after.sequence) else {
+            return FeedOutcome::Discontiguous;
+        };
+        if applied_count >= records.len() as u64 {
+            return FeedOutcome::Ignored;
+        }
+        records.drain(..applied_count as usize);
+        let mut guard = environment.shared.timeline.write();
+        let Some((_, timeline)) = guard.as_mut() else {
+            return FeedOutcome::Ignored;
+        };
+        let result = records
+            .iter()
+            .try_for_each(|record| timeline.apply_record(record));
+        cursor.sequence = timeline.sequence();
+        drop(guard);
+        if let Err(error) = result {
+            tracing::error!(%error, sequence = cursor.sequence + 1, "a record does not apply; requesting a tail");
+            self.needs_tail = true;
+            return FeedOutcome::Invalid;
+        }
+        if environment.is_shield() {
+            environment
+                .shared
+                .backlog
+                .append_records(cursor.sequence, &records);
+        }
+        FeedOutcome::Applied {
+            last_sequence: cursor.sequence,
+            records,
+        }
+    }
+}
+
+fn replace_if_newer(current: &mut Option<Confirmation>, candidate: Confirmation) -> bool {
+    let is_newer = current.is_none_or(|current| candidate.sent_at > current.sent_at);
+    if is_newer {
+        *current = Some(candidate);
+    }
+    is_newer
+}

@@ -1,0 +1,221 @@
+//! The fetches that supply one fill: when they are too slow, and where the next one goes.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use livetier_wire::{PartHeader, Priority};
+
+use super::{
+    Environment, UpstreamId,
+    upstream::{Health, Upstream},
+    upstreams::Upstreams,
+};
+use crate::Fill;
+
+/// An attempt on an impaired upstream is slow once it has received nothing for this long.
+pub(super) const IMPAIRED_IDLE_TIMEOUT: Duration = Duration::from_millis(30);
+/// A link that carries this many bytes a second is busy, not slow.
+const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
+/// The time for which a shield leaves a part to its peers before it asks a second origin, while the
+/// first origin fails its probes.
+const FAILING_ORIGIN_DELAY: Duration = Duration::from_millis(300);
+/// The same, while the first origin answers its probes.
+const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
+const MAX_ATTEMPTS: usize = 3;
+
+pub(super) struct Job {
+    pub(super) fill: Arc<Fill>,
+    pub(super) priority: Priority,
+    /// From the record, or else from the first response.
+    pub(super) header: Option<PartHeader>,
+    pub(super) received_bytes: u32,
+    /// When the part was first known to be committed. Until then, no timeout runs.
+    pub(super) due_at: Option<Instant>,
+    pub(super) last_progress_at: Instant,
+    pub(super) check_at: Option<Instant>,
+    pub(super) attempts: Vec<Attempt>,
+    /// Upstreams whose attempt failed or was replaced, oldest first.
+    pub(super) tried_upstreams: Vec<UpstreamId>,
+    /// Upstreams whose attempt caused a hedge.
+    pub(super) slow_upstreams: Vec<UpstreamId>,
+    pub(super) hedge_count: u32,
+    pub(super) is_reading_disk: bool,
+    /// False while only peers request the part.
+    pub(super) may_use_peers: bool,
+    /// This shield has had the part before, or a failed origin fetch may have carried its bytes.
+    pub(super) has_used_origin: bool,
+}
+
+pub(super) struct Attempt {
+    pub(super) serial: u64,
+    pub(super) upstream: UpstreamId,
+    pub(super) priority: Priority,
+    pub(super) started_at: Instant,
+    /// The offset in the part of the attempt's next byte.
+    pub(super) offset: u32,
+    pub(super) checkpoint: Checkpoint,
+}
+
+/// The start of the interval over which an attempt's rate is measured.
+pub(super) struct Checkpoint {
+    pub(super) instant: Instant,
+    offset: u32,
+    link_byte_count: u64,
+}
+
+impl Checkpoint {
+    pub(super) fn new(offset: u32, upstream: Option<&Upstream>, instant: Instant) -> Self {
+        Self {
+            instant,
+            offset,
+            link_byte_count: upstream.map_or(0, |upstream| upstream.live_byte_count),
+        }
+    }
+}
+
+impl Job {
+    pub(super) fn new(
+        fill: Arc<Fill>,
+        priority: Priority,
+        may_use_peers: bool,
+        now: Instant,
+    ) -> Self {
+        Self {
+            fill,
+            priority,
+            header: None,
+            received_bytes: 0,
+            due_at: None,
+            last_progress_at: now,
+            check_at: None,
+            attempts: Vec::new(),
+            tried_upstreams: Vec::new(),
+            slow_upstreams: Vec::new(),
+            hedge_count: 0,
+            is_reading_disk: false,
+            may_use_peers,
+            has_used_origin: false,
+        }
+    }
+
+    /// Starts the timeouts, unless they run already.
+    pub(super) fn mark_due(&mut self, upstreams: &Upstreams, now: Instant) {
+        if self.due_at.is_none() {
+            (self.due_at, self.last_progress_at) = (Some(now), now);
+            self.reset_checkpoints(upstreams, now);
+        }
+    }
+
+    pub(super) fn reset_checkpoints(&mut self, upstreams: &Upstreams, now: Instant) {
+        for attempt in &mut self.attempts {
+            attempt.checkpoint =
+                Checkpoint::new(attempt.offset, upstreams.get(attempt.upstream), now);
+        }
+    }
+
+    pub(super) fn mark_tried(&mut self, upstream: UpstreamId) {
+        self.tried_upstreams.retain(|id| *id != upstream);
+        self.tried_upstreams.push(upstream);
+    }
+
+    /// Whether no attempt is on an upstream that can be expected to deliver.
+    pub(super) fn is_impaired(&self, upstreams: &Upstreams) -> bool {
+        !self.is_reading_disk
+            && self
+                .attempts
+                .iter()
+                .all(|attempt| upstreams.is_impaired(attempt.upstream))
+    }
+
+    /// Whether some attempt has made enough progress since its checkpoint.
+    pub(super) fn is_progressing(&self, upstreams: &Upstreams, now: Instant) -> bool {
+        self.attempts.iter().any(|attempt| {
+            let Some(upstream) = upstreams.get(attempt.upstream) else {
+                return false;
+            };
+            let checkpoint = &attempt.checkpoint;
+            let progress = attempt.offset - checkpoint.offset;
+            if upstream.is_impaired() && now >= self.last_progress_at + IMPAIRED_IDLE_TIMEOUT {
+                return false;
+            }
+            if attempt.priority != Priority::Live {
+                return progress > 0;
+            }
+            let remaining = self.header.map_or(u32::MAX, |header| {
+                header.length.saturating_sub(attempt.offset)
+            });
+            let link_bytes = (upstream.live_byte_count - checkpoint.link_byte_count) as f64;
+            progress >= remaining
+                || link_bytes > BUSY_LINK_BYTES_PER_S * (now - checkpoint.instant).as_secs_f64()
+        })
+    }
+
+    /// Chooses the upstream of a further attempt.
+    pub(super) fn choose_upstream(
+        &self,
+        upstreams: &Upstreams,
+        environment: &Environment,
+    ) -> Option<UpstreamId> {
+        let now = environment.now;
+        let origin_delay = self
+            .get_origin_delay(upstreams)
+            .filter(|_| environment.is_shield());
+        let may_use_parents = origin_delay
+            .is_none_or(|delay| self.due_at.is_some_and(|due_at| now >= due_at + delay));
+        let prefers_peers = self.has_used_origin || origin_delay.is_some();
+        let candidates = upstreams.iter_ranked().filter(|(id, upstream)| {
+            let is_allowed = match upstream.spec.is_peer {
+                true => self.may_use_peers,
+                // A peer that needs a second origin fetch must make its own.
+                false => may_use_parents && (self.may_use_peers || !prefers_peers),
+            };
+            let is_usable = upstream.is_connected()
+                && (self.attempts.is_empty() || upstream.health <= Health::Leaderless);
+            is_allowed && is_usable && self.attempts.iter().all(|attempt| attempt.upstream != *id)
+        });
+        let best = candidates.min_by_key(|(id, upstream)| {
+            (
+                self.tried_upstreams.contains(id) || upstream.health >= Health::Failing,
+                self.tried_upstreams.iter().position(|tried| tried == id),
+                prefers_peers && !upstream.spec.is_peer,
+                self.priority != Priority::Live
+                    && !environment.is_shield()
+                    && now < upstream.refuses_until,
+            )
+        });
+        best.map(|(id, _)| id)
+    }
+
+    /// Returns the index of the attempt that a hedge replaces, if any.
+    ///
+    /// An edge's first hedge replaces the slow fetch and resumes from its offset, so a mistaken
+    /// hedge transfers nothing twice. Later hedges run beside it.
+    pub(super) fn choose_replaced_attempt(&self, environment: &Environment) -> Option<usize> {
+        let limit = if self.hedge_count == 0 && !environment.is_shield() {
+            1
+        } else {
+            MAX_ATTEMPTS
+        };
+        // A shield keeps its first attempt, which is normally the one origin fetch that it may make.
+        (self.attempts.len() >= limit).then_some(environment.is_shield().into())
+    }
+
+    /// While a fetch from a parent is open, the age at which a shield may start another one.
+    fn get_origin_delay(&self, upstreams: &Upstreams) -> Option<Duration> {
+        let used_upstreams = self
+            .attempts
+            .iter()
+            .filter_map(|attempt| upstreams.get(attempt.upstream));
+        let health = used_upstreams
+            .filter(|upstream| !upstream.spec.is_peer)
+            .map(|upstream| upstream.health)
+            .min()?;
+        Some(if health > Health::Unknown {
+            FAILING_ORIGIN_DELAY
+        } else {
+            SLOW_ORIGIN_DELAY
+        })
+    }
+}

@@ -1,0 +1,89 @@
+//! The inputs and outputs of the engine.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use livetier_timeline::{PartKey, Segment};
+use livetier_wire::{
+    Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, LoadEntry, LoadReport,
+    PartHeader, Priority, Probe, ProbeAnswer,
+};
+
+use crate::{Event, Fill, Requester};
+
+/// The tier in which a relay runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RelayRole {
+    Shield,
+    Edge,
+}
+
+/// One configured upstream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UpstreamSpec {
+    pub name: Arc<str>,
+    /// Another shield, seen from a shield. Every other upstream is a *parent*.
+    pub is_peer: bool,
+    /// In another region.
+    pub is_remote: bool,
+}
+
+/// Identifies an upstream for as long as it is configured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct UpstreamId(pub(super) u32);
+
+/// Identifies one fetch of one part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AttemptId {
+    pub(super) key: PartKey,
+    pub(super) serial: u64,
+}
+
+/// Something that happened outside the engine.
+#[derive(Debug)]
+pub enum Input {
+    /// All upstreams, in the order of preference.
+    UpstreamsChanged(Vec<UpstreamSpec>),
+    /// New connections replace any earlier ones.
+    Connected(UpstreamId),
+    Disconnected(UpstreamId),
+    FeedReceived(UpstreamId, FeedMessage),
+    ProbeAnswered(UpstreamId, ProbeAnswer),
+    /// The page is empty if the request failed.
+    HistoryReceived(HistoryRequest, Vec<Segment>),
+    ChunkReceived(AttemptId, PartHeader, Bytes),
+    /// The fetch ended before its last byte. `None` is a reset or a lost connection.
+    FetchFailed(AttemptId, Option<FetchError>),
+    /// The verified bytes, if the disk has them.
+    DiskRead(PartKey, PartHeader, Option<Bytes>),
+    PartRequested {
+        fill: Arc<Fill>,
+        priority: Priority,
+        requester: Requester,
+    },
+    ProbeRequested,
+    LoadReported(LoadReport),
+    CacheEvicted,
+}
+
+/// Something that the engine's driver must do.
+#[derive(Debug)]
+pub enum Action {
+    /// Connect, and reconnect after each failure.
+    AddUpstream(UpstreamId, Arc<str>),
+    RemoveUpstream(UpstreamId),
+    /// While set, try to replace the silent connections with new ones.
+    SetReconnecting(UpstreamId, bool),
+    SendProbe(UpstreamId, Probe),
+    /// Replaces any open feed of the upstream.
+    OpenFeed(UpstreamId, Option<Cursor>),
+    CloseFeed(UpstreamId),
+    FetchHistory(UpstreamId, HistoryRequest),
+    StartFetch(AttemptId, UpstreamId, FetchRequest),
+    /// Follows every `StartFetch` once, also after the fetch has ended.
+    CloseFetch(AttemptId),
+    ReadDisk(PartKey, PartHeader),
+    WriteDisk(PartHeader, Bytes),
+    Emit(Event),
+    PublishLoadTable(Vec<LoadEntry>),
+}

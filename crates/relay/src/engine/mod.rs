@@ -1,0 +1,278 @@
+//! The relay's decisions, without I/O and without a clock.
+//!
+//! A driver passes a batch of inputs to [`Engine::handle_input`], calls [`Engine::advance_to`],
+//! performs every [`Engine::poll_action`], and waits for more input or [`Engine::next_deadline`].
+
+mod estimator;
+mod follower;
+mod history;
+mod job;
+mod messages;
+mod prefetch;
+mod transfers;
+mod upstream;
+mod upstreams;
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use livetier_node::status::UpstreamStatus;
+
+pub use self::messages::{Action, AttemptId, Input, RelayRole, UpstreamId, UpstreamSpec};
+use self::{
+    follower::{FeedOutcome, Follower},
+    history::HistoryLoader,
+    prefetch::Prefetcher,
+    transfers::Transfers,
+    upstreams::Upstreams,
+};
+use crate::{Event, Freshness, RelayState, Shared};
+
+/// The period of probes.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// Every this many ticks, failed prefetches are repeated and unread fills are cancelled.
+const TICKS_PER_SWEEP: u64 = 5;
+/// A timer that is later than this means that this process did not run.
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(30);
+/// After a late timer, the time to read the sockets before any upstream is judged slow.
+const RESUME_DELAY: Duration = Duration::from_millis(25);
+/// With a confirmation older than this, all upstreams are followed.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(450);
+
+/// The state machine of one relay.
+pub struct Engine {
+    environment: Environment,
+    upstreams: Upstreams,
+    follower: Follower,
+    history: HistoryLoader,
+    transfers: Transfers,
+    prefetcher: Prefetcher,
+    is_warm: bool,
+    tick_count: u64,
+    next_tick_at: Instant,
+    next_deadline: Instant,
+    /// No timeout is evaluated before this instant.
+    resumes_at: Option<Instant>,
+}
+
+/// What every component of the engine uses.
+struct Environment {
+    now: Instant,
+    shared: Arc<Shared>,
+    actions: VecDeque<Action>,
+}
+
+impl Engine {
+    /// Creates an engine without upstreams.
+    pub fn new(shared: Arc<Shared>, now: Instant) -> Self {
+        Self {
+            environment: Environment {
+                now,
+                shared,
+                actions: VecDeque::new(),
+            },
+            upstreams: Upstreams::new(now),
+            follower: Follower::default(),
+            history: HistoryLoader::default(),
+            transfers: Transfers::default(),
+            prefetcher: Prefetcher::default(),
+            is_warm: false,
+            tick_count: 0,
+            next_tick_at: now,
+            next_deadline: now,
+            resumes_at: None,
+        }
+    }
+
+    /// Processes one input.
+    pub fn handle_input(&mut self, input: Input, now: Instant) {
+        self.environment.now = now;
+        let Self {
+            environment,
+            upstreams,
+            transfers,
+            ..
+        } = self;
+        match input {
+            Input::UpstreamsChanged(specs) => upstreams.replace_specs(specs, environment),
+            Input::Connected(id) => upstreams.set_connected(id, true, now),
+            Input::Disconnected(id) => upstreams.set_connected(id, false, now),
+            Input::FeedReceived(id, message) => {
+                let outcome = self.follower.apply_message(message, environment);
+                self.handle_feed_outcome(id, outcome);
+            }
+            Input::ProbeAnswered(id, answer) => {
+                upstreams.handle_answer(id, answer, &mut self.follower, environment)
+            }
+            Input::HistoryReceived(request, page) => {
+                self.history.apply_page(request, page, environment)
+            }
+            Input::ChunkReceived(attempt, header, chunk) => {
+                transfers.handle_chunk(attempt, header, chunk, upstreams, environment)
+            }
+            Input::FetchFailed(attempt, error) => {
+                transfers.handle_failure(attempt, error, upstreams, environment)
+            }
+            Input::DiskRead(key, header, bytes) => {
+                transfers.handle_disk_read(key, header, bytes, upstreams, environment)
+            }
+            Input::PartRequested {
+                fill,
+                priority,
+                requester,
+            } => transfers.handle_request(fill, priority, requester, upstreams, environment),
+            Input::ProbeRequested => upstreams.request_urgent_probe(),
+            Input::LoadReported(report) => upstreams.set_load_report(report),
+            Input::CacheEvicted => self.prefetcher.restart_backfill(environment),
+        }
+    }
+
+    /// Acts on the inputs so far and on every timeout up to `now`.
+    pub fn advance_to(&mut self, now: Instant) {
+        self.environment.now = now;
+        self.follower.confirm_applied_answers(&mut self.environment);
+        self.resumes_at = match self.resumes_at {
+            None => (now > self.next_deadline + MAX_TIMER_LATENESS).then(|| now + RESUME_DELAY),
+            Some(resumes_at) => (now < resumes_at).then_some(resumes_at),
+        };
+        let is_fresh = self
+            .follower
+            .confirmation()
+            .is_some_and(|confirmation| now < confirmation.sent_at + MAX_CONFIRMATION_AGE);
+        let Self {
+            environment,
+            upstreams,
+            transfers,
+            ..
+        } = self;
+        if self.resumes_at.is_none() {
+            environment.shared.metrics.is_fresh.set(is_fresh.into());
+            if upstreams.update_ranking(environment) {
+                transfers.leave_impaired_upstreams(upstreams, environment);
+            }
+            upstreams.update_feeds(
+                self.is_warm && !is_fresh,
+                self.follower.get_feed_cursor(),
+                environment,
+            );
+            transfers.handle_timeouts(upstreams, environment);
+        }
+        upstreams.send_urgent_probes(environment);
+        if now >= self.next_tick_at {
+            self.handle_tick();
+        }
+        self.prefetcher
+            .update_tracks(&mut self.transfers, &self.upstreams, &mut self.environment);
+        self.history
+            .request_pages(&self.upstreams, &mut self.environment);
+        self.is_warm = self.is_warm || (is_fresh && self.prefetcher.is_tail_held());
+        let timeouts = [
+            self.upstreams.get_next_deadline(now),
+            self.transfers.get_next_deadline(),
+        ];
+        let next_timeout = timeouts
+            .into_iter()
+            .flatten()
+            .fold(self.next_tick_at, Instant::min);
+        self.next_deadline = self.resumes_at.unwrap_or(next_timeout.max(now));
+    }
+
+    /// Removes the oldest action that the driver has not performed.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.environment.actions.pop_front()
+    }
+
+    /// The latest instant for the next call of [`Self::advance_to`].
+    pub fn next_deadline(&self) -> Instant {
+        self.next_deadline
+    }
+
+    /// Returns the current summary.
+    pub fn get_state(&self) -> RelayState {
+        RelayState {
+            freshness: Freshness {
+                path: self.upstreams.get_path_state(true),
+                confirmation: self.follower.confirmation(),
+            },
+            direct_freshness: Freshness {
+                path: self.upstreams.get_path_state(false),
+                confirmation: self.follower.direct_confirmation(),
+            },
+            is_warm: self.is_warm,
+        }
+    }
+
+    /// Describes every upstream, best first.
+    pub fn describe_upstreams(&self) -> Vec<UpstreamStatus> {
+        self.upstreams
+            .iter_ranked()
+            .map(|(_, upstream)| upstream.to_status())
+            .collect()
+    }
+
+    fn handle_tick(&mut self) {
+        self.next_tick_at = self.environment.now + TICK_INTERVAL;
+        self.tick_count += 1;
+        self.upstreams
+            .send_periodic_probes(self.tick_count, &mut self.environment);
+        if self.tick_count.is_multiple_of(TICKS_PER_SWEEP) {
+            let prefetcher = &self.prefetcher;
+            self.transfers
+                .cancel_unread_jobs(|key| prefetcher.contains_key(key), &mut self.environment);
+            self.prefetcher.retry_failed_tracks();
+            self.history.schedule_scan();
+        }
+    }
+
+    fn handle_feed_outcome(&mut self, id: UpstreamId, outcome: FeedOutcome) {
+        match outcome {
+            FeedOutcome::Ignored => {}
+            FeedOutcome::Discontiguous => {
+                self.upstreams.reopen_feeds(Some(id), &mut self.environment)
+            }
+            FeedOutcome::Invalid => self.upstreams.reopen_feeds(None, &mut self.environment),
+            FeedOutcome::Applied {
+                last_sequence,
+                records,
+            } => {
+                records
+                    .iter()
+                    .for_each(|record| self.prefetcher.mark_changed(record));
+                self.environment.emit_event(Event::RecordsApplied {
+                    last_sequence,
+                    records,
+                });
+            }
+            FeedOutcome::Replaced {
+                cursor,
+                is_new_cluster,
+            } => {
+                if is_new_cluster {
+                    self.prefetcher
+                        .remove_all_tracks(&mut self.transfers, &mut self.environment);
+                }
+                self.prefetcher.mark_all_changed(&self.environment);
+                self.history.mark_incomplete();
+                self.environment
+                    .emit_event(Event::TimelineReplaced { cursor });
+            }
+        }
+    }
+}
+
+impl Environment {
+    fn is_shield(&self) -> bool {
+        self.shared.role == RelayRole::Shield
+    }
+
+    fn push_action(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    fn emit_event(&mut self, event: Event) {
+        self.push_action(Action::Emit(event));
+    }
+}

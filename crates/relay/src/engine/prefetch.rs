@@ -1,0 +1,299 @@
+//! Keeps every track's live tail in memory, and a held fetch open for each of its next parts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use livetier_timeline::{PartKey, PartLookup, Record, Stream, StreamDefinition, Track, TrackId};
+use livetier_wire::{PartHeader, Priority};
+
+use super::{Environment, transfers::Transfers, upstreams::Upstreams};
+use crate::{
+    Event,
+    cache::{Cache, TrackKey, build_key, build_key_range},
+};
+
+const MIN_HELD_FETCHES: u64 = 2;
+const MAX_HELD_FETCHES: u64 = 16;
+const MAX_TAIL_PARTS: usize = 128;
+/// A track starts no prefetch while this many of its live fetches are already older than the live
+/// tail. In a burst, the parts in between are therefore skipped, and fetched only on request.
+const MAX_OUTDATED_FETCHES: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Prefetcher {
+    tracks: BTreeMap<TrackKey, TrackState>,
+    changed_tracks: BTreeSet<TrackKey>,
+    /// Tracks with a failed fill. They are updated at the next sweep, which limits the retry rate.
+    failed_tracks: BTreeSet<TrackKey>,
+}
+
+#[derive(Default)]
+struct TrackState {
+    /// The live tail and the held fetches after it.
+    indices: Range<u64>,
+    /// The live tail was complete after the start or the last eviction wave.
+    is_backfilled: bool,
+    /// The index of the newest part when the backfill began.
+    first_live_index: Option<u64>,
+}
+
+/// The order is the order of fetching: the newest parts of all tracks come first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    distance_from_newest: u64,
+    key: PartKey,
+    priority: Priority,
+}
+
+impl Prefetcher {
+    pub(super) fn mark_changed(&mut self, record: &Record) {
+        match record {
+            Record::TrackChanged { epoch, track, .. } => {
+                self.changed_tracks.extend([(*epoch, *track)])
+            }
+            Record::StreamCreated {
+                epoch, definition, ..
+            } => {
+                self.changed_tracks
+                    .extend(definition.track_ids().map(|track| (*epoch, track)));
+            }
+            Record::StreamEnded { epoch } | Record::StreamDeleted { epoch } => {
+                let tracks = self
+                    .tracks
+                    .range((*epoch, TrackId(0))..=(*epoch, TrackId(u8::MAX)));
+                self.changed_tracks.extend(tracks.map(|(key, _)| *key));
+            }
+            Record::SteeringChanged(_) => {}
+        }
+    }
+
+    pub(super) fn mark_all_changed(&mut self, environment: &Environment) {
+        self.changed_tracks.extend(self.tracks.keys());
+        environment.shared.read_timeline(|_, timeline| {
+            for stream in timeline.streams() {
+                self.changed_tracks.extend(
+                    stream
+                        .definition
+                        .track_ids()
+                        .map(|track| (stream.epoch, track)),
+                );
+            }
+        });
+    }
+
+    pub(super) fn retry_failed_tracks(&mut self) {
+        self.changed_tracks.append(&mut self.failed_tracks);
+    }
+
+    pub(super) fn restart_backfill(&mut self, environment: &Environment) {
+        let cache = environment.shared.cache.lock();
+        for (key, state) in &mut self.tracks {
+            state.is_backfilled = false;
+            state.first_live_index = cache.get_held_end(*key).map(|end| end.saturating_sub(1));
+        }
+        self.changed_tracks.extend(self.tracks.keys());
+    }
+
+    pub(super) fn remove_all_tracks(
+        &mut self,
+        transfers: &mut Transfers,
+        environment: &mut Environment,
+    ) {
+        while let Some((&key, _)) = self.tracks.first_key_value() {
+            self.remove_track(key, transfers, environment);
+        }
+    }
+
+    pub(super) fn contains_key(&self, key: PartKey) -> bool {
+        self.tracks
+            .get(&(key.epoch, key.track))
+            .is_some_and(|state| state.indices.contains(&key.index))
+    }
+
+    pub(super) fn is_tail_held(&self) -> bool {
+        self.tracks.values().all(|state| state.is_backfilled)
+    }
+
+    /// Updates every track whose records or fills have changed.
+    pub(super) fn update_tracks(
+        &mut self,
+        transfers: &mut Transfers,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        for (key, is_complete) in transfers.take_finished_keys() {
+            let tracks = if is_complete {
+                &mut self.changed_tracks
+            } else {
+                &mut self.failed_tracks
+            };
+            tracks.extend(
+                self.tracks
+                    .get_key_value(&(key.epoch, key.track))
+                    .map(|(key, _)| *key),
+            );
+        }
+        if self.changed_tracks.is_empty() {
+            return;
+        }
+        let round_trip = upstreams
+            .iter_ranked()
+            .next()
+            .map(|(_, upstream)| upstream.get_link_round_trip())
+            .unwrap_or_default();
+        let mut candidates = Vec::new();
+        environment.shared.clone().read_timeline(|_, timeline| {
+            for key in std::mem::take(&mut self.changed_tracks) {
+                let Some((stream, track)) = timeline
+                    .get_stream(key.0)
+                    .zip(timeline.get_track(key.0, key.1))
+                else {
+                    self.remove_track(key, transfers, environment);
+                    continue;
+                };
+                transfers.apply_track(key, track, stream.ended, upstreams, environment);
+                let state = self.tracks.entry(key).or_default();
+                state.indices = compute_indices(stream, track, round_trip);
+                let missing_start =
+                    state.advance_held_end(key, track, stream.ended, transfers, environment);
+                if transfers
+                    .iter_live_keys(build_key_range(key, 0..state.indices.start))
+                    .count()
+                    < MAX_OUTDATED_FETCHES
+                {
+                    state.collect_candidates(key, track, missing_start, &mut candidates);
+                }
+            }
+        });
+        candidates.sort_unstable();
+        for Candidate { key, priority, .. } in candidates {
+            transfers.start_prefetch(key, priority, upstreams, environment);
+        }
+    }
+
+    fn remove_track(
+        &mut self,
+        key: TrackKey,
+        transfers: &mut Transfers,
+        environment: &mut Environment,
+    ) {
+        self.tracks.remove(&key);
+        transfers.remove_parts(key, 0..u64::MAX, environment);
+        environment.shared.cache.lock().remove_track(key);
+    }
+}
+
+impl TrackState {
+    /// Publishes the track's held end. Returns the first index that may need a fetch.
+    fn advance_held_end(
+        &mut self,
+        key: TrackKey,
+        track: &Track,
+        has_ended: bool,
+        transfers: &Transfers,
+        environment: &mut Environment,
+    ) -> u64 {
+        let end = track.part_indices().end;
+        let mut cache = environment.shared.cache.lock();
+        cache.set_tail_start(key, self.indices.start);
+        let previous = cache.get_held_end(key);
+        let start = self.indices.start.max(previous.unwrap_or(0));
+        let first_missing = find_first_missing(&mut cache, key, track, start..end);
+        let held_end = if has_ended {
+            let mut arriving_keys =
+                transfers.iter_live_keys(build_key_range(key, previous.unwrap_or(end)..end));
+            Some(arriving_keys.next().map_or(end, |key| key.index))
+        } else {
+            let min_end = *self.first_live_index.get_or_insert(end.saturating_sub(1)) + 1;
+            (first_missing == end || first_missing >= min_end.max(start + 1))
+                .then_some(first_missing)
+        };
+        let mut missing_start = first_missing;
+        if !self.is_backfilled {
+            missing_start =
+                find_first_missing(&mut cache, key, track, self.indices.start..first_missing);
+            self.is_backfilled = missing_start == first_missing && held_end.or(previous).is_some();
+        }
+        if let Some(end) = held_end.filter(|_| held_end > previous) {
+            cache.set_held_end(key, end);
+            drop(cache);
+            environment.emit_event(Event::HeldEndAdvanced {
+                epoch: key.0,
+                track: key.1,
+                end,
+            });
+        }
+        missing_start
+    }
+
+    fn collect_candidates(
+        &self,
+        key: TrackKey,
+        track: &Track,
+        missing_start: u64,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        let newest = track.part_indices().end.saturating_sub(1);
+        candidates.extend((missing_start..self.indices.end).map(|index| Candidate {
+            distance_from_newest: index.abs_diff(newest),
+            key: build_key(key, index),
+            // A backfill on many nodes at once must not delay the live parts of the others.
+            priority: if Some(index) < self.first_live_index {
+                Priority::Join
+            } else {
+                Priority::Live
+            },
+        }));
+    }
+}
+
+/// Returns the first index in `indices` whose part is not held with its committed checksum.
+fn find_first_missing(cache: &mut Cache, key: TrackKey, track: &Track, indices: Range<u64>) -> u64 {
+    let end = indices.end;
+    for index in indices {
+        let PartLookup::Found { part, .. } = track.find_part(index) else {
+            continue;
+        };
+        if cache.get_header(build_key(key, index)) != Some(PartHeader::from(part)) {
+            // Bytes that arrived before their record were verified against the upstream's header only.
+            cache.remove_parts(key, index..index + 1);
+            return index;
+        }
+    }
+    end
+}
+
+/// Returns the live tail and enough further indices that the next held fetch is always upstream
+/// before its part is committed.
+fn compute_indices(stream: &Stream, track: &Track, round_trip: Duration) -> Range<u64> {
+    let end = track.part_indices().end;
+    if stream.ended {
+        return end..end;
+    }
+    let held_count = MIN_HELD_FETCHES
+        + round_trip.as_micros() as u64 / stream.definition.part_target_us().max(1);
+    end - count_tail_parts(&stream.definition, track)..end + held_count.min(MAX_HELD_FETCHES)
+}
+
+/// The live tail is what a joining player loads: back to an independent part that is not the
+/// newest one and precedes the hold-back. It spans at most two target durations beyond that.
+fn count_tail_parts(definition: &StreamDefinition, track: &Track) -> u64 {
+    let min_duration_us = 4 * definition.part_target_us();
+    let max_duration_us = min_duration_us + 2 * definition.target_duration_us();
+    let (mut part_count, mut independent_count, mut duration_us) = (0, 0, 0);
+    let parts = track
+        .get_window(max_duration_us)
+        .flat_map(|segment| &segment.parts);
+    for part in parts.rev().take(MAX_TAIL_PARTS) {
+        part_count += 1;
+        independent_count += u32::from(part.independent);
+        duration_us += u64::from(part.duration_us);
+        if part.independent && independent_count >= 2 && duration_us >= min_duration_us {
+            break;
+        }
+    }
+    part_count
+}

@@ -1,0 +1,235 @@
+//! The health of one upstream, judged from its probes and transfers.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use livetier_node::status::UpstreamStatus;
+
+use super::{UpstreamSpec, estimator::Estimator};
+
+const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The least time by which an answer must be overdue before the upstream counts as silent.
+const MIN_SILENCE_MARGIN: Duration = Duration::from_millis(120);
+/// TCP's retransmission backoff can outlast an outage, so a silent connection is replaced.
+const RECONNECT_AFTER: Duration = Duration::from_millis(1500);
+/// The answers that arrive together after a stall count as one round-trip sample.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_PENDING_PROBES: usize = 256;
+const MIN_PENALTY: Duration = Duration::from_secs(4);
+const MAX_PENALTY: Duration = Duration::from_secs(64);
+
+/// In the order of preference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    Healthy,
+    /// Connected, without a current answer.
+    Unknown,
+    Leaderless,
+    /// Silent, without a path to the origins, or of another cluster.
+    Failing,
+    Disconnected,
+}
+
+pub(super) struct Upstream {
+    pub(super) spec: UpstreamSpec,
+    /// The index in the configured order.
+    pub(super) preference: usize,
+    /// The result of the last [`Self::update_health`].
+    pub(super) health: Health,
+    /// Its transfers were slow, although its probes may succeed.
+    pub(super) is_penalized: bool,
+    pub(super) is_followed: bool,
+    pub(super) is_reconnecting: bool,
+    /// The end of its last `Retry-After`.
+    pub(super) refuses_until: Instant,
+    pub(super) next_report_at: Instant,
+    /// All live bytes received from it.
+    pub(super) live_byte_count: u64,
+    /// The health according to the newest answer, and since when answers have said so.
+    answered_health: (Health, Instant),
+    newest_answered_id: u64,
+    last_answer_at: Instant,
+    last_sample_at: Option<Instant>,
+    /// The identifiers and send times of the unanswered probes.
+    pending_probes: VecDeque<(u64, Instant)>,
+    path_round_trip: Estimator,
+    link_round_trip: Estimator,
+    penalty: Duration,
+    penalized_until: Instant,
+}
+
+impl Upstream {
+    pub(super) fn new(spec: UpstreamSpec, preference: usize, now: Instant) -> Self {
+        Self {
+            spec,
+            preference,
+            health: Health::Disconnected,
+            is_penalized: false,
+            is_followed: false,
+            is_reconnecting: false,
+            refuses_until: now,
+            next_report_at: now,
+            live_byte_count: 0,
+            answered_health: (Health::Disconnected, now),
+            newest_answered_id: 0,
+            last_answer_at: now,
+            last_sample_at: None,
+            pending_probes: VecDeque::new(),
+            path_round_trip: Estimator::default(),
+            link_round_trip: Estimator::default(),
+            penalty: Duration::ZERO,
+            penalized_until: now,
+        }
+    }
+
+    pub(super) fn set_connected(&mut self, is_connected: bool, now: Instant) {
+        self.answered_health = (
+            if is_connected {
+                Health::Unknown
+            } else {
+                Health::Disconnected
+            },
+            now,
+        );
+        self.pending_probes.clear();
+        (self.is_followed, self.is_reconnecting) = (false, false);
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.answered_health.0 != Health::Disconnected
+    }
+
+    /// Whether there is evidence against using it.
+    pub(super) fn is_impaired(&self) -> bool {
+        self.health > Health::Unknown || self.is_penalized
+    }
+
+    pub(super) fn needs_first_probe(&self) -> bool {
+        self.answered_health.0 == Health::Unknown && self.pending_probes.is_empty()
+    }
+
+    pub(super) fn get_link_round_trip(&self) -> Duration {
+        self.link_round_trip.mean().unwrap_or_default()
+    }
+
+    /// Returns whether the probe may be sent.
+    pub(super) fn register_probe(&mut self, id: u64, now: Instant) -> bool {
+        let is_allowed = self.is_connected() && self.pending_probes.len() < MAX_PENDING_PROBES;
+        if is_allowed {
+            self.pending_probes.push_back((id, now));
+        }
+        is_allowed
+    }
+
+    /// Returns the send time of probe `id`, which the upstream held for `held`.
+    pub(super) fn complete_probe(
+        &mut self,
+        id: u64,
+        held: Duration,
+        is_success: bool,
+        now: Instant,
+    ) -> Option<Instant> {
+        let index = self.pending_probes.iter().position(|probe| probe.0 == id)?;
+        let (_, sent_at) = self.pending_probes.remove(index)?;
+        self.last_answer_at = now;
+        if is_success
+            && self
+                .last_sample_at
+                .is_none_or(|instant| now >= instant + MIN_SAMPLE_INTERVAL)
+        {
+            self.last_sample_at = Some(now);
+            // An outage must not slow the detection of the next one.
+            let limit = self.get_silence_timeout();
+            self.path_round_trip.add_sample(limit.min(now - sent_at));
+            self.link_round_trip
+                .add_sample(limit.min((now - sent_at).saturating_sub(held)));
+        }
+        Some(sent_at)
+    }
+
+    pub(super) fn set_answered_health(&mut self, id: u64, health: Health, now: Instant) {
+        if id > self.newest_answered_id && health != self.answered_health.0 {
+            self.answered_health = (health, now);
+        }
+        self.newest_answered_id = self.newest_answered_id.max(id);
+    }
+
+    /// Discards a success that may precede a fault which has just affected other upstreams.
+    pub(super) fn require_new_answer(&mut self, now: Instant) {
+        if self.answered_health.0 == Health::Healthy {
+            self.answered_health = (Health::Unknown, now);
+        }
+    }
+
+    /// Returns whether `health` or `is_penalized` changed. "No leader" counts as healthy for
+    /// `election_grace`.
+    pub(super) fn update_health(&mut self, election_grace: Duration, now: Instant) -> bool {
+        let previous = (self.health, self.is_penalized);
+        self.health = match self.answered_health {
+            _ if self
+                .get_silence_deadline()
+                .is_some_and(|deadline| now >= deadline) =>
+            {
+                Health::Failing
+            }
+            (Health::Leaderless, since)
+                if now < since + election_grace && self.health == Health::Healthy =>
+            {
+                Health::Healthy
+            }
+            (health, _) => health,
+        };
+        self.is_penalized = now < self.penalized_until;
+        previous != (self.health, self.is_penalized)
+    }
+
+    pub(super) fn get_silence_deadline(&self) -> Option<Instant> {
+        Some(self.get_silence_start()? + self.get_silence_timeout())
+    }
+
+    pub(super) fn needs_reconnect(&self, now: Instant) -> bool {
+        self.health == Health::Failing
+            && self
+                .get_silence_start()
+                .is_some_and(|start| now >= start + RECONNECT_AFTER)
+    }
+
+    /// Ranks the upstream lower for a time, which doubles while the slowness recurs.
+    pub(super) fn apply_penalty(&mut self, now: Instant) {
+        if now < self.penalized_until || self.health > Health::Unknown {
+            return;
+        }
+        let has_recurred = now < self.penalized_until + MIN_PENALTY;
+        let penalty = if has_recurred {
+            self.penalty * 2
+        } else {
+            MIN_PENALTY
+        };
+        self.penalty = penalty.clamp(MIN_PENALTY, MAX_PENALTY);
+        self.penalized_until = now + self.penalty;
+    }
+
+    pub(super) fn to_status(&self) -> UpstreamStatus {
+        UpstreamStatus {
+            name: self.spec.name.to_string(),
+            healthy: self.health == Health::Healthy,
+            active: self.is_followed,
+            round_trip_ms: self
+                .link_round_trip
+                .mean()
+                .map(|mean| mean.as_secs_f64() * 1e3),
+        }
+    }
+
+    fn get_silence_start(&self) -> Option<Instant> {
+        Some(self.pending_probes.front()?.1.max(self.last_answer_at))
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        self.path_round_trip
+            .get_upper_bound(MIN_SILENCE_MARGIN)
+            .unwrap_or(FIRST_PROBE_TIMEOUT)
+    }
+}

@@ -1,0 +1,343 @@
+//! Upstream selection: the ranking, the followed upstreams and the schedule of probes.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use livetier_wire::{Cursor, LoadReport, Probe, ProbeAnswer, ProbeError};
+
+use super::{
+    Action, Environment, UpstreamId, UpstreamSpec,
+    follower::{AnswerOutcome, Follower},
+    upstream::{Health, Upstream},
+};
+use crate::{Confirmation, PathState};
+
+const FOLLOWED_COUNT: usize = 2;
+/// An upstream that is not followed is probed once in this many ticks.
+const TICKS_PER_IDLE_PROBE: u64 = 20;
+const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
+const REPORT_INTERVAL: Duration = Duration::from_millis(450);
+/// An edge keeps its shields through an election of this length. A shield looks for a leader at once.
+const EDGE_ELECTION_GRACE: Duration = Duration::from_millis(300);
+/// Remote upstreams whose round trips differ by less than about this are equally near.
+const ROUND_TRIP_BUCKET_MS: u128 = 50;
+
+pub(super) struct Upstreams {
+    upstreams: BTreeMap<UpstreamId, Upstream>,
+    /// Best first.
+    ranking: Vec<UpstreamId>,
+    is_ranking_stale: bool,
+    next_upstream_id: u32,
+    probe_count: u64,
+    is_urgent_probe_requested: bool,
+    next_urgent_probe_at: Instant,
+    load_report: Option<LoadReport>,
+}
+
+impl Upstreams {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            upstreams: BTreeMap::new(),
+            ranking: Vec::new(),
+            is_ranking_stale: false,
+            next_upstream_id: 0,
+            probe_count: 0,
+            is_urgent_probe_requested: false,
+            next_urgent_probe_at: now,
+            load_report: None,
+        }
+    }
+
+    pub(super) fn get(&self, id: UpstreamId) -> Option<&Upstream> {
+        self.upstreams.get(&id)
+    }
+
+    pub(super) fn get_mut(&mut self, id: UpstreamId) -> Option<&mut Upstream> {
+        self.upstreams.get_mut(&id)
+    }
+
+    pub(super) fn is_impaired(&self, id: UpstreamId) -> bool {
+        self.get(id).is_none_or(Upstream::is_impaired)
+    }
+
+    pub(super) fn iter_ranked(&self) -> impl Iterator<Item = (UpstreamId, &Upstream)> + Clone {
+        self.ranking
+            .iter()
+            .filter_map(|&id| Some((id, self.get(id)?)))
+    }
+
+    pub(super) fn replace_specs(
+        &mut self,
+        specs: Vec<UpstreamSpec>,
+        environment: &mut Environment,
+    ) {
+        for (id, _) in self
+            .upstreams
+            .extract_if(.., |_, upstream| !specs.contains(&upstream.spec))
+        {
+            environment.push_action(Action::RemoveUpstream(id));
+        }
+        for (preference, spec) in specs.into_iter().enumerate() {
+            if let Some(upstream) = self
+                .upstreams
+                .values_mut()
+                .find(|upstream| upstream.spec == spec)
+            {
+                upstream.preference = preference;
+                continue;
+            }
+            let id = UpstreamId(self.next_upstream_id);
+            self.next_upstream_id += 1;
+            environment.push_action(Action::AddUpstream(id, spec.name.clone()));
+            self.upstreams
+                .insert(id, Upstream::new(spec, preference, environment.now));
+        }
+        self.ranking = self.upstreams.keys().copied().collect();
+        self.is_ranking_stale = true;
+    }
+
+    pub(super) fn set_connected(&mut self, id: UpstreamId, is_connected: bool, now: Instant) {
+        if let Some(upstream) = self.get_mut(id) {
+            upstream.set_connected(is_connected, now);
+        }
+    }
+
+    pub(super) fn request_urgent_probe(&mut self) {
+        self.is_urgent_probe_requested = true;
+    }
+
+    pub(super) fn set_load_report(&mut self, report: LoadReport) {
+        self.load_report = Some(report);
+    }
+
+    /// Makes the next [`Self::update_feeds`] open the feed of `target`, or all feeds, again.
+    pub(super) fn reopen_feeds(
+        &mut self,
+        target: Option<UpstreamId>,
+        environment: &mut Environment,
+    ) {
+        for (&id, upstream) in &mut self.upstreams {
+            if target.is_none_or(|target| target == id) && std::mem::take(&mut upstream.is_followed)
+            {
+                environment.push_action(Action::CloseFeed(id));
+            }
+        }
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        id: UpstreamId,
+        answer: ProbeAnswer,
+        follower: &mut Follower,
+        environment: &mut Environment,
+    ) {
+        let (now, held) = (
+            environment.now,
+            Duration::from_micros(answer.held_us.into()),
+        );
+        let Some(upstream) = self.get_mut(id) else {
+            return;
+        };
+        let Some(sent_at) = upstream.complete_probe(answer.id, held, answer.commit.is_ok(), now)
+        else {
+            return;
+        };
+        let is_direct = !upstream.spec.is_peer;
+        let outcome = answer
+            .commit
+            .map(|cursor| follower.handle_answer(Confirmation { sent_at, cursor }, is_direct));
+        let health = match outcome {
+            Ok(AnswerOutcome::Accepted | AnswerOutcome::ClusterChanged) => Health::Healthy,
+            Err(ProbeError::NoLeader) => Health::Leaderless,
+            Ok(AnswerOutcome::OtherCluster) | Err(ProbeError::NoPath) => Health::Failing,
+        };
+        upstream.set_answered_health(answer.id, health, now);
+        if outcome == Ok(AnswerOutcome::ClusterChanged) {
+            self.reopen_feeds(None, environment);
+        }
+        environment
+            .actions
+            .extend(answer.load_table.map(Action::PublishLoadTable));
+    }
+
+    /// Judges every upstream again. Returns whether any judgement changed.
+    pub(super) fn update_ranking(&mut self, environment: &mut Environment) -> bool {
+        let had_healthy_top_rank = self.has_healthy_top_rank();
+        self.update_health(environment);
+        if !self.is_ranking_stale {
+            return false;
+        }
+        if had_healthy_top_rank && !self.has_healthy_top_rank() {
+            self.upstreams
+                .values_mut()
+                .for_each(|upstream| upstream.require_new_answer(environment.now));
+            self.update_health(environment);
+        }
+        self.is_ranking_stale = false;
+        let upstreams = &self.upstreams;
+        self.ranking.sort_by_key(|id| {
+            let upstream = &upstreams[id];
+            let spec = &upstream.spec;
+            let distance = spec
+                .is_remote
+                .then(|| upstream.get_link_round_trip().as_millis() / ROUND_TRIP_BUCKET_MS);
+            let usability = upstream.health.max(Health::Unknown);
+            (
+                usability,
+                upstream.is_penalized,
+                spec.is_peer,
+                spec.is_remote,
+                upstream.health,
+                distance,
+                upstream.preference,
+            )
+        });
+        let healthy_count = upstreams
+            .values()
+            .filter(|upstream| upstream.health == Health::Healthy)
+            .count();
+        environment
+            .shared
+            .metrics
+            .healthy_upstreams
+            .set(healthy_count as i64);
+        true
+    }
+
+    /// Follows the best two upstreams, or all of them if neither works or `is_stale` is set.
+    pub(super) fn update_feeds(
+        &mut self,
+        is_stale: bool,
+        cursor: Option<Cursor>,
+        environment: &mut Environment,
+    ) {
+        let follows_all = is_stale || (cursor.is_some() && !self.has_healthy_top_rank());
+        for rank in 0..self.ranking.len() {
+            let id = self.ranking[rank];
+            let Some(upstream) = self.get_mut(id) else {
+                continue;
+            };
+            let is_followed = upstream.is_connected() && (follows_all || rank < FOLLOWED_COUNT);
+            match (
+                std::mem::replace(&mut upstream.is_followed, is_followed),
+                is_followed,
+            ) {
+                (false, true) => environment.push_action(Action::OpenFeed(id, cursor)),
+                (true, false) => environment.push_action(Action::CloseFeed(id)),
+                _ if upstream.needs_first_probe() => {}
+                _ => continue,
+            }
+            self.send_probe(rank, is_followed, environment);
+        }
+    }
+
+    /// A shield probes its followed upstreams on every tick, because its edges' probes wait for
+    /// that. An edge alternates between them.
+    pub(super) fn send_periodic_probes(&mut self, tick_count: u64, environment: &mut Environment) {
+        for rank in 0..self.ranking.len() {
+            let period = match self.upstreams[&self.ranking[rank]].is_followed {
+                true if environment.is_shield() => 1,
+                true => FOLLOWED_COUNT as u64,
+                false => TICKS_PER_IDLE_PROBE,
+            };
+            if (tick_count + rank as u64).is_multiple_of(period) {
+                self.send_probe(rank, false, environment);
+            }
+        }
+    }
+
+    pub(super) fn send_urgent_probes(&mut self, environment: &mut Environment) {
+        if !self.is_urgent_probe_requested || environment.now < self.next_urgent_probe_at {
+            return;
+        }
+        self.is_urgent_probe_requested = false;
+        self.next_urgent_probe_at = environment.now + MIN_URGENT_INTERVAL;
+        for rank in 0..self.ranking.len() {
+            if self.upstreams[&self.ranking[rank]].is_followed {
+                self.send_probe(rank, true, environment);
+            }
+        }
+    }
+
+    pub(super) fn get_path_state(&self, includes_peers: bool) -> PathState {
+        let upstreams = self
+            .upstreams
+            .values()
+            .filter(|upstream| includes_peers || !upstream.spec.is_peer);
+        match upstreams.map(|upstream| upstream.health).min() {
+            Some(Health::Healthy | Health::Unknown) => PathState::Available,
+            Some(Health::Leaderless) => PathState::NoLeader,
+            _ => PathState::NoPath,
+        }
+    }
+
+    pub(super) fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
+        let silences = self
+            .upstreams
+            .values()
+            .filter_map(Upstream::get_silence_deadline);
+        let urgent_probe = self
+            .is_urgent_probe_requested
+            .then_some(self.next_urgent_probe_at);
+        silences
+            .filter(|deadline| *deadline > now)
+            .chain(urgent_probe)
+            .min()
+    }
+
+    fn has_healthy_top_rank(&self) -> bool {
+        self.iter_ranked()
+            .take(FOLLOWED_COUNT)
+            .any(|(_, upstream)| upstream.health == Health::Healthy)
+    }
+
+    fn update_health(&mut self, environment: &mut Environment) {
+        let election_grace = if environment.is_shield() {
+            Duration::ZERO
+        } else {
+            EDGE_ELECTION_GRACE
+        };
+        for (&id, upstream) in &mut self.upstreams {
+            if upstream.update_health(election_grace, environment.now) {
+                self.is_ranking_stale = true;
+                tracing::debug!(name = &*upstream.spec.name, health = ?upstream.health, upstream.is_penalized, "upstream changed");
+            }
+            if upstream.needs_reconnect(environment.now) != upstream.is_reconnecting {
+                upstream.is_reconnecting = !upstream.is_reconnecting;
+                environment.push_action(Action::SetReconnecting(id, upstream.is_reconnecting));
+            }
+        }
+    }
+
+    fn send_probe(&mut self, rank: usize, urgent: bool, environment: &mut Environment) {
+        let (id, now) = (self.ranking[rank], environment.now);
+        let Some(upstream) = self.upstreams.get_mut(&id) else {
+            return;
+        };
+        self.probe_count += 1;
+        if !upstream.register_probe(self.probe_count, now) {
+            return;
+        }
+        let load = self
+            .load_report
+            .as_ref()
+            .filter(|_| now >= upstream.next_report_at)
+            .map(|report| {
+                upstream.next_report_at = now + REPORT_INTERVAL;
+                LoadReport {
+                    requests_table: rank == 0,
+                    ..report.clone()
+                }
+            });
+        environment.push_action(Action::SendProbe(
+            id,
+            Probe {
+                id: self.probe_count,
+                urgent,
+                load,
+            },
+        ));
+    }
+}

@@ -1,0 +1,146 @@
+//! The handle through which a shield or an edge uses its relay.
+
+use std::{
+    ops::Deref,
+    sync::{Arc, atomic::Ordering},
+    time::Instant,
+};
+
+use livetier_node::NodeContext;
+use livetier_timeline::PartKey;
+use livetier_wire::{Cursor, LoadReport, Priority};
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Event, Fill, LoadTable, RelayOptions, RelayState, Requester, Shared,
+    driver::{Channels, Driver},
+    engine::Input,
+    node::attach_to_node,
+};
+
+/// A running relay. Clones share it, and it stops when the last one is dropped.
+///
+/// Once started, it can be used from any thread, with or without a Tokio runtime. The timeline
+/// and the cache are read through [`Shared`], to which it dereferences.
+#[derive(Clone)]
+pub struct Relay {
+    shared: Arc<Shared>,
+    pub(crate) channels: Arc<Channels>,
+    _task: Arc<AbortOnDropHandle<()>>,
+}
+
+impl Relay {
+    /// Starts a relay on the current runtime. Drop the receiver if the events are not needed.
+    pub fn start(options: RelayOptions) -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let shared = Arc::new(Shared::new(options.role, options.cache_bytes));
+        let (driver, channels, events) = Driver::new(options, shared.clone());
+        let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(driver.run())));
+        (
+            Self {
+                shared,
+                channels,
+                _task: task,
+            },
+            events,
+        )
+    }
+
+    /// Like [`Self::start`], and also follows configuration reloads and adds the relay's metrics,
+    /// its status fields and `POST /v1/cache/evict` to the admin listener.
+    pub fn start_on_node(
+        context: &NodeContext,
+        options: RelayOptions,
+    ) -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (relay, events) = Self::start(options);
+        attach_to_node(&relay, context);
+        (relay, events)
+    }
+
+    /// Returns the part's fill: complete, in progress, or started by this call. The fill of a part
+    /// that is not committed yet waits for it. Any other fill ends after 3 s without progress.
+    pub fn get_part(&self, key: PartKey, priority: Priority) -> Arc<Fill> {
+        self.get_part_for(key, priority, Requester::Downstream)
+    }
+
+    /// Like [`Self::get_part`], on behalf of `requester`.
+    pub fn get_part_for(
+        &self,
+        key: PartKey,
+        priority: Priority,
+        requester: Requester,
+    ) -> Arc<Fill> {
+        let (fill, demand) = self.shared.open_fill(key, priority, requester);
+        if let Some(input) = demand {
+            self.channels.send_input(input);
+        }
+        fill
+    }
+
+    /// Causes a probe that is sent after this call, within 5 ms. Concurrent calls share it.
+    /// Periodic probes follow every 50 ms, so a failed probe needs no further call.
+    pub fn request_probe(&self) {
+        if !self
+            .channels
+            .is_probe_requested
+            .swap(true, Ordering::SeqCst)
+        {
+            self.channels.send_input(Input::ProbeRequested);
+        }
+    }
+
+    /// The read barrier: waits, without a timeout, until the timeline has every record that was
+    /// committed before this call.
+    pub async fn wait_for_barrier(&self) -> Cursor {
+        let (arrived_at, mut states) = (Instant::now(), self.watch_state());
+        self.request_probe();
+        loop {
+            if let Some(cursor) = states
+                .borrow_and_update()
+                .freshness
+                .get_cursor_after(arrived_at)
+            {
+                return cursor;
+            }
+            states
+                .changed()
+                .await
+                .expect("self.channels owns the sender");
+        }
+    }
+
+    /// Subscribes to the path state, the newest confirmation and readiness.
+    pub fn watch_state(&self) -> watch::Receiver<RelayState> {
+        self.channels.state.subscribe()
+    }
+
+    /// Sets the load report of this edge: at most [`crate::MAX_LOAD_REPORT_BYTES`].
+    pub fn set_load_report(&self, payload: &[u8]) {
+        let report = LoadReport {
+            region: self.channels.region.clone(),
+            payload: payload.into(),
+            requests_table: false,
+        };
+        self.channels.send_input(Input::LoadReported(report));
+    }
+
+    /// Subscribes to the region's load reports. A table arrives about every 500 ms, or every 10 ms
+    /// times the number of edges in the region if that is longer.
+    pub fn watch_load_table(&self) -> watch::Receiver<Option<LoadTable>> {
+        self.channels.load_table.subscribe()
+    }
+
+    /// Drops every complete part from memory. The live tail is then fetched again.
+    pub fn evict_cache(&self) {
+        self.shared.cache.lock().evict_all();
+        self.channels.send_input(Input::CacheEvicted);
+    }
+}
+
+impl Deref for Relay {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.shared
+    }
+}

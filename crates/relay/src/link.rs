@@ -1,0 +1,244 @@
+//! The connections to one upstream.
+//!
+//! Feeds and probes, live parts, and everything else each have their own connection, so that a
+//! record never waits behind media and a live part never waits behind rewind traffic.
+
+use std::{io, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use livetier_wire::{Cursor, Priority, Probe, WireError, client::Connection};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::{mpsc, watch},
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    driver::Channels,
+    engine::{Input, UpstreamId},
+};
+
+/// The pause after a refused or lost connection.
+const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// While a dial has no outcome, a further one starts at this interval.
+const DIAL_OVERLAP_INTERVAL: Duration = Duration::from_millis(600);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Transfers may finish for this long after the upstream has closed its probe stream.
+const LINGER_DURATION: Duration = Duration::from_secs(1);
+
+/// An authenticated byte stream.
+pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
+
+/// Opens a transport to the upstream with the given name.
+pub type Connector =
+    Arc<dyn Fn(Arc<str>) -> BoxFuture<'static, io::Result<Box<dyn Transport>>> + Send + Sync>;
+
+/// The driver's handle to the task that keeps one upstream connected.
+pub(crate) struct Link {
+    commands: mpsc::UnboundedSender<Command>,
+    media: watch::Receiver<Option<MediaConnections>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+pub(crate) enum Command {
+    SendProbe(Probe),
+    OpenFeed(Option<Cursor>),
+    CloseFeed,
+    SetReconnecting(bool),
+}
+
+#[derive(Clone)]
+struct MediaConnections {
+    live: Connection,
+    bulk: Connection,
+}
+
+/// Dropping it closes the connections.
+struct Connections {
+    control: Connection,
+    media: MediaConnections,
+    tasks: JoinSet<WireError>,
+}
+
+struct LinkTask {
+    id: UpstreamId,
+    name: Arc<str>,
+    connector: Connector,
+    channels: Arc<Channels>,
+    media: watch::Sender<Option<MediaConnections>>,
+}
+
+type ConnectionFuture = BoxFuture<'static, WireError>;
+
+impl Link {
+    pub(crate) fn start(
+        id: UpstreamId,
+        name: Arc<str>,
+        connector: Connector,
+        channels: Arc<Channels>,
+    ) -> Self {
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let task = LinkTask {
+            id,
+            name,
+            connector,
+            channels,
+            media: watch::Sender::new(None),
+        };
+        Self {
+            commands,
+            media: task.media.subscribe(),
+            _task: AbortOnDropHandle::new(tokio::spawn(task.run(receiver))),
+        }
+    }
+
+    pub(crate) fn send_command(&self, command: Command) {
+        let _ = self.commands.send(command);
+    }
+
+    pub(crate) fn get_connection(&self, priority: Priority) -> Option<Connection> {
+        let media = self.media.borrow();
+        let MediaConnections { live, bulk } = media.as_ref()?;
+        Some(
+            if priority == Priority::Live {
+                live
+            } else {
+                bulk
+            }
+            .clone(),
+        )
+    }
+}
+
+impl LinkTask {
+    async fn run(self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        let mut connections = self.dial_until_connected().await;
+        loop {
+            while commands.try_recv().is_ok() {}
+            self.media.send_replace(Some(connections.media.clone()));
+            self.channels.send_input(Input::Connected(self.id));
+            connections = match self.serve_commands(&mut connections, &mut commands).await {
+                Ok(replacement) => replacement,
+                Err(error) => {
+                    tracing::warn!(upstream = &*self.name, %error, "upstream connection lost");
+                    self.media.send_replace(None);
+                    self.channels.send_input(Input::Disconnected(self.id));
+                    tokio::spawn(sleep(LINGER_DURATION).map(|()| drop(connections)));
+                    sleep(REDIAL_DELAY).await;
+                    self.dial_until_connected().await
+                }
+            };
+        }
+    }
+
+    /// Runs until `connections` fail, or until it has opened their replacement.
+    async fn serve_commands(
+        &self,
+        connections: &mut Connections,
+        commands: &mut mpsc::UnboundedReceiver<Command>,
+    ) -> Result<Connections, WireError> {
+        let control = &connections.control;
+        let (mut probes, answers) = control.open_probes().await?;
+        let mut answers: BoxFuture<Result<Connections, WireError>> = Box::pin(async {
+            let mut answers = answers.await?;
+            loop {
+                self.channels
+                    .send_input(Input::ProbeAnswered(self.id, answers.read_message().await?));
+            }
+        });
+        let (mut feed, mut replacement) = (
+            std::future::pending().boxed(),
+            std::future::pending().boxed(),
+        );
+        loop {
+            let command = tokio::select! {
+                command = commands.recv() => command.ok_or(WireError::Closed)?,
+                result = &mut answers => return result,
+                result = &mut feed => return result,
+                replacement = &mut replacement => return Ok(replacement),
+                Some(result) = connections.tasks.join_next() => return Err(result.unwrap_or(WireError::Closed)),
+            };
+            match command {
+                Command::SendProbe(probe) => probes.send_probe(&probe)?,
+                Command::OpenFeed(cursor) => feed = self.forward_feed(control, cursor).boxed(),
+                Command::CloseFeed => feed = std::future::pending().boxed(),
+                Command::SetReconnecting(true) => replacement = self.dial_until_connected().boxed(),
+                Command::SetReconnecting(false) => replacement = std::future::pending().boxed(),
+            }
+        }
+    }
+
+    /// Returns only with an error.
+    async fn forward_feed<T>(
+        &self,
+        control: &Connection,
+        cursor: Option<Cursor>,
+    ) -> Result<T, WireError> {
+        let mut feed = control.open_feed(cursor).await?;
+        loop {
+            self.channels
+                .send_input(Input::FeedReceived(self.id, feed.read_message().await?));
+        }
+    }
+
+    /// Opens the control connection first, so that a stopped upstream accumulates few sockets.
+    async fn dial_until_connected(&self) -> Connections {
+        loop {
+            let control = self.dial_control().await;
+            match tokio::try_join!(self.dial_connection(), self.dial_connection()) {
+                Ok((live, bulk)) => {
+                    let media = MediaConnections {
+                        live: live.0,
+                        bulk: bulk.0,
+                    };
+                    return Connections {
+                        control: control.0,
+                        media,
+                        tasks: JoinSet::from_iter([control.1, live.1, bulk.1]),
+                    };
+                }
+                Err(_) => sleep(REDIAL_DELAY).await,
+            }
+        }
+    }
+
+    async fn dial_control(&self) -> (Connection, ConnectionFuture) {
+        let (mut dials, mut next_dial_at, mut failure_count) =
+            (FuturesUnordered::new(), Instant::now(), 0u32);
+        loop {
+            if Instant::now() >= next_dial_at {
+                dials.push(self.dial_connection());
+                next_dial_at = Instant::now() + DIAL_OVERLAP_INTERVAL;
+            }
+            let error = tokio::select! {
+                () = sleep_until(next_dial_at) => continue,
+                Some(result) = dials.next() => match result {
+                    Ok(connection) => return connection,
+                    Err(error) => error,
+                },
+            };
+            failure_count = failure_count.saturating_add(1);
+            if failure_count >= 16 && failure_count.is_power_of_two() {
+                tracing::warn!(upstream = &*self.name, %error, failure_count, "cannot connect to an upstream");
+            }
+            next_dial_at = next_dial_at.min(Instant::now() + REDIAL_DELAY * failure_count.min(3));
+        }
+    }
+
+    async fn dial_connection(&self) -> Result<(Connection, ConnectionFuture), WireError> {
+        let transport = timeout(DIAL_TIMEOUT, (self.connector)(self.name.clone()))
+            .await
+            .map_err(io::Error::from)??;
+        let (connection, future) = Connection::perform_handshake(transport).await?;
+        Ok((
+            connection,
+            future
+                .map(|result| result.err().map_or(WireError::Closed, WireError::from))
+                .boxed(),
+        ))
+    }
+}

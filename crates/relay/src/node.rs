@@ -1,0 +1,136 @@
+//! Connects a relay to its node: the configuration, mutual TLS and the admin listener.
+
+use std::{io, sync::Arc};
+
+use axum::{Router, http::StatusCode, routing::post};
+use livetier_node::{
+    Config, NodeConfig, NodeContext, Role,
+    status::{CacheStatus, NodeStatus},
+};
+use tokio::net::TcpStream;
+
+use crate::{
+    Relay, RelayOptions, Transport,
+    engine::{Input, RelayRole, UpstreamSpec},
+};
+
+impl RelayOptions {
+    /// Returns the options of the shield or edge of `context`, without a disk.
+    pub fn from_context(context: &NodeContext, cache_bytes: u64) -> Self {
+        let (node, connector_context) = (context.node(), context.clone());
+        Self {
+            role: if node.role == Role::Shield {
+                RelayRole::Shield
+            } else {
+                RelayRole::Edge
+            },
+            region: node.region.as_str().into(),
+            upstreams: list_upstreams(&context.config(), node),
+            connector: Arc::new(move |name| {
+                Box::pin(connect_to_node(connector_context.clone(), name))
+            }),
+            cache_bytes,
+            disk: None,
+        }
+    }
+}
+
+pub(crate) fn attach_to_node(relay: &Relay, context: &NodeContext) {
+    relay.metrics.register_all(context);
+    let status_relay = relay.clone();
+    context.add_status_source(move |status| fill_status(&status_relay, status));
+    let admin_relay = relay.clone();
+    let evict_cache = move || async move {
+        admin_relay.evict_cache();
+        StatusCode::NO_CONTENT
+    };
+    context.add_admin_routes(Router::new().route("/v1/cache/evict", post(evict_cache)));
+
+    let (mut configs, node, channels) = (
+        context.watch_config(),
+        context.node().clone(),
+        relay.channels.clone(),
+    );
+    tokio::spawn(async move {
+        while configs.changed().await.is_ok() {
+            channels.send_input(Input::UpstreamsChanged(list_upstreams(
+                &configs.borrow(),
+                &node,
+            )));
+        }
+    });
+}
+
+/// Rotates each group of upstreams by the node's index. A region's edges then spread evenly over
+/// its shields, and its shields prefer different origins.
+fn list_upstreams(config: &Config, node: &NodeConfig) -> Vec<UpstreamSpec> {
+    let mut siblings: Vec<_> = config.nodes_with_role(node.role).collect();
+    siblings.sort_by_key(|sibling| (&sibling.region, &sibling.provider));
+    let node_index = siblings
+        .iter()
+        .position(|sibling| sibling.name == node.name)
+        .unwrap_or(0);
+    let is_shield = node.role == Role::Shield;
+    let origins = config
+        .nodes_with_role(Role::Origin)
+        .filter(|_| is_shield)
+        .collect();
+    let shields = config
+        .nodes_with_role(Role::Shield)
+        .filter(|shield| shield.name != node.name);
+    let (local_shields, remote_shields): (Vec<_>, Vec<_>) =
+        shields.partition(|shield| shield.region == node.region);
+    let groups = [
+        (origins, false, false),
+        (local_shields, is_shield, false),
+        (remote_shields, is_shield, true),
+    ];
+    let specs = groups
+        .into_iter()
+        .flat_map(|(mut group, is_peer, is_remote)| {
+            let rotation = node_index % group.len().max(1);
+            group.rotate_left(rotation);
+            group.into_iter().map(move |upstream| UpstreamSpec {
+                name: upstream.name.as_str().into(),
+                is_peer,
+                is_remote,
+            })
+        });
+    specs.collect()
+}
+
+async fn connect_to_node(context: NodeContext, name: Arc<str>) -> io::Result<Box<dyn Transport>> {
+    let config = context.config();
+    let upstream = config.find_node(&name).map_err(io::Error::other)?;
+    let listener = upstream
+        .internal
+        .as_ref()
+        .ok_or_else(|| io::Error::other(format!("{name} has no internal listener")))?;
+    let socket = TcpStream::connect(listener.advertised_address()).await?;
+    Ok(Box::new(
+        context
+            .tls()
+            .connect_peer(socket, &upstream.identity())
+            .await?,
+    ))
+}
+
+fn fill_status(relay: &Relay, status: &mut NodeStatus) {
+    relay.read_timeline(|_, timeline| {
+        status.sequence = Some(timeline.sequence());
+        status.streams = timeline
+            .streams()
+            .map(|stream| stream.name.to_string())
+            .collect();
+    });
+    let confirmation = relay.watch_state().borrow().freshness.confirmation;
+    status.lag_ms =
+        confirmation.map(|confirmation| confirmation.sent_at.elapsed().as_millis() as u64);
+    status.upstreams = relay.channels.upstreams.lock().clone();
+    status.cache = Some(CacheStatus {
+        hits: relay.metrics.hit_lookups.get(),
+        collapsed: relay.metrics.collapsed_lookups.get(),
+        fills: relay.metrics.missed_lookups.get(),
+        used_bytes: relay.metrics.cache_bytes.get() as u64,
+    });
+}

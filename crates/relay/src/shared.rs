@@ -1,0 +1,91 @@
+//! The state that the engine writes and that any thread reads.
+//!
+//! The lock order is `timeline`, `cache`, then a fill.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use livetier_timeline::{Epoch, PartKey, Timeline, TrackId};
+use livetier_wire::{Backlog, ClusterId, Priority};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Fill,
+    cache::Cache,
+    engine::{Input, RelayRole},
+    metrics::Metrics,
+};
+
+/// A relay's timeline and cache.
+pub struct Shared {
+    pub(crate) role: RelayRole,
+    pub(crate) timeline: RwLock<Option<(ClusterId, Timeline)>>,
+    pub(crate) backlog: Backlog,
+    pub(crate) cache: Mutex<Cache>,
+    pub(crate) metrics: Metrics,
+}
+
+/// On whose behalf a part is requested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requester {
+    /// A viewer, an edge, or this node's prefetch.
+    Downstream,
+    /// A peer shield. Its request is never passed to another peer, so fetches form no cycle.
+    Peer,
+}
+
+impl Shared {
+    /// Creates the state of a node without a timeline, whose cache holds up to `cache_bytes`.
+    pub fn new(role: RelayRole, cache_bytes: u64) -> Self {
+        let metrics = Metrics::default();
+        Self {
+            role,
+            timeline: RwLock::default(),
+            backlog: Backlog::default(),
+            cache: Mutex::new(Cache::new(cache_bytes, metrics.clone())),
+            metrics,
+        }
+    }
+
+    /// Calls `read` under the timeline's read lock, which delays new records, so keep it short and
+    /// do not nest it. The other methods may be called inside. `None` before the first tail.
+    pub fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T> {
+        let guard = self.timeline.read();
+        guard
+            .as_ref()
+            .map(|(cluster, timeline)| read(*cluster, timeline))
+    }
+
+    /// Returns the part if it is complete in memory. Starts no fill.
+    pub fn get_complete_part(&self, key: PartKey) -> Option<Bytes> {
+        self.cache.lock().get_complete_part(key)
+    }
+
+    /// Returns the index below which the track's parts may be listed: each has its record, and
+    /// either was held complete or was already older than the live tail. It never decreases.
+    /// `None` until the track's live tail has been held once.
+    pub fn get_held_end(&self, epoch: Epoch, track: TrackId) -> Option<u64> {
+        self.cache.lock().get_held_end((epoch, track))
+    }
+
+    /// The recent records. Only a shield keeps them.
+    pub fn backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+
+    /// Returns the fill of `key`, and the input that the engine needs if this request changes it.
+    pub fn open_fill(
+        &self,
+        key: PartKey,
+        priority: Priority,
+        requester: Requester,
+    ) -> (Arc<Fill>, Option<Input>) {
+        let (fill, is_new_demand) = self.cache.lock().open_fill(key, priority, requester);
+        let input = is_new_demand.then(|| Input::PartRequested {
+            fill: fill.clone(),
+            priority,
+            requester,
+        });
+        (fill, input)
+    }
+}

@@ -1,0 +1,354 @@
+//! A scripted upstream for tests. It serves the real protocol over in-memory connections.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, channel::mpsc};
+use livetier_sequencer::{Command, Outcome, PartUpload, Rejection, Sequencer};
+use livetier_timeline::{
+    Checksum, Epoch, Part, PartKey, Position, StreamDefinition, Timeline, TrackDefinition,
+    TrackKind,
+};
+use livetier_wire::{
+    Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody,
+    ProbeError, Server, Source, Tier, wait_for_record,
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::{RelayOptions, RelayRole, Transport, engine::UpstreamSpec};
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const PARTS_PER_SEGMENT: u32 = 6;
+
+/// A source whose timeline, probes and bodies a test controls.
+pub struct ScriptedUpstream {
+    name: Arc<str>,
+    cluster: ClusterId,
+    sequencer: RwLock<Sequencer>,
+    backlog: Backlog,
+    parts: Mutex<HashMap<Checksum, Bytes>>,
+    scripts: Mutex<HashMap<PartKey, VecDeque<Result<ScriptedChunks, FetchError>>>>,
+    fetches: Mutex<Vec<FetchRequest>>,
+    probe_mode: watch::Sender<ProbeMode>,
+    /// Cancelled while the upstream is stopped.
+    running: Mutex<CancellationToken>,
+}
+
+/// How a [`ScriptedUpstream`] treats probes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeMode {
+    Answer,
+    /// Holds every probe until the mode changes.
+    Hold,
+    Fail(ProbeError),
+}
+
+/// The body of one scripted fetch. Dropping it before the last byte resets the response.
+pub struct BodyScript(mpsc::UnboundedSender<Bytes>);
+
+type ScriptedChunks = mpsc::UnboundedReceiver<Bytes>;
+
+impl ScriptedUpstream {
+    /// Creates an upstream with an empty timeline. Upstreams that receive the same calls are
+    /// replicas of each other.
+    pub fn new() -> Arc<Self> {
+        Self::with_cluster(ClusterId(1))
+    }
+
+    /// Like [`Self::new`], in the cluster `cluster`.
+    pub fn with_cluster(cluster: ClusterId) -> Arc<Self> {
+        static UPSTREAM_COUNT: AtomicUsize = AtomicUsize::new(0);
+        Arc::new(Self {
+            name: format!(
+                "upstream-{}",
+                UPSTREAM_COUNT.fetch_add(1, Ordering::Relaxed)
+            )
+            .into(),
+            cluster,
+            sequencer: RwLock::default(),
+            backlog: Backlog::default(),
+            parts: Mutex::default(),
+            scripts: Mutex::default(),
+            fetches: Mutex::default(),
+            probe_mode: watch::Sender::new(ProbeMode::Answer),
+            running: Mutex::default(),
+        })
+    }
+
+    /// Commits `command`.
+    pub fn apply_command(&self, command: Command) -> Result<Outcome, Rejection> {
+        let (mut sequencer, mut records) = (self.sequencer.write(), Vec::new());
+        let result = sequencer.apply_command(&command, &mut records);
+        self.backlog
+            .append_records(sequencer.timeline().sequence(), &records);
+        result
+    }
+
+    /// Creates `stream`. Each track gets the initialization section `init of TRACK`.
+    pub fn create_stream(&self, stream: &str, definition: StreamDefinition) -> Epoch {
+        let tracks = definition.tracks.clone();
+        let command = Command::CreateStream {
+            stream: stream.into(),
+            definition,
+            epoch: Epoch(0xe90c),
+        };
+        self.apply_command(command)
+            .expect("the definition is valid");
+        for TrackDefinition { name, .. } in tracks {
+            let bytes = format!("init of {name}").into();
+            let command = Command::PutInit {
+                stream: stream.into(),
+                track: name,
+                writer: String::new(),
+                bytes,
+            };
+            self.apply_command(command).expect("the track exists");
+        }
+        self.sequencer
+            .read()
+            .timeline()
+            .find_stream(stream)
+            .expect("the stream was created")
+            .epoch
+    }
+
+    /// Commits `upload`, whose body is `bytes`. Panics if it is rejected.
+    pub fn publish_part(
+        &self,
+        stream: &str,
+        track: &str,
+        upload: PartUpload,
+        bytes: Bytes,
+    ) -> PartKey {
+        self.parts.lock().insert(upload.part.checksum, bytes);
+        match self.apply_command(Command::PutPart {
+            stream: stream.into(),
+            track: track.into(),
+            upload,
+        }) {
+            Ok(Outcome::PartCommitted(key)) => key,
+            result => panic!("expected a committed part, but the result is {result:?}"),
+        }
+    }
+
+    /// Commits `bytes` at the track's next position, in segments of 6 parts of 333,333 µs.
+    pub fn publish_next_part(&self, stream: &str, track: &str, bytes: Bytes) -> PartKey {
+        let position = self.find_next_position(stream, track).unwrap_or_default();
+        let part = Part {
+            duration_us: 333_333,
+            length: bytes.len() as u32,
+            checksum: Checksum::compute(&bytes),
+            independent: position.part == 0,
+            last: position.part + 1 == PARTS_PER_SEGMENT,
+        };
+        let upload = PartUpload {
+            position,
+            part,
+            writer: String::new(),
+            date_us: None,
+            decode_time_us: None,
+            received_at_us: 0,
+        };
+        self.publish_part(stream, track, upload, bytes)
+    }
+
+    /// Makes the test supply the body of the next unscripted fetch of `key` that finds its record.
+    pub fn script_fetch(&self, key: PartKey) -> BodyScript {
+        let (sender, receiver) = mpsc::unbounded();
+        self.scripts
+            .lock()
+            .entry(key)
+            .or_default()
+            .push_back(Ok(receiver));
+        BodyScript(sender)
+    }
+
+    /// Like [`Self::script_fetch`], but that fetch fails with `error`.
+    pub fn script_refusal(&self, key: PartKey, error: FetchError) {
+        self.scripts
+            .lock()
+            .entry(key)
+            .or_default()
+            .push_back(Err(error));
+    }
+
+    /// Returns every fetch received so far, held ones included.
+    pub fn get_fetches(&self) -> Vec<FetchRequest> {
+        self.fetches.lock().clone()
+    }
+
+    /// Returns the number of fetches of `key` received so far.
+    pub fn count_fetches(&self, key: PartKey) -> usize {
+        self.fetches
+            .lock()
+            .iter()
+            .filter(|request| request.key == key)
+            .count()
+    }
+
+    /// Sets how probes are treated from now on.
+    pub fn set_probe_mode(&self, mode: ProbeMode) {
+        self.probe_mode.send_replace(mode);
+    }
+
+    /// Closes all connections. While not running, the upstream also refuses new ones.
+    pub fn set_running(&self, is_running: bool) {
+        let mut running = self.running.lock();
+        running.cancel();
+        if is_running {
+            *running = CancellationToken::new();
+        }
+    }
+
+    fn find_next_position(&self, stream: &str, track: &str) -> Option<Position> {
+        let sequencer = self.sequencer.read();
+        let stream = sequencer.timeline().find_stream(stream)?;
+        stream.tracks[usize::from(stream.definition.find_track(track)?)].next_position()
+    }
+}
+
+impl BodyScript {
+    /// Sends the next bytes of the part, counted from byte 0.
+    pub fn send_chunk(&self, chunk: Bytes) {
+        let _ = self.0.unbounded_send(chunk);
+    }
+}
+
+impl Source for ScriptedUpstream {
+    const TIER: Tier = Tier::Shield;
+
+    fn backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+
+    fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T> {
+        Some(read(self.cluster, self.sequencer.read().timeline()))
+    }
+
+    async fn probe_commit(&self, _: &Caller, _: bool) -> Commit {
+        let _ = self
+            .probe_mode
+            .subscribe()
+            .wait_for(|mode| *mode != ProbeMode::Hold)
+            .await;
+        match *self.probe_mode.borrow() {
+            ProbeMode::Fail(error) => Err(error),
+            _ => Ok(Cursor {
+                cluster: self.cluster,
+                sequence: self.sequencer.read().timeline().sequence(),
+            }),
+        }
+    }
+
+    async fn fetch_part(&self, _: &Caller, request: FetchRequest) -> Result<PartBody, FetchError> {
+        self.fetches.lock().push(request);
+        let part = wait_for_record(self, request.key).await?;
+        let mut body = PartBody::from_bytes(&part, self.parts.lock()[&part.checksum].clone());
+        if let Some(script) = self
+            .scripts
+            .lock()
+            .get_mut(&request.key)
+            .and_then(VecDeque::pop_front)
+        {
+            body.chunks = script?.map(Ok).boxed();
+        }
+        Ok(body)
+    }
+}
+
+/// Returns the options of a relay whose parents are `upstreams`, in the order of preference.
+pub fn build_relay_options(role: RelayRole, upstreams: &[Arc<ScriptedUpstream>]) -> RelayOptions {
+    let create_entry = |upstream: &Arc<ScriptedUpstream>| {
+        (
+            upstream.name.clone(),
+            (
+                upstream.clone(),
+                Server::new(upstream.clone(), CancellationToken::new()),
+            ),
+        )
+    };
+    let servers: HashMap<_, _> = upstreams.iter().map(create_entry).collect();
+    let connect = move |name: Arc<str>| {
+        let (upstream, server) = &servers[&name];
+        let running = upstream.running.lock().clone();
+        if running.is_cancelled() {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        Ok(connect_in_memory(server, CallerRole::Edge, running))
+    };
+    RelayOptions {
+        role,
+        region: "local".into(),
+        upstreams: upstreams
+            .iter()
+            .map(|upstream| UpstreamSpec {
+                name: upstream.name.clone(),
+                is_peer: false,
+                is_remote: false,
+            })
+            .collect(),
+        connector: Arc::new(move |name| Box::pin(std::future::ready(connect(name)))),
+        cache_bytes: 256 << 20,
+        disk: None,
+    }
+}
+
+/// Opens a connection to `server` for a caller with `role`. Cancelling `token` closes it.
+pub fn connect_in_memory<S: Source>(
+    server: &Arc<Server<S>>,
+    role: CallerRole,
+    token: CancellationToken,
+) -> Box<dyn Transport> {
+    let (client_end, server_end) = tokio::io::duplex(256 << 10);
+    let caller = Caller {
+        name: "caller".into(),
+        role,
+    };
+    tokio::spawn(
+        token.run_until_cancelled_owned(server.clone().serve_connection(server_end, caller)),
+    );
+    Box::new(client_end)
+}
+
+/// Returns a definition with the video tracks `v0`, `v1` and so on.
+pub fn build_definition(track_count: usize) -> StreamDefinition {
+    let build_track = |index| TrackDefinition {
+        name: format!("v{index}"),
+        kind: TrackKind::Video,
+        bandwidth: 1_000_000,
+        codecs: "avc1.64001e".into(),
+        resolution: None,
+        language: None,
+        frame_rate: None,
+        channels: None,
+    };
+    StreamDefinition {
+        target_duration_s: 2,
+        part_target_s: 0.334,
+        window_s: 7200,
+        segment_duration_us: None,
+        tracks: (0..track_count).map(build_track).collect(),
+    }
+}
+
+/// Polls `condition` until it holds. Panics with `description` after 60 s.
+pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = tokio::time::Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        assert!(
+            tokio::time::Instant::now() < deadline,
+            "timeout while waiting until {description}"
+        );
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
