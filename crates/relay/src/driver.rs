@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -27,6 +27,7 @@ use crate::{
     Connector, Event, LoadTable, RelayState, Shared,
     engine::{Action, AttemptId, Engine, Input, RelayRole, UpstreamId, UpstreamSpec},
     link::{Command, Link},
+    read_clock,
 };
 
 const MAX_BATCH_INPUTS: usize = 4096;
@@ -101,7 +102,7 @@ impl Driver {
         });
         channels.send_input(Input::UpstreamsChanged(options.upstreams));
         let driver = Self {
-            engine: Engine::new(shared, Instant::now()),
+            engine: Engine::new(shared, read_clock()),
             inputs,
             channels: channels.clone(),
             events,
@@ -114,7 +115,7 @@ impl Driver {
     }
 
     pub(crate) async fn run(mut self) {
-        let (mut batch, mut next_status_at) = (Vec::new(), Instant::now());
+        let (mut batch, mut next_status_at) = (Vec::new(), read_clock());
         let mut timer = pin!(sleep_until(self.engine.next_deadline().into()));
         loop {
             tokio::select! {
@@ -132,7 +133,7 @@ impl Driver {
                     .is_probe_requested
                     .store(false, Ordering::SeqCst);
             }
-            let now = Instant::now();
+            let now = read_clock();
             batch
                 .drain(..)
                 .for_each(|input| self.engine.handle_input(input, now));
@@ -191,7 +192,7 @@ impl Driver {
             Action::Emit(event) => drop(self.events.send(event)),
             Action::PublishLoadTable(entries) => {
                 let table = LoadTable {
-                    received_at: Instant::now(),
+                    received_at: read_clock(),
                     entries: entries.into(),
                 };
                 self.channels.load_table.send_replace(Some(table));

@@ -3,7 +3,7 @@
 use std::{
     ops::Deref,
     sync::{Arc, atomic::Ordering},
-    time::Instant,
+    time::Duration,
 };
 
 use livetier_node::NodeContext;
@@ -17,6 +17,7 @@ use crate::{
     driver::{Channels, Driver},
     engine::Input,
     node::attach_to_node,
+    read_clock,
 };
 
 /// A running relay. Clones share it, and it stops when the last one is dropped.
@@ -92,7 +93,7 @@ impl Relay {
     /// The read barrier: waits, without a timeout, until the timeline has every record that was
     /// committed before this call.
     pub async fn wait_for_barrier(&self) -> Cursor {
-        let (arrived_at, mut states) = (Instant::now(), self.watch_state());
+        let (arrived_at, mut states) = (read_clock(), self.watch_state());
         self.request_probe();
         loop {
             if let Some(cursor) = states
@@ -109,7 +110,23 @@ impl Relay {
         }
     }
 
-    /// Subscribes to the path state, the newest confirmation and readiness.
+    /// Returns the path state, the newest confirmation and readiness.
+    pub fn get_state(&self) -> RelayState {
+        *self.channels.state.borrow()
+    }
+
+    /// Returns the measured round-trip time of the link to the best upstream.
+    pub fn get_upstream_round_trip(&self) -> Duration {
+        let round_trip_ms = self
+            .channels
+            .upstreams
+            .lock()
+            .first()
+            .and_then(|upstream| upstream.round_trip_ms);
+        Duration::from_secs_f64(round_trip_ms.unwrap_or(0.0) / 1e3)
+    }
+
+    /// Subscribes to [`Self::get_state`].
     pub fn watch_state(&self) -> watch::Receiver<RelayState> {
         self.channels.state.subscribe()
     }

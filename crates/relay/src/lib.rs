@@ -26,3 +26,8 @@ pub use handle::Relay;
 pub use link::{Connector, Transport};
 pub use livetier_wire::{LoadEntry, MAX_LOAD_REPORT_BYTES, Priority};
 pub use shared::{Requester, Shared};
+
+/// Reads the clock of every relay: the monotonic clock, or Tokio's virtual clock in a paused test.
+pub fn read_clock() -> std::time::Instant {
+    tokio::time::Instant::now().into_std()
+}

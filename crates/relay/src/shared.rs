@@ -61,6 +61,11 @@ impl Shared {
         self.cache.lock().get_complete_part(key)
     }
 
+    /// Whether the part is complete in memory. It does not count as a use of the part.
+    pub fn contains_part(&self, key: PartKey) -> bool {
+        self.cache.lock().get_header(key).is_some()
+    }
+
     /// Returns the index below which the track's parts may be listed: each has its record, and
     /// either was held complete or was already older than the live tail. It never decreases.
     /// `None` until the track's live tail has been held once.

@@ -1,1 +1,55 @@
-//! The `shield` component of livetier.
+//! The shield role: a relay with a disk cache and admission control, served to edges and peers.
+
+mod disk;
+mod gate;
+mod source;
+
+use anyhow::Context;
+pub use disk::DiskCache;
+use livetier_node::NodeContext;
+use livetier_relay::{Relay, RelayOptions};
+use livetier_wire::Server;
+pub use source::Shield;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Runs a shield until shutdown.
+pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    let (node, settings) = (context.node(), context.config().shield.clone());
+    let listener = node
+        .internal
+        .as_ref()
+        .context("a shield needs an internal listener")?
+        .bind_socket()?;
+    let max_disk_bytes = settings.disk_mib.map(|mib| u64::from(mib) << 20);
+    let disk = DiskCache::start(node.data_dir.join("parts"), max_disk_bytes);
+    let options = RelayOptions {
+        disk: Some(disk.clone()),
+        ..RelayOptions::from_context(&context, u64::from(settings.cache_mib) << 20)
+    };
+    let (relay, _) = Relay::start_on_node(&context, options);
+    let shield = Shield::new(relay.clone(), Some(disk.clone()));
+    shield.attach_to_node(&context);
+    disk.attach_to_node(&context);
+    let _tasks = [
+        tokio::spawn(disk.collect_garbage_periodically(relay.clone())),
+        tokio::spawn(report_readiness(relay, context.clone())),
+    ]
+    .map(AbortOnDropHandle::new);
+    let server = Server::new(shield, context.shutdown_token().clone());
+    server.serve_listener(listener, context.tls().clone()).await;
+    Ok(())
+}
+
+/// A shield is ready once it holds the live tail, and while its timeline keeps being confirmed.
+async fn report_readiness(relay: Relay, context: NodeContext) {
+    let mut states = relay.watch_state();
+    let _ = states.wait_for(|state| state.is_warm).await;
+    loop {
+        let confirmation = states.borrow().freshness.confirmation;
+        context
+            .set_ready(confirmation.is_some_and(|confirmation| {
+                confirmation.sent_at.elapsed() < source::START_TIMEOUT
+            }));
+        tokio::time::sleep(source::START_TIMEOUT / 5).await;
+    }
+}

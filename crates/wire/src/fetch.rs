@@ -45,9 +45,12 @@ pub struct PartBody {
     /// The whole part from byte 0; the server skips the request's offset. An error, or an end
     /// before `header.length`, resets the response.
     pub chunks: BoxStream<'static, Result<Bytes, FetchError>>,
-    /// Dropped when the requester has received the last byte, or when the transfer fails.
-    pub delivery_guard: Option<Box<dyn Send>>,
+    pub on_delivery: Option<DeliveryCallback>,
 }
+
+/// Called with the connection's lowest round-trip time when the requester has received the last
+/// byte. It is dropped without a call if the transfer fails.
+pub type DeliveryCallback = Box<dyn FnOnce(Duration) + Send>;
 
 /// The reason for which a source does not supply a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -125,7 +128,7 @@ impl PartBody {
         Self {
             header: header.into(),
             chunks: stream::iter([Ok(bytes)]).boxed(),
-            delivery_guard: None,
+            on_delivery: None,
         }
     }
 }

@@ -16,7 +16,7 @@ mod source;
 
 pub use backlog::Backlog;
 pub use batcher::Batcher;
-pub use fetch::{FetchError, FetchRequest, PartBody, PartHeader, Priority};
+pub use fetch::{DeliveryCallback, FetchError, FetchRequest, PartBody, PartHeader, Priority};
 pub use load::{LoadEntry, LoadReport, MAX_LOAD_REPORT_BYTES};
 pub use message::{
     ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer, ProbeError,

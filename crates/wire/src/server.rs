@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -129,19 +129,22 @@ impl<S: Source> Server<S> {
     }
 }
 
-fn start_ping_batcher(ping_pong: PingPong) -> Batcher<bool> {
-    let ping_pong = Arc::new(tokio::sync::Mutex::new(ping_pong));
+fn start_ping_batcher(ping_pong: PingPong) -> Batcher<Option<Duration>> {
+    let state = Arc::new(tokio::sync::Mutex::new((ping_pong, Duration::MAX)));
     Batcher::new(KEEPALIVE_INTERVAL, move || {
-        let ping_pong = ping_pong.clone();
-        async move { ping_pong.lock().await.ping(Ping::opaque()).await.is_ok() }
+        let state = state.clone();
+        async move {
+            let (ping_pong, min_round_trip) = &mut *state.lock().await;
+            let sent_at = Instant::now();
+            ping_pong.ping(Ping::opaque()).await.ok()?;
+            *min_round_trip = sent_at.elapsed().min(*min_round_trip);
+            Some(*min_round_trip)
+        }
     })
 }
 
-async fn wait_for_ping_failure(pings: &Batcher<bool>) {
-    loop {
+async fn wait_for_ping_failure(pings: &Batcher<Option<Duration>>) {
+    while let Ok(Some(Some(_))) = timeout(KEEPALIVE_INTERVAL, pings.join_next_run()).await {
         sleep(KEEPALIVE_INTERVAL).await;
-        if timeout(KEEPALIVE_INTERVAL, pings.join_next_run()).await != Ok(Some(true)) {
-            return;
-        }
     }
 }

@@ -1,12 +1,13 @@
 //! The handlers of one caller's requests.
 
-use std::{future::poll_fn, sync::Arc, time::Instant};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream::FuturesUnordered};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{Request, Response, StatusCode, header};
 use livetier_timeline::Segment;
+use tokio::time::Instant;
 
 use crate::{
     Batcher, CHECKSUM_HEADER, Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest,
@@ -24,8 +25,9 @@ type Responder = SendResponse<Bytes>;
 pub(crate) struct Session<S> {
     pub(crate) server: Arc<Server<S>>,
     pub(crate) caller: Caller,
-    /// One run is one HTTP/2 ping, which follows all data written before it. `false` is a failure.
-    pub(crate) pings: Batcher<bool>,
+    /// One run is one HTTP/2 ping, which follows all data written before it. Its result is the
+    /// lowest round-trip time so far, or `None` after a failure.
+    pub(crate) pings: Batcher<Option<Duration>>,
 }
 
 impl<S: Source> Session<S> {
@@ -123,10 +125,11 @@ impl<S: Source> Session<S> {
             .load
             .filter(|report| report.payload.len() <= MAX_LOAD_REPORT_BYTES)
             .and_then(|report| {
-                self.server
-                    .loads
-                    .lock()
-                    .exchange_report(&self.caller.name, report, arrived_at)
+                self.server.loads.lock().exchange_report(
+                    &self.caller.name,
+                    report,
+                    arrived_at.into(),
+                )
             });
         let commit = self
             .server
@@ -191,8 +194,10 @@ impl<S: Source> Session<S> {
         send_part(&mut stream, &mut body, offset as usize)
             .await
             .inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))?;
-        if body.delivery_guard.is_some() {
-            self.pings.join_next_run().await;
+        if let Some(on_delivery) = body.on_delivery
+            && let Some(round_trip) = self.pings.join_next_run().await.flatten()
+        {
+            on_delivery(round_trip);
         }
         Ok(())
     }

@@ -32,7 +32,7 @@ async fn run_role(context: NodeContext) -> Result<()> {
     match context.node().role {
         Role::Origin => wait_for_shutdown(context).await,
 
-        Role::Shield => wait_for_shutdown(context).await,
+        Role::Shield => livetier_shield::run(context).await,
 
         Role::Edge => wait_for_shutdown(context).await,
 

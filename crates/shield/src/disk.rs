@@ -1,0 +1,266 @@
+//! The shield's copy of the window on disk, which saves a second origin fetch after an eviction.
+//!
+//! Nothing is synced, and no request waits for a write. While the disk is full, failed or too slow,
+//! parts are dropped and the shield serves from memory and from its peers.
+
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    path::PathBuf,
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use livetier_node::NodeContext;
+use livetier_relay::{PartDisk, Relay};
+use livetier_store::{Options, Store};
+use livetier_timeline::Checksum;
+use livetier_wire::PartHeader;
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+const MAX_UNWRITTEN_BYTES: usize = 256 << 20;
+const MAX_CONCURRENT_READS: usize = 64;
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const GARBAGE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// A [`Store`] behind a bounded write queue.
+pub struct DiskCache {
+    directory: PathBuf,
+    options: Options,
+    /// Opened in the background, so that a slow or failed disk does not delay the start.
+    store: OnceLock<Store>,
+    /// Queued parts, which reads must already find.
+    unwritten_parts: Mutex<HashMap<Checksum, (Bytes, OwnedSemaphorePermit)>>,
+    write_queue: mpsc::UnboundedSender<Checksum>,
+    write_capacity: Arc<Semaphore>,
+    read_capacity: Arc<Semaphore>,
+    last_write_error: Mutex<Option<String>>,
+    reads: Counter,
+    errors: Counter,
+    stored_bytes: Gauge,
+}
+
+impl DiskCache {
+    /// Starts a cache in `directory`, whose files may grow to `max_bytes`.
+    pub fn start(directory: PathBuf, max_bytes: Option<u64>) -> Arc<Self> {
+        let (write_queue, queued_checksums) = mpsc::unbounded_channel();
+        let cache = Arc::new(Self {
+            directory,
+            options: Options {
+                sync: false,
+                max_bytes,
+                ..Options::default()
+            },
+            store: OnceLock::new(),
+            unwritten_parts: Mutex::default(),
+            write_queue,
+            write_capacity: Arc::new(Semaphore::new(MAX_UNWRITTEN_BYTES)),
+            read_capacity: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            last_write_error: Mutex::default(),
+            reads: Counter::default(),
+            errors: Counter::default(),
+            stored_bytes: Gauge::default(),
+        });
+        let weak_cache = Arc::downgrade(&cache);
+        std::thread::spawn(move || run_writer(&weak_cache, queued_checksums));
+        cache
+    }
+
+    /// Whether the part is in the store's index. It performs no I/O.
+    pub fn contains(&self, checksum: Checksum) -> bool {
+        self.store
+            .get()
+            .is_some_and(|store| store.contains(checksum))
+    }
+
+    /// The cause of the newest write's failure, if it failed.
+    pub fn get_write_error(&self) -> Option<String> {
+        self.last_write_error.lock().clone()
+    }
+
+    pub(crate) fn attach_to_node(self: &Arc<Self>, context: &NodeContext) {
+        context.register_metric(
+            "shield_disk_reads",
+            "Parts read from disk",
+            self.reads.clone(),
+        );
+        context.register_metric(
+            "shield_disk_errors",
+            "Failed disk reads, and parts that could not be written",
+            self.errors.clone(),
+        );
+        context.register_metric(
+            "shield_disk_bytes",
+            "The size of the part files",
+            self.stored_bytes.clone(),
+        );
+        let cache = self.clone();
+        context.add_status_source(move |status| {
+            status.warnings.extend(
+                cache
+                    .get_write_error()
+                    .map(|error| format!("Parts are not written to disk: {error}.")),
+            );
+        });
+    }
+
+    pub(crate) async fn collect_garbage_periodically(self: Arc<Self>, relay: Relay) {
+        loop {
+            sleep(GARBAGE_INTERVAL).await;
+            let (cache, relay) = (self.clone(), relay.clone());
+            if let Ok(Err(error)) = spawn_blocking(move || cache.collect_garbage(&relay)).await {
+                tracing::warn!(%error, "cannot delete expired part files");
+            }
+        }
+    }
+
+    fn collect_garbage(&self, relay: &Relay) -> io::Result<()> {
+        let Some(store) = self.store.get() else {
+            return Ok(());
+        };
+        store.collect_garbage(|| {
+            list_window_checksums(relay)
+                .unwrap_or_else(|| store.list_checksums().into_iter().collect())
+        })?;
+        self.stored_bytes.set(store.get_usage().disk_bytes as i64);
+        Ok(())
+    }
+
+    /// Only the writer thread calls this.
+    fn open_store(&self) -> io::Result<&Store> {
+        match self.store.get() {
+            Some(store) => Ok(store),
+            None => Store::open(&self.directory, self.options)
+                .map(|store| self.store.get_or_init(|| store)),
+        }
+    }
+
+    fn write_queued_part(&self, checksum: Checksum) {
+        let Some(bytes) = self.get_unwritten_part(checksum) else {
+            return;
+        };
+        let result = self
+            .open_store()
+            .and_then(|store| store.put(checksum, &bytes).map(|()| store.get_usage()));
+        self.unwritten_parts.lock().remove(&checksum);
+        match result {
+            Ok(usage) => {
+                self.stored_bytes.set(usage.disk_bytes as i64);
+                *self.last_write_error.lock() = None;
+            }
+            Err(error) => self.record_write_error(error.to_string()),
+        }
+    }
+
+    fn get_unwritten_part(&self, checksum: Checksum) -> Option<Bytes> {
+        Some(self.unwritten_parts.lock().get(&checksum)?.0.clone())
+    }
+
+    fn record_write_error(&self, error: String) {
+        self.errors.inc();
+        if self
+            .last_write_error
+            .lock()
+            .replace(error.clone())
+            .is_none()
+        {
+            tracing::warn!(directory = %self.directory.display(), error, "cannot write parts");
+        }
+    }
+
+    async fn read_stored_part(self: Arc<Self>, checksum: Checksum) -> io::Result<Option<Bytes>> {
+        let permit = self.read_capacity.clone().acquire_owned().await;
+        spawn_blocking(move || {
+            let _permit = permit;
+            self.reads.inc();
+            self.store
+                .get()
+                .map_or(Ok(None), |store| store.get(checksum))
+        })
+        .await?
+    }
+}
+
+impl PartDisk for DiskCache {
+    fn read_part(
+        self: Arc<Self>,
+        PartHeader { checksum, .. }: PartHeader,
+    ) -> BoxFuture<'static, Option<Bytes>> {
+        Box::pin(async move {
+            let unwritten_part = self.get_unwritten_part(checksum);
+            if unwritten_part.is_some() || !self.contains(checksum) {
+                return unwritten_part;
+            }
+            let result = timeout(READ_TIMEOUT, self.clone().read_stored_part(checksum)).await;
+            result
+                .map_err(io::Error::from)
+                .flatten()
+                .unwrap_or_else(|error| {
+                    self.errors.inc();
+                    tracing::warn!(%checksum, %error, "cannot read a part");
+                    None
+                })
+        })
+    }
+
+    fn write_part(&self, header: PartHeader, bytes: Bytes) {
+        match self
+            .write_capacity
+            .clone()
+            .try_acquire_many_owned(header.length)
+        {
+            Ok(permit) => {
+                self.unwritten_parts
+                    .lock()
+                    .insert(header.checksum, (bytes, permit));
+                let _ = self.write_queue.send(header.checksum);
+            }
+            Err(_) => {
+                self.record_write_error(format!("the disk is {MAX_UNWRITTEN_BYTES} bytes behind"))
+            }
+        }
+    }
+}
+
+fn run_writer(cache: &Weak<DiskCache>, mut queued_checksums: mpsc::UnboundedReceiver<Checksum>) {
+    if let Some(cache) = cache.upgrade()
+        && let Err(error) = cache.open_store()
+    {
+        cache.record_write_error(error.to_string());
+    }
+    while let Some((checksum, cache)) = queued_checksums.blocking_recv().zip(cache.upgrade()) {
+        cache.write_queued_part(checksum);
+    }
+}
+
+/// Returns `None` while history is missing. The timeline is locked for one stream at a time,
+/// because its lock delays new records.
+fn list_window_checksums(relay: &Relay) -> Option<HashSet<Checksum>> {
+    let epochs: Vec<_> = relay
+        .read_timeline(|_, timeline| timeline.streams().map(|stream| stream.epoch).collect())?;
+    let mut checksums = HashSet::new();
+    for epoch in epochs {
+        checksums.extend(relay.read_timeline(|_, timeline| {
+            let stream = timeline.get_stream(epoch)?;
+            let is_loaded = stream
+                .tracks
+                .iter()
+                .all(|track| track.get_missing_history().is_none());
+            is_loaded.then(|| {
+                stream
+                    .iter_parts()
+                    .map(|(_, part)| part.checksum)
+                    .collect::<Vec<_>>()
+            })
+        })??);
+    }
+    Some(checksums)
+}

@@ -1,0 +1,248 @@
+//! How a shield answers the probes and fetches of edges and peers.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use livetier_node::NodeContext;
+use livetier_relay::{
+    Fill, FillError, Freshness, PathState, Relay, RelayState, Requester, read_clock,
+};
+use livetier_timeline::{PartKey, PartLookup, Timeline};
+use livetier_wire::{
+    Backlog, Caller, CallerRole, ClusterId, Commit, DeliveryCallback, FetchError, FetchRequest,
+    PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
+};
+use prometheus_client::metrics::counter::Counter;
+use tokio::time::{sleep_until, timeout, timeout_at};
+
+use crate::{DiskCache, gate::Gate};
+
+/// A request that has not started this long after its arrival gets 503, unless its part is known
+/// to be uncommitted. The promise is 1.5 s.
+pub(crate) const START_TIMEOUT: Duration = Duration::from_millis(1200);
+/// The same for a held request, from the arrival of its part's record.
+const HELD_START_TIMEOUT: Duration = Duration::from_millis(1050);
+/// The admission cost of a part whose record is not loaded.
+const ASSUMED_PART_BYTES: u32 = 128 << 10;
+
+/// The [`Source`] of a shield.
+pub struct Shield {
+    relay: Relay,
+    disk: Option<Arc<DiskCache>>,
+    gate: Arc<Gate>,
+    requests: Counter,
+    shed_requests: Counter,
+    unavailable_requests: Counter,
+    sent_bytes: Counter,
+}
+
+impl Shield {
+    /// `disk` is the disk in the options of `relay`.
+    pub fn new(relay: Relay, disk: Option<Arc<DiskCache>>) -> Arc<Self> {
+        Arc::new(Self {
+            relay,
+            disk,
+            gate: Gate::new(),
+            requests: Counter::default(),
+            shed_requests: Counter::default(),
+            unavailable_requests: Counter::default(),
+            sent_bytes: Counter::default(),
+        })
+    }
+
+    pub(crate) fn attach_to_node(self: &Arc<Self>, context: &NodeContext) {
+        for (counter, name, help) in [
+            (&self.requests, "requests", "Fetches received"),
+            (
+                &self.shed_requests,
+                "shed_requests",
+                "Fetches refused by admission control",
+            ),
+            (
+                &self.unavailable_requests,
+                "unavailable_requests",
+                "Fetches refused because no upstream supplied the part",
+            ),
+            (&self.sent_bytes, "sent_bytes", "Part bytes sent"),
+        ] {
+            context.register_metric(&format!("shield_{name}"), help, counter.clone());
+        }
+        context.register_metric(
+            "shield_queued_bytes",
+            "Bytes that wait for admission",
+            self.gate.queued_bytes.clone(),
+        );
+        context.register_metric(
+            "shield_window_bytes",
+            "The limit for admitted bytes",
+            self.gate.window_bytes.clone(),
+        );
+        let shield = self.clone();
+        context.add_status_source(move |status| {
+            status.requests = shield.requests.get();
+            status.shed_requests = shield.shed_requests.get();
+            status.sent_bytes = shield.sent_bytes.get();
+        });
+    }
+
+    /// Waits for admission. A live request needs none.
+    async fn admit_request(
+        &self,
+        request: FetchRequest,
+    ) -> Result<Option<DeliveryCallback>, FetchError> {
+        if request.priority == Priority::Live {
+            return Ok(None);
+        }
+        let part =
+            self.relay
+                .read_timeline(|_, timeline| match timeline.find_part(request.key)? {
+                    PartLookup::Found { part, .. } => Some(*part),
+                    _ => None,
+                });
+        let part = part.flatten();
+        let length = part.map_or(ASSUMED_PART_BYTES, |part| part.length);
+        let Some(permit) = self.gate.acquire_permit(request.priority, length).await else {
+            self.shed_requests.inc();
+            return Err(FetchError::UNAVAILABLE);
+        };
+        let is_on_disk = part
+            .zip(self.disk.as_ref())
+            .is_some_and(|(part, disk)| disk.contains(part.checksum));
+        let upstream_round_trip = match is_on_disk || self.relay.contains_part(request.key) {
+            true => Duration::ZERO,
+            false => self.relay.get_upstream_round_trip(),
+        };
+        Ok(Some(Box::new(move |round_trip| {
+            permit.record_delivery(round_trip + upstream_round_trip)
+        })))
+    }
+
+    /// Returns the fill once it has its first bytes.
+    async fn start_fill(
+        &self,
+        caller: &Caller,
+        request: FetchRequest,
+        arrived_at: Instant,
+    ) -> Result<Arc<Fill>, FillError> {
+        let requester = match caller.role {
+            CallerRole::Edge => Requester::Downstream,
+            CallerRole::Shield => Requester::Peer,
+        };
+        // Without an origin, this shield's live parts come from a peer, which would be a second hop.
+        if requester == Requester::Peer
+            && request.priority == Priority::Live
+            && self.relay.get_state().direct_freshness.path == PathState::NoPath
+            && !self.relay.contains_part(request.key)
+        {
+            return Err(FillError::Unavailable);
+        }
+        let fill = self
+            .relay
+            .get_part_for(request.key, request.priority, requester);
+        let mut reader = fill.create_reader();
+        tokio::select! {
+            biased;
+            chunk = reader.read_chunk() => chunk.and(Ok(fill)),
+            () = self.wait_for_start_timeout(caller, request.key, arrived_at) => Err(FillError::Unavailable),
+        }
+    }
+
+    /// A request is held only while probes confirm that its part is not committed yet.
+    async fn wait_for_start_timeout(&self, caller: &Caller, key: PartKey, arrived_at: Instant) {
+        let mut deadline = arrived_at + START_TIMEOUT;
+        if wait_for_record(self, key).now_or_never().is_some() {
+            return sleep_until(deadline.into()).await;
+        }
+        while timeout_at(deadline.into(), wait_for_record(self, key))
+            .await
+            .is_err()
+        {
+            match select_freshness(&self.relay.get_state(), caller).confirmation {
+                Some(confirmation) if confirmation.sent_at + START_TIMEOUT > deadline => {
+                    deadline = confirmation.sent_at + START_TIMEOUT
+                }
+                _ => return,
+            }
+        }
+        sleep_until((read_clock() + HELD_START_TIMEOUT).into()).await;
+    }
+}
+
+impl Source for Shield {
+    const TIER: Tier = Tier::Shield;
+
+    fn backlog(&self) -> &Backlog {
+        self.relay.backlog()
+    }
+
+    fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T> {
+        self.relay.read_timeline(read)
+    }
+
+    async fn probe_commit(&self, caller: &Caller, urgent: bool) -> Commit {
+        let (arrived_at, mut states) = (read_clock(), self.relay.watch_state());
+        if urgent {
+            self.relay.request_probe();
+        }
+        let mut commit = Err(ProbeError::NoPath);
+        let is_decided = states.wait_for(|state| {
+            let freshness = select_freshness(state, caller);
+            let error = if freshness.path == PathState::NoLeader {
+                ProbeError::NoLeader
+            } else {
+                ProbeError::NoPath
+            };
+            commit = freshness.get_cursor_after(arrived_at).ok_or(error);
+            commit.is_ok() || freshness.path != PathState::Available
+        });
+        let _ = timeout(START_TIMEOUT, is_decided).await;
+        commit
+    }
+
+    async fn fetch_part(
+        &self,
+        caller: &Caller,
+        request: FetchRequest,
+    ) -> Result<PartBody, FetchError> {
+        let arrived_at = read_clock();
+        self.requests.inc();
+        let on_delivery = self.admit_request(request).await?;
+        let fill = self
+            .start_fill(caller, request, arrived_at)
+            .await
+            .map_err(|error| {
+                self.unavailable_requests
+                    .inc_by((error != FillError::Gone).into());
+                convert_error(error)
+            })?;
+        let sent_bytes = self.sent_bytes.clone();
+        let chunks = fill
+            .create_reader()
+            .map_err(convert_error)
+            .inspect_ok(move |chunk| {
+                sent_bytes.inc_by(chunk.len() as u64);
+            });
+        Ok(PartBody {
+            header: fill.get_header().ok_or(FetchError::UNAVAILABLE)?,
+            chunks: chunks.boxed(),
+            on_delivery,
+        })
+    }
+}
+
+fn select_freshness(state: &RelayState, caller: &Caller) -> Freshness {
+    match caller.role {
+        CallerRole::Edge => state.freshness,
+        CallerRole::Shield => state.direct_freshness,
+    }
+}
+
+fn convert_error(error: FillError) -> FetchError {
+    match error {
+        FillError::Gone => FetchError::Gone,
+        FillError::Unavailable | FillError::Corrupt => FetchError::UNAVAILABLE,
+    }
+}
