@@ -1,0 +1,186 @@
+//! The limits of the server behind the admin, ingest and gateway listeners.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    body::Bytes,
+    routing::{get, put},
+};
+use livetier_node::{HttpServer, ServerLimits};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::Barrier,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nhost: test\r\n\r\n";
+
+/// Limits whose timeouts never expire in a test, so that only the one under test closes a connection.
+fn build_limits() -> ServerLimits {
+    let long_timeout = 10 * TEST_TIMEOUT;
+    ServerLimits {
+        first_request_timeout: long_timeout,
+        idle_timeout: long_timeout,
+        body_idle_timeout: long_timeout,
+        ..ServerLimits::default()
+    }
+}
+
+async fn start_server(limits: ServerLimits, router: Router) -> (SocketAddr, CancellationToken) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, shutdown) = (listener.local_addr().unwrap(), CancellationToken::new());
+    let router = router
+        .route("/", get(""))
+        .route("/upload", put(async |_: Bytes| ""));
+    tokio::spawn(
+        HttpServer {
+            listener,
+            tls: None,
+            limits,
+        }
+        .serve(router, shutdown.clone()),
+    );
+    (address, shutdown)
+}
+
+async fn send_bytes(address: SocketAddr, bytes: &[u8]) -> TcpStream {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    // The server may close the connection before it has read everything.
+    let _ = stream.write_all(bytes).await;
+    stream
+}
+
+/// Reads a response head. `None` means that the server closed the connection instead.
+async fn read_status(stream: &mut TcpStream) -> Option<u16> {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(
+            timeout(TEST_TIMEOUT, stream.read_u8())
+                .await
+                .expect("no response and no close")
+                .ok()?,
+        );
+    }
+    Some(str::from_utf8(&head[9..12]).unwrap().parse().unwrap())
+}
+
+#[tokio::test]
+async fn malformed_and_oversized_requests_are_refused() {
+    let (address, _) = start_server(build_limits(), Router::new()).await;
+    assert_eq!(
+        read_status(&mut send_bytes(address, b"\x16\x03\x01 \0\r\n\r\n").await).await,
+        Some(400)
+    );
+    let request = format!("GET / HTTP/1.1\r\nx: {}\r\n\r\n", "x".repeat(300 << 10));
+    let status = read_status(&mut send_bytes(address, request.as_bytes()).await).await;
+    assert!(matches!(status, Some(431) | None), "{status:?}");
+}
+
+#[tokio::test]
+async fn a_head_that_arrives_byte_by_byte_times_out() {
+    let limits = ServerLimits {
+        first_request_timeout: SHORT_TIMEOUT,
+        ..build_limits()
+    };
+    let (address, _) = start_server(limits, Router::new()).await;
+    let mut stream = send_bytes(address, b"GET / HTTP/1.1\r\nx: ").await;
+    let send_slowly = async {
+        while stream.write_all(b"x").await.is_ok() {
+            sleep(SHORT_TIMEOUT / 10).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, send_slowly).await.unwrap();
+}
+
+#[tokio::test]
+async fn connections_without_a_request_time_out() {
+    let limits = ServerLimits {
+        first_request_timeout: SHORT_TIMEOUT,
+        ..build_limits()
+    };
+    let (address, _) = start_server(limits, Router::new()).await;
+    for bytes in [&b""[..], b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"] {
+        assert_eq!(
+            read_status(&mut send_bytes(address, bytes).await).await,
+            None
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_closed() {
+    let limits = ServerLimits {
+        idle_timeout: SHORT_TIMEOUT,
+        ..build_limits()
+    };
+    let mut stream = send_bytes(start_server(limits, Router::new()).await.0, REQUEST).await;
+    assert_eq!(read_status(&mut stream).await, Some(200));
+    assert_eq!(read_status(&mut stream).await, None);
+}
+
+#[tokio::test]
+async fn a_stalled_body_fails_its_request() {
+    let limits = ServerLimits {
+        body_idle_timeout: SHORT_TIMEOUT,
+        ..build_limits()
+    };
+    let (address, _) = start_server(limits, Router::new()).await;
+    let mut stream = send_bytes(
+        address,
+        b"PUT /upload HTTP/1.1\r\ncontent-length: 9\r\n\r\npart",
+    )
+    .await;
+    assert_eq!(read_status(&mut stream).await, Some(400));
+}
+
+#[tokio::test]
+async fn a_connection_flood_evicts_only_its_own_connections() {
+    let limits = ServerLimits {
+        max_connections: 8,
+        ..build_limits()
+    };
+    let (address, _) = start_server(limits, Router::new()).await;
+    let mut client = send_bytes(address, REQUEST).await;
+    assert_eq!(read_status(&mut client).await, Some(200));
+    let mut flood = Vec::new();
+    for _ in 0..100 {
+        flood.push(send_bytes(address, b"GET").await);
+    }
+    for stream in &mut flood[..100 - limits.max_connections] {
+        assert_eq!(read_status(stream).await, None);
+    }
+    client.write_all(REQUEST).await.unwrap();
+    assert_eq!(read_status(&mut client).await, Some(200));
+    assert_eq!(
+        read_status(&mut send_bytes(address, REQUEST).await).await,
+        Some(200)
+    );
+}
+
+#[tokio::test]
+async fn shutdown_lets_an_open_request_finish() {
+    let barrier = Arc::new(Barrier::new(2));
+    let handler_barrier = barrier.clone();
+    let hold_request = move || async move {
+        handler_barrier.wait().await;
+        handler_barrier.wait().await;
+    };
+    let (address, shutdown) = start_server(
+        build_limits(),
+        Router::new().route("/held", get(hold_request)),
+    )
+    .await;
+    let mut idle = send_bytes(address, REQUEST).await;
+    assert_eq!(read_status(&mut idle).await, Some(200));
+    let mut held = send_bytes(address, b"GET /held HTTP/1.1\r\n\r\n").await;
+    barrier.wait().await;
+    shutdown.cancel();
+    assert_eq!(read_status(&mut idle).await, None);
+    barrier.wait().await;
+    assert_eq!(read_status(&mut held).await, Some(200));
+}
