@@ -32,23 +32,35 @@ pub fn add_dashboard(context: &NodeContext) -> Result<()> {
     let routes = Router::new()
         .route(
             "/",
-            serve_asset("text/html", include_str!("../assets/index.html")),
+            serve_asset(
+                "text/html",
+                include_str!("../../../web/dashboard/index.html"),
+            ),
         )
         .route(
             "/dashboard/style.css",
-            serve_asset("text/css", include_str!("../assets/style.css")),
+            serve_asset("text/css", include_str!("../../../web/dashboard/style.css")),
         )
         .route(
             "/dashboard/main.js",
-            serve_asset("text/javascript", include_str!("../assets/main.js")),
+            serve_asset(
+                "text/javascript",
+                include_str!("../../../web/dashboard/main.js"),
+            ),
         )
         .route(
             "/dashboard/panels.js",
-            serve_asset("text/javascript", include_str!("../assets/panels.js")),
+            serve_asset(
+                "text/javascript",
+                include_str!("../../../web/dashboard/panels.js"),
+            ),
         )
         .route(
             "/dashboard/elements.js",
-            serve_asset("text/javascript", include_str!("../assets/elements.js")),
+            serve_asset(
+                "text/javascript",
+                include_str!("../../../web/dashboard/elements.js"),
+            ),
         )
         .route("/dashboard/report", get(get_report))
         .route("/dashboard/steering", put(put_steering))

@@ -1,8 +1,16 @@
 // Renders the read-only panels from a cluster report.
 
-/** @import { ClusterReport, NodeReport, Rates } from "./report.d.ts" */
+/** @import { ClusterReport, NodeReport, Rates } from "./report" */
 
-import { createElement, createSparkline, createTable, formatDuration, formatPercent, formatQuantity, getElement } from "./elements.js";
+import {
+  createElement,
+  createSparkline,
+  createTable,
+  formatDuration,
+  formatPercent,
+  formatQuantity,
+  getElement,
+} from "./elements.js";
 
 const LAG_WARNING_MS = 700;
 const ENCODER_IDLE_WARNING_MS = 3000;
@@ -16,7 +24,9 @@ export function renderSummary(report) {
   const readyCount = report.nodes.filter((node) => node.health === "ready").length;
   const problems = report.nodes.flatMap((node) => {
     const causes = node.health === "unready" ? ["not ready", ...node.problems] : node.problems;
-    return causes.map((cause) => createElement("li", [createElement("strong", [node.name]), ` ${cause}`]));
+    return causes.map((cause) =>
+      createElement("li", [createElement("strong", [node.name]), ` ${cause}`]),
+    );
   });
   getElement("problems").replaceChildren(...problems);
   getElement("summary").textContent = `${readyCount} of ${report.nodes.length} nodes ready`;
@@ -30,9 +40,15 @@ export function renderIndicators(report) {
   const shields = report.nodes.filter((node) => node.role === "shield");
   getElement("indicators").replaceChildren(
     createIndicator("Viewers", countViewers(edges), formatQuantity),
-    createIndicator("Edge egress", 8 * sumRates(edges, "sentBytes"), (rate) => formatQuantity(rate, "bit/s")),
+    createIndicator("Edge egress", 8 * sumRates(edges, "sentBytes"), (rate) =>
+      formatQuantity(rate, "bit/s"),
+    ),
     createIndicator("Edge requests/s", sumRates(edges, "requests"), formatQuantity),
-    createIndicator("Worst edge lag", Math.max(...edges.flatMap((edge) => edge.status?.lag_ms ?? [])), formatDuration),
+    createIndicator(
+      "Worst edge lag",
+      Math.max(...edges.flatMap((edge) => edge.status?.lag_ms ?? [])),
+      formatDuration,
+    ),
     createIndicator("Edge hit ratio", computeHitRatio(edges), formatPercent),
     createIndicator("Shield collapse ratio", computeCollapseRatio(shields), formatPercent),
     createIndicator("Edges shed/s", sumRates(edges, "shed"), formatQuantity),
@@ -49,7 +65,9 @@ export function buildTopology(nodes, selectNode) {
   /** @param {NodeReport[]} members */
   const createGroups = (members) =>
     [...Map.groupBy(members, getGroupId)].flatMap(([id, group]) => {
-      const tiles = group.map(({ name }) => createElement("button", [], { id: `tile-${name}`, onclick: () => selectNode(name) }));
+      const tiles = group.map(({ name }) =>
+        createElement("button", [], { id: `tile-${name}`, onclick: () => selectNode(name) }),
+      );
       const className = group[0]?.role === "edge" ? "tiles" : "tiles wide";
       return [createElement("h4", [], { id }), createElement("div", tiles, { className })];
     });
@@ -57,9 +75,14 @@ export function buildTopology(nodes, selectNode) {
     .filter((node) => !isIngestNode(node))
     .sort((left, right) => (left.provider ?? "").localeCompare(right.provider ?? ""));
   const regions = [...Map.groupBy(caches, (node) => node.region)].map(([region, members]) =>
-    createElement("div", [createElement("h3", [region]), ...createGroups(members)], { className: "region" }),
+    createElement("div", [createElement("h3", [region]), ...createGroups(members)], {
+      className: "region",
+    }),
   );
-  getElement("topology").replaceChildren(...createGroups(nodes.filter(isIngestNode)), createElement("div", regions, { className: "row" }));
+  getElement("topology").replaceChildren(
+    ...createGroups(nodes.filter(isIngestNode)),
+    createElement("div", regions, { className: "row" }),
+  );
 }
 
 /**
@@ -70,15 +93,22 @@ export function renderTopology(nodes, selectedName) {
   for (const [id, group] of Map.groupBy(nodes, getGroupId)) {
     const provider = group[0]?.provider;
     const tier = group.some(isIngestNode) ? "Origins and gateways" : "Shields";
-    getElement(id).textContent = provider ? `Provider ${provider}: ${formatQuantity(countViewers(group))} viewers` : tier;
+    getElement(id).textContent = provider
+      ? `Provider ${provider}: ${formatQuantity(countViewers(group))} viewers`
+      : tier;
   }
   for (const node of nodes) {
-    const hasWarning = node.health === "ready" && (node.problems.length > 0 || (node.status?.lag_ms ?? 0) > LAG_WARNING_MS);
+    const hasWarning =
+      node.health === "ready" &&
+      (node.problems.length > 0 || (node.status?.lag_ms ?? 0) > LAG_WARNING_MS);
     const tile = getElement(`tile-${node.name}`);
     tile.dataset.health = hasWarning ? "warning" : node.health;
     tile.ariaPressed = String(node.name === selectedName);
     tile.title = `${node.name}: ${node.role === "edge" ? "viewers · lag" : node.role}`;
-    tile.replaceChildren(createElement("strong", [`${hasWarning ? "! " : ""}${node.name}`]), createElement("small", [describeTile(node)]));
+    tile.replaceChildren(
+      createElement("strong", [`${hasWarning ? "! " : ""}${node.name}`]),
+      createElement("small", [describeTile(node)]),
+    );
   }
 }
 
@@ -87,21 +117,29 @@ export function renderNodeDetails(node) {
   const { status, rates } = node;
   const upstreams = status?.upstreams
     .filter((upstream) => upstream.active || !upstream.healthy)
-    .map(({ name, healthy, round_trip_ms }) => `${name} (${healthy ? formatDuration(round_trip_ms) : "no answer"})`);
+    .map(
+      ({ name, healthy, round_trip_ms }) =>
+        `${name} (${healthy ? formatDuration(round_trip_ms) : "no answer"})`,
+    );
   const details = {
     Health: [node.health, ...node.problems].join("\n"),
     Location: node.provider ? `${node.region}, provider ${node.provider}` : node.region,
     Process: status && `version ${status.version}, up ${formatDuration(status.uptime_ms)}`,
     Viewers: status?.viewers?.toLocaleString(),
     Lag: status?.lag_ms != null && formatDuration(status.lag_ms),
-    Load: rates && `${formatQuantity(rates.requests)} requests/s, ${formatQuantity(rates.shed)} shed/s`,
+    Load:
+      rates && `${formatQuantity(rates.requests)} requests/s, ${formatQuantity(rates.shed)} shed/s`,
     Egress: status?.cache && rates && formatQuantity(8 * rates.sentBytes, "bit/s"),
-    Cache: status?.cache && `${formatQuantity(status.cache.used_bytes, "B")}, hit ${formatPercent(computeHitRatio([node]))}, collapse ${formatPercent(computeCollapseRatio([node]))}`,
+    Cache:
+      status?.cache &&
+      `${formatQuantity(status.cache.used_bytes, "B")}, hit ${formatPercent(computeHitRatio([node]))}, collapse ${formatPercent(computeCollapseRatio([node]))}`,
     Upstreams: upstreams?.join(", "),
   };
   getElement("node-name").textContent = node.name;
   getElement("node-details").replaceChildren(
-    ...Object.entries(details).flatMap(([label, text]) => (text ? [createElement("dt", [label]), createElement("dd", [text])] : [])),
+    ...Object.entries(details).flatMap(([label, text]) =>
+      text ? [createElement("dt", [label]), createElement("dd", [text])] : [],
+    ),
   );
 }
 
@@ -117,7 +155,9 @@ export function renderReplication(report) {
       formatQuantity(status?.replication?.missing_parts),
       formatQuantity(status?.replication?.repaired_parts),
     ]);
-  getElement("replication").replaceChildren(createTable(["Origin", "State", "Record", "Stored", "To repair", "Repaired"], rows));
+  getElement("replication").replaceChildren(
+    createTable(["Origin", "State", "Record", "Stored", "To repair", "Repaired"], rows),
+  );
 }
 
 /** @param {ClusterReport} report */
@@ -128,7 +168,13 @@ export function renderEncoders(report) {
     .map((encoder) => {
       const isLive = (encoder.idle_ms ?? Infinity) < ENCODER_IDLE_WARNING_MS;
       const activity = isLive ? "live" : `idle ${formatDuration(encoder.idle_ms)}`;
-      return [encoder.stream, encoder.name, encoder.last_error ? createFailure("rejected") : activity, formatQuantity(encoder.pending_parts), formatQuantity(encoder.rejected_requests)];
+      return [
+        encoder.stream,
+        encoder.name,
+        encoder.last_error ? createFailure("rejected") : activity,
+        formatQuantity(encoder.pending_parts),
+        formatQuantity(encoder.rejected_requests),
+      ];
     });
   getElement("encoders").replaceChildren(
     rows.length > 0
@@ -149,9 +195,16 @@ export function countViewers(nodes) {
  * @param {(value: number) => string} formatValue
  */
 function createIndicator(label, value, formatValue) {
-  const history = [...(indicatorHistory.get(label) ?? []), Number.isFinite(value) ? value : 0].slice(-HISTORY_LENGTH);
+  const history = [
+    ...(indicatorHistory.get(label) ?? []),
+    Number.isFinite(value) ? value : 0,
+  ].slice(-HISTORY_LENGTH);
   indicatorHistory.set(label, history);
-  return createElement("section", [createElement("span", [label], { className: "muted" }), createElement("strong", [formatValue(value)]), createSparkline(history)]);
+  return createElement("section", [
+    createElement("span", [label], { className: "muted" }),
+    createElement("strong", [formatValue(value)]),
+    createSparkline(history),
+  ]);
 }
 
 /** @param {string} text */

@@ -20,10 +20,9 @@ export function getInput(id) {
 }
 
 /**
- * @template {keyof HTMLElementTagNameMap} Tag
- * @param {Tag} tag
+ * @param {keyof HTMLElementTagNameMap} tag
  * @param {Content[]} children
- * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {Record<string, unknown>} properties
  */
 export function createElement(tag, children = [], properties = {}) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -37,15 +36,25 @@ export function createElement(tag, children = [], properties = {}) {
  */
 export function createTable(header, rows) {
   /** @type {(tag: "th" | "td", cells: Content[]) => HTMLElement} */
-  const createRow = (tag, cells) => createElement("tr", cells.map((cell) => createElement(tag, [cell])));
-  return createElement("table", [createRow("th", header), ...rows.map((row) => createRow("td", row))]);
+  const createRow = (tag, cells) =>
+    createElement(
+      "tr",
+      cells.map((cell) => createElement(tag, [cell])),
+    );
+  return createElement("table", [
+    createRow("th", header),
+    ...rows.map((row) => createRow("td", row)),
+  ]);
 }
 
 /** @param {number[]} values */
 export function createSparkline(values) {
   const maximum = Math.max(...values) || 1;
   const line = document.createElementNS(SVG_NAMESPACE, "polyline");
-  line.setAttribute("points", values.map((value, index) => `${index},${1 - value / maximum}`).join(" "));
+  line.setAttribute(
+    "points",
+    values.map((value, index) => `${index},${1 - value / maximum}`).join(" "),
+  );
   const image = document.createElementNS(SVG_NAMESPACE, "svg");
   image.setAttribute("viewBox", `0 0 ${Math.max(values.length - 1, 1)} 1`);
   image.setAttribute("preserveAspectRatio", "none");
@@ -60,7 +69,10 @@ export function createSparkline(values) {
 export function formatQuantity(value, unit = "") {
   if (value == null) return MISSING_VALUE;
   const rounded = Number(Math.round(value).toPrecision(3));
-  const exponent = Math.min(Math.floor(Math.log10(Math.max(rounded, 1)) / 3), SI_PREFIXES.length - 1);
+  const exponent = Math.min(
+    Math.floor(Math.log10(Math.max(rounded, 1)) / 3),
+    SI_PREFIXES.length - 1,
+  );
   return `${rounded / 1000 ** exponent}${unit && " "}${SI_PREFIXES[exponent]}${unit}`;
 }
 

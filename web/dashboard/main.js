@@ -1,8 +1,15 @@
 // Polls the cluster report, and operates the player and the steering and drain controls.
 
-/** @import { ClusterReport, NodeReport, NodeStatus, Rates } from "./report.d.ts" */
+/** @import { ClusterReport, NodeReport, NodeStatus, Rates } from "./report" */
 
-import { createElement, createTable, formatPercent, formatQuantity, getElement, getInput } from "./elements.js";
+import {
+  createElement,
+  createTable,
+  formatPercent,
+  formatQuantity,
+  getElement,
+  getInput,
+} from "./elements.js";
 import * as panels from "./panels.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -17,14 +24,17 @@ let hasEditedWeights = false;
 
 async function pollReport() {
   try {
-    const response = await fetch("dashboard/report", { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
+    const response = await fetch("dashboard/report", {
+      signal: AbortSignal.timeout(POLL_TIMEOUT_MS),
+    });
     if (!response.ok) throw new Error(`status ${response.status}`);
     applyReport(await response.json());
     document.body.classList.remove("stale");
   } catch (error) {
     document.body.classList.add("stale");
     getElement("summary").dataset.health = "unreachable";
-    getElement("summary").textContent = `No report from this origin (${error}). Every origin serves this dashboard.`;
+    getElement("summary").textContent =
+      `No report from this origin (${error}). Every origin serves this dashboard.`;
   }
   setTimeout(pollReport, POLL_INTERVAL_MS);
 }
@@ -43,7 +53,11 @@ function applyReport(nextReport) {
   }
   if (String(report.streams) !== String(previous.streams)) {
     const { value } = getInput("stream");
-    getElement("stream").replaceChildren(...report.streams.map((name) => createElement("option", [name], { selected: name === value })));
+    getElement("stream").replaceChildren(
+      ...report.streams.map((name) =>
+        createElement("option", [name], { selected: name === value }),
+      ),
+    );
   }
   panels.renderSummary(report);
   panels.renderIndicators(report);
@@ -69,7 +83,8 @@ function computeRates(status, previous) {
   const elapsedSeconds = (status.uptime_ms - earlier.uptime_ms) / 1000;
   if (elapsedSeconds <= 0) return previous.rates;
   /** @param {(status: NodeStatus) => number | undefined} getCounter */
-  const computeRate = (getCounter) => ((getCounter(status) ?? 0) - (getCounter(earlier) ?? 0)) / elapsedSeconds;
+  const computeRate = (getCounter) =>
+    ((getCounter(status) ?? 0) - (getCounter(earlier) ?? 0)) / elapsedSeconds;
   return {
     requests: computeRate(({ requests }) => requests),
     shed: computeRate(({ shed_requests }) => shed_requests),
@@ -82,7 +97,10 @@ function computeRates(status, previous) {
 
 /** @param {string} name */
 function selectNode(name) {
-  const node = report.nodes.find((node) => node.name === name) ?? report.nodes.find((node) => node.role === "edge") ?? report.nodes[0];
+  const node =
+    report.nodes.find((node) => node.name === name) ??
+    report.nodes.find((node) => node.role === "edge") ??
+    report.nodes[0];
   if (!node) return;
   selectedName = node.name;
   panels.renderTopology(report.nodes, selectedName);
@@ -103,9 +121,11 @@ function updatePlayer() {
   const stream = getInput("stream").value;
   if (!edge?.url || !stream) return;
   // Browsers do not trust a generated certificate, so use cleartext where it has the same host.
-  const hasCleartext = edge.http_url && new URL(edge.http_url).hostname === new URL(edge.url).hostname;
+  const hasCleartext =
+    edge.http_url && new URL(edge.http_url).hostname === new URL(edge.url).hostname;
   const source = `${hasCleartext ? edge.http_url : edge.url}/?${new URLSearchParams({ stream, embed: "true" })}`;
-  if (getElement("player").getAttribute("src") !== source) getElement("player").setAttribute("src", source);
+  if (getElement("player").getAttribute("src") !== source)
+    getElement("player").setAttribute("src", source);
 }
 
 function buildProviderTable() {
@@ -113,9 +133,17 @@ function buildProviderTable() {
     provider,
     createElement("span", [], { id: `viewers-${provider}` }),
     createElement("span", [], { id: `share-${provider}` }),
-    createElement("input", [], { id: `weight-${provider}`, type: "number", min: "0", required: true, ariaLabel: `Weight of provider ${provider}` }),
+    createElement("input", [], {
+      id: `weight-${provider}`,
+      type: "number",
+      min: "0",
+      required: true,
+      ariaLabel: `Weight of provider ${provider}`,
+    }),
   ]);
-  getElement("providers").replaceChildren(createTable(["Provider", "Viewers", "Share", "Weight"], rows));
+  getElement("providers").replaceChildren(
+    createTable(["Provider", "Viewers", "Share", "Weight"], rows),
+  );
   hasEditedWeights = false;
 }
 
@@ -128,7 +156,8 @@ function renderProviders() {
     const share = isEqual ? 1 / providers.length : (shares[provider] ?? 0) / SHARE_TOTAL;
     getElement(`viewers-${provider}`).textContent = formatQuantity(panels.countViewers(edges));
     getElement(`share-${provider}`).textContent = formatPercent(report.steering ? share : NaN);
-    if (!hasEditedWeights) getInput(`weight-${provider}`).valueAsNumber = isEqual ? 50 : (weights[provider] ?? 0);
+    if (!hasEditedWeights)
+      getInput(`weight-${provider}`).valueAsNumber = isEqual ? 50 : (weights[provider] ?? 0);
   }
 }
 
@@ -139,11 +168,15 @@ function renderProviders() {
 async function sendUpdate(update, confirmation) {
   if (!getInput("token").reportValidity()) return;
   try {
-    if (!isSecureContext) throw new Error("The controls send the admin token only to localhost or over HTTPS.");
+    if (!isSecureContext)
+      throw new Error("The controls send the admin token only to localhost or over HTTPS.");
     showControlResult("Sending", false);
     const response = await fetch("dashboard/steering", {
       method: "PUT",
-      headers: { authorization: `Bearer ${getInput("token").value}`, "content-type": "application/json" },
+      headers: {
+        authorization: `Bearer ${getInput("token").value}`,
+        "content-type": "application/json",
+      },
       body: JSON.stringify(update),
     });
     if (!response.ok) throw new Error((await response.json()).error);
@@ -159,7 +192,10 @@ async function sendUpdate(update, confirmation) {
  * @param {boolean} isFailure
  */
 function showControlResult(textContent, isFailure) {
-  Object.assign(getElement("control-result"), { textContent, className: isFailure ? "failure" : "" });
+  Object.assign(getElement("control-result"), {
+    textContent,
+    className: isFailure ? "failure" : "",
+  });
 }
 
 getElement("stream").addEventListener("change", updatePlayer);
@@ -168,11 +204,18 @@ getElement("providers").addEventListener("input", () => {
 });
 getElement("steering").addEventListener("submit", (event) => {
   event.preventDefault();
-  const weights = Object.keys(report.viewers).map((provider) => [provider, getInput(`weight-${provider}`).valueAsNumber]);
-  void sendUpdate({ weights: Object.fromEntries(weights), duration_s: getInput("duration").valueAsNumber }, "The weights are committed.");
+  const weights = Object.keys(report.viewers).map((provider) => [
+    provider,
+    getInput(`weight-${provider}`).valueAsNumber,
+  ]);
+  void sendUpdate(
+    { weights: Object.fromEntries(weights), duration_s: getInput("duration").valueAsNumber },
+    "The weights are committed.",
+  );
 });
 getElement("drain").addEventListener("click", () => {
-  if (isSelectionDrained()) void sendUpdate({ undrain: [selectedName] }, `${selectedName} is back in service.`);
+  if (isSelectionDrained())
+    void sendUpdate({ undrain: [selectedName] }, `${selectedName} is back in service.`);
   else void sendUpdate({ drain: [selectedName] }, `${selectedName} is draining.`);
 });
 void pollReport();

@@ -3,7 +3,11 @@
 export interface ClusterReport {
   viewers: Record<string, Record<string, number>>;
   streams: string[];
-  steering: { weights: Record<string, number>; shares: Record<string, number>; drained: string[] } | null;
+  steering: {
+    weights: Record<string, number>;
+    shares: Record<string, number>;
+    drained: string[];
+  } | null;
   nodes: NodeReport[];
 }
 
@@ -33,9 +37,23 @@ export interface NodeStatus {
   sent_bytes: number;
   cache: { hits: number; collapsed: number; fills: number; used_bytes: number } | null;
   upstreams: { name: string; healthy: boolean; active: boolean; round_trip_ms: number | null }[];
-  replication: { state: string; missing_parts: number; repaired_parts: number; stored_bytes: number } | null;
-  encoders: { stream: string; idle_ms: number | null; pending_parts: number; rejected_requests: number; last_error: string | null }[];
+  replication: {
+    state: string;
+    missing_parts: number;
+    repaired_parts: number;
+    stored_bytes: number;
+  } | null;
+  encoders: {
+    stream: string;
+    idle_ms: number | null;
+    pending_parts: number;
+    rejected_requests: number;
+    last_error: string | null;
+  }[];
 }
 
 /** Increases per second. */
-export type Rates = Record<"requests" | "shed" | "sentBytes" | "hits" | "collapsed" | "fills", number>;
+export type Rates = Record<
+  "requests" | "shed" | "sentBytes" | "hits" | "collapsed" | "fills",
+  number
+>;
