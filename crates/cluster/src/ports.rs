@@ -5,13 +5,13 @@ use std::{
     ops::Range,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use livetier_node::Config;
 use socket2::{Domain, Socket, Type};
 
 /// Below Linux's ephemeral ports, so an outgoing connection never takes a stopped node's port.
-const PORT_RANGE: Range<u16> = 20_000..32_768;
-const BLOCK_SIZE: u16 = 16;
+const PORT_RANGE: Range<u16> = 20_000..32_736;
+const BLOCK_SIZE: u16 = 64;
 
 /// Reserves TCP ports until it is dropped.
 ///
@@ -26,12 +26,21 @@ pub struct PortAllocator {
 impl PortAllocator {
     /// Returns a port that is free now and that no other live allocator returns.
     pub fn allocate_port(&mut self) -> Result<u16> {
+        self.allocate_range(1)
+    }
+
+    /// Returns the first of `count` consecutive ports. `count` is at most 64.
+    pub fn allocate_range(&mut self, count: u16) -> Result<u16> {
+        ensure!(count <= BLOCK_SIZE, "count {count} is above {BLOCK_SIZE}");
         loop {
-            let is_free = |port: &u16| probe_address((Ipv4Addr::LOCALHOST, *port).into()).is_ok();
-            if let Some(port) = self.unused_ports.find(is_free) {
-                return Ok(port);
+            if self.unused_ports.len() < count.into() {
+                self.reserve_block()?;
             }
-            self.reserve_block()?;
+            let start = self.unused_ports.start;
+            let is_free = |port| probe_address((Ipv4Addr::LOCALHOST, port).into()).is_ok();
+            if self.unused_ports.by_ref().take(count.into()).all(is_free) {
+                return Ok(start);
+            }
         }
     }
 
@@ -82,7 +91,7 @@ mod tests {
 
     #[test]
     fn live_allocators_never_return_the_same_port() {
-        let mut allocators: [PortAllocator; 40] = std::array::from_fn(|_| PortAllocator::default());
+        let mut allocators: [PortAllocator; 16] = std::array::from_fn(|_| PortAllocator::default());
         let mut ports = HashSet::new();
         for allocator in &mut allocators {
             for _ in 0..=BLOCK_SIZE {

@@ -39,7 +39,7 @@ async fn get_metrics(State(context): State<NodeContext>) -> Response {
         header::CONTENT_TYPE,
         "text/plain; version=0.0.4; charset=utf-8",
     )];
-    match encode_metrics(&context.lock_registry()) {
+    match encode_metrics(&context) {
         Ok(text) => (content_type, text).into_response(),
         Err(error) => build_error_response(StatusCode::INTERNAL_SERVER_ERROR, error),
     }

@@ -21,6 +21,8 @@ pub use config::{
     CONFIG_FILE_NAME, CONFIG_VERSION, Config, Listener, NodeConfig, Role, read_text_file,
 };
 pub use context::NodeContext;
-pub use process::{initialize_process, run_process, watch_termination_signals};
+pub use process::{
+    initialize_process, raise_open_file_limit, run_process, watch_termination_signals,
+};
 pub use server::{HttpServer, ServerLimits, build_error_response};
 pub use tokens::{InvalidToken, Permission, TokenEntry, TokenScope, extract_token};

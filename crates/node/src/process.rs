@@ -37,6 +37,11 @@ pub fn initialize_process(is_service: bool) -> Result<()> {
     } else {
         logger.init();
     }
+    raise_open_file_limit()
+}
+
+/// Raises the soft limit on open files to the hard limit.
+pub fn raise_open_file_limit() -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     Ok(())
 }

@@ -4,10 +4,10 @@
 //! and ignore the address, so a proxy or a NAT can be on any link. The certificate of an `https`
 //! listener is a separate one with no such name.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use rustls::{
     CipherSuite, ClientConfig, RootCertStore, ServerConfig,
     crypto::{CryptoProvider, aws_lc_rs},
@@ -16,13 +16,18 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
     version::TLS13,
 };
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::TcpStream,
+    sync::{oneshot, watch},
+    time::timeout,
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::{Config, NodeConfig, Role, read_text_file};
 
 /// The time limit of a TLS handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PENDING_HANDSHAKES: usize = 2048;
 const IDENTITY_SUFFIX: &str = ".livetier.internal";
 
 /// The name and role in a node's certificate.
@@ -34,7 +39,11 @@ pub struct Identity {
 
 /// A node's certificates. Clones share them, and new connections use the latest reloaded files.
 #[derive(Clone, Debug)]
-pub struct NodeTls(Arc<RwLock<Credentials>>);
+pub struct NodeTls {
+    credentials: watch::Sender<Credentials>,
+    /// Dropping a sender aborts that server handshake. The oldest is first.
+    handshakes: Arc<Mutex<VecDeque<oneshot::Sender<()>>>>,
+}
 
 impl Identity {
     /// The DNS name that represents this identity in a certificate.
@@ -66,9 +75,10 @@ impl NodeConfig {
 impl NodeTls {
     /// Reads the certificate authorities and the certificates of `node`.
     pub fn load(config: &Config, node: &NodeConfig) -> Result<Self> {
-        Ok(Self(Arc::new(RwLock::new(Credentials::load(
-            config, node,
-        )?))))
+        Ok(Self {
+            credentials: watch::Sender::new(Credentials::load(config, node)?),
+            handshakes: Arc::default(),
+        })
     }
 
     /// Runs the client handshake on `stream`. It fails unless the server is `peer`.
@@ -79,7 +89,7 @@ impl NodeTls {
     ) -> io::Result<client::TlsStream<TcpStream>> {
         stream.set_nodelay(true)?;
         let server_name = ServerName::try_from(peer.to_dns_name()).map_err(io::Error::other)?;
-        let connector = TlsConnector::from(self.0.read().client.clone());
+        let connector = TlsConnector::from(self.credentials.borrow().client.clone());
         timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, stream)).await?
     }
 
@@ -91,8 +101,11 @@ impl NodeTls {
         allowed_roles: &[Role],
     ) -> io::Result<(server::TlsStream<TcpStream>, Identity)> {
         stream.set_nodelay(true)?;
-        let acceptor = TlsAcceptor::from(self.0.read().server.clone());
-        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+        let acceptor = TlsAcceptor::from(self.credentials.borrow().server.clone());
+        let stream = tokio::select! {
+            stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)) => stream??,
+            _ = self.register_handshake() => return Err(io::Error::other("too many handshakes")),
+        };
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let cause = match chain.first().and_then(Identity::from_certificate) {
             None => "the client certificate has no node identity".to_owned(),
@@ -102,12 +115,20 @@ impl NodeTls {
                     peer.name, peer.role
                 )
             }
-            Some(peer) if !self.0.read().members.contains(&peer) => {
+            Some(peer) if !self.credentials.borrow().members.contains(&peer) => {
                 format!("{} {} is not in the configuration", peer.role, peer.name)
             }
             Some(peer) => return Ok((stream, peer)),
         };
         Err(io::Error::new(io::ErrorKind::PermissionDenied, cause))
+    }
+
+    /// Waits until `peer` leaves the configuration, which revokes its open connections.
+    pub async fn wait_until_removed(&self, peer: &Identity) {
+        let mut changes = self.credentials.subscribe();
+        let _ = changes
+            .wait_for(|credentials| !credentials.members.contains(peer))
+            .await;
     }
 
     /// Builds the TLS configuration of the `https` listener, with ALPN `h2` and `http/1.1` and
@@ -124,15 +145,32 @@ impl NodeTls {
     }
 
     pub(crate) fn reload(&self, config: &Config, node: &NodeConfig) -> Result<()> {
-        let credentials = Credentials::load(config, node)?;
-        *self.0.write() = credentials;
+        self.credentials
+            .send_replace(Credentials::load(config, node)?);
         Ok(())
+    }
+
+    /// The earliest expiry among the certificates in use, in seconds since the Unix epoch.
+    pub(crate) fn expiry_timestamp(&self) -> i64 {
+        self.credentials.borrow().expiry_timestamp
+    }
+
+    /// The receiver resolves when newer handshakes evict this one.
+    fn register_handshake(&self) -> oneshot::Receiver<()> {
+        let mut handshakes = self.handshakes.lock();
+        handshakes.retain(|handshake| !handshake.is_closed());
+        if handshakes.len() >= MAX_PENDING_HANDSHAKES {
+            handshakes.pop_front();
+        }
+        let (sender, eviction) = oneshot::channel();
+        handshakes.push_back(sender);
+        eviction
     }
 }
 
 impl ResolvesServerCert for NodeTls {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
-        self.0.read().https.clone()
+        self.credentials.borrow().https.clone()
     }
 }
 
@@ -180,6 +218,7 @@ struct Credentials {
     server: Arc<ServerConfig>,
     https: Option<Arc<CertifiedKey>>,
     members: Vec<Identity>,
+    expiry_timestamp: i64,
 }
 
 impl Credentials {
@@ -209,6 +248,23 @@ impl Credentials {
             node.name
         );
 
+        let https = node
+            .https
+            .as_ref()
+            .map(|_| read_https_key(config, node))
+            .transpose()?;
+        let mut expiry_timestamp = i64::MAX;
+        let authority = read_certificates(&config.ca_certificate)?.swap_remove(0);
+        for certificate in https
+            .iter()
+            .chain([&identity])
+            .flat_map(|key| key.cert.first())
+            .chain([&authority])
+        {
+            let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
+            expiry_timestamp = expiry_timestamp.min(certificate.validity().not_after.timestamp());
+        }
+
         let resolver = Arc::new(SingleCertAndKey::from(identity));
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
@@ -221,11 +277,8 @@ impl Credentials {
         Ok(Self {
             client: Arc::new(client),
             server: Arc::new(server),
-            https: node
-                .https
-                .as_ref()
-                .map(|_| read_https_key(config, node))
-                .transpose()?,
+            https,
+            expiry_timestamp,
             members: config.nodes.iter().map(NodeConfig::identity).collect(),
         })
     }
