@@ -1,1 +1,25 @@
-//! The `consensus` component of livetier.
+//! A replicated log for exactly three replicas, any one of which may lose its disk.
+//!
+//! The protocol is Raft with pre-vote, changed in these ways (see `journal/consensus.md`):
+//!
+//! - Each term belongs to one replica, so votes never split and an election needs no timeout.
+//! - After every start, a replica takes no part until both peers have reported their logs. So an
+//!   empty, old or corrupt disk needs neither detection nor a membership change.
+//! - Messages take a detour through the third replica while a link is down.
+//!
+//! [`Replica`] is the protocol, and performs no I/O. [`Disk`] keeps its files.
+
+mod disk;
+mod format;
+mod links;
+mod log;
+mod message;
+mod persistence;
+mod replica;
+
+pub use disk::Disk;
+pub use format::Snapshot;
+pub use log::{Entry, LogId};
+pub use message::{Envelope, ReplicaId};
+pub use persistence::LogWrite;
+pub use replica::{HEARTBEAT_INTERVAL, Phase, Replica, ReplicaStatus};

@@ -30,7 +30,7 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
 
 async fn run_role(context: NodeContext) -> Result<()> {
     match context.node().role {
-        Role::Origin => wait_for_shutdown(context).await,
+        Role::Origin => livetier_origin::run(context).await,
 
         Role::Shield => livetier_shield::run(context).await,
 

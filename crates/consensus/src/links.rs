@@ -1,0 +1,55 @@
+//! Measures the link to one peer.
+
+use std::time::Duration;
+
+use crate::HEARTBEAT_INTERVAL;
+
+/// The number of heartbeat intervals over which round trips are remembered.
+const SAMPLE_COUNT: usize = 64;
+/// A peer that resumes after a pause answers all its queued pings at once. Ignoring the slowest
+/// intervals keeps that burst from delaying the next failover.
+const IGNORED_SAMPLE_COUNT: usize = 2;
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    /// The slowest round trip that ended in each recent interval, newest first.
+    samples: [Duration; SAMPLE_COUNT],
+    last_pong_at: Duration,
+    /// Includes the time for which either replica waited for a CPU.
+    pub round_trip: Duration,
+    /// The peer's own estimate of its fsync time.
+    pub sync_time: Duration,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            samples: [Duration::ZERO; SAMPLE_COUNT],
+            last_pong_at: Duration::ZERO,
+            round_trip: Duration::ZERO,
+            sync_time: Duration::ZERO,
+        }
+    }
+}
+
+impl Link {
+    pub fn record_pong(&mut self, sent_at: Duration, sync_time: Duration, now: Duration) {
+        self.samples[0] = self.samples[0].max(now.saturating_sub(sent_at));
+        self.last_pong_at = now;
+        self.sync_time = sync_time;
+    }
+
+    pub fn finish_interval(&mut self) {
+        let mut samples = self.samples;
+        self.round_trip = *samples
+            .select_nth_unstable(SAMPLE_COUNT - 1 - IGNORED_SAMPLE_COUNT)
+            .1;
+        self.samples.rotate_right(1);
+        self.samples[0] = Duration::ZERO;
+    }
+
+    /// The threshold is below the election timeout, so that a detour begins before an election.
+    pub fn is_up(&self, now: Duration) -> bool {
+        now - self.last_pong_at <= 3 * HEARTBEAT_INTERVAL + self.round_trip
+    }
+}

@@ -1,0 +1,129 @@
+//! The entries that have not been compacted, in memory.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// What an entry counts for in size limits, in addition to its payload.
+const ENTRY_OVERHEAD_BYTES: u64 = 64;
+
+/// Identifies an entry and, with it, all entries before it. A log with a greater last identifier is
+/// more up to date. The default precedes the first entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: u64,
+    /// Empty in the entry with which a leader begins its term.
+    pub payload: Bytes,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Log {
+    base: LogId,
+    base_offset: u64,
+    /// Each entry with the total size of all entries up to it.
+    entries: VecDeque<(Entry, u64)>,
+}
+
+impl Log {
+    /// Creates a log whose first entry will follow `base`.
+    pub fn new(base: LogId) -> Self {
+        Self {
+            base,
+            ..Self::default()
+        }
+    }
+
+    /// The last compacted entry.
+    pub fn base(&self) -> LogId {
+        self.base
+    }
+
+    pub fn last(&self) -> LogId {
+        let term = self
+            .entries
+            .back()
+            .map_or(self.base.term, |(entry, _)| entry.term);
+        LogId {
+            term,
+            index: self.base.index + self.entries.len() as u64,
+        }
+    }
+
+    pub fn get_entry(&self, index: u64) -> Option<&Entry> {
+        self.get_slot(index).map(|(entry, _)| entry)
+    }
+
+    /// Returns the identifier of the entry at `index`, which may be the base.
+    pub fn get_id(&self, index: u64) -> Option<LogId> {
+        let id = self.get_entry(index).map(|entry| LogId {
+            term: entry.term,
+            index,
+        });
+        id.or((index == self.base.index).then_some(self.base))
+    }
+
+    /// Compacted entries are committed, so they equal those of every leader.
+    pub fn contains(&self, id: LogId) -> bool {
+        id.index < self.base.index || self.get_id(id.index) == Some(id)
+    }
+
+    /// Returns the size of the entries after `index`.
+    pub fn count_bytes_after(&self, index: u64) -> u64 {
+        let get_offset = |index| {
+            self.get_slot(index)
+                .map_or(self.base_offset, |&(_, offset)| offset)
+        };
+        let last_index = self.last().index;
+        get_offset(last_index) - get_offset(index.min(last_index))
+    }
+
+    /// Copies the entries after `index`, until their size reaches `max_bytes`.
+    pub fn copy_entries_after(&self, index: u64, max_bytes: u64) -> Vec<Entry> {
+        let total_bytes = self.count_bytes_after(index);
+        (index..)
+            .take_while(|&copied| total_bytes - self.count_bytes_after(copied) < max_bytes)
+            .map_while(|copied| self.get_entry(copied + 1).cloned())
+            .collect()
+    }
+
+    pub fn push_entry(&mut self, entry: Entry) {
+        let offset = self
+            .entries
+            .back()
+            .map_or(self.base_offset, |&(_, offset)| offset);
+        let size = entry.payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        self.entries.push_back((entry, offset + size));
+    }
+
+    /// Removes the entries after `index`, which must not precede the base.
+    pub fn truncate_after(&mut self, index: u64) {
+        self.entries.truncate((index - self.base.index) as usize);
+    }
+
+    /// Removes entries up to `index` while more than `retained_bytes` remain.
+    pub fn compact_entries(&mut self, index: u64, retained_bytes: u64) {
+        while self.base.index < index
+            && self.count_bytes_after(self.base.index) > retained_bytes
+            && let Some((entry, offset)) = self.entries.pop_front()
+        {
+            self.base = LogId {
+                term: entry.term,
+                index: self.base.index + 1,
+            };
+            self.base_offset = offset;
+        }
+    }
+
+    fn get_slot(&self, index: u64) -> Option<&(Entry, u64)> {
+        self.entries
+            .get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+}

@@ -1,0 +1,120 @@
+//! The messages between replicas. They may be lost, delayed, repeated and reordered.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, LogId};
+
+/// One of the three replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaId {
+    First,
+    Second,
+    Third,
+}
+
+impl ReplicaId {
+    /// All replicas, in the order of [`Self::index`].
+    pub const ALL: [Self; 3] = [Self::First, Self::Second, Self::Third];
+
+    /// 0, 1 or 2.
+    pub fn index(self) -> usize {
+        self as usize
+    }
+
+    /// The other two replicas.
+    pub fn peers(self) -> [Self; 2] {
+        [1, 2].map(|offset| Self::ALL[(self.index() + offset) % 3])
+    }
+
+    /// Returns the replica that is neither this one nor `peer`.
+    pub(crate) fn get_third(self, peer: Self) -> Self {
+        Self::ALL[(6 - self.index() - peer.index()) % 3]
+    }
+}
+
+/// A message with its sender and its final recipient.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub(crate) from: ReplicaId,
+    pub(crate) to: ReplicaId,
+    /// The sender's term.
+    pub(crate) term: u64,
+    pub(crate) message: Message,
+}
+
+/// An `incarnation` is that of the replica that asked. It keeps a reply to an earlier process, which
+/// may have had another log, from counting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Ping {
+        sent_at: Duration,
+    },
+    Pong {
+        sent_at: Duration,
+        sync_time: Duration,
+    },
+    RecoveryRequest {
+        incarnation: u64,
+    },
+    RecoveryResponse {
+        incarnation: u64,
+        last: LogId,
+    },
+    PreVoteRequest {
+        last: LogId,
+    },
+    PreVoteGranted,
+    VoteRequest {
+        incarnation: u64,
+        last: LogId,
+    },
+    VoteResponse {
+        incarnation: u64,
+        is_granted: bool,
+    },
+    /// The leader has stepped down, so the followers need not wait for their timeout.
+    Resignation,
+    Append(Append),
+    AppendAccepted(Acceptance),
+    AppendRejected {
+        attempt: u64,
+        next_index: u64,
+    },
+    Proposal(Bytes),
+    ReadRequest {
+        incarnation: u64,
+        read_id: u64,
+    },
+    ReadResponse {
+        incarnation: u64,
+        read_id: u64,
+        commit_index: u64,
+    },
+}
+
+/// Entries from the leader. Without entries it is a heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    /// Counts the rejections that the leader has acted on, so that it can ignore outdated ones.
+    pub attempt: u64,
+    /// The last entry that the leader has compacted. A follower without it needs a snapshot.
+    pub base: LogId,
+    pub previous: LogId,
+    pub entries: Vec<Entry>,
+    pub commit_index: u64,
+    /// The leader's latest read.
+    pub read_id: u64,
+}
+
+/// A follower's state relative to the leader of the current term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Acceptance {
+    /// The follower's log equals the leader's up to this index.
+    pub received_index: u64,
+    /// The part of that prefix that is on stable storage.
+    pub durable_index: u64,
+    pub read_id: u64,
+}

@@ -1,0 +1,178 @@
+//! Failure detection and leader election.
+//!
+//! Term `t` belongs to the replica with index `t % 3`. A term has one candidate, so a vote needs no
+//! record beyond the term, and a candidate can wait for a slow disk without starting a new term.
+
+use std::time::Duration;
+
+use super::{HEARTBEAT_INTERVAL, Replica, Role};
+use crate::{LogId, ReplicaId, message::Message};
+
+/// Five heartbeats. With an election and a commit after it, a failover fits into 250 ms.
+const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl Replica {
+    pub(super) fn get_election_timeout(&self) -> Duration {
+        MIN_ELECTION_TIMEOUT + 3 * self.get_round_trip()
+    }
+
+    pub(super) fn adopt_term(&mut self, term: u64) {
+        if term > self.term {
+            self.term = term;
+            self.role = Role::Idle;
+        }
+    }
+
+    pub(super) fn check_timeouts(&mut self) {
+        let silence = self.now - self.last_contact_at;
+        let timeout = self.get_election_timeout();
+        match self.role {
+            Role::Leader(_) | Role::Candidate { .. } => {
+                if silence > timeout || self.is_disk_bottleneck() {
+                    self.step_down();
+                }
+            }
+            Role::Idle | Role::Follower(_) | Role::Voter { .. } => {
+                // The owner of the next term goes first, so that elections rarely overlap.
+                let rank = (self.get_next_term() - self.term - 1) as u32;
+                if silence > timeout + rank * HEARTBEAT_INTERVAL {
+                    self.begin_pre_vote();
+                }
+            }
+            Role::PreCandidate => {}
+        }
+    }
+
+    /// Ends this replica's leadership or campaign, if it has one.
+    pub(super) fn step_down(&mut self) {
+        if matches!(self.role, Role::Leader(_)) {
+            self.broadcast_message(&Message::Resignation);
+        }
+        if matches!(
+            self.role,
+            Role::Leader(_) | Role::Candidate { .. } | Role::PreCandidate
+        ) {
+            self.role = Role::Idle;
+            self.last_contact_at = self.now;
+        }
+    }
+
+    pub(super) fn handle_resignation(&mut self) {
+        if matches!(self.role, Role::Follower(_)) {
+            self.begin_pre_vote();
+        }
+    }
+
+    pub(super) fn request_votes(&mut self) {
+        let (incarnation, last) = (self.incarnation, self.log.last());
+        match self.role {
+            Role::PreCandidate => self.broadcast_message(&Message::PreVoteRequest { last }),
+            // A candidate that waits only for its own disk is silent, so a voter can replace it.
+            Role::Candidate { has_quorum: false } => {
+                self.broadcast_message(&Message::VoteRequest { incarnation, last });
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_pre_vote_request(&mut self, from: ReplicaId, last: LogId) {
+        let has_leader = match self.role {
+            Role::Leader(_) => true,
+            Role::Follower(_) | Role::Voter { .. } => {
+                self.now - self.last_contact_at < self.get_election_timeout() * 3 / 4
+            }
+            _ => false,
+        };
+        if !has_leader && self.is_electable(last) {
+            self.send_message(from, Message::PreVoteGranted);
+        }
+    }
+
+    pub(super) fn handle_pre_vote(&mut self) {
+        if matches!(self.role, Role::PreCandidate) {
+            self.term = self.get_next_term();
+            self.role = Role::Candidate { has_quorum: false };
+            self.last_contact_at = self.now;
+            self.request_votes();
+        }
+    }
+
+    pub(super) fn handle_vote_request(
+        &mut self,
+        candidate: ReplicaId,
+        incarnation: u64,
+        last: LogId,
+    ) {
+        if !matches!(self.role, Role::Follower(_)) && self.is_electable(last) {
+            self.role = Role::Voter {
+                candidate,
+                incarnation,
+            };
+            self.last_contact_at = self.now;
+            self.resume_election();
+        }
+    }
+
+    pub(super) fn handle_vote(&mut self, is_granted: bool) {
+        if let Role::Candidate { has_quorum } = &mut self.role {
+            *has_quorum |= is_granted;
+            self.last_contact_at = self.now;
+            self.resume_election();
+        }
+    }
+
+    /// Takes the step of an election that requires the term to be durable. Until it is, a voter's
+    /// responses only keep the candidate waiting.
+    pub(super) fn resume_election(&mut self) {
+        let is_durable = self.persistence.durable().term == self.term;
+        match self.role {
+            Role::Voter {
+                candidate,
+                incarnation,
+            } => {
+                self.send_message(
+                    candidate,
+                    Message::VoteResponse {
+                        incarnation,
+                        is_granted: is_durable,
+                    },
+                );
+            }
+            Role::Candidate { has_quorum: true } if is_durable => self.begin_leadership(),
+            _ => {}
+        }
+    }
+
+    fn begin_pre_vote(&mut self) {
+        let can_lead =
+            self.recovery.is_none() && !self.is_stopping && !self.persistence.has_failed();
+        self.role = if can_lead {
+            Role::PreCandidate
+        } else {
+            Role::Idle
+        };
+        self.request_votes();
+    }
+
+    /// Whether a log that ends with `last` has every entry that this replica may have confirmed.
+    fn is_electable(&self, last: LogId) -> bool {
+        last >= self.log.last().max(self.get_recovery_target())
+    }
+
+    /// Returns the lowest term above the current one that belongs to this replica.
+    fn get_next_term(&self) -> u64 {
+        self.term + 1 + (self.id.index() as u64 + 2 - self.term % 3) % 3
+    }
+
+    /// A commit needs the leader's disk. Whether both followers are waiting for it, and are faster.
+    fn is_disk_bottleneck(&self) -> bool {
+        let Role::Leader(leadership) = &self.role else {
+            return false;
+        };
+        self.id.peers().into_iter().all(|peer| {
+            let limit = self.get_election_timeout() + 4 * self.links[peer.index()].sync_time;
+            self.persistence.get_write_age(self.now) > limit
+                && leadership.get_durable_index(peer) > self.persistence.durable().index
+        })
+    }
+}

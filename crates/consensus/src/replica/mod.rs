@@ -1,0 +1,377 @@
+//! The protocol state of one replica, and its interface to the code that drives it.
+
+mod election;
+mod reads;
+mod recovery;
+mod replication;
+
+use std::{mem, time::Duration};
+
+use bytes::Bytes;
+use reads::Reads;
+use recovery::Recovery;
+use replication::{Following, Leadership};
+
+use crate::{
+    Envelope, LogId, LogWrite, ReplicaId, format::decode_log, links::Link, log::Log,
+    message::Message, persistence::Persistence,
+};
+
+/// The interval of heartbeats, pings and retransmissions.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
+
+/// One replica of the log.
+///
+/// The driver calls [`Self::advance_time`] at least twice per [`HEARTBEAT_INTERVAL`], and before
+/// each batch of inputs. After each batch it calls [`Self::take_messages`], [`Self::take_write`]
+/// and [`Self::take_committed`].
+#[derive(Debug)]
+pub struct Replica {
+    id: ReplicaId,
+    incarnation: u64,
+    term: u64,
+    role: Role,
+    log: Log,
+    commit_index: u64,
+    applied: LogId,
+    snapshot_index: u64,
+    persistence: Persistence,
+    /// `None` once this replica holds everything that it may have confirmed before its start.
+    recovery: Option<Recovery>,
+    reads: Reads,
+    links: [Link; 3],
+    is_stopping: bool,
+    /// The time for which this replica has been running. It stands still during a pause.
+    now: Duration,
+    next_heartbeat_at: Duration,
+    /// When a follower last heard from its leader or candidate, or they from another replica.
+    last_contact_at: Duration,
+    outbox: Vec<(ReplicaId, Envelope)>,
+}
+
+/// What a replica is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// It waits for its peers' reports, and takes no part in the protocol.
+    #[default]
+    AwaitingPeers,
+    /// It and one peer are empty while the third has data, so committed entries may be lost.
+    MajorityLost,
+    /// It copies the entries that it may have confirmed before its start.
+    CatchingUp,
+    Follower,
+    Candidate,
+    Leader,
+}
+
+/// A summary of a replica's state.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ReplicaStatus {
+    pub phase: Phase,
+    pub term: u64,
+    pub leader: Option<ReplicaId>,
+    /// The last entry that [`Replica::take_committed`] or a snapshot has supplied.
+    pub applied: LogId,
+    /// The size of the applied entries that no snapshot covers.
+    pub uncompacted_bytes: u64,
+    /// The peer from which the driver must fetch a snapshot for [`Replica::adopt_snapshot`].
+    pub snapshot_source: Option<ReplicaId>,
+    pub election_timeout: Duration,
+    /// How long a proposal can take to commit when no message is lost.
+    pub proposal_timeout: Duration,
+    pub has_disk_failed: bool,
+    /// Whether each replica answers pings, by [`ReplicaId::index`].
+    pub is_reachable: [bool; 3],
+}
+
+#[derive(Debug)]
+enum Role {
+    /// Knows no leader of the current term.
+    Idle,
+    Follower(Following),
+    /// Has voted for `candidate`, and tells it so once the term is durable.
+    Voter {
+        candidate: ReplicaId,
+        incarnation: u64,
+    },
+    PreCandidate,
+    Candidate {
+        has_quorum: bool,
+    },
+    Leader(Leadership),
+}
+
+impl Replica {
+    /// Starts a replica from the contents of its log file and the last entry of its snapshot. Either
+    /// may be empty, old or corrupt. `incarnation` must differ from that of every earlier start.
+    pub fn new(id: ReplicaId, incarnation: u64, log_file: &[u8], snapshot: LogId) -> Self {
+        let (mut term, mut log) = decode_log(log_file);
+        let is_snapshot_lost = snapshot.index < log.base().index;
+        if is_snapshot_lost {
+            term = 0;
+        }
+        if is_snapshot_lost || !log.contains(snapshot) {
+            log = Log::new(snapshot);
+        }
+        Self {
+            id,
+            incarnation,
+            term: term.max(log.last().term),
+            role: Role::Idle,
+            log,
+            commit_index: snapshot.index,
+            applied: snapshot,
+            snapshot_index: snapshot.index,
+            persistence: Persistence::default(),
+            recovery: Some(Recovery::default()),
+            reads: Reads::default(),
+            links: Default::default(),
+            is_stopping: false,
+            now: Duration::ZERO,
+            next_heartbeat_at: Duration::ZERO,
+            last_contact_at: Duration::ZERO,
+            outbox: Vec::new(),
+        }
+    }
+
+    /// Runs the timers. A long `elapsed` means that this process was paused or starved of CPU, and
+    /// says nothing about its peers, so it counts as one heartbeat interval.
+    pub fn advance_time(&mut self, elapsed: Duration) {
+        self.now += elapsed.min(HEARTBEAT_INTERVAL);
+        self.check_timeouts();
+        if self.now < self.next_heartbeat_at {
+            return;
+        }
+        self.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
+        self.links.iter_mut().for_each(Link::finish_interval);
+        self.broadcast_message(&Message::Ping { sent_at: self.now });
+        self.request_reports();
+        self.request_votes();
+        self.reads.schedule_retransmission();
+        if let Role::Leader(leadership) = &mut self.role {
+            leadership.schedule_heartbeats();
+        }
+    }
+
+    /// Processes a message from a peer.
+    pub fn handle_message(&mut self, envelope: Envelope) {
+        if envelope.to != self.id {
+            if self.is_link_up(envelope.to) {
+                self.outbox.push((envelope.to, envelope));
+            }
+            return;
+        }
+        let Envelope {
+            from,
+            term,
+            message,
+            ..
+        } = envelope;
+        if self.is_validated() {
+            self.adopt_term(term);
+        }
+        match message {
+            Message::Ping { sent_at } => {
+                let sync_time = self.persistence.estimate_sync_time(self.now);
+                self.send_message(from, Message::Pong { sent_at, sync_time });
+            }
+            Message::Pong { sent_at, sync_time } => {
+                self.links[from.index()].record_pong(sent_at, sync_time, self.now);
+            }
+            Message::RecoveryRequest { incarnation } => {
+                let last = self.log.last();
+                self.send_message(from, Message::RecoveryResponse { incarnation, last });
+            }
+            Message::RecoveryResponse { incarnation, last } if incarnation == self.incarnation => {
+                self.handle_report(from, term, last);
+            }
+            Message::Proposal(payload) => self.append_proposal(payload),
+            message if self.is_validated() && term == self.term => {
+                self.handle_term_message(from, message)
+            }
+            _ => {}
+        }
+    }
+
+    /// Submits a non-empty `payload` to the leader. It may be lost, and may commit more than once.
+    pub fn propose_entry(&mut self, payload: Bytes) {
+        match &self.role {
+            Role::Follower(following) => {
+                self.send_message(following.leader, Message::Proposal(payload))
+            }
+            _ => self.append_proposal(payload),
+        }
+    }
+
+    /// Returns the messages to send, each with its next hop.
+    pub fn take_messages(&mut self) -> Vec<(ReplicaId, Envelope)> {
+        self.finish_recovery();
+        self.send_read_request();
+        self.send_appends();
+        self.send_acceptance();
+        mem::take(&mut self.outbox)
+    }
+
+    /// Returns the next write to the log file. None follows until [`Self::finish_write`].
+    pub fn take_write(&mut self) -> Option<LogWrite> {
+        self.persistence.begin_write(self.term, &self.log, self.now)
+    }
+
+    /// Reports whether the latest write and its fsync succeeded.
+    pub fn finish_write(&mut self, is_durable: bool) {
+        self.persistence.finish_write(is_durable, self.now);
+        if !is_durable {
+            self.step_down();
+        }
+        self.resume_election();
+        self.advance_commit_index();
+    }
+
+    /// Returns the payload of the next committed entry. It is empty at the start of a term.
+    pub fn take_committed(&mut self) -> Option<(LogId, Bytes)> {
+        let index = self.applied.index + 1;
+        let entry = self
+            .log
+            .get_entry(index)
+            .filter(|_| index <= self.commit_index)?;
+        self.applied = LogId {
+            term: entry.term,
+            index,
+        };
+        Some((self.applied, entry.payload.clone()))
+    }
+
+    /// Reports that a snapshot up to `last`, made here or by a peer, is on stable storage. Up to
+    /// `retained_bytes` of entries stay in the log for followers that lag.
+    ///
+    /// Returns true if the snapshot is ahead of the applied entries. The driver must then replace
+    /// its state machine with it before the next [`Self::take_committed`].
+    pub fn adopt_snapshot(&mut self, last: LogId, retained_bytes: u64) -> bool {
+        self.adopt_term(last.term);
+        if self.log.contains(last) {
+            self.log.compact_entries(last.index, retained_bytes);
+        } else {
+            self.log = Log::new(last);
+            self.persistence.invalidate_after(0);
+        }
+        self.persistence.request_replacement();
+        self.snapshot_index = last.index;
+        self.commit_index = self.commit_index.max(last.index);
+        let is_ahead = last.index > self.applied.index;
+        self.applied = self.applied.max(last);
+        is_ahead
+    }
+
+    /// Hands leadership over, and never campaigns again. The replica still votes and follows.
+    pub fn begin_shutdown(&mut self) {
+        self.is_stopping = true;
+        self.step_down();
+    }
+
+    /// Returns a summary of the current state.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let is_reachable = ReplicaId::ALL.map(|id| id == self.id || self.is_link_up(id));
+        let reachable_links = self.links.iter().filter(|link| link.is_up(self.now));
+        let sync_time = reachable_links
+            .map(|link| link.sync_time)
+            .fold(self.persistence.estimate_sync_time(self.now), Duration::max);
+        let (phase, leader, snapshot_source) = match &self.role {
+            Role::Idle | Role::Voter { .. } => (Phase::Follower, None, None),
+            Role::Follower(Following {
+                leader,
+                leader_base,
+                ..
+            }) => {
+                let needs_snapshot = !self.log.contains(*leader_base);
+                (
+                    Phase::Follower,
+                    Some(*leader),
+                    needs_snapshot.then_some(*leader),
+                )
+            }
+            Role::PreCandidate | Role::Candidate { .. } => (Phase::Candidate, None, None),
+            Role::Leader(_) => (Phase::Leader, Some(self.id), None),
+        };
+        ReplicaStatus {
+            phase: self.get_recovery_phase().unwrap_or(phase),
+            term: self.term,
+            leader,
+            applied: self.applied,
+            uncompacted_bytes: self.log.count_bytes_after(self.snapshot_index)
+                - self.log.count_bytes_after(self.applied.index),
+            snapshot_source,
+            election_timeout: self.get_election_timeout(),
+            proposal_timeout: 2 * (HEARTBEAT_INTERVAL + self.get_round_trip() + sync_time),
+            has_disk_failed: self.persistence.has_failed(),
+            is_reachable,
+        }
+    }
+
+    /// Processes a message that counts only in the term in which it was sent.
+    fn handle_term_message(&mut self, from: ReplicaId, message: Message) {
+        match message {
+            Message::PreVoteRequest { last } => self.handle_pre_vote_request(from, last),
+            Message::PreVoteGranted => self.handle_pre_vote(),
+            Message::VoteRequest { incarnation, last } => {
+                self.handle_vote_request(from, incarnation, last)
+            }
+            Message::VoteResponse {
+                incarnation,
+                is_granted,
+            } if incarnation == self.incarnation => {
+                self.handle_vote(is_granted);
+            }
+            Message::Resignation => self.handle_resignation(),
+            Message::Append(append) => self.handle_append(from, append),
+            Message::AppendAccepted(acceptance) => self.handle_acceptance(from, acceptance),
+            Message::AppendRejected {
+                attempt,
+                next_index,
+            } => self.handle_rejection(from, attempt, next_index),
+            Message::ReadRequest {
+                incarnation,
+                read_id,
+            } => self.handle_read_request(from, incarnation, read_id),
+            Message::ReadResponse {
+                incarnation,
+                read_id,
+                commit_index,
+            } if incarnation == self.incarnation => {
+                self.reads.record_answer(read_id, commit_index);
+            }
+            _ => {}
+        }
+    }
+
+    fn send_message(&mut self, to: ReplicaId, message: Message) {
+        let measures_link = matches!(message, Message::Ping { .. } | Message::Pong { .. });
+        let envelope = Envelope {
+            from: self.id,
+            to,
+            term: self.term,
+            message,
+        };
+        let third = self.id.get_third(to);
+        if !measures_link && !self.is_link_up(to) && self.is_link_up(third) {
+            self.outbox.push((third, envelope.clone()));
+        }
+        self.outbox.push((to, envelope));
+    }
+
+    fn broadcast_message(&mut self, message: &Message) {
+        for peer in self.id.peers() {
+            self.send_message(peer, message.clone());
+        }
+    }
+
+    fn is_link_up(&self, peer: ReplicaId) -> bool {
+        self.links[peer.index()].is_up(self.now)
+    }
+
+    fn get_round_trip(&self) -> Duration {
+        self.links
+            .iter()
+            .map(|link| link.round_trip)
+            .fold(Duration::ZERO, Duration::max)
+    }
+}

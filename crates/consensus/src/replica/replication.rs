@@ -1,0 +1,256 @@
+//! Copies the leader's log to the followers, and commits entries.
+
+use std::{collections::VecDeque, mem};
+
+use bytes::Bytes;
+
+use super::{Replica, Role};
+use crate::{
+    Entry, LogId, ReplicaId,
+    message::{Acceptance, Append, Message},
+};
+
+const MAX_APPEND_BYTES: u64 = 128 << 10;
+const MAX_APPENDS_IN_FLIGHT: usize = 32;
+/// Beyond this, the leader drops proposals.
+const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
+
+/// The state of a leader.
+#[derive(Debug)]
+pub(super) struct Leadership {
+    /// The index of the term's first entry.
+    first_index: u64,
+    followers: Box<[Progress; 3]>,
+}
+
+/// What a leader knows about one follower.
+#[derive(Debug, Default)]
+struct Progress {
+    sent_index: u64,
+    durable_index: u64,
+    attempt: u64,
+    /// The last index of each message that the follower has not received yet.
+    in_flight: VecDeque<u64>,
+    is_heartbeat_due: bool,
+}
+
+/// The state of a follower that knows its leader.
+#[derive(Debug)]
+pub(super) struct Following {
+    pub leader: ReplicaId,
+    pub leader_base: LogId,
+    acceptance: Acceptance,
+    is_response_due: bool,
+}
+
+impl Leadership {
+    pub fn schedule_heartbeats(&mut self) {
+        for progress in self.followers.iter_mut() {
+            progress.is_heartbeat_due = true;
+        }
+    }
+
+    pub fn get_durable_index(&self, follower: ReplicaId) -> u64 {
+        self.followers[follower.index()].durable_index
+    }
+}
+
+/// The leader's side.
+impl Replica {
+    pub(super) fn begin_leadership(&mut self) {
+        let sent_index = self.log.last().index;
+        let create_progress = |_| Progress {
+            sent_index,
+            ..Progress::default()
+        };
+        self.role = Role::Leader(Leadership {
+            first_index: sent_index + 1,
+            followers: Box::new(ReplicaId::ALL.map(create_progress)),
+        });
+        self.last_contact_at = self.now;
+        self.log.push_entry(Entry {
+            term: self.term,
+            payload: Bytes::new(),
+        });
+    }
+
+    /// Only then does a leader's commit index cover all earlier terms.
+    pub(super) fn has_committed_as_leader(&self) -> bool {
+        matches!(&self.role, Role::Leader(leadership) if self.commit_index >= leadership.first_index)
+    }
+
+    pub(super) fn append_proposal(&mut self, payload: Bytes) {
+        let has_capacity = self.log.count_bytes_after(self.commit_index) < MAX_UNCOMMITTED_BYTES;
+        if matches!(self.role, Role::Leader(_)) && has_capacity {
+            self.log.push_entry(Entry {
+                term: self.term,
+                payload,
+            });
+        }
+    }
+
+    pub(super) fn send_appends(&mut self) {
+        for follower in self.id.peers() {
+            while let Some(append) = self.create_append(follower) {
+                self.send_message(follower, Message::Append(append));
+            }
+        }
+    }
+
+    pub(super) fn handle_acceptance(&mut self, from: ReplicaId, acceptance: Acceptance) {
+        let Some(progress) = self.record_contact(from) else {
+            return;
+        };
+        progress
+            .in_flight
+            .retain(|&index| index > acceptance.received_index);
+        progress.durable_index = acceptance.durable_index;
+        self.advance_commit_index();
+        if self.has_committed_as_leader() {
+            self.reads
+                .record_answer(acceptance.read_id, self.commit_index);
+        }
+    }
+
+    pub(super) fn handle_rejection(&mut self, from: ReplicaId, attempt: u64, next_index: u64) {
+        if let Some(progress) = self.record_contact(from)
+            && progress.attempt == attempt
+        {
+            *progress = Progress {
+                sent_index: next_index.saturating_sub(1),
+                attempt: attempt + 1,
+                ..Progress::default()
+            };
+        }
+    }
+
+    /// The quorum always includes the leader. Otherwise an entry could commit on an acceptance from
+    /// a disk that has since been lost, without being in a log that was reported to its replica.
+    pub(super) fn advance_commit_index(&mut self) {
+        let Role::Leader(leadership) = &mut self.role else {
+            return;
+        };
+        let [first, second] = self
+            .id
+            .peers()
+            .map(|peer| leadership.get_durable_index(peer));
+        let index = self.persistence.durable().index.min(first.max(second));
+        if index >= leadership.first_index && index > self.commit_index {
+            self.commit_index = index;
+            leadership.schedule_heartbeats();
+        }
+    }
+
+    fn record_contact(&mut self, follower: ReplicaId) -> Option<&mut Progress> {
+        let Role::Leader(leadership) = &mut self.role else {
+            return None;
+        };
+        self.last_contact_at = self.now;
+        Some(&mut leadership.followers[follower.index()])
+    }
+
+    fn create_append(&mut self, follower: ReplicaId) -> Option<Append> {
+        let Role::Leader(leadership) = &mut self.role else {
+            return None;
+        };
+        let progress = &mut leadership.followers[follower.index()];
+        let base = self.log.base();
+        let previous = self.log.get_id(progress.sent_index).unwrap_or(base);
+        let has_capacity = progress.in_flight.len() < MAX_APPENDS_IN_FLIGHT;
+        let max_bytes = if has_capacity { MAX_APPEND_BYTES } else { 0 };
+        let entries = self.log.copy_entries_after(previous.index, max_bytes);
+        if !entries.is_empty() {
+            progress.sent_index = previous.index + entries.len() as u64;
+            progress.in_flight.push_back(progress.sent_index);
+        }
+        let is_due = mem::take(&mut progress.is_heartbeat_due) || !entries.is_empty();
+        is_due.then_some(Append {
+            attempt: progress.attempt,
+            base,
+            previous,
+            entries,
+            commit_index: self.commit_index,
+            read_id: self.reads.requested_id,
+        })
+    }
+}
+
+/// The follower's side.
+impl Replica {
+    pub(super) fn handle_append(&mut self, leader: ReplicaId, append: Append) {
+        self.last_contact_at = self.now;
+        let mut acceptance = match &self.role {
+            Role::Follower(following) => following.acceptance,
+            _ => Acceptance::default(),
+        };
+        acceptance.read_id = acceptance.read_id.max(append.read_id);
+        if self.log.contains(append.previous) {
+            let last_index = append.previous.index + append.entries.len() as u64;
+            self.merge_entries(append.previous.index + 1, append.entries);
+            acceptance.received_index = acceptance.received_index.max(last_index);
+            self.commit_index = self
+                .commit_index
+                .max(append.commit_index.min(acceptance.received_index));
+        } else if self.log.contains(append.base) {
+            self.reject_append(leader, &append);
+        }
+        self.role = Role::Follower(Following {
+            leader,
+            leader_base: append.base,
+            acceptance,
+            is_response_due: true,
+        });
+    }
+
+    pub(super) fn send_acceptance(&mut self) {
+        let Role::Follower(following) = &mut self.role else {
+            return;
+        };
+        let acceptance = &mut following.acceptance;
+        let durable_index = acceptance
+            .received_index
+            .min(self.persistence.durable().index);
+        let has_changed =
+            mem::replace(&mut acceptance.durable_index, durable_index) != durable_index;
+        if mem::take(&mut following.is_response_due) || has_changed {
+            let (leader, message) = (following.leader, Message::AppendAccepted(*acceptance));
+            self.send_message(leader, message);
+        }
+    }
+
+    fn merge_entries(&mut self, first_index: u64, entries: Vec<Entry>) {
+        for (index, entry) in (first_index..).zip(entries) {
+            if self.log.contains(LogId {
+                term: entry.term,
+                index,
+            }) {
+                continue;
+            }
+            assert!(
+                index > self.commit_index,
+                "the leader's entry {index} differs from a committed entry: this replica's data \
+                 is from another cluster, or from before a forced recovery"
+            );
+            self.log.truncate_after(index - 1);
+            self.persistence.invalidate_after(index - 1);
+            self.log.push_entry(entry);
+        }
+    }
+
+    fn reject_append(&mut self, leader: ReplicaId, append: &Append) {
+        let last_index = self.log.last().index;
+        let is_conflict = append.previous.index <= last_index;
+        let next_index = 1 + if is_conflict {
+            self.commit_index
+        } else {
+            last_index
+        };
+        self.send_message(
+            leader,
+            Message::AppendRejected {
+                attempt: append.attempt,
+                next_index,
+            },
+        );
+    }
+}

@@ -1,0 +1,82 @@
+//! The error responses of the ingest API.
+
+use std::io;
+
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
+use livetier_node::InvalidToken;
+use livetier_sequencer::Rejection;
+use serde_json::json;
+
+use crate::parts::is_disk_full;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum IngestError {
+    #[error(transparent)]
+    InvalidToken(#[from] InvalidToken),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error("the body is larger than the limit of {max_bytes} bytes")]
+    TooLarge { max_bytes: usize },
+    #[error("the body did not arrive within {timeout_s} s")]
+    BodyTimeout { timeout_s: u64 },
+    #[error("the memory for uploads is exhausted")]
+    Overloaded,
+    #[error("no quorum of origins answered in time, so the outcome is unknown")]
+    NoQuorum,
+    #[error("fewer than 2 origins stored the part: {0}")]
+    NotStored(io::Error),
+}
+
+impl IngestError {
+    pub fn from_invalid_input(cause: impl ToString) -> Self {
+        Rejection::Invalid(cause.to_string()).into()
+    }
+
+    fn get_status(&self) -> StatusCode {
+        match self {
+            Self::InvalidToken(_) => StatusCode::UNAUTHORIZED,
+            Self::Rejected(Rejection::Invalid(_)) => StatusCode::BAD_REQUEST,
+            Self::Rejected(Rejection::UnknownStream(_) | Rejection::UnknownTrack(_)) => {
+                StatusCode::NOT_FOUND
+            }
+            Self::Rejected(Rejection::DefinitionConflict(_) | Rejection::Conflict { .. }) => {
+                StatusCode::CONFLICT
+            }
+            Self::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::BodyTimeout { .. } => StatusCode::REQUEST_TIMEOUT,
+            Self::NotStored(error) if is_disk_full(error) => StatusCode::INSUFFICIENT_STORAGE,
+            Self::NotStored(_) | Self::Overloaded | Self::NoQuorum => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+        }
+    }
+}
+
+impl IntoResponse for IngestError {
+    fn into_response(self) -> Response {
+        let mut body = json!({ "error": self.to_string() });
+        match &self {
+            Self::InvalidToken(error) => return error.into_response(),
+            Self::Rejected(Rejection::DefinitionConflict(_)) => {
+                body["reason"] = json!("other_definition")
+            }
+            Self::Rejected(Rejection::Conflict { conflict, next }) => {
+                body["reason"] = json!(conflict);
+                body["next_msn"] = json!(next.msn);
+                body["next_part"] = json!(next.part);
+            }
+            _ => {}
+        }
+        let mut response = (self.get_status(), Json(body)).into_response();
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            response
+                .headers_mut()
+                .insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

@@ -1,0 +1,80 @@
+//! The ingest API, which `docs/ingest-api.md` describes.
+
+mod body;
+mod error;
+mod parts;
+mod request;
+mod streams;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::State,
+    middleware::map_response_with_state,
+    response::Response,
+    routing::{get, post, put},
+};
+use body::UploadBudget;
+use http::{Method, StatusCode, Uri};
+use livetier_node::build_error_response;
+
+use crate::Origin;
+
+#[derive(Clone)]
+struct IngestState {
+    origin: Arc<Origin>,
+    budget: UploadBudget,
+}
+
+pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
+    let stream_methods = get(streams::get_stream)
+        .put(streams::create_stream)
+        .delete(streams::delete_stream);
+    Router::new()
+        .route("/v1/streams", get(streams::list_streams))
+        .route("/v1/streams/{stream}", stream_methods)
+        .route(
+            "/v1/streams/{stream}/discontinuity",
+            post(streams::insert_discontinuity),
+        )
+        .route("/v1/streams/{stream}/end", post(streams::end_stream))
+        .route(
+            "/v1/streams/{stream}/tracks/{track}/init",
+            put(parts::put_init),
+        )
+        .route(
+            "/v1/streams/{stream}/tracks/{track}/parts/{msn}/{part}",
+            put(parts::put_part),
+        )
+        .route(
+            "/v1/steering",
+            get(streams::get_steering).put(streams::put_steering),
+        )
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(map_response_with_state(origin.clone(), count_response))
+        .with_state(IngestState {
+            origin,
+            budget: UploadBudget::default(),
+        })
+}
+
+async fn reject_path(uri: Uri) -> Response {
+    build_error_response(
+        StatusCode::NOT_FOUND,
+        format!("{} is not a path of the ingest API", uri.path()),
+    )
+}
+
+async fn reject_method(method: Method, uri: Uri) -> Response {
+    build_error_response(
+        StatusCode::METHOD_NOT_ALLOWED,
+        format!("{} does not accept {method}", uri.path()),
+    )
+}
+
+async fn count_response(State(origin): State<Arc<Origin>>, response: Response) -> Response {
+    origin.metrics.record_response(response.status());
+    response
+}

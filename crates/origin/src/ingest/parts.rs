@@ -1,0 +1,224 @@
+//! The uploads of initialization sections and parts.
+
+use std::sync::Arc;
+
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use http::header::LOCATION;
+use jiff::Timestamp;
+use livetier_manifest::format_part_path;
+use livetier_sequencer::{Command, Outcome, PartUpload, Rejection};
+use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, Part, Position};
+use serde::{Deserialize, Deserializer, de::Error};
+use tokio::time::Instant;
+
+use super::{
+    error::IngestError,
+    request::{IngestRequest, IngestResult},
+    streams::build_creation_response,
+};
+use crate::{
+    Origin,
+    log::{Operation, Proposal},
+};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct InitQuery {
+    #[serde(default)]
+    writer: String,
+}
+
+#[derive(Deserialize)]
+struct PartPath {
+    stream: String,
+    track: String,
+    msn: u64,
+    part: u32,
+}
+
+/// A misspelt flag would commit the wrong value for good, so unknown parameters are errors.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PartQuery {
+    duration_us: u32,
+    #[serde(default, deserialize_with = "deserialize_flag")]
+    independent: bool,
+    #[serde(default, deserialize_with = "deserialize_flag")]
+    last: bool,
+    #[serde(default)]
+    writer: String,
+    #[serde(default, deserialize_with = "deserialize_date")]
+    date: Option<Timestamp>,
+    decode_time_us: Option<u64>,
+}
+
+pub(super) async fn put_init(mut request: IngestRequest) -> IngestResult {
+    request.authorize_publisher().await?;
+    let (stream, track) = request.parse_path().await?;
+    let InitQuery { writer } = request.parse_query()?;
+    let bytes = request.read_body(MAX_INIT_BYTES).await?;
+    let command = Command::PutInit {
+        stream,
+        track,
+        writer,
+        bytes,
+    };
+    request
+        .commit_command(command)
+        .await
+        .map(build_creation_response)
+}
+
+pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
+    request.authorize_publisher().await?;
+    let path: PartPath = request.parse_path().await?;
+    let query = request.parse_query()?;
+    let bytes = request.read_body(MAX_PART_BYTES as usize).await?;
+    let (origin, start) = (&request.origin, Instant::now());
+    if check_track(origin, &path).is_err() {
+        origin.require_current_state().await?;
+        check_track(origin, &path)?;
+    }
+    if bytes.is_empty() {
+        return Err(IngestError::from_invalid_input(
+            "the body of a part must not be empty",
+        ));
+    }
+    let outcome = commit_part(origin, &path, query, bytes).await?;
+    let (Outcome::PartCommitted(key) | Outcome::PartDuplicate(key)) = outcome else {
+        unreachable!("an accepted PutPart command has the key of its part");
+    };
+    origin
+        .metrics
+        .acknowledgement_seconds
+        .observe(start.elapsed().as_secs_f64());
+    let location = format_part_path(&path.stream, key.epoch, &path.track, key.index);
+    Ok(([(LOCATION, location)], build_creation_response(outcome)).into_response())
+}
+
+/// A repeated upload takes the same steps, so a 200 promises as much as a 201.
+async fn commit_part(
+    origin: &Arc<Origin>,
+    path: &PartPath,
+    query: PartQuery,
+    bytes: Bytes,
+) -> IngestResult<Outcome> {
+    let received_at_us = Timestamp::now().as_microsecond();
+    let id = origin
+        .require_quorum(origin.log.create_proposal_id())
+        .await?;
+    let staged = origin.stage_part(bytes, id.expires_at_ms).await;
+    origin
+        .write_to_quorum(&staged)
+        .await
+        .map_err(IngestError::NotStored)?;
+    let upload = PartUpload {
+        position: Position {
+            msn: path.msn,
+            part: path.part,
+        },
+        part: Part {
+            duration_us: query.duration_us,
+            length: staged.bytes.len() as u32,
+            checksum: staged.checksum,
+            independent: query.independent,
+            last: query.last,
+        },
+        writer: query.writer,
+        date_us: query.date.map(Timestamp::as_microsecond),
+        decode_time_us: query.decode_time_us,
+        received_at_us,
+    };
+    let operation = Operation::Command(Command::PutPart {
+        stream: path.stream.clone(),
+        track: path.track.clone(),
+        upload,
+    });
+    Ok(origin
+        .require_quorum(origin.log.commit_proposal(Proposal { id, operation }))
+        .await??)
+}
+
+/// Keeps uploads to unknown tracks off the disks. The local state may be stale.
+fn check_track(origin: &Origin, path: &PartPath) -> Result<(), Rejection> {
+    let state = origin.log.read_state();
+    let stream = state.sequencer.timeline().find_stream(&path.stream);
+    let stream = stream.ok_or_else(|| Rejection::UnknownStream(path.stream.clone()))?;
+    let track = stream.definition.find_track(&path.track);
+    track
+        .map(drop)
+        .ok_or_else(|| Rejection::UnknownTrack(path.track.clone()))
+}
+
+fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Result<bool, D::Error> {
+    match String::deserialize(deserializer)?
+        .to_ascii_lowercase()
+        .as_str()
+    {
+        "true" | "1" => Ok(true),
+        "false" | "0" => Ok(false),
+        other => Err(D::Error::custom(format!(
+            "{other:?} is neither true nor false"
+        ))),
+    }
+}
+
+fn deserialize_date<'a, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<Option<Timestamp>, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    // The unescaped plus sign of an offset arrives as a space.
+    let date = text.parse().or_else(|_| text.replace(' ', "+").parse());
+    date.map(Some)
+        .map_err(|_| D::Error::custom(format!("{text:?} is not an RFC 3339 date with an offset")))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::extract::Query;
+    use proptest::{prelude::*, test_runner::RngSeed};
+
+    use super::*;
+
+    fn parse_query(text: &str) -> Result<PartQuery, String> {
+        let query = Query::try_from_uri(&format!("/?{text}").parse().unwrap());
+        query
+            .map(|query| query.0)
+            .map_err(|error| error.body_text())
+    }
+
+    #[test]
+    fn error_names_the_parameter() {
+        for (text, name) in [
+            ("last=true", "duration_us"),
+            ("duration_us=-1", "duration_us"),
+            ("duration_us=1&last=maybe", "last"),
+            ("duration_us=1&date=today", "date"),
+            ("duration_us=1&independant=true", "independant"),
+        ] {
+            let error = parse_query(text).unwrap_err();
+            assert!(error.contains(name), "{error}");
+        }
+    }
+
+    #[test]
+    fn letter_case_and_an_unescaped_offset_are_accepted() {
+        let query =
+            parse_query("duration_us=5&independent=True&date=1970-01-01t01:00:02+01:00").unwrap();
+        assert!(query.independent && !query.last);
+        assert_eq!(query.date.map(Timestamp::as_second), Some(2));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn arbitrary_date_is_parsed_or_named_in_the_error(date in "[0-9]{4}-[0-9T:+%Z.-]{0,24}") {
+            match parse_query(&format!("duration_us=1&date={date}")) {
+                Ok(query) => prop_assert!(query.date.is_some()),
+                Err(error) => prop_assert!(error.contains("date")),
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The requests about whole streams, and the steering policy.
+
+use axum::{
+    Json,
+    response::{IntoResponse, Response},
+};
+use http::StatusCode;
+use livetier_node::Permission;
+use livetier_sequencer::{Command, Outcome, Rejection, Sequencer, get_next_position};
+use livetier_timeline::{Epoch, Stream, TrackId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::request::{IngestRequest, IngestResult};
+use crate::Origin;
+
+pub(super) async fn create_stream(mut request: IngestRequest) -> IngestResult {
+    let stream = request.authorize_publisher().await?;
+    let definition = request.read_json().await?;
+    let command = Command::CreateStream {
+        stream,
+        definition,
+        epoch: Epoch(rand::random()),
+    };
+    request
+        .commit_command(command)
+        .await
+        .map(build_creation_response)
+}
+
+pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
+    let name = request.parse_stream_name().await?;
+    request.check_read_permission(&name)?;
+    request.origin.require_current_state().await?;
+    let sequencer = &request.origin.log.read_state().sequencer;
+    let stream = sequencer
+        .timeline()
+        .find_stream(&name)
+        .ok_or(Rejection::UnknownStream(name))?;
+    Ok(Json(describe_stream(sequencer, stream)))
+}
+
+pub(super) async fn list_streams(request: IngestRequest) -> IngestResult<Json<Value>> {
+    request.check_token()?;
+    request.origin.require_current_state().await?;
+    let sequencer = &request.origin.log.read_state().sequencer;
+    let mut streams: Vec<_> = sequencer.timeline().streams().collect();
+    streams.retain(|stream| request.check_read_permission(&stream.name).is_ok());
+    streams.sort_by_key(|stream| &stream.name);
+    let streams: Value = streams
+        .into_iter()
+        .map(|stream| describe_stream(sequencer, stream))
+        .collect();
+    Ok(Json(json!({ "streams": streams })))
+}
+
+pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestResult<Json<Value>> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct DiscontinuityQuery {
+        request_id: Option<u64>,
+        writer: Option<String>,
+    }
+    let stream = request.authorize_publisher().await?;
+    let DiscontinuityQuery { request_id, writer } = request.parse_query()?;
+    request
+        .commit_command(Command::Discontinuity {
+            stream,
+            request_id,
+            writer,
+        })
+        .await
+        .map(describe_outcome)
+}
+
+pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
+    let stream = request.authorize_publisher().await?;
+    request
+        .commit_command(Command::EndStream { stream })
+        .await
+        .map(describe_outcome)
+}
+
+pub(super) async fn delete_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
+    request.check_permission(Permission::Admin)?;
+    let stream = request.parse_stream_name().await?;
+    request
+        .commit_command(Command::DeleteStream { stream })
+        .await
+        .map(describe_outcome)
+}
+
+pub(super) async fn get_steering(request: IngestRequest) -> IngestResult {
+    request.check_permission(Permission::Admin)?;
+    request.origin.require_current_state().await?;
+    Ok(build_steering_response(&request.origin))
+}
+
+pub(super) async fn put_steering(mut request: IngestRequest) -> IngestResult {
+    request.check_permission(Permission::Admin)?;
+    let (update, origin) = (request.read_json().await?, request.origin.clone());
+    request.commit_command(Command::Steer(update)).await?;
+    Ok(build_steering_response(&origin))
+}
+
+/// Answers an idempotent PUT.
+pub(super) fn build_creation_response(outcome: Outcome) -> Response {
+    let status = match outcome {
+        Outcome::Applied | Outcome::PartCommitted(_) => StatusCode::CREATED,
+        _ => StatusCode::OK,
+    };
+    (status, describe_outcome(outcome)).into_response()
+}
+
+fn build_steering_response(origin: &Origin) -> Response {
+    Json(origin.log.read_state().sequencer.timeline().steering()).into_response()
+}
+
+fn describe_outcome(outcome: Outcome) -> Json<Value> {
+    Json(match outcome {
+        Outcome::Discontinuity { next_msn } => json!({ "next_msn": next_msn }),
+        _ => json!({}),
+    })
+}
+
+fn describe_stream(sequencer: &Sequencer, stream: &Stream) -> Value {
+    let mut description = json!(stream.definition);
+    description["name"] = json!(stream.name);
+    description["epoch"] = json!(stream.epoch.to_string());
+    description["started"] = json!(get_next_position(stream, TrackId(0)).is_some());
+    description["ended"] = json!(stream.ended);
+    if let Some(lease) = sequencer.get_writer_lease(stream.epoch) {
+        description["writer"] = json!(lease.writer);
+        description["writer_term"] = json!(lease.writer_term);
+    }
+    for id in stream.definition.track_ids() {
+        let next = get_next_position(stream, id).unwrap_or_default();
+        let track = &mut description["tracks"][usize::from(id)];
+        track["next_msn"] = json!(next.msn);
+        track["next_part"] = json!(next.part);
+        remove_null_fields(track);
+    }
+    remove_null_fields(&mut description);
+    description
+}
+
+fn remove_null_fields(value: &mut Value) {
+    if let Value::Object(fields) = value {
+        fields.retain(|_, field| !field.is_null());
+    }
+}

@@ -1,0 +1,117 @@
+//! The replicated state: the sequencer, behind a filter that applies each proposal at most once.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use livetier_consensus::LogId;
+use livetier_sequencer::{Command, Outcome, Rejection, Sequencer};
+use livetier_timeline::Record;
+use livetier_wire::ClusterId;
+use serde::{Deserialize, Serialize};
+
+/// For how long, by the replicated clock, a proposal can take effect. Its identifier is remembered
+/// and the bytes that it names are protected from garbage collection for that long.
+const PROPOSAL_LIFETIME_MS: u64 = 20_000;
+
+/// Identifies a proposal, which its origin may send many times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ProposalId {
+    pub expires_at_ms: u64,
+    nonce: u64,
+}
+
+/// The payload of a log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub id: ProposalId,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Command(Command),
+    /// Follows a forced recovery, so that shields and edges discard records that may be lost.
+    RenewClusterId,
+}
+
+/// Its serialized form is the snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicatedState {
+    pub applied: LogId,
+    /// The nonce of the first proposal, or of the latest [`Operation::RenewClusterId`].
+    pub cluster: Option<ClusterId>,
+    pub sequencer: Sequencer,
+    /// The sum of all ticks.
+    pub clock_ms: u64,
+    unexpired_ids: BTreeSet<ProposalId>,
+}
+
+impl Proposal {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_vec(self)
+            .expect("a proposal can be serialized")
+            .into()
+    }
+}
+
+impl ReplicatedState {
+    pub fn create_proposal_id(&self) -> ProposalId {
+        ProposalId {
+            expires_at_ms: self.clock_ms + PROPOSAL_LIFETIME_MS,
+            nonce: rand::random(),
+        }
+    }
+
+    /// Returns `None` if `proposal` is a repetition or has expired.
+    pub fn apply_proposal(
+        &mut self,
+        proposal: &Proposal,
+        records: &mut Vec<Record>,
+    ) -> Option<Result<Outcome, Rejection>> {
+        if proposal.id.expires_at_ms < self.clock_ms || !self.unexpired_ids.insert(proposal.id) {
+            return None;
+        }
+        let cluster = ClusterId(proposal.id.nonce);
+        let Operation::Command(command) = &proposal.operation else {
+            self.cluster = Some(cluster);
+            return Some(Ok(Outcome::Applied));
+        };
+        self.cluster.get_or_insert(cluster);
+        if let Command::Tick { elapsed_ms } = *command {
+            self.clock_ms += u64::from(elapsed_ms);
+            let oldest = ProposalId {
+                expires_at_ms: self.clock_ms,
+                nonce: 0,
+            };
+            self.unexpired_ids = self.unexpired_ids.split_off(&oldest);
+        }
+        Some(self.sequencer.apply_command(command, records))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_tick(state: &ReplicatedState) -> Proposal {
+        let operation = Operation::Command(Command::Tick { elapsed_ms: 1000 });
+        Proposal {
+            id: state.create_proposal_id(),
+            operation,
+        }
+    }
+
+    #[test]
+    fn repetition_has_no_effect_before_or_after_its_identifier_is_forgotten() {
+        let mut state = ReplicatedState::default();
+        let first = create_tick(&state);
+        assert!(state.apply_proposal(&first, &mut Vec::new()).is_some());
+        for _ in 0..100 {
+            state.apply_proposal(&create_tick(&state), &mut Vec::new());
+            assert_eq!(state.apply_proposal(&first, &mut Vec::new()), None);
+        }
+        assert_eq!(state.clock_ms, 101_000);
+        assert_eq!(state.unexpired_ids.len(), 20);
+        assert_eq!(state.cluster, Some(ClusterId(first.id.nonce)));
+    }
+}

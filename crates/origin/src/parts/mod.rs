@@ -1,0 +1,10 @@
+//! The bytes of parts: on this origin, on a quorum, and their repair and expiry.
+
+mod local;
+mod maintenance;
+mod quorum;
+mod repair;
+
+pub(crate) use local::{LocalParts, StagedPart, WriteBudget, WritePermit, is_disk_full};
+pub(crate) use maintenance::{collect_garbage, scrub_parts};
+pub(crate) use repair::{RepairQueue, repair_parts};

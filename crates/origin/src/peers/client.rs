@@ -1,0 +1,133 @@
+//! The requests that an origin sends to one peer.
+
+use std::{convert::Infallible, io, time::Duration};
+
+use axum::body::Body;
+use bytes::Bytes;
+use http::Method;
+use livetier_consensus::{Envelope, HEARTBEAT_INTERVAL};
+use livetier_node::NodeContext;
+use livetier_timeline::Checksum;
+use tokio::{
+    sync::broadcast::{self, error::RecvError},
+    time::{sleep, timeout},
+};
+
+use super::{MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH, connection::Connection};
+use crate::{
+    log::MAX_QUORUM_TIMEOUT,
+    parts::{StagedPart, WriteBudget, WritePermit},
+};
+
+/// Beyond this, the oldest unsent messages are dropped.
+const MESSAGE_QUEUE_LENGTH: usize = 512;
+const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Which connection and which disk queue a read uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+pub(crate) enum Urgency {
+    Live,
+    /// Repair and rewind.
+    Bulk,
+}
+
+/// Three connections keep heartbeats from queueing behind media, and live media behind repair.
+pub(crate) struct Peer {
+    pub name: String,
+    messages: broadcast::Sender<Bytes>,
+    control: Connection,
+    live: Connection,
+    bulk: Connection,
+    write_budget: WriteBudget,
+}
+
+impl Peer {
+    pub(super) fn new(name: String) -> Self {
+        Self {
+            name,
+            messages: broadcast::Sender::new(MESSAGE_QUEUE_LENGTH),
+            control: Connection::default(),
+            live: Connection::default(),
+            bulk: Connection::default(),
+            write_budget: WriteBudget::default(),
+        }
+    }
+
+    /// Queues a consensus message. It is dropped if the peer is not connected.
+    pub fn send_message(&self, envelope: &Envelope) {
+        let encoded = postcard::to_vec(envelope).expect("a message can be serialized");
+        let length = (encoded.len() as u32).to_be_bytes();
+        let _ = self.messages.send([&length, &encoded[..]].concat().into());
+    }
+
+    /// Waits until the peer is connected and has room for `part`.
+    pub async fn reserve_write(&self, part: &StagedPart) -> WritePermit {
+        self.live.wait_until_open().await;
+        self.write_budget.reserve_write(part).await
+    }
+
+    /// Returns when the peer has synced `part`.
+    pub async fn write_part(&self, part: StagedPart, _permit: WritePermit) -> io::Result<()> {
+        let path = format!(
+            "{PARTS_PATH}/{}?pinned_until_ms={}",
+            part.checksum, part.pinned_until_ms
+        );
+        let request = self
+            .live
+            .send_request(Method::PUT, &path, part.bytes.into());
+        timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
+    }
+
+    /// The caller must verify the bytes. A peer without them gives [`io::ErrorKind::NotFound`].
+    pub async fn fetch_part(&self, checksum: Checksum, urgency: Urgency) -> io::Result<Bytes> {
+        let connection = match urgency {
+            Urgency::Live => &self.live,
+            Urgency::Bulk => &self.bulk,
+        };
+        let path = format!("{PARTS_PATH}/{checksum}?urgency={urgency:?}");
+        timeout(
+            FETCH_TIMEOUT,
+            connection.send_request(Method::GET, &path, Body::empty()),
+        )
+        .await?
+    }
+
+    pub async fn fetch_snapshot(&self) -> io::Result<Bytes> {
+        self.bulk
+            .send_request(Method::GET, SNAPSHOT_PATH, Body::empty())
+            .await
+    }
+
+    pub(super) async fn maintain_connections(&self, context: &NodeContext) {
+        tokio::join!(
+            self.control.maintain(context, &self.name),
+            self.live.maintain(context, &self.name),
+            self.bulk.maintain(context, &self.name),
+            self.stream_messages(),
+        );
+    }
+
+    async fn stream_messages(&self) {
+        loop {
+            self.control.wait_until_open().await;
+            let frames = futures::stream::unfold(self.messages.subscribe(), receive_frame);
+            let _ = self
+                .control
+                .send_request(Method::POST, MESSAGES_PATH, Body::from_stream(frames))
+                .await;
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+}
+
+async fn receive_frame(
+    mut receiver: broadcast::Receiver<Bytes>,
+) -> Option<(Result<Bytes, Infallible>, broadcast::Receiver<Bytes>)> {
+    loop {
+        match receiver.recv().await {
+            Ok(frame) => return Some((Ok(frame), receiver)),
+            Err(RecvError::Lagged(_)) => {}
+            Err(RecvError::Closed) => return None,
+        }
+    }
+}

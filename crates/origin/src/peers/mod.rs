@@ -1,0 +1,68 @@
+//! The protocol between origins: HTTP/2 over mutual TLS. `docs/origin.md` lists its requests.
+
+mod client;
+mod connection;
+mod server;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+pub(crate) use client::{Peer, Urgency};
+use livetier_consensus::ReplicaId;
+use livetier_node::{NodeContext, Role};
+pub(crate) use server::serve_peers;
+
+use crate::Origin;
+
+const MESSAGES_PATH: &str = "/v1/messages";
+const SNAPSHOT_PATH: &str = "/v1/snapshot";
+const PARTS_PATH: &str = "/v1/parts";
+const STREAM_WINDOW_BYTES: u32 = 16 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+const MAX_FRAME_BYTES: u32 = 64 << 10;
+
+/// The three origins, ordered by name. The entry of this origin never connects.
+pub(crate) struct Peers {
+    pub local_id: ReplicaId,
+    origins: Vec<Peer>,
+}
+
+impl Peers {
+    pub fn new(context: &NodeContext) -> Result<Self> {
+        let config = context.config();
+        let mut names: Vec<_> = config
+            .nodes_with_role(Role::Origin)
+            .map(|node| &node.name)
+            .collect();
+        ensure!(
+            names.len() == 3,
+            "the configuration has {} origins, but must have 3",
+            names.len()
+        );
+        names.sort();
+        let index = names.iter().position(|&name| *name == context.node().name);
+        Ok(Self {
+            local_id: ReplicaId::ALL[index.context("this node is not an origin")?],
+            origins: names.into_iter().cloned().map(Peer::new).collect(),
+        })
+    }
+
+    pub fn get_peer(&self, id: ReplicaId) -> &Peer {
+        &self.origins[id.index()]
+    }
+
+    pub fn get_name(&self, id: ReplicaId) -> &str {
+        &self.get_peer(id).name
+    }
+}
+
+/// Keeps the connections to both peers open.
+pub(crate) async fn maintain_connections(origin: Arc<Origin>) {
+    let maintain = |id| {
+        origin
+            .peers
+            .get_peer(id)
+            .maintain_connections(&origin.context)
+    };
+    futures::future::join_all(origin.peers.local_id.peers().map(maintain)).await;
+}

@@ -1,0 +1,168 @@
+//! The replication listener. It admits only the other origins.
+
+use std::{io, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{DefaultBodyLimit, Path, Query, State},
+    routing::{get, post},
+};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use http::StatusCode;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use livetier_node::Role;
+use livetier_timeline::{Checksum, MAX_PART_BYTES};
+use serde::Deserialize;
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::{
+    codec::{FramedRead, LengthDelimitedCodec},
+    io::StreamReader,
+};
+
+use super::{
+    CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH,
+    STREAM_WINDOW_BYTES, Urgency,
+};
+use crate::{Origin, parts::is_disk_full};
+
+const MAX_STREAMS: u32 = 4096;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+type PeerResult<T> = Result<T, (StatusCode, String)>;
+
+#[derive(Deserialize)]
+struct WriteQuery {
+    pinned_until_ms: u64,
+}
+
+#[derive(Deserialize)]
+struct ReadQuery {
+    urgency: Urgency,
+}
+
+/// Serves the peers until the origin exits, so that it stays in the quorum while it drains.
+pub(crate) async fn serve_peers(origin: Arc<Origin>, listener: TcpListener) {
+    let router = Router::new()
+        .route(MESSAGES_PATH, post(receive_messages))
+        .route(SNAPSHOT_PATH, get(get_snapshot))
+        .route(
+            &format!("{PARTS_PATH}/{{checksum}}"),
+            get(get_part).put(put_part),
+        )
+        .layer(DefaultBodyLimit::max(MAX_PART_BYTES as usize))
+        .with_state(origin.clone());
+    loop {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                let connection = serve_connection(origin.clone(), socket, router.clone());
+                tokio::spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%address, %error, "a replication connection ended");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "accept failed on the replication listener");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    origin: Arc<Origin>,
+    socket: TcpStream,
+    router: Router,
+) -> anyhow::Result<()> {
+    let (stream, _) = origin
+        .context
+        .tls()
+        .accept_peer(socket, &[Role::Origin])
+        .await?;
+    let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEPALIVE_INTERVAL)
+        .max_concurrent_streams(MAX_STREAMS)
+        // After a pause, the socket holds many requests that were cancelled meanwhile.
+        .max_pending_accept_reset_streams(MAX_STREAMS as usize)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    Ok(connection.await?)
+}
+
+async fn receive_messages(State(origin): State<Arc<Origin>>, body: Body) {
+    let reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+    let mut frames = FramedRead::new(reader, LengthDelimitedCodec::new());
+    while let Some(Ok(frame)) = frames.next().await {
+        match postcard::from_bytes(&frame) {
+            Ok(envelope) => origin.log.deliver_message(envelope).await,
+            Err(error) => return tracing::warn!(%error, "a peer's message has an unknown format"),
+        }
+    }
+}
+
+async fn get_snapshot(State(origin): State<Arc<Origin>>) -> Vec<u8> {
+    origin
+        .run_blocking(|origin| origin.log.build_snapshot().encode())
+        .await
+}
+
+async fn get_part(
+    State(origin): State<Arc<Origin>>,
+    Path(checksum): Path<String>,
+    Query(query): Query<ReadQuery>,
+) -> PeerResult<Bytes> {
+    let bytes = origin
+        .read_local_part(parse_checksum(&checksum)?, query.urgency)
+        .await;
+    bytes.ok_or_else(|| {
+        (
+            StatusCode::NOT_FOUND,
+            format!("part {checksum} is not stored"),
+        )
+    })
+}
+
+async fn put_part(
+    State(origin): State<Arc<Origin>>,
+    Path(checksum): Path<String>,
+    Query(query): Query<WriteQuery>,
+    bytes: Bytes,
+) -> PeerResult<()> {
+    let part = origin.stage_part(bytes, query.pinned_until_ms).await;
+    if part.checksum != parse_checksum(&checksum)? {
+        return Err((
+            StatusCode::BAD_REQUEST,
+            format!("the body does not match checksum {checksum}"),
+        ));
+    }
+    let permit = origin.parts.write_budget.reserve_write(&part).await;
+    origin
+        .write_local_part(part, permit)
+        .await
+        .map_err(|error| {
+            let status = if is_disk_full(&error) {
+                StatusCode::INSUFFICIENT_STORAGE
+            } else {
+                StatusCode::INTERNAL_SERVER_ERROR
+            };
+            (status, error.to_string())
+        })
+}
+
+fn parse_checksum(text: &str) -> PeerResult<Checksum> {
+    text.parse().map_err(|_| {
+        (
+            StatusCode::BAD_REQUEST,
+            format!("{text:?} is not a checksum"),
+        )
+    })
+}

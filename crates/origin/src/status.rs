@@ -1,0 +1,140 @@
+//! What the admin listener shows and accepts: readiness, the status report and forced recovery.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Json, Router, extract::State, routing::post};
+use livetier_consensus::{Phase, ReplicaStatus};
+use livetier_node::status::{NodeStatus, ReplicationStatus};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::{Origin, log::Operation};
+
+/// A POST to this path of the admin listener makes a waiting origin recover without both peers.
+/// The reply is `{"forced": BOOLEAN}`, which is false if the origin was not waiting.
+pub const FORCE_RECOVERY_PATH: &str = "/v1/origin/force-recovery";
+
+const READINESS_INTERVAL: Duration = Duration::from_millis(50);
+/// An election is shorter than this, so it does not change readiness.
+const MAX_LEADERLESS_TIME: Duration = Duration::from_secs(1);
+
+pub(crate) fn register_reports(origin: &Arc<Origin>) {
+    let routes = Router::new().route(FORCE_RECOVERY_PATH, post(force_recovery));
+    origin
+        .context
+        .add_admin_routes(routes.with_state(origin.clone()));
+    let source = origin.clone();
+    origin
+        .context
+        .add_status_source(move |report| fill_report(&source, report));
+}
+
+/// An origin is ready when it is part of a quorum, and has caught up on the log and on the bytes.
+pub(crate) async fn update_readiness(origin: Arc<Origin>) {
+    let mut leader_seen_at = Instant::now();
+    loop {
+        let status = origin.log.get_status();
+        if status.leader.is_some() {
+            leader_seen_at = Instant::now();
+        }
+        origin.context.set_ready(
+            origin.repairs.is_refilled() && leader_seen_at.elapsed() < MAX_LEADERLESS_TIME,
+        );
+        origin
+            .metrics
+            .is_leader
+            .set((status.phase == Phase::Leader).into());
+        origin
+            .metrics
+            .has_leader
+            .set(status.leader.is_some().into());
+        origin
+            .metrics
+            .stored_bytes
+            .set(origin.parts.store.get_usage().disk_bytes as i64);
+        sleep(READINESS_INTERVAL).await;
+    }
+}
+
+async fn force_recovery(State(origin): State<Arc<Origin>>) -> Json<Value> {
+    let is_waiting = matches!(
+        origin.log.get_status().phase,
+        Phase::AwaitingPeers | Phase::MajorityLost
+    );
+    if is_waiting {
+        tracing::warn!("the operator forced recovery; acknowledged parts may be lost");
+        tokio::spawn(async move {
+            origin.log.force_recovery().await;
+            origin.log.commit_operation(Operation::RenewClusterId).await
+        });
+    }
+    Json(json!({ "forced": is_waiting }))
+}
+
+fn fill_report(origin: &Origin, report: &mut NodeStatus) {
+    let (status, metrics) = (origin.log.get_status(), &origin.metrics);
+    let state = origin.log.read_state();
+    let timeline = state.sequencer.timeline();
+    report.sequence = Some(timeline.sequence());
+    report.steering = json!(timeline.steering()).into();
+    report.streams = timeline
+        .streams()
+        .map(|stream| stream.name.to_string())
+        .collect();
+    drop(state);
+    report.requests = metrics.requests.get();
+    report.shed_requests = metrics.shed_uploads.get();
+    report.sent_bytes = metrics.sent_bytes.get();
+    report.replication = Some(ReplicationStatus {
+        state: format_phase(status.phase).into(),
+        leader: status.leader.map(|id| origin.peers.get_name(id).into()),
+        missing_parts: metrics.missing_parts.get() as u64,
+        repaired_parts: metrics.repaired_parts.get(),
+        stored_bytes: metrics.stored_bytes.get() as u64,
+    });
+    report.warnings.extend(list_warnings(origin, &status));
+}
+
+fn format_phase(phase: Phase) -> &'static str {
+    match phase {
+        Phase::AwaitingPeers => "awaiting_peers",
+        Phase::MajorityLost => "majority_lost",
+        Phase::CatchingUp => "catching_up",
+        Phase::Follower => "follower",
+        Phase::Candidate => "candidate",
+        Phase::Leader => "leader",
+    }
+}
+
+fn list_warnings(origin: &Origin, status: &ReplicaStatus) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for peer in origin.peers.local_id.peers() {
+        if !status.is_reachable[peer.index()] {
+            warnings.push(format!(
+                "Peer {} does not answer.",
+                origin.peers.get_name(peer)
+            ));
+        }
+    }
+    match status.phase {
+        Phase::AwaitingPeers => warnings.push(
+            "After a start, both peers must answer. If one is lost, see `livetier recover`.".into(),
+        ),
+        Phase::MajorityLost => {
+            warnings.push("Two origins have lost their data. See `livetier recover`.".into())
+        }
+        _ => {}
+    }
+    if status.has_disk_failed {
+        warnings.push("The replicated log cannot be written.".into());
+    }
+    if let Some(error) = &*origin.parts.write_error.lock() {
+        warnings.push(format!("Parts cannot be written: {error}."));
+    }
+    if let count @ 1.. = origin.metrics.lost_parts.get() {
+        warnings.push(format!(
+            "{count} committed parts have no copy on any origin."
+        ));
+    }
+    warnings
+}
