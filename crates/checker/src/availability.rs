@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{
     run::{Fault, FaultKind, Role, Run},
     selector::{PUBLISHER, Selector},
-    time::{Interval, IntervalSet, convert_to_microseconds, to_microseconds},
+    time::{Interval, IntervalSet, convert_to_microseconds},
 };
 
 /// The consequences of a run's faults.
@@ -238,9 +238,7 @@ impl<'a> Snapshot<'a> {
             .iter()
             .filter(|fault| left != right && fault.affects_link(left, right));
         faults
-            .map(|fault| {
-                (!fault.blocks_link(left, right)).then(|| to_microseconds(fault.fault.delay))
-            })
+            .map(|fault| (!fault.blocks_link(left, right)).then(|| fault.fault.delay_us()))
             .sum()
     }
 

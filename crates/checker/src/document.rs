@@ -1,6 +1,6 @@
 //! Reads TOML files so that every mistake is reported with its line and key.
 
-use std::{fs, path::Path};
+use std::{fs, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
@@ -57,6 +57,23 @@ pub fn require(
         key: key.into(),
         message: message.into(),
     })
+}
+
+/// Returns a [`KeyError`] for `key` if `value` is present and outside `range`.
+pub fn require_range(
+    key: impl Into<String>,
+    value: impl Into<Option<f64>>,
+    range: RangeInclusive<f64>,
+) -> Result<(), KeyError> {
+    let Some(value) = value.into() else {
+        return Ok(());
+    };
+    let message = format!(
+        "must be between {} and {}, not {value}",
+        range.start(),
+        range.end()
+    );
+    require(range.contains(&value), key, message)
 }
 
 fn describe_error(text: &str, offset: usize, key: &str, message: &str) -> anyhow::Error {

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::{
     gates::{Metric, MetricValues},
-    observation::{ResourceSample, Transfer, TransferOutcome},
+    observation::{Priority, ResourceSample, Transfer, TransferOutcome},
     predicates::{Context, find_worst_window, group_origin_fetches, measure_largest_trail},
     run::{FaultKind, Role},
     time::{Interval, IntervalSet, SECOND, convert_to_seconds},
@@ -327,7 +327,7 @@ fn measure_overload(context: &Context) -> Candidates {
         let response_us = transfer.first_byte_us.unwrap_or(transfer.end_us);
         longest_wait_us =
             longest_wait_us.max(response_us.saturating_sub(transfer.arrival_us.max(part.ack_us)));
-        let is_live = !transfer.is_rewind && !transfer.is_optional && part.ack_us < transfer.end_us;
+        let is_live = transfer.priority == Priority::Live && part.ack_us < transfer.end_us;
         shed_live_count += f64::from(is_live && transfer.is_refused());
         if transfer.outcome == TransferOutcome::Complete {
             goodput += to_megabits(transfer.byte_count) / convert_to_seconds(overload_us);

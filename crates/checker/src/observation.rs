@@ -34,10 +34,7 @@ pub struct Transfer {
     pub client: String,
     pub server: String,
     pub part: PartId,
-    /// Whether the request had rewind priority.
-    pub is_rewind: bool,
-    /// Whether the request allowed the server to decline a part that it would have to fetch.
-    pub is_optional: bool,
+    pub priority: Priority,
     /// When the connection was opened.
     pub connection_us: u64,
     pub arrival_us: u64,
@@ -60,6 +57,16 @@ pub struct PartId {
     /// The track's index in the stream's definition.
     pub track: usize,
     pub index: u64,
+}
+
+/// The priority that a fetch asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    #[default]
+    Live,
+    Join,
+    Rewind,
 }
 
 /// How a transfer ended.

@@ -2,12 +2,12 @@
 //!
 //! `livetier scenario` writes it. For a run across machines the operator writes it by hand.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    document::{Document, KeyError, require},
+    document::{Document, KeyError, require, require_range},
     gates::Gates,
     selector::Selector,
     time::{Interval, convert_to_microseconds},
@@ -31,8 +31,7 @@ pub struct Run {
     /// The scenario's seed.
     pub seed: Option<u64>,
     /// The largest difference between the clocks of two machines. It widens every time bound.
-    #[serde(with = "humantime_serde")]
-    pub clock_error: Duration,
+    pub clock_error_ms: f64,
     /// Whether gates are only measured, and the promises alone decide the verdict.
     pub promises_only: bool,
     /// Events that fail the run by themselves, such as a node's crash.
@@ -65,8 +64,8 @@ pub struct Node {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub addresses: Vec<String>,
     /// The configured one-way delay from the origins to the node.
-    #[serde(default, with = "humantime_serde")]
-    pub origin_delay: Duration,
+    #[serde(default)]
+    pub origin_delay_ms: f64,
 }
 
 /// A tier.
@@ -98,12 +97,7 @@ pub struct Fault {
     #[serde(default, skip_serializing_if = "Selector::is_empty")]
     pub peers: Selector,
     /// The one-way delay that a `delay` fault adds.
-    #[serde(
-        default,
-        with = "humantime_serde",
-        skip_serializing_if = "Duration::is_zero"
-    )]
-    pub delay: Duration,
+    pub delay_ms: Option<f64>,
     /// The limit of a `rate-cap` fault.
     pub mbit_per_s: Option<f64>,
     /// A remark for the report.
@@ -154,11 +148,7 @@ impl Document for Run {
             "version",
             format!("only version {RUN_VERSION} is supported"),
         )?;
-        require(
-            self.clock_error.as_secs() < 60,
-            "clock_error",
-            "must be under 60s",
-        )?;
+        require_range("clock_error_ms", self.clock_error_ms, 0.0..=60_000.0)?;
         let mut names = BTreeSet::new();
         for (index, node) in self.nodes.iter().enumerate() {
             let message = format!("{:?} is the name of an earlier node", node.name);
@@ -187,7 +177,7 @@ impl Document for Run {
                 format!("a {} fault needs it", fault.kind),
             )?;
             for (name, selector) in [("target", &fault.target), ("peers", &fault.peers)] {
-                if let Some(terms) = selector.find_unmatched(&self.nodes, &[]) {
+                if let Some(terms) = selector.find_unmatched(&self.nodes) {
                     require(false, key(name), format!("{terms:?} selects no node"))?;
                 }
             }
@@ -217,10 +207,15 @@ impl Fault {
             ready: None,
             target,
             peers: Selector::default(),
-            delay: Duration::ZERO,
+            delay_ms: None,
             mbit_per_s: None,
             detail: String::new(),
         }
+    }
+
+    /// Returns the one-way delay that the fault adds.
+    pub fn delay_us(&self) -> u64 {
+        convert_to_microseconds(self.delay_ms.unwrap_or(0.0) / 1e3)
     }
 
     /// Returns the time for which the fault was in force.

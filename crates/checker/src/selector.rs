@@ -66,21 +66,10 @@ impl Selector {
         names.chain(clients).map(str::to_owned).collect()
     }
 
-    /// Returns the first alternative that selects nothing once `ignored_terms` are left out.
-    pub fn find_unmatched(&self, nodes: &[Node], ignored_terms: &[&str]) -> Option<String> {
-        let is_any_of =
-            |term: &str, names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(term));
-        let is_unmatched = |terms: &Vec<&str>| {
-            if matches!(terms[..], [term] if is_any_of(term, &[VIEWERS, PUBLISHER])) {
-                return false;
-            }
-            let mut terms = terms.clone();
-            terms.retain(|term| !is_any_of(term.trim_start_matches('!'), ignored_terms));
-            !nodes.iter().any(|node| matches_terms(node, &terms))
-        };
-        self.split_alternatives()
-            .find(is_unmatched)
-            .map(|terms| terms.join(" "))
+    /// Returns the first alternative that selects nothing.
+    pub fn find_unmatched(&self, nodes: &[Node]) -> Option<String> {
+        let mut alternatives = self.split_alternatives().map(|terms| terms.join(" "));
+        alternatives.find(|text| Self::new(text).select_names(nodes).is_empty())
     }
 }
 
@@ -90,8 +79,7 @@ impl fmt::Display for Selector {
     }
 }
 
-/// Whether every one of `terms` holds for `node`.
-pub fn matches_terms(node: &Node, terms: &[&str]) -> bool {
+fn matches_terms(node: &Node, terms: &[&str]) -> bool {
     terms.iter().all(|term| match term.strip_prefix('!') {
         Some(term) => !matches_term(node, term),
         None => matches_term(node, term),

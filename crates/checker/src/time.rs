@@ -1,7 +1,5 @@
 //! Instants and intervals in Unix microseconds.
 
-use std::time::Duration;
-
 /// Microseconds in a millisecond.
 pub const MILLISECOND: u64 = 1_000;
 /// Microseconds in a second.
@@ -21,14 +19,9 @@ pub struct IntervalSet {
     intervals: Vec<Interval>,
 }
 
-/// Returns `duration` in microseconds, saturating far enough below the maximum to be added to.
-pub fn to_microseconds(duration: Duration) -> u64 {
-    duration.as_micros().min(1 << 56) as u64
-}
-
-/// Converts seconds to microseconds.
+/// Converts seconds to microseconds, saturating far enough below the maximum to be added to.
 pub fn convert_to_microseconds(seconds: f64) -> u64 {
-    (seconds * 1e6).round() as u64
+    ((seconds * 1e6).round() as u64).min(1 << 56)
 }
 
 /// Converts microseconds to seconds.

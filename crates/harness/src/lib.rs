@@ -1,1 +1,18 @@
-//! The `harness` component of livetier.
+//! Runs a cluster, a publisher and a fleet on one machine, injects faults from outside, and
+//! collects the evidence for the checker.
+
+mod audit;
+mod disk;
+mod faults;
+pub mod link;
+mod monitor;
+mod network;
+mod recorder;
+mod runner;
+pub mod scenario;
+mod testbed;
+mod workload;
+
+pub use audit::{AuditOptions, audit_publication};
+pub use recorder::Recorder;
+pub use runner::{RunOptions, run_scenario};

@@ -6,7 +6,7 @@ use super::{Context, Findings, GRACE_US};
 use crate::{
     publication::Track,
     selector::VIEWERS,
-    time::{Interval, IntervalSet, MILLISECOND, SECOND, convert_to_seconds, to_microseconds},
+    time::{Interval, IntervalSet, MILLISECOND, SECOND, convert_to_seconds},
 };
 
 const MAX_TRAIL_PARTS: usize = 3;
@@ -124,7 +124,7 @@ impl EdgeConditions {
                 + context.clock_error_us,
             path_delays: paths.injected_delays,
             viewer_delays: viewer_faults
-                .map(|fault| (fault.interval, to_microseconds(fault.fault.delay)))
+                .map(|fault| (fault.interval, fault.fault.delay_us()))
                 .collect(),
         }
     }

@@ -22,7 +22,9 @@ use crate::{
     publication::{Part, Track},
     run::{FaultKind, Node, Role},
     selector::VIEWERS,
-    time::{Interval, IntervalSet, MILLISECOND, SECOND, convert_to_seconds, to_microseconds},
+    time::{
+        Interval, IntervalSet, MILLISECOND, SECOND, convert_to_microseconds, convert_to_seconds,
+    },
 };
 
 /// The fair exception after an edge starts or resumes, a path returns or a burst ends.
@@ -105,7 +107,7 @@ impl<'a> Context<'a> {
         Self {
             evidence,
             availability: Availability::new(run, publication.compute_ladder_mbit_per_s()),
-            clock_error_us: to_microseconds(run.clock_error),
+            clock_error_us: convert_to_microseconds(run.clock_error_ms / 1e3),
             span: evidence.compute_span(),
             nodes,
             parts,
@@ -127,8 +129,9 @@ impl<'a> Context<'a> {
     }
 
     pub fn get_origin_delay_us(&self, key: &str) -> u64 {
-        self.find_node(key)
-            .map_or(0, |node| to_microseconds(node.origin_delay))
+        self.find_node(key).map_or(0, |node| {
+            convert_to_microseconds(node.origin_delay_ms / 1e3)
+        })
     }
 
     pub fn find_part(&self, id: &PartId) -> Option<&PublishedPart<'a>> {
@@ -146,7 +149,7 @@ impl<'a> Context<'a> {
         self.list_transfers_to(Role::Shield).filter(|transfer| {
             let part = self.find_part(&transfer.part);
             let exists = part.is_some_and(|part| part.ack_us < transfer.end_us);
-            transfer.is_refused() && !transfer.is_optional && exists
+            transfer.is_refused() && exists
         })
     }
 
@@ -233,9 +236,9 @@ impl<'a> Context<'a> {
             .first_byte_us
             .map(|us| format!(" from {} ms", to_ms(us)));
         format!(
-            "\n  {:.3} {client} to {server}: {} fetch of {part} -> {status}, {byte_count} bytes{}, {outcome:?} after {} ms",
+            "\n  {:.3} {client} to {server}: {:?} fetch of {part} -> {status}, {byte_count} bytes{}, {outcome:?} after {} ms",
             convert_to_seconds(transfer.arrival_us),
-            if transfer.is_rewind { "rewind" } else { "live" },
+            transfer.priority,
             first_byte.unwrap_or_default(),
             to_ms(transfer.end_us),
         )

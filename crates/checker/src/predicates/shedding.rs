@@ -6,7 +6,7 @@ use livetier_history::Predicate;
 
 use super::{Context, Findings, GRACE_US};
 use crate::{
-    observation::{Transfer, TransferOutcome},
+    observation::{Priority, Transfer, TransferOutcome},
     run::Role,
     time::{IntervalSet, MILLISECOND, SECOND},
 };
@@ -85,8 +85,10 @@ fn judge_transfer(
         ack_us + context.get_origin_delay_us(&transfer.server) + context.clock_error_us
             < transfer.end_us;
     match transfer.status {
-        _ if transfer.is_optional || !was_available => None,
+        _ if !was_available => None,
         Some(503) if !transfer.has_retry_after => Some("answered 503 without a valid Retry-After"),
+        // A path has at most two shields, so a shield need not relay its peer's request to a third.
+        Some(503) if context.has_role(&transfer.client, Role::Shield) => None,
         Some(503) => (has_path && !excuses.overload.overlaps(transfer.to_interval()))
             .then_some("refused a request, with a path and no scheduled overload"),
         Some(200..300) | None => (transfer.outcome == TransferOutcome::ServerReset)
@@ -99,12 +101,12 @@ fn judge_transfer(
 fn check_priorities(context: &Context, findings: &mut Findings) {
     let admitted_rewinds: BTreeSet<_> = context
         .list_transfers_to(Role::Shield)
-        .filter(|transfer| transfer.is_rewind && transfer.byte_count > 0)
+        .filter(|transfer| transfer.priority == Priority::Rewind && transfer.byte_count > 0)
         .map(|transfer| (&transfer.server, transfer.arrival_us))
         .collect();
     for transfer in context
         .list_shed_transfers()
-        .filter(|transfer| !transfer.is_rewind)
+        .filter(|transfer| transfer.priority == Priority::Live)
     {
         let (shield, time_us) = (&transfer.server, transfer.end_us);
         let has_admission = |start_us, end_us| {

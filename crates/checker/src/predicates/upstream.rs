@@ -60,7 +60,7 @@ pub fn group_origin_fetches<'a>(context: &Context<'a>) -> Vec<Vec<&'a Transfer>>
         let connected_us = transfer.connection_us + context.clock_error_us;
         let lifetime = restarts
             .iter()
-            .take_while(|restart| restart.end_us <= connected_us)
+            .take_while(|restart| restart.start_us <= connected_us)
             .count();
         groups
             .entry((&transfer.client, lifetime, &transfer.part))

@@ -160,12 +160,8 @@ fn build_shedding_chart(context: &Context) -> Chart {
         builder.add_count("edges: other failures", second, counts.errors as f64);
     }
     for transfer in context.list_shed_transfers() {
-        let name = if transfer.is_rewind {
-            "shields: rewind"
-        } else {
-            "shields: live"
-        };
-        builder.add_count(name, transfer.end_us / SECOND, 1.0);
+        let name = format!("shields: {:?}", transfer.priority).to_lowercase();
+        builder.add_count(&name, transfer.end_us / SECOND, 1.0);
     }
     builder.build_chart("Shed load", "requests per second")
 }

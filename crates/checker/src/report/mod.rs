@@ -148,7 +148,7 @@ impl Report {
             verdict: Status::Passed,
             start: convert_to_seconds(context.span.start_us),
             duration_s: convert_to_seconds(context.span.length_us()),
-            clock_error_ms: run.clock_error.as_secs_f64() * 1e3,
+            clock_error_ms: run.clock_error_ms,
             node_counts,
             failures: list_failures(&context, &measurements),
             notes: list_notes(&context),

@@ -34,7 +34,7 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
     let mut evidence = Evidence::read_directory(&arguments.directory, arguments.run.as_deref())?;
     evidence.run.promises_only |= arguments.promises_only;
     if let Some(milliseconds) = arguments.clock_error_ms {
-        evidence.run.clock_error = std::time::Duration::from_millis(milliseconds.into());
+        evidence.run.clock_error_ms = milliseconds.into();
     }
     let output_directory = arguments.output_dir.unwrap_or(arguments.directory);
     report_verdict(&evidence, &output_directory, arguments.json)

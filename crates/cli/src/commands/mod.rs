@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod audit;
 mod check;
 mod drain;
 mod fleet;
@@ -10,6 +11,7 @@ mod scenario;
 mod status;
 mod steer;
 mod token;
+mod tap;
 mod up;
 
 use anyhow::Result;
@@ -33,6 +35,8 @@ pub enum Command {
     Fleet(fleet::Arguments),
     Check(check::Arguments),
     Scenario(scenario::Arguments),
+    Tap(tap::Arguments),
+    Audit(audit::Arguments),
     Status(status::Arguments),
     Steer(steer::Arguments),
     Drain(drain::Arguments),
@@ -50,6 +54,8 @@ impl Command {
             Self::Fleet(arguments) => block_on(fleet::run(arguments)),
             Self::Check(arguments) => check::run(arguments),
             Self::Scenario(arguments) => block_on(scenario::run(arguments)),
+            Self::Tap(arguments) => block_on(tap::run(arguments)),
+            Self::Audit(arguments) => block_on(audit::run(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Steer(arguments) => block_on(steer::run(arguments)),
             Self::Drain(arguments) => block_on(drain::run(arguments)),

@@ -1,0 +1,131 @@
+//! Watches the processes from outside: crashes, resource usage, and stalls of the whole machine.
+
+use std::{
+    collections::HashMap,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use livetier_checker::{
+    observation::{Observation, ResourceSample},
+    run::{Fault, FaultKind, Node},
+    selector::Selector,
+};
+use livetier_synthetic::get_unix_time_us;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    disk::measure_disk_usage,
+    testbed::{Hold, Testbed, read_clock},
+};
+
+const CRASH_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A longer run is sampled less often than once a second.
+const MAX_SAMPLE_COUNT: f64 = 900.0;
+const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// A thread that only sleeps is woken this late only if the machine, not the product, stood still.
+const STALL_THRESHOLD: Duration = Duration::from_millis(100);
+
+/// The CPU time of one node across restarts.
+#[derive(Default)]
+struct CpuAccount {
+    pid: u32,
+    earlier_us: u64,
+    current_us: u64,
+}
+
+/// Reports crashes and samples resources until `finished` is cancelled. Blocks its thread.
+pub fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) {
+    let interval = Duration::from_secs_f64((testbed.duration_s / MAX_SAMPLE_COUNT).max(1.0));
+    let (mut accounts, mut next_sample) = (HashMap::new(), Instant::now());
+    while !finished.is_cancelled() {
+        testbed
+            .nodes
+            .iter()
+            .for_each(|node| detect_crash(testbed, node));
+        if Instant::now() >= next_sample {
+            next_sample += interval;
+            sample_resources(testbed, &mut accounts);
+        }
+        sleep(CRASH_POLL_INTERVAL);
+    }
+}
+
+/// Records each stall of the machine as a pause of all nodes. Blocks its thread.
+pub fn detect_host_stalls(testbed: &Testbed, finished: &CancellationToken) {
+    let mut previous = Instant::now();
+    while !finished.is_cancelled() {
+        sleep(STALL_PROBE_INTERVAL);
+        let elapsed = std::mem::replace(&mut previous, Instant::now()).elapsed();
+        if elapsed > STALL_THRESHOLD {
+            let end = read_clock();
+            testbed.record_fault(Fault {
+                end: Some(end),
+                detail: format!(
+                    "measured: the machine did not schedule an idle thread for {elapsed:.0?}"
+                ),
+                ..Fault::new(
+                    FaultKind::HostStall,
+                    Selector::new("nodes"),
+                    end - elapsed.as_secs_f64(),
+                )
+            });
+        }
+    }
+}
+
+fn detect_crash(testbed: &Testbed, Node { name, .. }: &Node) {
+    let get_exit_status = || testbed.cluster.process(name).ok()?.try_wait().ok()?;
+    // The second look excludes a restart between the first and the check of the holds.
+    let is_unexpected =
+        get_exit_status().is_some() && !testbed.has_hold(name, &[Hold::Stopped, Hold::MayExit]);
+    if let Some(status) = get_exit_status().filter(|_| is_unexpected) {
+        testbed.acquire_hold(name, Hold::Stopped);
+        testbed.record_failure(format!(
+            "{name} exited by itself with {status}; see logs/{name}.log."
+        ));
+        let start = read_clock() - CRASH_POLL_INTERVAL.as_secs_f64();
+        let crash = Fault::new(FaultKind::Kill, Selector::new(name), start);
+        testbed.record_fault(Fault {
+            detail: "crashed".into(),
+            ..crash
+        });
+    }
+}
+
+fn sample_resources(testbed: &Testbed, accounts: &mut HashMap<String, CpuAccount>) {
+    let clients: Vec<_> = testbed.clients.lock().keys().copied().collect();
+    let names = testbed
+        .nodes
+        .iter()
+        .map(|node| node.name.as_str())
+        .chain(clients);
+    let processes = names.filter_map(|name| Some((name, testbed.find_process(name).ok()?.pid())));
+    for (name, pid) in processes.chain([("harness", std::process::id())]) {
+        if let Some(mut sample) =
+            read_sample(name, pid, accounts.entry(name.to_owned()).or_default())
+        {
+            sample.disk_bytes = testbed
+                .find_data_directory(name)
+                .map_or(0, |path| measure_disk_usage(&path));
+            testbed.recorder.record(Observation::Resources(sample));
+        }
+    }
+}
+
+fn read_sample(name: &str, pid: u32, account: &mut CpuAccount) -> Option<ResourceSample> {
+    let process = procfs::process::Process::new(pid.try_into().ok()?).ok()?;
+    let stat = process.stat().ok()?;
+    if std::mem::replace(&mut account.pid, pid) != pid {
+        account.earlier_us += account.current_us;
+    }
+    account.current_us = (stat.utime + stat.stime) * 1_000_000 / procfs::ticks_per_second();
+    Some(ResourceSample {
+        name: name.to_owned(),
+        time_us: get_unix_time_us(),
+        cpu_us: account.earlier_us + account.current_us,
+        resident_bytes: stat.rss * procfs::page_size(),
+        descriptor_count: process.fd_count().ok()? as u64,
+        disk_bytes: 0,
+    })
+}

@@ -1,0 +1,254 @@
+//! The phases of a scenario: start, play under faults, audit.
+
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use livetier_checker::{
+    Evidence,
+    observation::Observation,
+    publication::Publication,
+    run::{RUN_FILE_NAME, Role},
+    selector::Selector,
+};
+use livetier_cluster::{Signal, write_config};
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::{task::spawn_blocking, time::timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    AuditOptions, audit_publication,
+    faults::{resolve_selector, run_schedule},
+    monitor::{detect_host_stalls, monitor_processes},
+    network::NamedLink,
+    scenario::Scenario,
+    testbed::{Testbed, read_clock},
+    workload::{Client, LEAD_S},
+};
+
+/// Marks a directory whose contents an earlier run wrote, and the next may replace.
+const MARKER_FILE_NAME: &str = ".livetier-scenario";
+const OUTPUT_NAMES: [&str; 5] = [
+    "evidence",
+    "logs",
+    RUN_FILE_NAME,
+    "report.json",
+    "report.html",
+];
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Where and how a scenario runs.
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// The `livetier` program of the publisher and the fleet.
+    pub program: PathBuf,
+    /// The `livetier` program of the nodes.
+    pub node_program: PathBuf,
+    /// Receives the evidence, the logs and `run.toml`.
+    pub output_directory: PathBuf,
+    /// The nodes' data and keys are in a temporary directory inside this one.
+    pub state_directory: PathBuf,
+    /// Divided evenly between the edges. Empty leaves them unpinned.
+    pub edge_cpus: Vec<usize>,
+    /// The fleet runs one thread for each. Empty leaves it unpinned.
+    pub fleet_cpus: Vec<usize>,
+    /// Whether the promises alone decide the verdict.
+    pub promises_only: bool,
+}
+
+/// Runs `scenario` and returns its evidence. Cancelling `interrupt` ends the run early, and fails it.
+pub async fn run_scenario(
+    scenario: &Scenario,
+    options: &RunOptions,
+    interrupt: CancellationToken,
+) -> Result<Evidence> {
+    prepare_output_directory(options)
+        .with_context(|| format!("output directory {}", options.output_directory.display()))?;
+    let state_directory = fs::create_dir_all(&options.state_directory)
+        .and_then(|()| {
+            tempfile::Builder::new()
+                .prefix("state-")
+                .tempdir_in(&options.state_directory)
+        })
+        .with_context(|| format!("state directory {}", options.state_directory.display()))?;
+    let testbed = Arc::new(Testbed::create(scenario, options, state_directory.path())?);
+    let result = tokio::select! {
+        result = run_phases(&testbed, scenario, options, &interrupt) => result,
+        result = testbed.recorder.flush_periodically() => result,
+    };
+    let run_path = options.output_directory.join(RUN_FILE_NAME);
+    let run = testbed.run.lock().clone();
+    fs::write(&run_path, toml::to_string(&run)?)?;
+    result?;
+    testbed.recorder.flush().await?;
+    drop(testbed);
+    Evidence::read_directory(&options.evidence_directory(), Some(&run_path))
+}
+
+impl RunOptions {
+    pub(crate) fn evidence_directory(&self) -> PathBuf {
+        self.output_directory.join("evidence")
+    }
+
+    pub(crate) fn build_log_path(&self, name: &str) -> PathBuf {
+        self.output_directory.join(format!("logs/{name}.log"))
+    }
+}
+
+async fn run_phases(
+    testbed: &Arc<Testbed>,
+    scenario: &Scenario,
+    options: &RunOptions,
+    interrupt: &CancellationToken,
+) -> Result<()> {
+    let start = interrupt.run_until_cancelled(start_cluster(testbed, scenario, options));
+    let publisher = start
+        .await
+        .context("interrupted before the players started")??;
+    play_under_faults(testbed, scenario, options, interrupt).await?;
+    let has_exited = publisher.process.try_wait()?.is_some();
+    if !publisher.process.terminate(STOP_TIMEOUT).await?.success() || has_exited {
+        testbed.record_failure(format!("{:#}", publisher.describe_exit()));
+    }
+    // The origins keep the proxies between them. The audit's traffic must pass no tap.
+    let origins = testbed.list_names(Role::Origin);
+    let is_tapped = |link: &mut NamedLink| !origins.contains(&link.client);
+    let links: Vec<_> = testbed
+        .network
+        .lock()
+        .links
+        .extract_if(.., is_tapped)
+        .collect();
+    join_all(links.into_iter().map(|link| link.link.stop())).await;
+    match interrupt
+        .run_until_cancelled(run_audit(testbed, scenario, options))
+        .await
+    {
+        Some(Ok(())) => {}
+        Some(Err(error)) => testbed.record_failure(format!("The audit could not run: {error:#}")),
+        None => testbed.record_failure("The run was interrupted.".into()),
+    }
+    Ok(())
+}
+
+async fn start_cluster(
+    testbed: &Testbed,
+    scenario: &Scenario,
+    options: &RunOptions,
+) -> Result<Client> {
+    tracing::info!("starting {} nodes", testbed.nodes.len());
+    testbed.cluster.start_all(START_TIMEOUT).await?;
+    for (name, disk) in &testbed.disks {
+        disk.check_loaded(testbed.cluster.process(name)?.pid())?;
+    }
+    tracing::info!("publishing {} s of history", scenario.stream.prefill_s);
+    let prefill_timeout = START_TIMEOUT + Duration::from_secs_f64(scenario.stream.prefill_s);
+    let publisher = timeout(
+        prefill_timeout,
+        Client::start_publisher(testbed, scenario, options),
+    );
+    publisher
+        .await
+        .with_context(|| format!("the publisher is not live after {prefill_timeout:?}"))?
+}
+
+async fn play_under_faults(
+    testbed: &Arc<Testbed>,
+    scenario: &Scenario,
+    options: &RunOptions,
+    interrupt: &CancellationToken,
+) -> Result<()> {
+    let start = *testbed.start.get_or_init(|| read_clock() + LEAD_S);
+    let fleet = Client::start_fleet(testbed, scenario, options, start)?;
+    tracing::info!(
+        "playing for {} s; progress is in {}",
+        scenario.duration_s,
+        options.build_log_path("fleet").display()
+    );
+    let finished = CancellationToken::new();
+    let spawn_monitor = |monitor: fn(&Testbed, &CancellationToken)| {
+        let (testbed, finished) = (testbed.clone(), finished.clone());
+        spawn_blocking(move || monitor(&testbed, &finished))
+    };
+    let monitors = [monitor_processes, detect_host_stalls].map(spawn_monitor);
+    let wait_for_fleet = async {
+        let _guard = finished.drop_guard_ref();
+        if interrupt
+            .run_until_cancelled(fleet.process.wait())
+            .await
+            .is_none()
+        {
+            fleet.process.send_signal(Signal::TERM)?;
+        }
+        fleet.process.wait().await
+    };
+    let faults = interrupt.run_until_cancelled(run_schedule(testbed, scenario, start, &finished));
+    let (status, _) = tokio::join!(wait_for_fleet, faults);
+    try_join_all(monitors).await?;
+    // Status 1 is the fleet's own verdict, which knows nothing of the faults.
+    match status?.code() {
+        Some(0 | 1) => Ok(()),
+        _ => Err(fleet.describe_exit()),
+    }
+}
+
+/// Kills the leading origin and every cache, and reads the window back through one new shield and
+/// one new edge.
+async fn run_audit(testbed: &Testbed, scenario: &Scenario, options: &RunOptions) -> Result<()> {
+    tracing::info!("auditing the acknowledged parts");
+    let cluster = &testbed.cluster;
+    let mut rng = StdRng::seed_from_u64(scenario.seed.into());
+    let names = resolve_selector(
+        testbed,
+        &Selector::new("edges, shields, leader"),
+        1,
+        &[],
+        &mut rng,
+    )
+    .await;
+    try_join_all(names.iter().map(|name| cluster.kill_node(name))).await?;
+    let [shield, edge] = [Role::Shield, Role::Edge].map(|role| testbed.list_names(role).remove(0));
+    for name in [&shield, &edge] {
+        fs::remove_dir_all(testbed.find_data_directory(name)?)?;
+        write_config(
+            &cluster.directory().join(format!("{name}.node.toml")),
+            cluster.config(),
+        )?;
+        cluster.start_node(name)?;
+        cluster.wait_until_ready(name, START_TIMEOUT).await?;
+    }
+    let edge_url = cluster
+        .config()
+        .find_node(&edge)?
+        .https_url()
+        .unwrap_or_default()
+        .parse()?;
+    let audit_options = AuditOptions {
+        edge_url,
+        max_parts: scenario.audit_parts,
+    };
+    let publication = Publication::read_directory(&options.evidence_directory())?;
+    let audit = audit_publication(cluster.client(), &publication, &audit_options).await?;
+    testbed.recorder.record(Observation::Audit(audit));
+    Ok(())
+}
+
+/// Removes the output of an earlier run, which would otherwise be merged with the new evidence.
+fn prepare_output_directory(options: &RunOptions) -> Result<()> {
+    let marker_path = options.output_directory.join(MARKER_FILE_NAME);
+    for name in OUTPUT_NAMES {
+        let path = options.output_directory.join(name);
+        ensure!(
+            !path.exists() || marker_path.exists(),
+            "it has a {name:?} that no scenario wrote"
+        );
+        if path.is_dir() {
+            fs::remove_dir_all(path)?;
+        } else if path.exists() {
+            fs::remove_file(path)?;
+        }
+    }
+    fs::create_dir_all(&options.output_directory)?;
+    Ok(fs::write(marker_path, "")?)
+}
