@@ -1,4 +1,4 @@
-// The player page. Query parameters: stream, token, dvr and steering.
+// The player page. Query parameters: stream, token, dvr, steering and embed.
 
 import { createPathwayLoader, Pathways } from "./pathway-loader.js";
 
@@ -14,6 +14,7 @@ const streamName = parameters.get("stream") ?? "demo";
 const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 let stallCount = 0;
 
+document.body.classList.toggle("embed", isEnabled("embed"));
 showText("stream", streamName);
 video.addEventListener("playing", () => showText("message", ""));
 video.addEventListener("waiting", () => {

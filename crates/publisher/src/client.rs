@@ -83,7 +83,7 @@ pub(crate) struct Reply {
 struct SharedState {
     http: reqwest::Client,
     origins: Vec<String>,
-    token: String,
+    token: Mutex<String>,
     history: Mutex<OriginHistory>,
     cancellation: CancellationToken,
     attempts: TaskTracker,
@@ -112,11 +112,16 @@ impl IngestClient {
                 .iter()
                 .map(|url| url.trim_end_matches('/').into())
                 .collect(),
-            token,
+            token: Mutex::new(token),
             history: Mutex::new(OriginHistory::new()),
             cancellation: Default::default(),
             attempts: Default::default(),
         })))
+    }
+
+    /// Replaces the ingest token for later attempts.
+    pub fn set_token(&self, token: String) {
+        *self.0.token.lock() = token;
     }
 
     /// Creates the stream, unless it exists with the same definition.
@@ -299,7 +304,7 @@ impl IngestClient {
             .0
             .http
             .request(request.method.clone(), url)
-            .bearer_auth(&self.0.token);
+            .bearer_auth(self.0.token.lock());
         if !request.body.is_empty() {
             let body = request.create_body(attempt.last_byte_us.clone());
             builder = builder

@@ -36,7 +36,7 @@ async fn run_role(context: NodeContext) -> Result<()> {
 
         Role::Edge => wait_for_shutdown(context).await,
 
-        Role::Gateway => wait_for_shutdown(context).await,
+        Role::Gateway => livetier_gateway::run(context).await,
     }
 }
 

@@ -1,0 +1,129 @@
+//! Derives a new stream's definition from its spooled parts, and checks parts against an existing one.
+
+use anyhow::{Context, ensure};
+use livetier_cmaf::InitSection;
+use livetier_publisher::{
+    api::{StreamDefinition, StreamStatus},
+    derive::{TrackSample, derive_definition},
+};
+
+use crate::{
+    segmenter::PartInfo,
+    session::SegmentDurations,
+    stream::{StreamState, get_time_us},
+};
+
+/// A definition cannot change, so it is derived only when no track has appeared for this long.
+const TRACK_DISCOVERY_US: i64 = 1_000_000;
+/// After this time without input, a track's first part or first segment is no longer awaited.
+const INPUT_TIMEOUT_US: i64 = 5_000_000;
+const MAX_SAMPLED_PARTS: usize = 2000;
+
+/// Returns the definition for the parts of `period`, or `None` if more input is needed first. Each
+/// queue must start with a part 0.
+pub(crate) fn derive_from_spool(
+    state: &StreamState,
+    period: u64,
+    window_s: u32,
+) -> Option<StreamDefinition> {
+    let (mut tracks, now_us) = (Vec::new(), get_time_us());
+    for (name, updated_at_us) in state.segmenter.list_tracks() {
+        let is_active = now_us - updated_at_us < INPUT_TIMEOUT_US;
+        let queue = state
+            .spool
+            .list_queues()
+            .find(|queue| queue[0].info().track == name);
+        let parts = queue
+            .into_iter()
+            .flatten()
+            .take(MAX_SAMPLED_PARTS)
+            .take_while(|part| part.info().period == period);
+        let Some(first) = parts.clone().next().map(|part| part.info()) else {
+            if is_active && queue.is_none() && get_spool_age_us(state) < 2 * INPUT_TIMEOUT_US {
+                return None;
+            }
+            continue;
+        };
+        let first_segment = parts
+            .clone()
+            .take_while(|part| part.info().segment == first.segment);
+        let is_complete = queue.is_some_and(|queue| queue.len() > first_segment.clone().count());
+        if (is_active && !is_complete) || now_us - first.received_at_us < TRACK_DISCOVERY_US {
+            return None;
+        }
+        let init = InitSection::parse(first.init.as_ref()?).ok()?;
+        let sort_key = (!init.is_video(), name.len(), name);
+        let mut sample = TrackSample::new(name, init);
+        parts.for_each(|part| {
+            sample.add_fragment(
+                part.header.length,
+                part.info().duration_us,
+                part.info().sample_count,
+            )
+        });
+        tracks.push((
+            sort_key,
+            first_segment
+                .map(|part| part.info().duration_us)
+                .sum::<i64>(),
+            sample,
+        ));
+    }
+    tracks.sort_by_key(|(sort_key, ..)| *sort_key);
+    let segment_duration_us = match *tracks.first()? {
+        // Audio segments vary by a frame around the duration that the encoder aims for.
+        ((true, ..), duration_us, _) => (duration_us + 50_000) / 100_000 * 100_000,
+        (_, duration_us, _) => duration_us,
+    };
+    let samples: Vec<_> = tracks.into_iter().map(|(.., sample)| sample).collect();
+    Some(derive_definition(&samples, segment_duration_us, window_s))
+}
+
+pub(crate) fn get_durations(status: &StreamStatus) -> SegmentDurations {
+    let target_us = i64::from(status.definition.target_duration_s) * 1_000_000;
+    let nominal_us = status
+        .definition
+        .segment_duration_us
+        .map_or(target_us, i64::from);
+    SegmentDurations {
+        nominal_us: nominal_us.max(1),
+        target_us,
+    }
+}
+
+/// Checks that the existing stream can take `part`. Profile, level and resolution may change.
+pub(crate) fn check_part(status: &StreamStatus, part: &PartInfo) -> anyhow::Result<()> {
+    const REMEDY: &str = "delete the stream or use another name";
+    ensure!(!status.ended, "the stream has ended; {REMEDY}");
+    let name = &part.track;
+    let track = status
+        .definition
+        .tracks
+        .iter()
+        .find(|track| track.definition.name == *name);
+    let track = track.with_context(|| {
+        format!("track {name:?} was not among the stream's first tracks; {REMEDY}")
+    })?;
+    if let Some(init) = &part.init {
+        let (found, expected) = (InitSection::parse(init)?.codecs, &track.definition.codecs);
+        ensure!(
+            found.split('.').next() == expected.split('.').next(),
+            "track {name:?} has codec {found}, but the stream has {expected}; {REMEDY}"
+        );
+    }
+    let (duration_us, target_us) = (part.duration_us, status.definition.part_target_us());
+    ensure!(
+        duration_us <= target_us * 5 / 4,
+        "a fragment of track {name:?} lasts {duration_us} µs, but the stream's part target is {target_us} µs"
+    );
+    Ok(())
+}
+
+fn get_spool_age_us(state: &StreamState) -> i64 {
+    state
+        .spool
+        .list_heads()
+        .map(|part| get_time_us() - part.info().received_at_us)
+        .max()
+        .unwrap_or(0)
+}

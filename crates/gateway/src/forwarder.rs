@@ -1,0 +1,335 @@
+//! Uploads a stream's spooled parts: in order within a track, and all tracks concurrently.
+
+use std::{collections::HashMap, io, sync::Arc};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use livetier_publisher::{
+    IngestError,
+    api::{ConflictReason, PartUpload, StreamStatus},
+};
+use tokio::time::Instant;
+
+use crate::{
+    acquisition::{Acquisition, POLL_INTERVAL, PeriodMapping, fetch_status},
+    definition,
+    health::FailureReason,
+    segmenter::PartInfo,
+    spool::SpooledPart,
+    stream::{Stream, get_time_us},
+};
+
+/// A track that has begun a later period while the others continue this one for so long has
+/// restarted alone.
+const MAX_PERIOD_OVERLAP_US: i64 = 10_000_000;
+/// A track has no more parts in a period once its next one is overdue by this much.
+const TRACK_IDLE_MARGIN_US: i64 = 600_000;
+
+/// Publishes one period after another. `stored` is the period that was open before a restart.
+pub(crate) async fn forward_stream(stream: Arc<Stream>, stored: Option<PeriodMapping>) {
+    let mut acquisition = Acquisition::default();
+    let mut resumed = stored.zip(fetch_status(&stream).await);
+    loop {
+        let (mapping, status) = match resumed.take() {
+            Some((mapping, status)) if status.writer.as_ref() == Some(&mapping.writer) => {
+                (mapping, status)
+            }
+            _ => acquisition.acquire_period(&stream).await,
+        };
+        let mut forwarder = PeriodForwarder {
+            stream: &stream,
+            mapping,
+            status,
+            tracks: HashMap::new(),
+            newest_arrival_us: None,
+            end_date_us: 0,
+        };
+        let end = forwarder.forward_parts().await;
+        acquisition.min_period = forwarder.mapping.period + u64::from(end == PeriodEnd::Complete);
+        acquisition.end_date_us = acquisition.end_date_us.max(forwarder.end_date_us);
+        if end == PeriodEnd::Superseded {
+            acquisition.enter_standby(&stream);
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PeriodEnd {
+    /// Every track has finished the period, and a later one waits.
+    Complete,
+    /// A part could not be published, so the period's remainder needs a discontinuity.
+    Interrupted,
+    /// Another writer has taken over.
+    Superseded,
+}
+
+struct PeriodForwarder<'a> {
+    stream: &'a Stream,
+    mapping: PeriodMapping,
+    status: StreamStatus,
+    tracks: HashMap<String, TrackProgress>,
+    /// The latest arrival time and end date among the acknowledged parts.
+    newest_arrival_us: Option<i64>,
+    end_date_us: i64,
+}
+
+#[derive(Default)]
+struct TrackProgress {
+    is_uploading: bool,
+    retry_time: Option<Instant>,
+    /// The track has missed segments, and waits until the origin has padded it with gaps.
+    is_rejoining: bool,
+    sent_init: Option<Bytes>,
+    /// The rest of this segment is discarded.
+    skipped_segment: Option<i64>,
+    /// Media time that earlier parts could not declare because of the part target.
+    excess_us: i64,
+}
+
+enum UploadError {
+    Spool(io::Error),
+    Origin(IngestError),
+}
+
+impl<'a> PeriodForwarder<'a> {
+    async fn forward_parts(&mut self) -> PeriodEnd {
+        let mut uploads = FuturesUnordered::new();
+        let mut end = None;
+        loop {
+            let changed = self.stream.changed.notified();
+            end = end.or_else(|| self.discard_unusable_parts());
+            match end {
+                Some(end) if uploads.is_empty() => return end,
+                Some(_) => {}
+                None if uploads.is_empty() && self.is_complete() => return PeriodEnd::Complete,
+                None => {
+                    let heads: Vec<_> = self
+                        .stream
+                        .state
+                        .lock()
+                        .spool
+                        .list_heads()
+                        .cloned()
+                        .collect();
+                    uploads.extend(heads.into_iter().filter_map(|part| self.start_upload(part)));
+                }
+            }
+            let has_parts = self.stream.state.lock().spool.count_parts() > 0;
+            tokio::select! {
+                Some((part, result)) = uploads.next() => end = self.finish_upload(part.info(), result).or(end),
+                () = changed => {}
+                () = tokio::time::sleep(POLL_INTERVAL), if has_parts => {}
+            }
+        }
+    }
+
+    fn discard_unusable_parts(&mut self) -> Option<PeriodEnd> {
+        let mut end = None;
+        self.stream.discard_parts(|part| {
+            if part.period > self.mapping.period {
+                return self.has_restarted_alone(part);
+            }
+            if self.is_skipped(part) {
+                return true;
+            }
+            let Err(error) = definition::check_part(&self.status, part) else {
+                return false;
+            };
+            self.stream
+                .report_failure(FailureReason::Incompatible, error);
+            let track = self.tracks.entry(part.track.clone()).or_default();
+            track.skipped_segment = Some(part.segment);
+            end = end.or(track.sent_init.is_some().then_some(PeriodEnd::Interrupted));
+            true
+        });
+        end
+    }
+
+    fn is_skipped(&self, part: &PartInfo) -> bool {
+        (part.period, part.segment) < (self.mapping.period, self.mapping.first_segment)
+            || self
+                .tracks
+                .get(&part.track)
+                .is_some_and(|track| track.skipped_segment == Some(part.segment))
+    }
+
+    fn has_restarted_alone(&self, part: &PartInfo) -> bool {
+        let is_alone = self
+            .newest_arrival_us
+            .is_some_and(|time_us| time_us - part.received_at_us > MAX_PERIOD_OVERLAP_US);
+        if is_alone {
+            let message = format!(
+                "the timestamps of track {:?} do not match those of the other tracks; restart all tracks together",
+                part.track
+            );
+            self.stream
+                .report_failure(FailureReason::Incompatible, message);
+        }
+        is_alone
+    }
+
+    fn is_complete(&self) -> bool {
+        let state = self.stream.state.lock();
+        let heads = state.spool.list_heads().map(|part| part.info());
+        let idle_before_us =
+            get_time_us() - self.status.definition.part_target_us() - TRACK_IDLE_MARGIN_US;
+        let has_finished = |(name, updated_at_us): (&str, i64)| match heads
+            .clone()
+            .find(|part| part.track == name)
+        {
+            Some(part) => {
+                part.period > self.mapping.period
+                    || self
+                        .tracks
+                        .get(name)
+                        .is_some_and(|track| track.is_rejoining)
+            }
+            None => updated_at_us < idle_before_us,
+        };
+        heads.clone().any(|part| part.period > self.mapping.period)
+            && state.segmenter.list_tracks().all(has_finished)
+    }
+
+    fn start_upload(
+        &mut self,
+        part: Arc<SpooledPart>,
+    ) -> Option<impl Future<Output = (Arc<SpooledPart>, Result<(), UploadError>)> + use<'a>> {
+        let (info, stream) = (part.info(), self.stream);
+        // The part may have arrived after `discard_unusable_parts`.
+        if info.period != self.mapping.period
+            || self.is_skipped(info)
+            || definition::check_part(&self.status, info).is_err()
+        {
+            return None;
+        }
+        let track = self.tracks.entry(info.track.clone()).or_default();
+        if track.is_uploading || track.retry_time.is_some_and(|time| time > Instant::now()) {
+            return None;
+        }
+        track.is_uploading = true;
+        let init = info.init.clone().filter(|_| info.init != track.sent_init);
+        let segment_offset = info.segment.abs_diff(self.mapping.first_segment);
+        let upload = PartUpload {
+            stream: stream.name.clone(),
+            track: info.track.clone(),
+            msn: self.mapping.first_msn.saturating_add(segment_offset),
+            part: info.part,
+            duration_us: (info.duration_us + track.excess_us)
+                .min(self.status.definition.part_target_us()) as u32,
+            independent: info.independent,
+            writer: Some(self.mapping.writer.clone()),
+            date_us: (segment_offset == 0 && info.part == 0).then_some(self.mapping.date_us),
+            decode_time_us: Some(info.start_us.max(0) as u64),
+            ..PartUpload::default()
+        };
+        Some(async move {
+            let result = upload_part(stream, &part, init, upload).await;
+            (part, result)
+        })
+    }
+
+    fn finish_upload(
+        &mut self,
+        part: &PartInfo,
+        result: Result<(), UploadError>,
+    ) -> Option<PeriodEnd> {
+        let track = self.tracks.entry(part.track.clone()).or_default();
+        (track.is_uploading, track.is_rejoining) = (false, false);
+        let error = match result {
+            Ok(()) => return self.handle_acknowledgement(part),
+            Err(UploadError::Origin(error)) => error,
+            Err(UploadError::Spool(error)) => {
+                self.stream.report_failure(
+                    FailureReason::Storage,
+                    format!("cannot read a spooled part: {error}"),
+                );
+                self.stream.discard_parts(|head| head == part);
+                return Some(PeriodEnd::Interrupted);
+            }
+        };
+        let conflict = match error {
+            IngestError::Conflict { reason, .. } => Some(reason),
+            _ => None,
+        };
+        match conflict {
+            Some(ConflictReason::OtherWriter | ConflictReason::OtherValue) => {
+                return Some(PeriodEnd::Superseded);
+            }
+            Some(ConflictReason::PositionAhead) if part.part == 0 => {
+                (track.is_rejoining, track.retry_time) =
+                    (true, Some(Instant::now() + POLL_INTERVAL));
+                return None;
+            }
+            _ => self
+                .stream
+                .services
+                .report_origin_error(&self.stream.name, &error),
+        }
+        if matches!(conflict, Some(ConflictReason::PositionPassed)) {
+            track.skipped_segment = Some(part.segment);
+        } else if matches!(
+            error,
+            IngestError::Unavailable(_) | IngestError::Rejected { status: 401, .. }
+        ) {
+            track.retry_time = Some(Instant::now() + POLL_INTERVAL);
+        } else {
+            self.stream.discard_parts(|head| head == part);
+            return Some(PeriodEnd::Interrupted);
+        }
+        None
+    }
+
+    fn handle_acknowledgement(&mut self, part: &PartInfo) -> Option<PeriodEnd> {
+        self.stream
+            .state
+            .lock()
+            .spool
+            .remove_while(|head| head == part);
+        self.stream
+            .services
+            .health
+            .report_acknowledgement(&self.stream.name);
+        self.newest_arrival_us = self.newest_arrival_us.max(Some(part.received_at_us));
+        let end_date_us =
+            self.mapping.date_us + part.start_us + part.duration_us - self.mapping.start_us;
+        self.end_date_us = self.end_date_us.max(end_date_us);
+
+        let (track, target_us) = (
+            self.tracks.get_mut(&part.track)?,
+            self.status.definition.part_target_us(),
+        );
+        track.sent_init = part.init.clone().or(track.sent_init.take());
+        track.excess_us = (track.excess_us + part.duration_us - target_us).max(0);
+        if track.excess_us <= target_us {
+            return None;
+        }
+        let message = format!(
+            "the fragments of track {:?} keep exceeding the stream's part target of {target_us} µs",
+            part.track
+        );
+        self.stream
+            .report_failure(FailureReason::Incompatible, message);
+        Some(PeriodEnd::Interrupted)
+    }
+}
+
+async fn upload_part(
+    stream: &Stream,
+    part: &SpooledPart,
+    init: Option<Bytes>,
+    mut upload: PartUpload,
+) -> Result<(), UploadError> {
+    let client = &stream.services.client;
+    upload.bytes = part.read_bytes().await.map_err(UploadError::Spool)?;
+    if let Some(init) = init {
+        client
+            .put_init(&stream.name, &upload.track, upload.writer.as_deref(), init)
+            .await
+            .map_err(UploadError::Origin)?;
+    }
+    client
+        .put_part(&upload)
+        .await
+        .map(drop)
+        .map_err(UploadError::Origin)
+}

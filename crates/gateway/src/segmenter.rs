@@ -1,0 +1,450 @@
+//! Assigns each fragment a period, a segment number and a part number. No I/O.
+//!
+//! Numbers come from timestamps, never from URLs. Video tracks set the segment boundaries, and
+//! audio tracks cut at the nearest fragment, so one number means one media time in all tracks. A
+//! period is media without a hole or a restart; periods are separated by one discontinuity.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use livetier_cmaf::{Fragment, InitSection};
+use livetier_publisher::derive::compute_target_duration_s;
+use livetier_synthetic::compute_hash;
+use serde::{Deserialize, Serialize};
+
+use crate::session::{Anchor, DEFAULT_SEGMENT_DURATION_US, SegmentDurations, Session, Timing};
+
+const MIN_SEGMENT_DURATION_US: i64 = 400_000;
+const MAX_TARGET_DURATION_US: i64 = 30_000_000;
+/// A smaller jump of the timestamps is absorbed into the next part's duration.
+const TIMESTAMP_TOLERANCE_US: i64 = 50_000;
+/// Tracks that start within this time of each other belong to the same encoder run.
+const JOIN_WINDOW_US: i64 = 5_000_000;
+const RECENT_FRAGMENT_COUNT: usize = 128;
+/// Limits on the audio that waits for the first video segment to end.
+const MAX_HELD_FRAGMENTS: usize = 100;
+const MAX_HELD_BYTES: usize = 1 << 20;
+
+/// The position and properties of one part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartInfo {
+    pub track: String,
+    pub period: u64,
+    /// Comparable only within the period.
+    pub segment: i64,
+    pub part: u32,
+    pub start_us: i64,
+    pub duration_us: i64,
+    pub sample_count: u64,
+    pub independent: bool,
+    /// Microseconds since the Unix epoch.
+    pub received_at_us: i64,
+    /// The initialization section, in part 0 only.
+    pub init: Option<Bytes>,
+}
+
+/// The state of one stream's tracks.
+#[derive(Debug, Default)]
+pub(crate) struct Segmenter {
+    tracks: BTreeMap<String, Track>,
+    timing: Timing,
+}
+
+#[derive(Debug)]
+struct Track {
+    name: String,
+    init: InitSection,
+    init_state: InitState,
+    cursor: Option<Cursor>,
+    /// The encoder starts each segment with an `styp` box.
+    has_segment_marks: bool,
+    /// The time range and hash of the latest fragments, oldest first.
+    recent_fragments: VecDeque<(std::ops::Range<i64>, u64)>,
+    held_fragments: Vec<(Fragment, i64)>,
+    updated_at_us: i64,
+}
+
+/// What has happened to the initialization section since the track's last part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum InitState {
+    Unchanged,
+    Resent,
+    Changed,
+}
+
+/// The position of a track's last part.
+#[derive(Clone, Copy, Debug)]
+struct Cursor {
+    session: u64,
+    period: u64,
+    segment: i64,
+    part: u32,
+    session_start_us: i64,
+    segment_start_us: i64,
+    end_us: i64,
+}
+
+impl Segmenter {
+    pub fn new(next_period: u64) -> Self {
+        Self {
+            tracks: BTreeMap::new(),
+            timing: Timing::new(next_period),
+        }
+    }
+
+    /// Sets the durations of the stream on the origins. `None` if it does not exist there.
+    pub fn set_durations(&mut self, durations: Option<SegmentDurations>) {
+        self.timing.set_durations(durations);
+    }
+
+    pub fn get_init(&self, track: &str) -> Option<&InitSection> {
+        Some(&self.tracks.get(track)?.init)
+    }
+
+    /// Yields each track's name and the time of its latest usable input.
+    pub fn list_tracks(&self) -> impl Iterator<Item = (&str, i64)> {
+        self.tracks
+            .values()
+            .map(|track| (&*track.name, track.updated_at_us))
+    }
+
+    pub fn remove_track(&mut self, track: &str) {
+        self.tracks.remove(track);
+    }
+
+    pub fn handle_init(&mut self, name: &str, init: InitSection, now_us: i64) {
+        let track = self.tracks.entry(name.into()).or_insert_with(|| Track {
+            name: name.into(),
+            init: init.clone(),
+            init_state: InitState::Unchanged,
+            cursor: None,
+            has_segment_marks: false,
+            recent_fragments: VecDeque::new(),
+            held_fragments: Vec::new(),
+            updated_at_us: now_us,
+        });
+        let state = if track.init == init {
+            InitState::Resent
+        } else {
+            InitState::Changed
+        };
+        track.init_state = track.init_state.max(state);
+        track.init = init;
+        track.updated_at_us = now_us;
+    }
+
+    /// Whether a fragment at `start_us` continues the track, or is the first of an encoder run.
+    pub fn is_next_fragment(&self, track: &str, start_us: i64) -> bool {
+        let cursor = self.tracks.get(track).and_then(|track| track.cursor);
+        [Some(0), cursor.map(|cursor| cursor.end_us)]
+            .into_iter()
+            .flatten()
+            .any(|expected_us| (start_us - expected_us).abs() <= TIMESTAMP_TOLERANCE_US)
+    }
+
+    /// Returns the parts that `fragment` makes ready. A fragment yields none if it is a repetition,
+    /// or if it follows a hole and cannot start a segment.
+    pub fn handle_fragment(
+        &mut self,
+        name: &str,
+        fragment: Fragment,
+        now_us: i64,
+    ) -> Vec<(PartInfo, Bytes)> {
+        let has_video = self.tracks.values().any(|track| track.init.is_video());
+        let Some(track) = self.tracks.get_mut(name) else {
+            return Vec::new();
+        };
+        track.held_fragments.push((fragment, now_us));
+        if has_video && self.timing.get_durations().is_none() && track.needs_video_boundary() {
+            track.updated_at_us = now_us;
+            return Vec::new();
+        }
+        let mut parts = self.release_fragments(name);
+        if self.timing.get_durations().is_some() {
+            let tracks = self.tracks.values_mut();
+            parts.extend(tracks.flat_map(|track| track.release_fragments(&mut self.timing)));
+        }
+        parts
+    }
+
+    /// Stops waiting for the video's segment duration, and returns the track's held parts.
+    pub fn release_fragments(&mut self, track: &str) -> Vec<(PartInfo, Bytes)> {
+        self.tracks.get_mut(track).map_or(Vec::new(), |track| {
+            track.release_fragments(&mut self.timing)
+        })
+    }
+}
+
+impl Track {
+    /// Audio without `styp` boxes cannot be cut before the segment duration is known.
+    fn needs_video_boundary(&self) -> bool {
+        let fragments = self.held_fragments.iter().map(|(fragment, _)| fragment);
+        !self.init.is_video()
+            && (self.cursor.is_none() || self.init_state != InitState::Unchanged)
+            && fragments.len() < MAX_HELD_FRAGMENTS
+            && fragments.clone().all(|fragment| !fragment.starts_segment)
+            && fragments
+                .map(|fragment| fragment.bytes.len())
+                .sum::<usize>()
+                < MAX_HELD_BYTES
+    }
+
+    fn release_fragments(&mut self, timing: &mut Timing) -> Vec<(PartInfo, Bytes)> {
+        let fragments = std::mem::take(&mut self.held_fragments).into_iter();
+        fragments
+            .filter_map(|(fragment, now_us)| {
+                Some((
+                    self.assign_position(timing, &fragment, now_us)?,
+                    fragment.bytes,
+                ))
+            })
+            .collect()
+    }
+
+    fn assign_position(
+        &mut self,
+        timing: &mut Timing,
+        fragment: &Fragment,
+        now_us: i64,
+    ) -> Option<PartInfo> {
+        let hash = compute_hash(&fragment.bytes);
+        let previous = self
+            .cursor
+            .filter(|cursor| timing.find_session(cursor.session).is_some());
+        let (cursor, start_us) = match previous {
+            Some(previous) if self.is_continuous(previous, fragment) => (
+                self.advance_cursor(timing, previous, fragment)?,
+                previous.end_us,
+            ),
+            Some(previous) if self.is_repeated_or_late(previous, fragment, hash) => return None,
+            _ => (
+                self.resume_track(timing, previous, fragment, now_us)?,
+                fragment.start_us,
+            ),
+        };
+        let session = timing.find_session(cursor.session)?;
+        (session.updated_at_us, self.updated_at_us) = (now_us, now_us);
+        session.newest_end_us = session.newest_end_us.max(cursor.end_us);
+        session.highest_segment = session.highest_segment.max(cursor.segment);
+        if cursor.part == 0 && self.init.is_video() {
+            session.move_anchor(cursor.segment, fragment.start_us);
+        }
+        if previous.is_none_or(|previous| previous.session != cursor.session) {
+            self.recent_fragments.clear();
+        } else if self.recent_fragments.len() == RECENT_FRAGMENT_COUNT {
+            self.recent_fragments.pop_front();
+        }
+        self.recent_fragments
+            .push_back((fragment.start_us..fragment.end_us, hash));
+        (self.cursor, self.init_state) = (Some(cursor), InitState::Unchanged);
+        Some(PartInfo {
+            track: self.name.clone(),
+            period: cursor.period,
+            segment: cursor.segment,
+            part: cursor.part,
+            start_us: fragment.start_us,
+            duration_us: fragment.end_us - start_us,
+            sample_count: fragment.sample_count,
+            independent: fragment.independent,
+            received_at_us: now_us,
+            init: (cursor.part == 0).then(|| self.init.bytes.clone()),
+        })
+    }
+
+    fn is_continuous(&self, previous: Cursor, fragment: &Fragment) -> bool {
+        self.init_state != InitState::Changed
+            && fragment.end_us > previous.end_us
+            && (fragment.start_us - previous.end_us).abs() <= TIMESTAMP_TOLERANCE_US
+    }
+
+    /// Tells a retransmission, and a fragment of a hole that was already skipped, from a restart.
+    fn is_repeated_or_late(&self, previous: Cursor, fragment: &Fragment, hash: u64) -> bool {
+        let is_recent = self.recent_fragments.front().is_some_and(|(oldest, _)| {
+            (oldest.start..previous.end_us).contains(&fragment.start_us)
+        });
+        let original = self
+            .recent_fragments
+            .iter()
+            .find(|(range, _)| range.contains(&fragment.start_us));
+        let has_same_bytes = original.map(|(_, original_hash)| *original_hash == hash);
+        is_recent
+            && match self.init_state {
+                InitState::Unchanged => has_same_bytes != Some(false),
+                // An encoder that restarts on the same file repeats its first bytes exactly.
+                InitState::Resent => {
+                    has_same_bytes == Some(true) && fragment.start_us != previous.session_start_us
+                }
+                InitState::Changed => false,
+            }
+    }
+
+    fn advance_cursor(
+        &self,
+        timing: &mut Timing,
+        previous: Cursor,
+        fragment: &Fragment,
+    ) -> Option<Cursor> {
+        let (durations, end_us) = (timing.get_durations(), fragment.end_us);
+        let session = timing.find_session(previous.session)?;
+        if !self.starts_segment(durations, session.anchor, previous, fragment) {
+            return Some(Cursor {
+                part: previous.part + 1,
+                end_us,
+                ..previous
+            });
+        }
+        let segment = previous.segment + 1;
+        let period = session.find_period(segment);
+        if self.init.is_video() && durations.is_none() {
+            let nominal_us =
+                (previous.end_us - previous.segment_start_us).max(MIN_SEGMENT_DURATION_US);
+            let target_us = i64::from(compute_target_duration_s(nominal_us)) * 1_000_000;
+            timing.measured_durations = Some(SegmentDurations {
+                nominal_us,
+                target_us,
+            });
+        }
+        Some(Cursor {
+            period,
+            segment,
+            part: 0,
+            segment_start_us: previous.end_us,
+            end_us,
+            ..previous
+        })
+    }
+
+    fn starts_segment(
+        &self,
+        durations: Option<SegmentDurations>,
+        anchor: Anchor,
+        previous: Cursor,
+        fragment: &Fragment,
+    ) -> bool {
+        let nominal_us = durations.map_or(DEFAULT_SEGMENT_DURATION_US, |durations| {
+            durations.nominal_us
+        });
+        let target_us = durations.map_or(MAX_TARGET_DURATION_US, |durations| durations.target_us);
+        let elapsed_us = previous.end_us - previous.segment_start_us;
+        // The origin refuses a segment that would not round to the target duration.
+        if fragment.end_us - previous.segment_start_us >= target_us + 500_000 {
+            true
+        } else if self.init.is_video() {
+            fragment.independent && (fragment.starts_segment || elapsed_us >= nominal_us * 19 / 20)
+        } else if durations.is_none() && self.has_segment_marks {
+            fragment.starts_segment && elapsed_us >= MIN_SEGMENT_DURATION_US
+        } else {
+            fragment.start_us.midpoint(fragment.end_us)
+                >= anchor.predict_start(previous.segment + 1, nominal_us)
+        }
+    }
+
+    /// Positions the first fragment after a start, a restart, a hole or a changed initialization
+    /// section. Returns `None` until a fragment can start a segment.
+    fn resume_track(
+        &mut self,
+        timing: &mut Timing,
+        previous: Option<Cursor>,
+        fragment: &Fragment,
+        now_us: i64,
+    ) -> Option<Cursor> {
+        if !fragment.independent {
+            return None;
+        }
+        self.has_segment_marks = fragment.starts_segment;
+        let SegmentDurations {
+            nominal_us,
+            target_us,
+        } = timing.get_durations_or_default();
+        let session_id = self.select_session(timing, previous, fragment, now_us);
+        let previous = previous.filter(|previous| previous.session == session_id);
+        let period_id = timing.allocate_period();
+        let session = timing.find_session(session_id)?;
+        let mut segment = self.find_boundary(session, nominal_us, fragment)?;
+        if let Some(previous) = previous {
+            segment = segment.max(previous.segment + 1);
+            // The origin has padded a track that was absent for this long, and lets it rejoin.
+            let was_padded = session.newest_end_us - previous.end_us >= 3 * target_us;
+            if previous.period == session.find_newest_period() && !was_padded {
+                session.add_period(period_id);
+            }
+            if session.find_period(segment) != session.find_newest_period() {
+                return None;
+            }
+        }
+        Some(Cursor {
+            session: session_id,
+            period: session.find_period(segment),
+            segment,
+            part: 0,
+            session_start_us: previous
+                .map_or(fragment.start_us, |previous| previous.session_start_us),
+            segment_start_us: fragment.start_us,
+            end_us: fragment.end_us,
+        })
+    }
+
+    fn select_session(
+        &self,
+        timing: &mut Timing,
+        previous: Option<Cursor>,
+        fragment: &Fragment,
+        now_us: i64,
+    ) -> u64 {
+        let (start_us, nominal_us) = (
+            fragment.start_us,
+            timing.get_durations_or_default().nominal_us,
+        );
+        let own_id = previous.map(|previous| previous.session);
+        let is_forward =
+            previous.is_some_and(|previous| start_us >= previous.end_us - TIMESTAMP_TOLERANCE_US);
+        let is_same_run = is_forward && self.init_state == InitState::Unchanged;
+        if let Some(newest) = timing
+            .sessions
+            .back()
+            .filter(|newest| previous.is_none_or(|previous| previous.period < newest.id))
+        {
+            let has_just_started = now_us - newest.created_at_us <= JOIN_WINDOW_US;
+            if (start_us - newest.newest_end_us).abs() <= 2 * nominal_us
+                || (has_just_started && !is_same_run)
+            {
+                return newest.id;
+            }
+        }
+        // An encoder that reconnects sends the section again, and is in step with its other tracks.
+        if let Some(own) = own_id.and_then(|id| timing.find_session(id))
+            && (is_same_run || (is_forward && start_us <= own.newest_end_us + nominal_us))
+        {
+            return own.id;
+        }
+        timing.add_session(
+            Anchor {
+                segment: 0,
+                start_us,
+                is_video: self.init.is_video(),
+            },
+            now_us,
+        )
+    }
+
+    /// Returns the segment that `fragment` can start.
+    fn find_boundary(
+        &self,
+        session: &Session,
+        nominal_us: i64,
+        fragment: &Fragment,
+    ) -> Option<i64> {
+        let anchor = session.anchor;
+        let nearest = anchor.find_nearest_segment(fragment.start_us, nominal_us);
+        let distance_us = (fragment.start_us - anchor.predict_start(nearest, nominal_us)).abs();
+        if fragment.starts_segment || distance_us <= fragment.duration_us() / 2 {
+            return Some(nearest);
+        }
+        let has_live_video =
+            anchor.is_video && fragment.start_us < anchor.start_us + 2 * nominal_us;
+        (self.init.is_video() && !has_live_video).then_some(session.highest_segment + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,236 @@
+//! The state that a stream's requests share with its forwarder.
+
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use livetier_cmaf::{Fragment, InitSection};
+use livetier_node::status::EncoderStatus;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, task::JoinHandle, time::Instant};
+
+use crate::{
+    acquisition::PeriodMapping,
+    files,
+    health::{Failure, FailureReason},
+    registry::Services,
+    segmenter::{PartInfo, Segmenter},
+    spool::{BufferPermit, Spool},
+};
+
+const MAX_TRACKS: usize = 64;
+/// How long a segment waits for the one before it. A backlog arrives on many connections at once.
+const REORDER_TIMEOUT: Duration = Duration::from_millis(300);
+/// A track or stream without input for this long may be forgotten to make room for another.
+const ABANDONED_US: i64 = 600_000_000;
+
+pub(crate) struct Stream {
+    pub name: String,
+    pub directory: PathBuf,
+    pub services: Arc<Services>,
+    pub state: Mutex<StreamState>,
+    /// Wakes all waiters after each initialization section and fragment.
+    pub changed: Notify,
+    /// Orders the writes of initialization sections.
+    init_write_lock: Mutex<()>,
+}
+
+pub(crate) struct StreamState {
+    pub segmenter: Segmenter,
+    pub spool: Spool,
+    /// The track and start time of each fragment that waits for earlier ones.
+    waiting_fragments: Vec<(String, i64)>,
+}
+
+/// Completes when received media is acknowledged or synced to disk.
+pub(crate) type PendingWrite = JoinHandle<io::Result<()>>;
+
+/// Returns the wall clock in microseconds since the Unix epoch.
+pub(crate) fn get_time_us() -> i64 {
+    livetier_synthetic::get_unix_time_us() as i64
+}
+
+impl Stream {
+    /// Loads the stream's initialization sections, parts and current period from `directory`.
+    pub fn open(
+        name: &str,
+        directory: PathBuf,
+        services: Arc<Services>,
+    ) -> anyhow::Result<(Arc<Self>, Option<PeriodMapping>)> {
+        let spool = Spool::open(&directory, services.health.spool_bytes.clone())?;
+        let mapping = PeriodMapping::load(&directory)?;
+        let periods = spool.list_queues().flatten().map(|part| part.info().period);
+        let newest_period = periods
+            .chain(mapping.as_ref().map(|mapping| mapping.period))
+            .max();
+        let mut segmenter = Segmenter::new(newest_period.map_or(0, |period| period + 1));
+        let load_init = |path: &_| {
+            Ok((
+                files::read_value::<String>(path)?,
+                files::read_payload(path)?,
+            ))
+        };
+        for (_, (track, bytes)) in files::load_files(&directory, "init", load_init)? {
+            segmenter.handle_init(&track, InitSection::parse(&bytes)?, get_time_us());
+        }
+        let state = Mutex::new(StreamState {
+            segmenter,
+            spool,
+            waiting_fragments: Vec::new(),
+        });
+        let stream = Self {
+            name: name.into(),
+            directory,
+            services,
+            state,
+            changed: Notify::new(),
+            init_write_lock: Mutex::new(()),
+        };
+        Ok((Arc::new(stream), mapping))
+    }
+
+    pub fn get_init(&self, track: &str) -> Option<InitSection> {
+        self.state.lock().segmenter.get_init(track).cloned()
+    }
+
+    pub fn accept_init(
+        self: &Arc<Self>,
+        track: &str,
+        init: InitSection,
+    ) -> Result<PendingWrite, Failure> {
+        let (segmenter, now_us) = (&mut self.state.lock().segmenter, get_time_us());
+        if segmenter.get_init(track).is_none() && segmenter.list_tracks().count() >= MAX_TRACKS {
+            let abandoned = segmenter
+                .list_tracks()
+                .find(|(_, time_us)| now_us - time_us > ABANDONED_US);
+            let Some(abandoned) = abandoned.map(|(name, _)| name.to_owned()) else {
+                return Err(FailureReason::InvalidInput
+                    .with_message(format!("a stream can have at most {MAX_TRACKS} tracks")));
+            };
+            segmenter.remove_track(&abandoned);
+            files::remove_file(&self.get_init_path(&abandoned));
+        }
+        segmenter.handle_init(track, init, now_us);
+        self.changed.notify_waiters();
+        let (stream, track) = (self.clone(), track.to_owned());
+        Ok(self.services.writes.spawn_blocking(move || {
+            let _guard = stream.init_write_lock.lock();
+            let latest = stream.get_init(&track);
+            latest.map_or(Ok(()), |init| {
+                files::write_file(&stream.get_init_path(&track), &track, &init.bytes)
+            })
+        }))
+    }
+
+    /// Waits until the track has reached `start_us`, or until it has stopped advancing and no
+    /// earlier fragment waits. Must not be cancelled.
+    pub async fn wait_for_predecessors(&self, track: &str, start_us: i64) {
+        let key = (track.to_owned(), start_us);
+        self.state.lock().waiting_fragments.push(key.clone());
+        let (mut progress_us, mut deadline) = (None, Instant::now());
+        loop {
+            let changed = self.changed.notified();
+            {
+                let mut state = self.state.lock();
+                let updated_at_us = state
+                    .segmenter
+                    .list_tracks()
+                    .find_map(|(name, time_us)| (name == track).then_some(time_us));
+                let has_predecessor = state
+                    .waiting_fragments
+                    .iter()
+                    .any(|(name, time_us)| name == track && *time_us < start_us);
+                if has_predecessor || updated_at_us != progress_us {
+                    (progress_us, deadline) = (updated_at_us, Instant::now() + REORDER_TIMEOUT);
+                }
+                if state.segmenter.is_next_fragment(track, start_us) || Instant::now() >= deadline {
+                    state.waiting_fragments.retain(|waiting| *waiting != key);
+                    return;
+                }
+            }
+            tokio::time::timeout_at(deadline, changed).await.ok();
+        }
+    }
+
+    pub fn accept_fragment(
+        &self,
+        track: &str,
+        fragment: Fragment,
+        permit: BufferPermit,
+    ) -> Result<Vec<PendingWrite>, Failure> {
+        let limit_mib = self.services.context.config().gateway.spool_limit_mib;
+        if self.services.health.spool_bytes.get() >= i64::from(limit_mib) << 20 {
+            return Err(FailureReason::Storage.with_message(format!(
+                "the spool is full: gateway.spool_limit_mib is {limit_mib}"
+            )));
+        }
+        Ok(self.queue_parts(permit, |segmenter| {
+            segmenter.handle_fragment(track, fragment, get_time_us())
+        }))
+    }
+
+    /// Queues the fragments that the segmenter still holds, since their request has ended.
+    pub fn finish_request(&self, track: &str) -> Vec<PendingWrite> {
+        self.queue_parts(None, |segmenter| segmenter.release_fragments(track))
+    }
+
+    /// Discards the oldest parts of each track for as long as `predicate` holds.
+    pub fn discard_parts(&self, predicate: impl FnMut(&PartInfo) -> bool) {
+        let count = self.state.lock().spool.remove_while(predicate);
+        self.services.health.discarded_parts.inc_by(count);
+    }
+
+    pub fn report_failure(&self, reason: FailureReason, message: impl ToString) {
+        self.services
+            .health
+            .report_failure(&self.name, &reason.with_message(message));
+    }
+
+    /// Whether the stream has no parts, no open request and no recent input.
+    pub fn is_abandoned(self: &Arc<Self>) -> bool {
+        const REGISTRY_AND_FORWARDER: usize = 2;
+        let state = self.state.lock();
+        Arc::strong_count(self) <= REGISTRY_AND_FORWARDER
+            && state.spool.count_parts() == 0
+            && state
+                .get_idle_us()
+                .is_none_or(|idle_us| idle_us > ABANDONED_US)
+    }
+
+    pub fn fill_status(&self, status: &mut EncoderStatus) {
+        let state = self.state.lock();
+        status.stream.clone_from(&self.name);
+        status.idle_ms = state
+            .get_idle_us()
+            .map(|idle_us| idle_us.max(0) as u64 / 1000);
+        status.pending_parts = state.spool.count_parts() as u64;
+    }
+
+    fn queue_parts(
+        &self,
+        permit: BufferPermit,
+        create_parts: impl FnOnce(&mut Segmenter) -> Vec<(PartInfo, Bytes)>,
+    ) -> Vec<PendingWrite> {
+        let mut state = self.state.lock();
+        let parts = create_parts(&mut state.segmenter).into_iter();
+        let parts = parts.map(|(info, bytes)| state.spool.push_part(info, bytes, permit.clone()));
+        let writes = parts
+            .map(|part| self.services.writes.spawn(part.make_durable()))
+            .collect();
+        self.changed.notify_waiters();
+        writes
+    }
+
+    fn get_init_path(&self, track: &str) -> PathBuf {
+        self.directory.join(format!("{track}.init"))
+    }
+}
+
+impl StreamState {
+    /// The time since the latest input of any track.
+    pub fn get_idle_us(&self) -> Option<i64> {
+        self.segmenter
+            .list_tracks()
+            .map(|(_, time_us)| get_time_us() - time_us)
+            .min()
+    }
+}
