@@ -1,0 +1,244 @@
+//! One simulated machine: a disk of real encoded bytes, and the process that drives a replica.
+
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+
+use bytes::Bytes;
+use livetier_consensus::{LogWrite, Phase, Replica, ReplicaId, Snapshot};
+use rand::RngExt;
+
+use crate::{
+    Random,
+    checker::{Checker, Violation, apply_entry},
+};
+
+#[derive(Clone, Default)]
+pub struct Files {
+    pub log: Vec<u8>,
+    pub snapshot: Vec<u8>,
+}
+
+pub struct Machine {
+    pub id: ReplicaId,
+    /// What has been synced.
+    pub files: Files,
+    /// Earlier contents of `files`.
+    pub backups: Vec<Files>,
+    pub sync_ms: RangeInclusive<u64>,
+    pub is_disk_failing: bool,
+    /// The disk is new or has lost data, and no recovery has ended since.
+    pub is_damaged: bool,
+    pub is_paused: bool,
+    pub process: Option<Process>,
+}
+
+pub struct Process {
+    pub replica: Replica,
+    incarnation: u64,
+    state: u64,
+    last_run_ms: u64,
+    /// Each with the time at which it is synced.
+    write: Option<(u64, LogWrite)>,
+    pub snapshot_write: Option<(u64, Snapshot)>,
+    /// Each read with the index that it must see.
+    reads: VecDeque<(u64, u64)>,
+    /// A client's unacknowledged payload, and when it was last sent.
+    pub proposal: Option<(Bytes, u64)>,
+    leader: Option<ReplicaId>,
+    pub is_stopping: bool,
+}
+
+impl Machine {
+    pub fn new(id: ReplicaId, sync_ms: RangeInclusive<u64>) -> Self {
+        Self {
+            id,
+            files: Files::default(),
+            backups: vec![Files::default()],
+            sync_ms,
+            is_disk_failing: false,
+            is_damaged: true,
+            is_paused: false,
+            process: None,
+        }
+    }
+
+    /// Starts the process unless it is running.
+    pub fn start_process(&mut self, now_ms: u64, random: &mut Random) {
+        self.process.get_or_insert_with(|| {
+            let snapshot = Snapshot::decode(&self.files.snapshot).unwrap_or_default();
+            let incarnation = random.random();
+            Process {
+                replica: Replica::new(self.id, incarnation, &self.files.log, snapshot.last),
+                incarnation,
+                state: decode_state(&snapshot),
+                last_run_ms: now_ms,
+                write: None,
+                snapshot_write: None,
+                reads: VecDeque::new(),
+                proposal: None,
+                leader: None,
+                is_stopping: false,
+            }
+        });
+    }
+
+    /// Ends the process. Each unsynced write is lost, torn or kept.
+    pub fn cut_power(&mut self, random: &mut Random) {
+        self.is_paused = false;
+        let Some(process) = self.process.take() else {
+            return;
+        };
+        if let Some((_, write)) = process.write {
+            self.files.apply_unsynced_write(write, random);
+        }
+        if let Some((_, snapshot)) = process.snapshot_write.filter(|_| random.random()) {
+            self.files.snapshot = snapshot.encode();
+        }
+    }
+
+    pub fn get_phase(&self) -> Option<Phase> {
+        Some(self.process.as_ref()?.replica.get_status().phase)
+    }
+
+    /// Finishes the disk writes that are due, and starts the next.
+    pub fn run_disk(
+        &mut self,
+        now_ms: u64,
+        checker: &mut Checker,
+        random: &mut Random,
+    ) -> Result<(), Violation> {
+        let Some(process) = &mut self.process else {
+            return Ok(());
+        };
+        if let Some((_, write)) = process.write.take_if(|(due_ms, _)| *due_ms <= now_ms) {
+            if self.is_disk_failing {
+                self.files.apply_unsynced_write(write, random);
+            } else {
+                self.files.apply_write(write);
+            }
+            process.replica.finish_write(!self.is_disk_failing);
+        }
+        if let Some((_, snapshot)) = process
+            .snapshot_write
+            .take_if(|(due_ms, _)| *due_ms <= now_ms)
+        {
+            self.files.snapshot = snapshot.encode();
+            if process
+                .replica
+                .adopt_snapshot(snapshot.last, random.random_range(0..2000))
+            {
+                process.state = decode_state(&snapshot);
+                checker.check_state(snapshot.last.index, process.state)?;
+            }
+        }
+        if let Some(write) = process.replica.take_write() {
+            process.write = Some((now_ms + random.random_range(self.sync_ms.clone()), write));
+        }
+        Ok(())
+    }
+}
+
+impl Process {
+    pub fn advance_time(&mut self, now_ms: u64) {
+        self.replica
+            .advance_time(Duration::from_millis(now_ms - self.last_run_ms));
+        self.last_run_ms = now_ms;
+    }
+
+    pub fn begin_shutdown(&mut self) {
+        self.is_stopping = true;
+        self.replica.begin_shutdown();
+    }
+
+    pub fn submit_proposal(&mut self, payload: Bytes, now_ms: u64) {
+        self.replica.propose_entry(payload.clone());
+        self.proposal = Some((payload, now_ms));
+    }
+
+    pub fn submit_read(&mut self, checker: &Checker) {
+        self.reads.push_back((
+            self.replica.request_read(),
+            checker.get_acknowledged_index(),
+        ));
+    }
+
+    pub fn has_pending_requests(&self) -> bool {
+        self.proposal.is_some() || !self.reads.is_empty()
+    }
+
+    pub fn build_snapshot(&self) -> Snapshot {
+        Snapshot {
+            last: self.replica.get_status().applied,
+            state: self.state.to_le_bytes().to_vec().into(),
+        }
+    }
+
+    /// Applies committed entries, answers reads, and repeats the proposal as an origin does.
+    pub fn serve_clients(
+        &mut self,
+        id: ReplicaId,
+        now_ms: u64,
+        checker: &mut Checker,
+    ) -> Result<(), Violation> {
+        while let Some((entry_id, payload)) = self.replica.take_committed() {
+            self.state = apply_entry(self.state, entry_id, &payload);
+            checker.check_state(entry_id.index, self.state)?;
+            self.proposal.take_if(|(proposed, _)| *proposed == payload);
+        }
+        let (status, completed_id) = (
+            self.replica.get_status(),
+            self.replica.poll_completed_read(),
+        );
+        while let Some((_, required_index)) = self.reads.pop_front_if(|(id, _)| *id <= completed_id)
+        {
+            if status.applied.index < required_index {
+                return Err(Violation::StaleRead {
+                    applied_index: status.applied.index,
+                    required_index,
+                });
+            }
+        }
+        if status.leader == Some(id) {
+            checker.check_leader(status.term, id, self.incarnation)?;
+        }
+        let is_new_leader = std::mem::replace(&mut self.leader, status.leader) != status.leader;
+        let timeout_ms = status.proposal_timeout.as_millis() as u64;
+        if let Some((payload, _)) = self
+            .proposal
+            .take_if(|(_, sent_ms)| is_new_leader || *sent_ms + timeout_ms <= now_ms)
+        {
+            self.submit_proposal(payload, now_ms);
+        }
+        Ok(())
+    }
+}
+
+impl Files {
+    fn apply_write(&mut self, write: LogWrite) {
+        match write {
+            LogWrite::Append(bytes) => self.log.extend(bytes),
+            LogWrite::Replace(bytes) => self.log = bytes,
+        }
+    }
+
+    fn apply_unsynced_write(&mut self, mut write: LogWrite, random: &mut Random) {
+        if let LogWrite::Append(bytes) = &mut write {
+            let boundary = random.random_range(0..=bytes.len());
+            match random.random_range(0..3) {
+                0 => bytes.truncate(boundary),
+                1 => bytes[..boundary].fill(0),
+                _ => {}
+            }
+        }
+        if random.random() {
+            self.apply_write(write);
+        }
+    }
+}
+
+fn decode_state(snapshot: &Snapshot) -> u64 {
+    snapshot
+        .state
+        .first_chunk()
+        .copied()
+        .map_or(0, u64::from_le_bytes)
+}

@@ -1,0 +1,12 @@
+//! Runs the real protocol and file encoding on simulated machines, in deterministic virtual time.
+
+mod checker;
+mod cluster;
+mod failover;
+mod machine;
+mod network;
+mod recovery;
+mod schedule;
+
+/// Its output for a seed is the same on every platform and in every release.
+type Random = rand::rngs::Xoshiro256PlusPlus;
