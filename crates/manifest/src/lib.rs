@@ -27,5 +27,5 @@ pub use format::Date;
 pub use listing::{StreamListing, TrackListing};
 pub use media_playlist::{PlaylistVariant, Span};
 pub use multivariant::render_multivariant_playlist;
-pub use paths::{MediaFile, TrackFile, format_part_path, parse_decimal};
+pub use paths::{MediaFile, TrackFile, format_part_path, parse_decimal, parse_identifier};
 pub use steering::{Delivery, Pathway, PathwayClone, SteeringManifest};

@@ -36,12 +36,12 @@ impl TrackFile {
         let media = match name {
             b"live.m3u8" => return Some(Self::Playlist(Span::Live)),
             b"dvr.m3u8" => return Some(Self::Playlist(Span::Dvr)),
-            _ => match name.strip_suffix(b".m4s")?.split_first()? {
-                (b'p', digits) => MediaFile::Part(parse_decimal(digits)?),
-                (b's', digits) => MediaFile::Segment(parse_decimal(digits)?),
-                (b'i', digits) => MediaFile::Init(str::from_utf8(digits).ok()?.parse().ok()?),
-                _ => return None,
-            },
+            [b'p', rest @ ..] => MediaFile::Part(parse_decimal(rest.strip_suffix(b".m4s")?)?),
+            [b's', rest @ ..] => MediaFile::Segment(parse_decimal(rest.strip_suffix(b".m4s")?)?),
+            [b'i', rest @ ..] => {
+                MediaFile::Init(InitId(parse_identifier(rest.strip_suffix(b".mp4")?)?))
+            }
+            _ => return None,
         };
         Some(Self::Media(media))
     }
@@ -76,5 +76,14 @@ pub fn parse_decimal(digits: &[u8]) -> Option<u64> {
     digits.iter().try_fold(0u64, |value, byte| {
         let digit = byte.is_ascii_digit().then(|| byte - b'0')?;
         value.checked_mul(10)?.checked_add(digit.into())
+    })
+}
+
+/// Parses an [`Epoch`] or an [`InitId`]: exactly 16 hexadecimal digits.
+#[inline]
+pub fn parse_identifier(digits: &[u8]) -> Option<u64> {
+    let digits: &[u8; 16] = digits.try_into().ok()?;
+    digits.iter().try_fold(0, |value, &byte| {
+        Some(value << 4 | u64::from(char::from(byte).to_digit(16)?))
     })
 }

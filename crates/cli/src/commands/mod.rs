@@ -6,6 +6,7 @@ mod drain;
 mod fleet;
 mod init;
 mod node;
+mod playback_token;
 mod publish;
 mod scenario;
 mod status;
@@ -30,6 +31,7 @@ pub enum Command {
     Up(up::Arguments),
     Init(init::Arguments),
     Token(token::Arguments),
+    PlaybackToken(playback_token::Arguments),
     Node(node::Arguments),
     Publish(publish::Arguments),
     Fleet(fleet::Arguments),
@@ -49,6 +51,7 @@ impl Command {
             Self::Up(arguments) => block_on(up::run(arguments)),
             Self::Init(arguments) => init::run(arguments),
             Self::Token(arguments) => token::run(arguments),
+            Self::PlaybackToken(arguments) => playback_token::run(arguments),
             Self::Node(arguments) => node::run(arguments),
             Self::Publish(arguments) => block_on(publish::run(arguments)),
             Self::Fleet(arguments) => block_on(fleet::run(arguments)),

@@ -34,7 +34,7 @@ async fn run_role(context: NodeContext) -> Result<()> {
 
         Role::Shield => livetier_shield::run(context).await,
 
-        Role::Edge => wait_for_shutdown(context).await,
+        Role::Edge => livetier_edge::run(context).await,
 
         Role::Gateway => livetier_gateway::run(context).await,
     }

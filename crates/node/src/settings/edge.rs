@@ -1,18 +1,89 @@
 //! The `[edge]` table.
 
+use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf};
+
+use anyhow::ensure;
+use http::Uri;
 use serde::{Deserialize, Serialize};
 
 /// Settings that apply to every edge.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EdgeSettings {
     /// The number of playback worker threads. The default is one per available core.
-    pub threads: Option<std::num::NonZeroUsize>,
+    pub threads: Option<NonZeroUsize>,
+    /// The size of the part cache.
+    pub cache_mib: u32,
+    /// The longest time for which an edge keeps serving after SIGTERM while its viewers move away.
+    pub drain_timeout_s: u32,
+    /// The number of requests per second that each worker thread logs. 0 disables the access log.
+    pub access_log_rate: u32,
+    /// The streams that need a playback token: names, or prefixes that end in `*`.
+    pub protected_streams: Vec<String>,
+    /// The public origin of a provider, such as `https://a.example.com`, by provider name. Steering
+    /// sends that provider's viewers there instead of to single edges.
+    pub provider_urls: BTreeMap<String, String>,
+    /// A local copy of hls.js for the player page, relative to the configuration file.
+    pub hls_js_path: Option<PathBuf>,
+}
+
+impl Default for EdgeSettings {
+    fn default() -> Self {
+        Self {
+            threads: None,
+            cache_mib: 256,
+            drain_timeout_s: 5,
+            access_log_rate: 1,
+            protected_streams: Vec::new(),
+            provider_urls: BTreeMap::new(),
+            hls_js_path: None,
+        }
+    }
 }
 
 impl EdgeSettings {
+    /// Whether playback of the stream `name` needs a token.
+    pub fn is_protected(&self, name: &str) -> bool {
+        self.protected_streams
+            .iter()
+            .any(|pattern| match pattern.strip_suffix('*') {
+                Some(prefix) => name
+                    .get(..prefix.len())
+                    .is_some_and(|start| start.eq_ignore_ascii_case(prefix)),
+                None => name.eq_ignore_ascii_case(pattern),
+            })
+    }
+
     /// Checks the values. An error starts with the key, such as `edge.KEY: CAUSE`.
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.cache_mib >= 16,
+            "edge.cache_mib: {} is below the minimum of 16",
+            self.cache_mib
+        );
+        ensure!(
+            self.drain_timeout_s <= 50,
+            "edge.drain_timeout_s: {} is above the maximum of 50",
+            self.drain_timeout_s
+        );
+        for pattern in &self.protected_streams {
+            let mut bytes = pattern.strip_suffix('*').unwrap_or(pattern).bytes();
+            ensure!(
+                !pattern.is_empty()
+                    && bytes.all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)),
+                "edge.protected_streams: {pattern:?} must be a stream name, or a prefix followed by *"
+            );
+        }
+        for (provider, url) in &self.provider_urls {
+            ensure!(
+                url.parse().is_ok_and(|uri| is_web_origin(&uri)),
+                "edge.provider_urls.{provider}: {url:?} must have the form https://HOST[:PORT]"
+            );
+        }
         Ok(())
     }
+}
+
+fn is_web_origin(uri: &Uri) -> bool {
+    matches!(uri.scheme_str(), Some("http" | "https")) && uri.path() == "/" && uri.query().is_none()
 }

@@ -1,0 +1,95 @@
+//! `livetier playback-token`.
+
+use std::{
+    path::Path,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result};
+use livetier_cluster::write_private_file;
+use livetier_edge::PlaybackKeys;
+use livetier_node::Config;
+
+use super::Outcome;
+use crate::{
+    location::ClusterLocation,
+    output::{print_json, print_line},
+};
+
+/// Create playback tokens for protected streams, and rotate the keys that sign them
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Print a token, signed with the newest key. Append it to a playback URL as ?token=TOKEN
+    Create(CreateArguments),
+    /// Add a key. Copy the key file to every edge before you create tokens with it
+    AddKey(ClusterLocation),
+    /// Remove the oldest key, which invalidates the tokens that it signed
+    RetireKey(ClusterLocation),
+}
+
+#[derive(clap::Args)]
+struct CreateArguments {
+    #[command(flatten)]
+    location: ClusterLocation,
+    /// The stream that the token allows
+    #[arg(long, value_name = "NAME")]
+    stream: String,
+    /// The time until the token expires. Playback stops then, so it must cover the whole event
+    #[arg(long, value_name = "SECONDS", default_value_t = 6 * 3600)]
+    ttl: u32,
+    /// An identifier of the viewer, visible in the token [default: random]
+    #[arg(long, value_name = "ID")]
+    viewer: Option<String>,
+    /// Print the token and its expiry as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<Outcome> {
+    match arguments.action {
+        Action::Create(arguments) => create_token(arguments)?,
+        Action::AddKey(location) => edit_keys(&location.config_path(), PlaybackKeys::add_key)?,
+        Action::RetireKey(location) => {
+            edit_keys(&location.config_path(), PlaybackKeys::retire_key)?
+        }
+    }
+    Ok(Outcome::Success)
+}
+
+fn create_token(arguments: CreateArguments) -> Result<()> {
+    let path = Config::load(&arguments.location.config_path())?.playback_keys_path();
+    let keys = PlaybackKeys::load(&path)
+        .context("no usable key; see `livetier playback-token add-key`")?;
+    let viewer = arguments
+        .viewer
+        .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+    let expiry_s =
+        SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() + u64::from(arguments.ttl);
+    let token = keys.create_token(&arguments.stream, &viewer, expiry_s)?;
+    if arguments.json {
+        return print_json(&serde_json::json!({"token": token, "expiry_unix_s": expiry_s}));
+    }
+    print_line(token)
+}
+
+fn edit_keys(config_path: &Path, edit: fn(&mut PlaybackKeys) -> Result<()>) -> Result<()> {
+    let config = Config::load(config_path)?;
+    let path = config.playback_keys_path();
+    let mut keys = if path.try_exists()? {
+        PlaybackKeys::load(&path)?
+    } else {
+        PlaybackKeys::default()
+    };
+    edit(&mut keys)?;
+    write_private_file(&path, keys.to_text())?;
+    print_line(format!(
+        "Updated {}. An edge reloads its copy within a second.",
+        path.display()
+    ))
+}

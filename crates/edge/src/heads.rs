@@ -1,0 +1,189 @@
+//! The headers of every response.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use livetier_http::{
+    Chunk, HeaderName, HeaderValue, RequestId, Responder, ResponseHead, StatusCode, header,
+};
+use livetier_manifest::{Document, Encoding};
+use livetier_timeline::TrackKind;
+
+use crate::refusal::Refusal;
+
+/// The media type of HLS playlists.
+pub const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
+const ALLOWED_METHODS: &str = "GET, HEAD, OPTIONS";
+
+type Headers = Vec<(HeaderName, HeaderValue)>;
+
+/// A complete response that one thread can send any number of times.
+#[derive(Clone, Debug)]
+pub struct Response {
+    pub head: ResponseHead,
+    pub body: Vec<Chunk>,
+}
+
+/// What a cache in front of the edge may do with a response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caching {
+    /// The answer changes with time or with the viewer.
+    Never,
+    /// A blocking reload. Its URL names its minimum content, so a cache can collapse the requests.
+    Briefly,
+    /// Media.
+    Immutable,
+    /// Media of a protected stream, which a shared cache would serve without checking the token.
+    Private,
+}
+
+/// The headers that all responses for one media file share.
+#[derive(Clone, Copy, Debug)]
+pub struct MediaHeaders {
+    pub kind: TrackKind,
+    pub caching: Caching,
+}
+
+impl Response {
+    /// Creates a 200 response with `document` as its body.
+    pub fn from_document(
+        document: &Document,
+        content_type: &'static str,
+        encoding: Encoding,
+        caching: Caching,
+    ) -> Self {
+        let mut headers = create_headers(content_type, caching);
+        if caching != Caching::Never {
+            headers.push((header::VARY, HeaderValue::from_static("accept-encoding")));
+        }
+        if encoding == Encoding::Gzip {
+            headers.push((header::CONTENT_ENCODING, HeaderValue::from_static("gzip")));
+        }
+        Self::new(StatusCode::OK, headers, document.to_chunks(encoding))
+    }
+
+    pub fn from_refusal(refusal: Refusal) -> Self {
+        let (status, message) = refusal.describe();
+        let mut headers = create_headers("text/plain", Caching::Never);
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            headers.push((header::RETRY_AFTER, HeaderValue::from_static("1")));
+            headers.push((
+                header::ACCESS_CONTROL_EXPOSE_HEADERS,
+                HeaderValue::from_static("retry-after, date"),
+            ));
+        } else if status == StatusCode::METHOD_NOT_ALLOWED {
+            headers.push((header::ALLOW, HeaderValue::from_static(ALLOWED_METHODS)));
+        }
+        Self::new(status, headers, vec![message.into()])
+    }
+
+    /// Creates the answer to OPTIONS, which allows `Range` and the CMCD headers.
+    pub fn create_preflight() -> Self {
+        let headers = [
+            (header::ALLOW, ALLOWED_METHODS),
+            (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+            (header::ACCESS_CONTROL_ALLOW_METHODS, ALLOWED_METHODS),
+            (
+                header::ACCESS_CONTROL_ALLOW_HEADERS,
+                "range, cmcd-object, cmcd-request, cmcd-session, cmcd-status, *",
+            ),
+            (header::ACCESS_CONTROL_MAX_AGE, "86400"),
+        ];
+        let headers = headers.map(|(name, value)| (name, HeaderValue::from_static(value)));
+        Self::new(StatusCode::OK, headers.into(), Vec::new())
+    }
+
+    pub fn send(&self, id: RequestId, responder: &mut dyn Responder) -> bool {
+        responder.respond(id, &self.head, &self.body)
+    }
+
+    fn new(status: StatusCode, headers: Headers, body: Vec<Bytes>) -> Self {
+        let length = body.iter().map(|chunk| chunk.len() as u64).sum();
+        Self {
+            head: ResponseHead::new(status, headers, Some(length)),
+            body: body.into_iter().map(Chunk::from).collect(),
+        }
+    }
+}
+
+impl MediaHeaders {
+    /// Creates the head of a 200 response. A growing segment has no `length`.
+    pub fn create_full_head(self, length: Option<u64>) -> ResponseHead {
+        self.create_head(StatusCode::OK, None, length)
+    }
+
+    /// Creates the head of a 206 response for `range` of an object of `length` bytes.
+    pub fn create_partial_head(self, range: &Range<u64>, length: Option<u64>) -> ResponseHead {
+        let total = length.map_or_else(|| "*".into(), |length| length.to_string());
+        let content_range = format!("bytes {}-{}/{total}", range.start, range.end - 1);
+        self.create_head(
+            StatusCode::PARTIAL_CONTENT,
+            Some(content_range),
+            Some(range.end - range.start),
+        )
+    }
+
+    /// Creates the head of a 206 response that ends with the growing segment (RFC 8673).
+    pub fn create_open_ended_head(self, first: u64, last: u64) -> ResponseHead {
+        self.create_head(
+            StatusCode::PARTIAL_CONTENT,
+            Some(format!("bytes {first}-{last}/*")),
+            None,
+        )
+    }
+
+    /// Creates the head of a 416 response.
+    pub fn create_unsatisfiable_head(self, length: u64) -> ResponseHead {
+        let headers = Self {
+            caching: Caching::Never,
+            ..self
+        };
+        headers.create_head(
+            StatusCode::RANGE_NOT_SATISFIABLE,
+            Some(format!("bytes */{length}")),
+            Some(0),
+        )
+    }
+
+    fn create_head(
+        self,
+        status: StatusCode,
+        content_range: Option<String>,
+        length: Option<u64>,
+    ) -> ResponseHead {
+        let content_type = match self.kind {
+            TrackKind::Video => "video/mp4",
+            TrackKind::Audio => "audio/mp4",
+        };
+        let mut headers = create_headers(content_type, self.caching);
+        if let Some(value) = content_range.and_then(|text| text.try_into().ok()) {
+            headers.push((header::CONTENT_RANGE, value));
+            headers.push((
+                header::ACCESS_CONTROL_EXPOSE_HEADERS,
+                HeaderValue::from_static("content-range"),
+            ));
+        }
+        ResponseHead::new(status, headers, length)
+    }
+}
+
+fn create_headers(content_type: &'static str, caching: Caching) -> Headers {
+    let cache_control = match caching {
+        Caching::Never => "no-store",
+        // Without the second directive, Varnish serves the expired copy for 10 s more.
+        Caching::Briefly => "max-age=1, stale-while-revalidate=0",
+        Caching::Immutable => "max-age=86400, immutable",
+        Caching::Private => "private, max-age=86400, immutable",
+    };
+    vec![
+        (header::CONTENT_TYPE, HeaderValue::from_static(content_type)),
+        (
+            header::CACHE_CONTROL,
+            HeaderValue::from_static(cache_control),
+        ),
+        (
+            header::ACCESS_CONTROL_ALLOW_ORIGIN,
+            HeaderValue::from_static("*"),
+        ),
+    ]
+}

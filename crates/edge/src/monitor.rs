@@ -1,0 +1,150 @@
+//! The periodic work of an edge: health reports, the steering directory, keys and metrics.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use livetier_http::Statistics;
+use livetier_node::{Config, NodeContext};
+use livetier_relay::Relay;
+
+use crate::{
+    rules::Confirmation,
+    steering::{Availability, Directory, Health, HealthReports},
+    token::PlaybackKeys,
+    worker::{Environment, Shared},
+};
+
+const KEY_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// An older table of the region's reports is ignored.
+const MAX_TABLE_AGE: Duration = Duration::from_secs(5);
+
+pub struct Monitor {
+    context: NodeContext,
+    relay: Relay,
+    keys: Arc<PlaybackKeys>,
+    keys_loaded_at: Instant,
+    health: Health,
+    health_changed_at: Instant,
+    started_at: Instant,
+}
+
+impl Monitor {
+    /// Fails if a stream is protected and the playback keys cannot be read.
+    pub fn new(context: NodeContext, relay: Relay) -> Result<Self> {
+        let now = Instant::now();
+        Ok(Self {
+            keys: Arc::new(load_keys(&context.config())?),
+            context,
+            relay,
+            keys_loaded_at: now,
+            health: Health::SILENT,
+            health_changed_at: now,
+            started_at: now,
+        })
+    }
+
+    pub fn availability(&self) -> Availability {
+        self.health.availability
+    }
+
+    pub fn update(&mut self, shared: &Shared, threads: &[Statistics]) {
+        let now = Instant::now();
+        let reports: Vec<_> = shared.reports.iter().map(|report| *report.lock()).collect();
+        shared.metrics.record_statistics(
+            threads,
+            reports.iter().map(|report| report.viewer_count).sum(),
+        );
+
+        let availability =
+            self.compute_availability(reports.iter().any(|report| report.is_full), now);
+        if availability != self.health.availability {
+            tracing::info!(?availability, "availability changed");
+            self.health_changed_at = now;
+        }
+        let idle_cores: f64 = threads
+            .iter()
+            .map(|thread| 1.0 - thread.load.utilization)
+            .sum();
+        // Steps of 10% keep small changes of load from reassigning standby pathways.
+        let idle_percent = (10.0 * (10.0 * idle_cores).ceil()) as u16;
+        self.health = Health {
+            availability,
+            age: now - self.health_changed_at,
+            idle_percent,
+        };
+        self.relay.set_load_report(&self.health.encode());
+        self.context.set_ready(availability != Availability::Down);
+
+        if now >= self.keys_loaded_at + KEY_RELOAD_INTERVAL
+            || !Arc::ptr_eq(&shared.environment.lock().config, &self.context.config())
+        {
+            self.keys_loaded_at = now;
+            self.reload_keys();
+        }
+        *shared.environment.lock() = self.build_environment();
+    }
+
+    pub fn build_environment(&self) -> Arc<Environment> {
+        let config = self.context.config();
+        let policy = self
+            .relay
+            .read_timeline(|_, timeline| timeline.steering().clone())
+            .unwrap_or_default();
+        let table = self.relay.watch_load_table().borrow().clone();
+        let table = table.filter(|table| table.received_at.elapsed() < MAX_TABLE_AGE);
+        let reports = HealthReports {
+            local: self.context.node(),
+            local_health: self.health,
+            table: table.as_ref().map(|table| &*table.entries),
+        };
+        let directory = Directory::build(&config, &policy, &reports);
+        Arc::new(Environment {
+            config,
+            keys: self.keys.clone(),
+            directory,
+        })
+    }
+
+    fn compute_availability(&self, is_full: bool, now: Instant) -> Availability {
+        let state = *self.relay.watch_state().borrow();
+        let confirmation = Confirmation {
+            probe_sent_at: state
+                .freshness
+                .confirmation
+                .map(|confirmation| confirmation.sent_at),
+            running_since: self.started_at,
+        };
+        if !state.is_warm || confirmation.is_stale(now) {
+            Availability::Down
+        } else if self.context.shutdown_token().is_cancelled() {
+            Availability::Draining
+        } else if is_full {
+            Availability::Full
+        } else {
+            Availability::Accepting
+        }
+    }
+
+    fn reload_keys(&mut self) {
+        match load_keys(&self.context.config()) {
+            Ok(keys) if keys.to_text() == self.keys.to_text() => {}
+            Ok(keys) => {
+                tracing::info!("playback keys loaded");
+                self.keys = Arc::new(keys);
+            }
+            Err(error) => tracing::error!("the previous playback keys stay in use: {error:#}"),
+        }
+    }
+}
+
+fn load_keys(config: &Config) -> Result<PlaybackKeys> {
+    if config.edge.protected_streams.is_empty() {
+        return Ok(PlaybackKeys::default());
+    }
+    PlaybackKeys::load(&config.playback_keys_path()).context(
+        "edge.protected_streams needs a key; create one with `livetier playback-token add-key`",
+    )
+}

@@ -1,0 +1,60 @@
+//! The reasons for which an edge refuses a request.
+
+use livetier_http::StatusCode;
+
+/// An error response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Refusal {
+    InvalidDirective,
+    TooFarAhead,
+    InvalidToken,
+    NotFound,
+    MethodNotAllowed,
+    Stale,
+    HoldTimeout,
+    UpstreamUnavailable,
+    Overloaded,
+}
+
+impl Refusal {
+    /// Returns the status code and the body.
+    pub fn describe(self) -> (StatusCode, &'static str) {
+        let unavailable = StatusCode::SERVICE_UNAVAILABLE;
+        match self {
+            Self::InvalidDirective => (
+                StatusCode::BAD_REQUEST,
+                "_HLS_msn and _HLS_part must be decimal integers, and _HLS_part requires _HLS_msn\n",
+            ),
+            Self::TooFarAhead => (
+                StatusCode::BAD_REQUEST,
+                "_HLS_msn or _HLS_part is too far ahead of the live edge\n",
+            ),
+            Self::InvalidToken => (
+                StatusCode::FORBIDDEN,
+                "the playback token is missing, invalid or expired\n",
+            ),
+            Self::NotFound => (StatusCode::NOT_FOUND, "no such stream, track or file\n"),
+            Self::MethodNotAllowed => (
+                StatusCode::METHOD_NOT_ALLOWED,
+                "the method must be GET, HEAD or OPTIONS\n",
+            ),
+            Self::Stale => (
+                unavailable,
+                "this edge cannot confirm that it is at the live edge\n",
+            ),
+            Self::HoldTimeout => (
+                unavailable,
+                "the requested media did not arrive within three target durations\n",
+            ),
+            Self::UpstreamUnavailable => (
+                unavailable,
+                "no shield can supply the requested media now\n",
+            ),
+            Self::Overloaded => (
+                unavailable,
+                "this edge has no capacity for another viewer\n",
+            ),
+        }
+    }
+}

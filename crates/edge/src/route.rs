@@ -1,0 +1,184 @@
+//! Parses playback paths and query strings without allocating.
+
+use livetier_manifest::{Span, TrackFile, parse_decimal, parse_identifier};
+use livetier_timeline::{Epoch, Position};
+
+use crate::{refusal::Refusal, rules::Directive};
+
+/// A path of the form `[/t/{token}]/live/{stream}/...`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route<'a> {
+    /// Relative URIs keep this prefix, so one playlist serves every token.
+    pub token: Option<&'a str>,
+    pub stream_name: &'a str,
+    pub resource: Resource<'a>,
+}
+
+/// What a path names within a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resource<'a> {
+    Document(DocumentKind),
+    Track {
+        epoch: Epoch,
+        track_name: &'a [u8],
+        file: TrackFile,
+    },
+}
+
+/// A document that is rendered for each request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DocumentKind {
+    Multivariant(Span),
+    Dash,
+    Steering,
+}
+
+/// The delivery directives of a playlist request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlaylistQuery {
+    /// An error applies only to a live stream: `EXT-X-ENDLIST` overrides all directives.
+    pub directive: Result<Option<Directive>, Refusal>,
+    pub is_delta: bool,
+}
+
+impl<'a> Route<'a> {
+    pub fn parse(path: &'a str) -> Option<Self> {
+        let (token, path) = match path.strip_prefix("/t/") {
+            Some(rest) => split_component(rest).map(|(token, rest)| (Some(token), rest))?,
+            None => (None, path.strip_prefix('/')?),
+        };
+        let (stream_name, rest) = split_component(path.strip_prefix("live/")?)?;
+        let resource = match rest {
+            "master.m3u8" => Resource::Document(DocumentKind::Multivariant(Span::Live)),
+            "dvr.m3u8" => Resource::Document(DocumentKind::Multivariant(Span::Dvr)),
+            "manifest.mpd" => Resource::Document(DocumentKind::Dash),
+            "steering.json" => Resource::Document(DocumentKind::Steering),
+            _ => {
+                let (epoch, rest) = rest.split_at_checked(16)?;
+                let (track_name, file_name) = split_component(rest.strip_prefix('/')?)?;
+                Resource::Track {
+                    epoch: Epoch(parse_identifier(epoch.as_bytes())?),
+                    track_name: track_name.as_bytes(),
+                    file: TrackFile::parse(file_name.as_bytes())?,
+                }
+            }
+        };
+        Some(Self {
+            token,
+            stream_name,
+            resource,
+        })
+    }
+
+    /// Returns the token in the path, or else the one in `query`.
+    pub fn find_token(&self, query: &'a str) -> Option<&'a str> {
+        self.token.or_else(|| find_parameter(query, "token"))
+    }
+
+    pub fn is_media_playlist(&self) -> bool {
+        matches!(
+            self.resource,
+            Resource::Track {
+                file: TrackFile::Playlist(_),
+                ..
+            }
+        )
+    }
+}
+
+impl PlaylistQuery {
+    pub fn parse(query: &str) -> Self {
+        let (mut msn, mut part, mut is_delta) = (None, None, false);
+        for parameter in query
+            .split('&')
+            .filter_map(|parameter| parameter.strip_prefix("_HLS_"))
+        {
+            if let Some(digits) = parameter.strip_prefix("msn=") {
+                msn = Some(parse_decimal(digits.as_bytes()));
+            } else if let Some(digits) = parameter.strip_prefix("part=") {
+                part = Some(parse_decimal(digits.as_bytes()));
+            } else {
+                is_delta |= matches!(parameter, "skip=YES" | "skip=v2");
+            }
+        }
+        let directive = match (msn, part) {
+            (None, None) => Ok(None),
+            (Some(Some(msn)), None) => Ok(Some(Directive::Segment(msn))),
+            (Some(Some(msn)), Some(Some(part))) => Ok(Some(Directive::Part(Position {
+                msn,
+                part: part.try_into().unwrap_or(u32::MAX),
+            }))),
+            _ => Err(Refusal::InvalidDirective),
+        };
+        Self {
+            directive,
+            is_delta,
+        }
+    }
+}
+
+/// Returns the value of the query parameter `name`, not percent-decoded.
+pub fn find_parameter<'a>(query: &'a str, name: &str) -> Option<&'a str> {
+    query
+        .split('&')
+        .find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))
+}
+
+/// Splits `path` at its first slash. On short components this is faster than `split_once`.
+fn split_component(path: &str) -> Option<(&str, &str)> {
+    let index = path.bytes().position(|byte| byte == b'/')?;
+    Some((&path[..index], &path[index + 1..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_manifest::{MediaFile, format_part_path};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn directives_are_found_among_other_parameters() {
+        let query =
+            PlaylistQuery::parse("CMCD=bl%3D1&_HLS_part=2&x_HLS_msn=1&_HLS_msn=7&_HLS_skip=v2");
+        assert_eq!(
+            query.directive,
+            Ok(Some(Directive::Part(Position { msn: 7, part: 2 })))
+        );
+        assert!(query.is_delta);
+    }
+
+    #[test]
+    fn malformed_directives_are_refused() {
+        for query in [
+            "_HLS_part=1",
+            "_HLS_msn=",
+            "_HLS_msn=-1",
+            "_HLS_msn=18446744073709551616",
+            "_HLS_msn=1&_HLS_part=x",
+        ] {
+            assert_eq!(
+                PlaylistQuery::parse(query).directive,
+                Err(Refusal::InvalidDirective),
+                "{query}"
+            );
+        }
+    }
+
+    proptest! {
+        #![proptest_config(crate::create_proptest_config())]
+
+        #[test]
+        fn part_path_round_trips(stream_name in "[a-z._-]{1,20}", track_name in "[a-z0-9]{1,20}", epoch: u64, index: u64) {
+            let path = format!("/t/secret{}", format_part_path(&stream_name, Epoch(epoch), &track_name, index));
+            let file = TrackFile::Media(MediaFile::Part(index));
+            let resource = Resource::Track { epoch: Epoch(epoch), track_name: track_name.as_bytes(), file };
+            prop_assert_eq!(Route::parse(&path), Some(Route { token: Some("secret"), stream_name: &stream_name, resource }));
+        }
+
+        #[test]
+        fn accepted_paths_have_one_stream_component(path in "(/t/\\PC{0,3})?/live/\\PC{0,3}/([0-9a-fé]{15,17}/\\PC{0,3}/)?(dvr.m3u8|p[0-9]{0,22}.m4s|\\PC*)") {
+            prop_assert!(Route::parse(&path).is_none_or(|route| !route.stream_name.contains('/')));
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Decides whether a request for a track's file is answered, held or refused. It performs no I/O
+//! and reads no clock. Section numbers refer to draft-pantos-hls-rfc8216bis.
+
+use std::time::{Duration, Instant};
+
+use livetier_manifest::MediaFile;
+use livetier_timeline::{Position, StreamDefinition};
+
+use crate::refusal::Refusal;
+
+/// An edge whose newest confirmation is older than this refuses the requests that it would hold,
+/// so that viewers move. An election or a change of shields takes less.
+const STALE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Even a stale edge holds a request for this long, in case its path has just returned.
+const MIN_HOLD: Duration = Duration::from_millis(100);
+/// A part this many indices beyond the preload hint is still held.
+const MAX_PARTS_BEYOND_HINT: u64 = 3;
+
+/// What a blocking reload waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Directive {
+    /// This part or a later one.
+    Part(Position),
+    /// The whole segment with this number.
+    Segment(u64),
+}
+
+/// What to do with a request now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    Serve,
+    /// Decide again when the track changes.
+    WaitForMedia,
+    /// Decide again when a probe is answered.
+    WaitForProbe,
+    Refuse(Refusal),
+}
+
+/// Proof that a view includes everything that was committed at some time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmation {
+    /// When this edge sent the newest probe whose answer the view includes.
+    pub probe_sent_at: Option<Instant>,
+    /// When this edge started, or resumed from a pause.
+    pub running_since: Instant,
+}
+
+/// The positions of one track on this edge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TrackProgress {
+    /// The last part that the playlists name.
+    pub last_listed: Option<Position>,
+    /// The number of the first segment that the playlists do not show as complete.
+    pub incomplete_msn: u64,
+    /// Requests for parts before this index are answered: those parts are listed or arrive slowly.
+    pub released_part_end: u64,
+    /// The index of the next part in this edge's timeline.
+    pub committed_part_end: u64,
+    /// The lowest free position in this edge's timeline.
+    pub committed_next: Option<Position>,
+    /// Present while the playlists lack a committed part: the last confirmation before its record.
+    pub lagging_confirmation: Option<Confirmation>,
+}
+
+/// The limits that follow from a stream's definition.
+#[derive(Clone, Copy, Debug)]
+pub struct StreamLimits {
+    /// A playlist is served only with a confirmation this recent, which bounds its lag to 3 parts.
+    pub max_confirmation_age: Duration,
+    /// Three target durations (section 6.2.5.2).
+    pub hold_timeout: Duration,
+    /// The Advance Part Limit (section 6.2.5.2).
+    pub advance_part_limit: u32,
+}
+
+/// Everything on which the decision about one request depends.
+#[derive(Clone, Copy, Debug)]
+pub struct Situation<'a> {
+    pub limits: &'a StreamLimits,
+    pub progress: &'a TrackProgress,
+    pub has_ended: bool,
+    /// Confirms the committed positions in `progress`.
+    pub timeline: Confirmation,
+    /// Confirms the listed positions in `progress`.
+    pub listing: Confirmation,
+    pub arrived_at: Instant,
+    pub now: Instant,
+}
+
+impl Confirmation {
+    /// The read barrier: the view is no older than any that an edge served before `arrived_at`.
+    pub fn is_after(self, arrived_at: Instant) -> bool {
+        self.probe_sent_at > Some(arrived_at)
+    }
+
+    pub fn is_recent(self, max_age: Duration, now: Instant) -> bool {
+        self.probe_sent_at
+            .is_some_and(|sent_at| now <= sent_at + max_age)
+    }
+
+    pub fn is_stale(self, now: Instant) -> bool {
+        !self.is_recent(STALE_TIMEOUT, now) && now > self.running_since + STALE_TIMEOUT
+    }
+
+    /// Whether to stop holding a request that arrived at `arrived_at`.
+    pub fn has_timed_out(self, arrived_at: Instant, now: Instant) -> bool {
+        self.is_stale(now) && now >= arrived_at + MIN_HOLD
+    }
+}
+
+impl From<&StreamDefinition> for StreamLimits {
+    fn from(definition: &StreamDefinition) -> Self {
+        let part_target_us = definition.part_target_us();
+        Self {
+            // The lower bound leaves room for a probe's round trip from another region.
+            max_confirmation_age: Duration::from_micros(
+                (part_target_us * 5 / 2).clamp(400_000, 700_000),
+            ),
+            hold_timeout: Duration::from_micros(3 * definition.target_duration_us()),
+            advance_part_limit: 3_000_000u64.div_ceil(part_target_us).max(3) as u32,
+        }
+    }
+}
+
+impl Situation<'_> {
+    pub fn decide_playlist(&self, directive: Option<Directive>, needs_barrier: bool) -> Decision {
+        if self.has_ended {
+            return Decision::Serve;
+        }
+        match directive.filter(|&directive| !self.is_listed(directive)) {
+            Some(directive) if self.is_too_far_ahead(directive) => {
+                self.refuse_after_barrier(Refusal::TooFarAhead)
+            }
+            Some(_) => self.hold(Decision::WaitForMedia, self.listing),
+            None if self
+                .listing
+                .is_recent(self.limits.max_confirmation_age, self.now)
+                && (!needs_barrier || self.listing.is_after(self.arrived_at)) =>
+            {
+                Decision::Serve
+            }
+            None => self.hold(Decision::WaitForProbe, self.listing),
+        }
+    }
+
+    /// [`Decision::Serve`] means that `file` is not in the future. It may have expired.
+    pub fn decide_media(&self, file: MediaFile) -> Decision {
+        let progress = self.progress;
+        let (is_released, is_imminent) = match (file, progress.committed_next) {
+            (MediaFile::Init(_), _) => (true, true),
+            (MediaFile::Part(index), _) => (
+                index < progress.released_part_end,
+                index <= progress.committed_part_end + MAX_PARTS_BEYOND_HINT,
+            ),
+            (MediaFile::Segment(msn), Some(next)) => (
+                Position { msn, part: 0 } < next,
+                msn <= next.msn.saturating_add(2),
+            ),
+            (MediaFile::Segment(_), None) => (false, true),
+        };
+        if is_released {
+            Decision::Serve
+        } else if is_imminent && !self.has_ended {
+            self.wait_for_media()
+        } else {
+            self.refuse_after_barrier(Refusal::NotFound)
+        }
+    }
+
+    /// A refusal that depends on the live position is final only if this edge is not lagging.
+    pub fn refuse_after_barrier(&self, refusal: Refusal) -> Decision {
+        if self.has_ended || self.timeline.is_after(self.arrived_at) {
+            return Decision::Refuse(refusal);
+        }
+        self.hold(Decision::WaitForProbe, self.timeline)
+    }
+
+    pub fn wait_for_media(&self) -> Decision {
+        self.hold(Decision::WaitForMedia, self.timeline)
+    }
+
+    fn hold(&self, wait: Decision, confirmation: Confirmation) -> Decision {
+        if confirmation.has_timed_out(self.arrived_at, self.now) {
+            Decision::Refuse(Refusal::Stale)
+        } else if self.now >= self.arrived_at + self.limits.hold_timeout {
+            Decision::Refuse(Refusal::HoldTimeout)
+        } else {
+            wait
+        }
+    }
+
+    /// A part index beyond the end of its segment sorts before part 0 of the next segment.
+    fn is_listed(&self, directive: Directive) -> bool {
+        match directive {
+            Directive::Part(position) => Some(position) <= self.progress.last_listed,
+            Directive::Segment(msn) => msn < self.progress.incomplete_msn,
+        }
+    }
+
+    /// Future segments may have any number of parts, so only those of the named segment count.
+    fn is_too_far_ahead(&self, directive: Directive) -> bool {
+        let Some(next) = self.progress.committed_next else {
+            return false;
+        };
+        let position = match directive {
+            Directive::Part(position) => position,
+            Directive::Segment(msn) => Position { msn, part: 0 },
+        };
+        let existing_part_count = if position.msn == next.msn {
+            next.part
+        } else {
+            0
+        };
+        position >= next
+            && (position.msn - next.msn > 1 + u64::from(next.part > 0)
+                || position.part - existing_part_count >= self.limits.advance_part_limit)
+    }
+}

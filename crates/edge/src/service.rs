@@ -1,0 +1,187 @@
+//! Starts the parts of an edge, connects them, and drains them at shutdown.
+
+use std::{
+    net::SocketAddr,
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use livetier_http::{Server, ServerConfig, TlsConfig};
+use livetier_node::{NodeContext, read_text_file};
+use livetier_relay::{Event, Relay};
+use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::{
+    access_log,
+    lister::Lister,
+    metrics::Metrics,
+    monitor::Monitor,
+    player::PlayerFiles,
+    steering::Availability,
+    worker::{Message, Shared, Worker},
+};
+
+const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
+/// The time for which a ready track waits for the other tracks, on an idle and on a saturated edge.
+/// Waiting saves writes and adds latency. See `journal/edge-release.md`.
+const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(2);
+const MAX_BATCH_TIMEOUT: Duration = Duration::from_millis(60);
+/// The time that open requests get after the listeners have closed.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_EVENTS_PER_PASS: usize = 1024;
+
+/// An edge whose listeners are open.
+pub struct Edge {
+    context: NodeContext,
+    shared: Arc<Shared>,
+    server: Server<Message>,
+    monitor: Monitor,
+    events: UnboundedReceiver<Event>,
+}
+
+impl Edge {
+    /// Opens the listeners. Requests are held until [`Self::run`] has listed the live tail.
+    pub fn start(
+        context: NodeContext,
+        relay: Relay,
+        events: UnboundedReceiver<Event>,
+    ) -> Result<Self> {
+        let config = build_server_config(&context)?;
+        let monitor = Monitor::new(context.clone(), relay.clone())?;
+        let shared = Arc::new(Shared {
+            relay,
+            metrics: Metrics::register(&context),
+            player: PlayerFiles::load(&context)?,
+            access_log: access_log::spawn_writer(),
+            environment: Mutex::new(monitor.build_environment()),
+            reports: (0..config.thread_count).map(|_| Mutex::default()).collect(),
+        });
+        let addresses: Vec<SocketAddr> = config
+            .tls
+            .iter()
+            .map(|tls| tls.address)
+            .chain(config.cleartext_address)
+            .collect();
+        let worker_shared = shared.clone();
+        let server = Server::start(config, move |index, mailbox| {
+            Worker::new(index, worker_shared.clone(), mailbox)
+        })
+        .with_context(|| format!("cannot listen on {addresses:?}"))?;
+        Ok(Self {
+            context,
+            shared,
+            server,
+            monitor,
+            events,
+        })
+    }
+
+    /// Serves until the node shuts down and its viewers have left.
+    pub async fn run(self) -> Result<()> {
+        let Self {
+            context,
+            shared,
+            server,
+            mut monitor,
+            events,
+        } = self;
+        let mut monitor_until = async |is_done: &(dyn Fn(&Monitor) -> bool + Sync)| {
+            loop {
+                ensure!(!server.has_failed(), "a playback worker thread has failed");
+                monitor.update(&shared, &server.get_statistics());
+                if is_done(&monitor) {
+                    return Ok(());
+                }
+                tokio::time::sleep(MONITOR_INTERVAL).await;
+            }
+        };
+        let serve_and_drain = async {
+            monitor_until(&|_| context.shutdown_token().is_cancelled()).await?;
+            let deadline =
+                Instant::now() + Duration::from_secs(context.config().edge.drain_timeout_s.into());
+            monitor_until(&|monitor| {
+                let has_viewers = shared
+                    .reports
+                    .iter()
+                    .any(|report| report.lock().viewer_count > 0);
+                !has_viewers
+                    || monitor.availability() == Availability::Down
+                    || Instant::now() >= deadline
+            })
+            .await?;
+            server.start_drain();
+            let deadline = Instant::now() + CLOSE_TIMEOUT;
+            let is_closed = || {
+                server
+                    .get_statistics()
+                    .iter()
+                    .all(|thread| thread.load.connection_count == 0)
+            };
+            monitor_until(&|_| is_closed() || Instant::now() >= deadline).await
+        };
+        tokio::select! {
+            result = serve_and_drain => result,
+            () = publish_listings(&shared, &server, events) => bail!("the relay has stopped"),
+        }
+    }
+}
+
+fn build_server_config(context: &NodeContext) -> Result<ServerConfig> {
+    let (node, config) = (context.node(), context.config());
+    let thread_count = config
+        .edge
+        .threads
+        .map_or_else(std::thread::available_parallelism, Ok)
+        .map(NonZeroUsize::get)?;
+    let ticket_path = node
+        .provider
+        .as_deref()
+        .map(|provider| config.ticket_key_path(provider));
+    let ticket_secret = ticket_path
+        .filter(|path| path.exists())
+        .as_deref()
+        .map(read_text_file)
+        .transpose()?;
+    let tls = node.https.as_ref().map(|listener| TlsConfig {
+        address: listener.bind,
+        certificate_resolver: Arc::new(context.tls().clone()),
+        ticket_secret: ticket_secret.map(|text| text.trim().into()),
+    });
+    Ok(ServerConfig {
+        thread_count,
+        tls,
+        cleartext_address: node.http.as_ref().map(|listener| listener.bind),
+    })
+}
+
+/// Sends each publication to every worker, until the relay stops.
+async fn publish_listings(
+    shared: &Shared,
+    server: &Server<Message>,
+    mut receiver: UnboundedReceiver<Event>,
+) {
+    let mut lister = Lister::new(shared.relay.clone(), Instant::now());
+    let mut events = Vec::new();
+    loop {
+        let batch_timeout = MAX_BATCH_TIMEOUT
+            .mul_f64(shared.metrics.get_utilization())
+            .max(MIN_BATCH_TIMEOUT);
+        let deadline = lister.get_deadline(batch_timeout);
+        tokio::select! {
+            count = receiver.recv_many(&mut events, MAX_EVENTS_PER_PASS) => if count == 0 { return },
+            () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now).into()), if deadline.is_some() => {}
+        }
+        let now = Instant::now();
+        events
+            .drain(..)
+            .for_each(|event| lister.handle_event(event, now));
+        if let Some(publication) = lister.poll_publication(batch_timeout, now).map(Arc::new) {
+            for mailbox in server.mailboxes() {
+                mailbox.send(Message::Publication(publication.clone()));
+            }
+        }
+    }
+}

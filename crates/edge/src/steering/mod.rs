@@ -1,0 +1,263 @@
+//! Content steering. A viewer's state travels in its steering URL, and every choice is a hash of
+//! that state, so any edge answers any viewer and all edges agree.
+
+mod directory;
+mod health;
+
+use std::time::Duration;
+
+use livetier_manifest::{
+    Delivery, Pathway, PathwayClone, Span, SteeringManifest, parse_identifier,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::directory::{Host, Provider, parse_hostname};
+pub use self::{
+    directory::{Directory, HealthReports},
+    health::{Availability, Health},
+};
+use crate::route::find_parameter;
+
+const TTL_S: u32 = 1;
+/// Viewers return to a recovered edge over this time, so that their handshakes are spread out.
+const RETURN_DURATION: Duration = Duration::from_secs(5);
+
+/// The parts of a request from which pathway URLs are built.
+#[derive(Clone, Copy, Debug)]
+pub struct UrlContext<'a> {
+    /// The absolute path of the stream's directory, with the token's prefix and a final slash.
+    pub stream_path: &'a str,
+    pub is_tls: bool,
+    pub span: Span,
+}
+
+/// One viewer's pathways, one for each provider, best first.
+#[derive(Debug)]
+pub struct Assignment<'a> {
+    viewer: u64,
+    choices: Vec<Choice<'a>>,
+}
+
+#[derive(Debug)]
+struct Choice<'a> {
+    provider: &'a Provider,
+    /// The host in the viewer's multivariant playlist. Any other host needs a pathway clone.
+    base_host_name: &'a str,
+    host: &'a Host,
+    /// The viewer plays from `host` now.
+    is_active: bool,
+}
+
+impl<'a> Assignment<'a> {
+    /// Assigns a new viewer, identified by the random number `viewer`.
+    pub fn create(directory: &'a Directory, viewer: u64) -> Self {
+        let choices = directory.providers.iter().map(|provider| {
+            let host = select_host(provider, viewer);
+            Choice {
+                provider,
+                base_host_name: &host.name,
+                host,
+                is_active: false,
+            }
+        });
+        Self::from_choices(viewer, choices.collect())
+    }
+
+    /// Revises the assignment in the `query` of a steering request.
+    pub fn revise(directory: &'a Directory, query: &'a str) -> Option<Self> {
+        let viewer = parse_identifier(find_parameter(query, "viewer")?.as_bytes())?;
+        let active_id = ["_HLS_pathway", "_DASH_pathway", "active"]
+            .iter()
+            .find_map(|name| find_parameter(query, name))?;
+        let active_id = active_id
+            .trim_start_matches("%22")
+            .trim_end_matches("%22")
+            .trim_matches('"');
+        let base_ids = find_parameter(query, "hosts")?.split('~');
+        let choices = directory.providers.iter().filter_map(|provider| {
+            let parse_host_name = |id: &'a str| id.strip_prefix(&provider.name)?.strip_prefix('.');
+            let base_host_name = base_ids.clone().find_map(parse_host_name)?;
+            let active_host_name = parse_host_name(active_id)
+                .or((active_id == provider.name).then_some(base_host_name));
+            Some(Choice::revise(
+                provider,
+                viewer,
+                base_host_name,
+                active_host_name,
+            ))
+        });
+        Some(Self::from_choices(viewer, choices.collect()))
+            .filter(|assignment| !assignment.choices.is_empty())
+    }
+
+    /// Returns the pathways of a multivariant playlist or a DASH manifest.
+    pub fn to_delivery(&self, context: UrlContext) -> Delivery {
+        let pathways = self.choices.iter().map(|choice| Pathway {
+            id: choice.provider.name.clone(),
+            base_url: choice.format_base_url(context),
+        });
+        let query = self.format_query(context.span, |choice| &choice.host.name);
+        Delivery::Steered {
+            server_uri: self.format_server_uri(context, &query),
+            pathways: pathways.collect(),
+        }
+    }
+
+    pub fn to_manifest(&self, context: UrlContext) -> SteeringManifest {
+        let clones = self
+            .choices
+            .iter()
+            .filter(|choice| choice.is_clone())
+            .map(|choice| PathwayClone {
+                base_id: choice.provider.name.clone(),
+                host: parse_hostname(choice.host.get_origin(context.is_tls)),
+                pathway: Pathway {
+                    id: choice.format_id(),
+                    base_url: choice.format_base_url(context),
+                },
+            });
+        SteeringManifest {
+            ttl_s: TTL_S,
+            reload_uri: self.format_server_uri(context, &self.to_query(context.span)),
+            priority: self.choices.iter().map(Choice::format_id).collect(),
+            clones: clones.collect(),
+        }
+    }
+
+    /// Returns the query string from which [`Self::revise`] restores this assignment.
+    pub fn to_query(&self, span: Span) -> String {
+        self.format_query(span, |choice| choice.base_host_name)
+    }
+
+    fn from_choices(viewer: u64, mut choices: Vec<Choice<'a>>) -> Self {
+        choices.sort_by_cached_key(|choice| choice.compute_rank(viewer));
+        Self { viewer, choices }
+    }
+
+    fn format_query(&self, span: Span, get_host_name: impl Fn(&Choice<'a>) -> &'a str) -> String {
+        let format_host = |choice| {
+            format!(
+                "{}.{}",
+                (choice as &Choice).provider.name,
+                get_host_name(choice)
+            )
+        };
+        let hosts: Vec<_> = self.choices.iter().map(format_host).collect();
+        let active_id = self
+            .choices
+            .first()
+            .map(Choice::format_id)
+            .unwrap_or_default();
+        let span = if span == Span::Dvr { "&span=dvr" } else { "" };
+        format!(
+            "viewer={:016x}&hosts={}&active={active_id}{span}",
+            self.viewer,
+            hosts.join("~")
+        )
+    }
+
+    /// The viewer polls its standby, which still answers when the active pathway is silent, and
+    /// to which it then has an open connection. A provider without a share may be shut down next.
+    fn format_server_uri(&self, context: UrlContext, query: &str) -> String {
+        let is_usable = |choice: &&Choice| {
+            choice.provider.share > 0 && choice.host.health.availability <= Availability::Full
+        };
+        let server = self
+            .choices
+            .get(1)
+            .filter(is_usable)
+            .or(self.choices.first());
+        let base_url = server
+            .map(|choice| choice.format_base_url(context))
+            .unwrap_or_default();
+        format!("{base_url}steering.json?{query}")
+    }
+}
+
+impl<'a> Choice<'a> {
+    /// Keeps the viewer on its active host while that host serves, and otherwise prefers the host
+    /// that needs no clone.
+    fn revise(
+        provider: &'a Provider,
+        viewer: u64,
+        base_host_name: &'a str,
+        active_host_name: Option<&str>,
+    ) -> Self {
+        let find_host = |name: &str| provider.hosts.iter().find(|host| host.name == name);
+        let best = select_host(provider, viewer);
+        let best_availability = best.health.availability;
+        let active = active_host_name
+            .and_then(find_host)
+            .filter(|host| host.health.availability <= best_availability.max(Availability::Full));
+        let base =
+            find_host(base_host_name).filter(|host| host.health.availability <= best_availability);
+        Self {
+            provider,
+            base_host_name,
+            host: active.or(base).unwrap_or(best),
+            is_active: active.is_some(),
+        }
+    }
+
+    /// The lowest rank is the best.
+    fn compute_rank(&self, viewer: u64) -> impl Ord + use<> {
+        let Health {
+            availability, age, ..
+        } = self.host.health;
+        let availability = match availability {
+            Availability::Full if self.is_active => Availability::Accepting,
+            other => other,
+        };
+        let is_recovering = age < RETURN_DURATION.mul_f64(hash_to_fraction("return", viewer));
+        (
+            availability,
+            self.provider.share == 0,
+            // Not every player can follow a clone.
+            self.is_clone() && !self.is_active,
+            is_recovering && !self.is_active,
+            compute_score(&self.provider.name, self.provider.share, viewer),
+        )
+    }
+
+    fn is_clone(&self) -> bool {
+        self.host.name != self.base_host_name
+    }
+
+    fn format_id(&self) -> String {
+        match self.is_clone() {
+            true => format!("{}.{}", self.provider.name, self.host.name),
+            false => self.provider.name.clone(),
+        }
+    }
+
+    fn format_base_url(&self, context: UrlContext) -> String {
+        [self.host.get_origin(context.is_tls), context.stream_path].concat()
+    }
+}
+
+/// Selects one of the most available hosts, in proportion to their idle capacity.
+fn select_host(provider: &Provider, viewer: u64) -> &Host {
+    let compute_rank = |host: &&Host| {
+        (
+            host.health.availability,
+            compute_score(&host.name, host.health.idle_percent.into(), viewer),
+        )
+    };
+    provider
+        .hosts
+        .iter()
+        .min_by_key(compute_rank)
+        .expect("a provider has at least one host")
+}
+
+/// Weighted rendezvous hashing: a candidate has the lowest score for a fraction of the viewers
+/// that is proportional to `weight`, and a change of weight moves no more viewers than it must.
+fn compute_score(name: &str, weight: u32, viewer: u64) -> u64 {
+    // The bits of positive floating-point numbers sort like the numbers.
+    (hash_to_fraction(name, viewer).ln().abs() / f64::from(weight.max(1))).to_bits()
+}
+
+fn hash_to_fraction(name: &str, viewer: u64) -> f64 {
+    let hash = xxh3_64_with_seed(&viewer.to_le_bytes(), xxh3_64_with_seed(name.as_bytes(), 0));
+    hash as f64 / u64::MAX as f64
+}

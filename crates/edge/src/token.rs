@@ -1,0 +1,170 @@
+//! Signed, expiring playback tokens.
+//!
+//! A token is `1.{expiry}.{viewer}.{signature}`: the format version, Unix time in seconds, an
+//! identifier that the issuer chooses, and the first 16 bytes, in unpadded base64url, of the
+//! HMAC-SHA256 of `{stream}/1.{expiry}.{viewer}`.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::{constant_time, hmac};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use livetier_manifest::parse_decimal;
+use livetier_node::read_text_file;
+
+/// The largest number of keys in a key file. An invalid token costs one HMAC for each.
+const MAX_KEY_COUNT: usize = 4;
+const MIN_KEY_LENGTH: usize = 32;
+const MAX_TOKEN_LENGTH: usize = 128;
+const SIGNATURE_LENGTH: usize = 16;
+
+/// The keys that edges accept, oldest first. The newest one signs.
+#[derive(Clone, Default)]
+pub struct PlaybackKeys(Vec<(String, hmac::Key)>);
+
+impl PlaybackKeys {
+    /// Reads the key file at `path`, which has one key on each line.
+    pub fn load(path: &Path) -> Result<Self> {
+        Self::parse(&read_text_file(path)?).with_context(|| path.display().to_string())
+    }
+
+    /// Returns the content of the key file.
+    pub fn to_text(&self) -> String {
+        self.0
+            .iter()
+            .flat_map(|(secret, _)| [secret, "\n"])
+            .collect()
+    }
+
+    /// Appends a random key.
+    pub fn add_key(&mut self) -> Result<()> {
+        self.push_secret(&BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()))
+    }
+
+    /// Removes the oldest key, which invalidates the tokens that it signed.
+    pub fn retire_key(&mut self) -> Result<()> {
+        ensure!(
+            self.0.len() > 1,
+            "the only playback key cannot be retired: add another first"
+        );
+        self.0.remove(0);
+        Ok(())
+    }
+
+    /// Creates a token that lets `viewer` play `stream_name` until the Unix time `expiry_s`.
+    pub fn create_token(&self, stream_name: &str, viewer: &str, expiry_s: u64) -> Result<String> {
+        let (_, key) = self.0.last().context("there is no playback key")?;
+        livetier_timeline::validate_name("stream", stream_name)?;
+        livetier_timeline::validate_name("viewer", viewer)?;
+        let claims = format!("1.{expiry_s}.{viewer}");
+        let tag = sign_claims(key, stream_name, &claims);
+        Ok(format!(
+            "{claims}.{}",
+            BASE64_URL_SAFE_NO_PAD.encode(&tag.as_ref()[..SIGNATURE_LENGTH])
+        ))
+    }
+
+    /// Returns the expiry of `token` if one of the keys signed it for `stream_name`. Such a token
+    /// is safe without escaping in a URL and in a playlist.
+    pub fn verify_token(&self, stream_name: &str, token: &str) -> Option<u64> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        if token.len() > MAX_TOKEN_LENGTH || !token.bytes().all(is_allowed) {
+            return None;
+        }
+        let (claims, encoded_signature) = token.rsplit_once('.')?;
+        let (expiry_s, _) = claims.strip_prefix("1.")?.split_once('.')?;
+        let mut signature = [0; MAX_TOKEN_LENGTH];
+        let length = BASE64_URL_SAFE_NO_PAD
+            .decode_slice(encoded_signature, &mut signature)
+            .ok()?;
+        self.0.iter().rfind(|(_, key)| {
+            let tag = sign_claims(key, stream_name, claims);
+            constant_time::verify_slices_are_equal(
+                &tag.as_ref()[..SIGNATURE_LENGTH],
+                &signature[..length],
+            )
+            .is_ok()
+        })?;
+        parse_decimal(expiry_s.as_bytes())
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let mut keys = Self::default();
+        text.split_whitespace()
+            .try_for_each(|secret| keys.push_secret(secret))?;
+        ensure!(!keys.0.is_empty(), "the file has no key");
+        Ok(keys)
+    }
+
+    fn push_secret(&mut self, secret: &str) -> Result<()> {
+        ensure!(
+            self.0.len() < MAX_KEY_COUNT,
+            "at most {MAX_KEY_COUNT} playback keys are allowed"
+        );
+        ensure!(
+            secret.len() >= MIN_KEY_LENGTH,
+            "a playback key needs at least {MIN_KEY_LENGTH} characters"
+        );
+        self.0.push((
+            secret.to_owned(),
+            hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()),
+        ));
+        Ok(())
+    }
+}
+
+fn sign_claims(key: &hmac::Key, stream_name: &str, claims: &str) -> hmac::Tag {
+    let mut context = hmac::Context::with_key(key);
+    for text in [stream_name, "/", claims] {
+        context.update(text.as_bytes());
+    }
+    context.sign()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const SECRET: &str = "0123456789abcdef0123456789abcdef\r\n";
+
+    #[test]
+    fn token_matches_the_documented_construction() {
+        let token =
+            PlaybackKeys::parse(SECRET)
+                .unwrap()
+                .create_token("final", "viewer-1", 1_800_000_000);
+        assert_eq!(
+            token.unwrap(),
+            "1.1800000000.viewer-1.nRcW_qI06Dt-fZRPKzecFQ"
+        );
+    }
+
+    #[test]
+    fn token_is_valid_for_its_stream_until_its_key_is_retired() {
+        let mut keys = PlaybackKeys::parse(SECRET).unwrap();
+        let old_token = keys.create_token("final", "viewer", 100).unwrap();
+        keys.add_key().unwrap();
+        let new_token = keys.create_token("final", "viewer", 200).unwrap();
+        assert_eq!(keys.verify_token("final", &old_token), Some(100));
+        assert_eq!(keys.verify_token("other", &old_token), None);
+        keys.retire_key().unwrap();
+        assert_eq!(keys.verify_token("final", &old_token), None);
+        assert_eq!(keys.verify_token("final", &new_token), Some(200));
+        assert!(keys.retire_key().is_err());
+    }
+
+    proptest! {
+        #![proptest_config(crate::create_proptest_config())]
+
+        #[test]
+        fn altered_token_is_refused(start in 0..35usize, length in 0..35usize, replacement in "[0-9A-Za-z.é]{0,3}") {
+            let keys = PlaybackKeys::parse(SECRET).unwrap();
+            let token = keys.create_token("final", "viewer", 100).unwrap();
+            let mut altered = token.clone();
+            altered.replace_range(start..(start + length).min(token.len()), &replacement);
+            prop_assert_eq!(keys.verify_token("final", &altered).is_some(), altered == token);
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! One media file, assembled from cache fills and sent to any number of readers as it arrives.
+
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    task::{Poll, Waker},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use livetier_http::{Chunk, RequestId, Responder, ResponseHead};
+use livetier_relay::{FillError, FillReader};
+
+use super::refusals::Refusals;
+use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal};
+
+/// How long a thread keeps its references to a complete file.
+const RETENTION: Duration = Duration::from_secs(1);
+/// A last byte position from this value on asks for the rest of a growing segment (RFC 8673).
+const OPEN_ENDED_POSITION: u64 = u32::MAX as u64;
+
+pub struct Assembly {
+    headers: MediaHeaders,
+    full_head: ResponseHead,
+    /// Absent while the segment can grow.
+    length: Option<u64>,
+    chunks: Vec<Chunk>,
+    received_length: u64,
+    /// The total length of the parts whose checksums have matched.
+    verified_length: u64,
+    part_count: usize,
+    /// The fills of the parts that are not verified yet, in order.
+    fills: VecDeque<FillReader>,
+    waker: Waker,
+    readers: Vec<Reader>,
+    hold_timeout: Duration,
+    progress_at: Instant,
+}
+
+struct Reader {
+    id: RequestId,
+    arrived_at: Instant,
+    range: Option<ByteRange>,
+    /// The bytes that are still to be sent. Absent until the head is sent.
+    unsent: Option<Range<u64>>,
+}
+
+impl Assembly {
+    /// `waker` is woken when [`Self::forward_bytes`] is due.
+    pub fn new(headers: MediaHeaders, waker: Waker, hold_timeout: Duration, now: Instant) -> Self {
+        Self {
+            headers,
+            full_head: headers.create_full_head(None),
+            length: None,
+            chunks: Vec::new(),
+            received_length: 0,
+            verified_length: 0,
+            part_count: 0,
+            fills: VecDeque::new(),
+            waker,
+            readers: Vec::new(),
+            hold_timeout,
+            progress_at: now,
+        }
+    }
+
+    pub fn length(&self) -> Option<u64> {
+        self.length
+    }
+
+    pub fn part_count(&self) -> usize {
+        self.part_count
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.length == Some(self.verified_length)
+    }
+
+    /// Makes `bytes` the whole file.
+    pub fn set_bytes(&mut self, bytes: Bytes) {
+        self.append_chunk(bytes);
+        self.verified_length = self.received_length;
+        self.append_parts([], Some(self.received_length));
+    }
+
+    /// `length` is the length of the whole file, if these are its last parts.
+    pub fn append_parts(
+        &mut self,
+        fills: impl IntoIterator<Item = FillReader>,
+        length: Option<u64>,
+    ) {
+        self.fills
+            .extend(fills.into_iter().inspect(|_| self.part_count += 1));
+        if length.is_some() {
+            self.length = length;
+            self.full_head = self.headers.create_full_head(length);
+        }
+    }
+
+    #[inline]
+    pub fn add_reader(
+        &mut self,
+        id: RequestId,
+        range: Option<ByteRange>,
+        arrived_at: Instant,
+        responder: &mut dyn Responder,
+    ) {
+        if self.is_complete() && range.is_none() {
+            responder.respond(id, &self.full_head, &self.chunks);
+            return;
+        }
+        let mut reader = Reader {
+            id,
+            arrived_at,
+            range,
+            unsent: None,
+        };
+        if self.advance_reader(&mut reader, responder) {
+            self.readers.push(reader);
+        }
+    }
+
+    /// Reads what the fills have, and sends it to every reader.
+    pub fn forward_bytes(&mut self, responder: &mut dyn Responder) -> Result<(), FillError> {
+        while let Some(Poll::Ready(result)) = self
+            .fills
+            .front_mut()
+            .map(|fill| fill.poll_chunk(&self.waker))
+        {
+            match result? {
+                Some(bytes) => self.append_chunk(bytes),
+                None => {
+                    self.fills.pop_front();
+                    self.verified_length = self.received_length;
+                }
+            }
+            self.progress_at = responder.now();
+        }
+        let mut readers = std::mem::take(&mut self.readers);
+        readers.retain_mut(|reader| self.advance_reader(reader, responder));
+        self.readers = readers;
+        Ok(())
+    }
+
+    /// Resets the responses that have begun, and refuses the others.
+    pub fn abort_readers(
+        &mut self,
+        refusal: Refusal,
+        refusals: &Refusals,
+        responder: &mut dyn Responder,
+    ) {
+        for reader in self.readers.drain(..) {
+            match reader.unsent {
+                Some(_) => responder.reset_response(reader.id),
+                None => refusals.send(refusal, reader.id, responder),
+            }
+        }
+    }
+
+    /// Returns whether the assembly is still of use. The relay times out a fill that has stalled.
+    pub fn handle_timeouts(
+        &mut self,
+        is_stale: bool,
+        now: Instant,
+        refusals: &Refusals,
+        responder: &mut dyn Responder,
+    ) -> bool {
+        if self.is_complete() {
+            return now < self.progress_at + RETENTION;
+        }
+        if self.fills.is_empty() && (is_stale || now >= self.progress_at + self.hold_timeout) {
+            let refusal = if is_stale {
+                Refusal::Stale
+            } else {
+                Refusal::HoldTimeout
+            };
+            self.abort_readers(refusal, refusals, responder);
+        }
+        self.readers.retain(|reader| {
+            if reader.unsent.is_none() && now >= reader.arrived_at + self.hold_timeout {
+                refusals.send(Refusal::HoldTimeout, reader.id, responder);
+            }
+            responder.is_open(reader.id)
+        });
+        // A fill in progress keeps counting against the table's limit after its readers have left.
+        !self.readers.is_empty() || !self.fills.is_empty()
+    }
+
+    fn append_chunk(&mut self, bytes: Bytes) {
+        self.received_length += bytes.len() as u64;
+        self.chunks.push(bytes.into());
+    }
+
+    /// Sends `reader` what is available, and returns whether it needs more.
+    fn advance_reader(&self, reader: &mut Reader, responder: &mut dyn Responder) -> bool {
+        // The relay withholds the last bytes of an unverified part, but a range can end before them.
+        let available = if reader.range.is_some() {
+            self.verified_length
+        } else {
+            self.received_length
+        };
+        let unsent = match &mut reader.unsent {
+            Some(unsent) => unsent,
+            None => {
+                let Some((head, unsent)) = self.select_response(reader.range, available) else {
+                    return true;
+                };
+                responder.start_response(reader.id, &head);
+                reader.unsent.insert(unsent)
+            }
+        };
+        let end = unsent.end.min(available).max(unsent.start);
+        self.send_bytes(reader.id, unsent.start..end, responder);
+        unsent.start = end;
+        if unsent.is_empty() || self.is_complete() {
+            responder.finish_response(reader.id);
+        }
+        responder.is_open(reader.id)
+    }
+
+    /// Returns the head and the selected bytes. Returns `None` until the first of those bytes is
+    /// available, so that an early failure can still be answered with 503.
+    fn select_response(
+        &self,
+        range: Option<ByteRange>,
+        available: u64,
+    ) -> Option<(ResponseHead, Range<u64>)> {
+        let headers = self.headers;
+        match (range, self.length) {
+            (None, _)
+            | (
+                Some(ByteRange::From {
+                    first: 0,
+                    last: None,
+                }),
+                None,
+            ) => (available > 0).then(|| (self.full_head.clone(), 0..u64::MAX)),
+            (Some(range), Some(length)) => match range.resolve(length) {
+                Some(bytes) => (available > bytes.start)
+                    .then(|| (headers.create_partial_head(&bytes, self.length), bytes)),
+                None => Some((headers.create_unsatisfiable_head(length), 0..0)),
+            },
+            (
+                Some(ByteRange::From {
+                    first,
+                    last: Some(last),
+                }),
+                None,
+            ) if last < available => Some((
+                headers.create_partial_head(&(first..last + 1), None),
+                first..last + 1,
+            )),
+            (
+                Some(ByteRange::From {
+                    first,
+                    last: Some(last),
+                }),
+                None,
+            ) if last >= OPEN_ENDED_POSITION => (available > first)
+                .then(|| (headers.create_open_ended_head(first, last), first..u64::MAX)),
+            (Some(_), None) => None,
+        }
+    }
+
+    fn send_bytes(&self, id: RequestId, bytes: Range<u64>, responder: &mut dyn Responder) {
+        // Most readers need only the newest chunks, so the search starts at the end.
+        let (mut index, mut offset) = (self.chunks.len(), self.received_length);
+        while offset > bytes.start {
+            index -= 1;
+            offset -= self.chunks[index].len() as u64;
+        }
+        for chunk in &self.chunks[index..] {
+            let start = bytes.start.saturating_sub(offset) as usize;
+            let end = chunk.len().min(bytes.end.saturating_sub(offset) as usize);
+            if start < end {
+                responder.send_chunk(id, &chunk.slice(start..end));
+            }
+            offset += chunk.len() as u64;
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Finds the stream of an admitted request. A request for a stream that this edge does not know
+//! waits for the read barrier, because the stream may have been created a moment ago.
+
+use std::{
+    task::Poll,
+    time::{Duration, Instant},
+};
+
+use livetier_http::{Method, Request, RequestId, Responder};
+use livetier_manifest::{Encoding, PlaylistVariant, TrackFile};
+
+use super::{
+    Worker,
+    documents::DocumentRequest,
+    tracks::{Target, TrackRequest, push_waiter},
+    view::StreamView,
+};
+use crate::{
+    range::ByteRange,
+    refusal::Refusal,
+    route::{DocumentKind, PlaylistQuery, Resource, Route},
+};
+
+/// A document waits this long for the read barrier, which reveals a stream that was just deleted
+/// or replaced. After that a recent confirmation is enough, so that joins in far regions stay fast.
+const DOCUMENT_BARRIER_TIMEOUT: Duration = Duration::from_millis(25);
+
+/// What a request's connection and arrival add to it.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestContext {
+    pub arrived_at: Instant,
+    pub is_tls: bool,
+    /// The viewer may come from another edge, so even a blocking reload needs the read barrier.
+    pub is_first_reload: bool,
+}
+
+/// A copy of a request that could not be routed yet.
+pub struct DeferredRequest {
+    id: RequestId,
+    path: String,
+    query: String,
+    authority: String,
+    range: Option<String>,
+    accepts_gzip: bool,
+    context: RequestContext,
+}
+
+type Dispatch = Result<Poll<()>, Refusal>;
+
+impl Worker {
+    #[inline]
+    pub(super) fn dispatch_or_defer(
+        &mut self,
+        request: &Request,
+        route: &Route,
+        context: RequestContext,
+        responder: &mut dyn Responder,
+    ) {
+        if self
+            .dispatch_request(request, route, context, context.arrived_at, responder)
+            .is_ready()
+        {
+            return;
+        }
+        self.shared.relay.request_probe();
+        let deferred = DeferredRequest {
+            id: request.id,
+            path: request.path.to_owned(),
+            query: request.query.to_owned(),
+            authority: request.authority.to_owned(),
+            range: request.range.map(str::to_owned),
+            accepts_gzip: request.accepts_gzip,
+            context,
+        };
+        push_waiter(&mut self.deferred, deferred, |request| {
+            responder.is_open(request.id)
+        });
+    }
+
+    pub(super) fn retry_deferred(&mut self, now: Instant, responder: &mut dyn Responder) {
+        let mut requests = std::mem::take(&mut self.deferred);
+        requests.retain(|deferred| {
+            let request = Request {
+                id: deferred.id,
+                method: Method::Get,
+                path: &deferred.path,
+                query: &deferred.query,
+                authority: &deferred.authority,
+                range: deferred.range.as_deref(),
+                accepts_gzip: deferred.accepts_gzip,
+            };
+            Route::parse(request.path).is_some_and(|route| {
+                self.dispatch_request(&request, &route, deferred.context, now, responder)
+                    .is_pending()
+            })
+        });
+        self.deferred = requests;
+    }
+
+    #[inline]
+    fn dispatch_request(
+        &mut self,
+        request: &Request,
+        route: &Route,
+        context: RequestContext,
+        now: Instant,
+        responder: &mut dyn Responder,
+    ) -> Poll<()> {
+        let result = match route.resource {
+            Resource::Track {
+                epoch,
+                track_name,
+                file,
+            } => match self.view.streams.get_mut(&epoch) {
+                // The token was checked against the name, so the name must be that of the epoch.
+                Some(stream) if *stream.listing.name != *route.stream_name => {
+                    Err(Refusal::NotFound)
+                }
+                Some(stream) => parse_track_request(stream, track_name, file, request, context)
+                    .map(|request| self.tracks.handle_request(stream, request, now, responder))
+                    .map(Poll::Ready),
+                None => self.refuse_after_barrier(context, now),
+            },
+            Resource::Document(kind) => {
+                self.serve_document(kind, request, route, context, responder)
+            }
+        };
+        result.unwrap_or_else(|refusal| {
+            self.refusals.send(refusal, request.id, responder);
+            Poll::Ready(())
+        })
+    }
+
+    fn serve_document(
+        &self,
+        kind: DocumentKind,
+        request: &Request,
+        route: &Route,
+        context: RequestContext,
+        responder: &mut dyn Responder,
+    ) -> Dispatch {
+        let now = responder.now();
+        let Some(stream) = self.view.find_stream(route.stream_name) else {
+            return self.refuse_after_barrier(context, now);
+        };
+        let confirmation = self.tracks.confirmation;
+        let is_fresh =
+            stream.listing.ended || confirmation.is_recent(stream.limits.max_confirmation_age, now);
+        let is_current = confirmation.is_after(context.arrived_at)
+            || (is_fresh && now >= context.arrived_at + DOCUMENT_BARRIER_TIMEOUT);
+        // An edge without a path still steers, and so sends its viewers away.
+        if !is_current && kind != DocumentKind::Steering {
+            return self.wait_for_probe(context, now);
+        }
+        let document = DocumentRequest {
+            stream: &stream.listing,
+            directory: &self.environment.directory,
+            request,
+            is_tls: context.is_tls,
+            token: route
+                .find_token(request.query)
+                .filter(|_| stream.is_protected),
+        };
+        let may_have_dash =
+            stream.listing.definition.segment_duration_us.is_some() && !stream.listing.ended;
+        match document.create_response(kind) {
+            Some(response) => {
+                response.send(request.id, responder);
+                Ok(Poll::Ready(()))
+            }
+            None if !may_have_dash => Err(Refusal::NotFound),
+            None if now < context.arrived_at + stream.limits.hold_timeout => Ok(Poll::Pending),
+            None => Err(Refusal::HoldTimeout),
+        }
+    }
+
+    fn refuse_after_barrier(&self, context: RequestContext, now: Instant) -> Dispatch {
+        if self.tracks.confirmation.is_after(context.arrived_at) {
+            return Err(Refusal::NotFound);
+        }
+        self.wait_for_probe(context, now)
+    }
+
+    fn wait_for_probe(&self, context: RequestContext, now: Instant) -> Dispatch {
+        if self
+            .tracks
+            .confirmation
+            .has_timed_out(context.arrived_at, now)
+        {
+            return Err(Refusal::Stale);
+        }
+        Ok(Poll::Pending)
+    }
+}
+
+#[inline]
+fn parse_track_request(
+    stream: &StreamView,
+    track_name: &[u8],
+    file: TrackFile,
+    request: &Request,
+    context: RequestContext,
+) -> Result<TrackRequest, Refusal> {
+    let track = stream.find_track(track_name).ok_or(Refusal::NotFound)?;
+    let target = match file {
+        TrackFile::Media(file) => Target::Media {
+            file,
+            range: request.range.and_then(ByteRange::parse),
+        },
+        TrackFile::Playlist(span) => {
+            let PlaylistQuery {
+                directive,
+                is_delta,
+            } = PlaylistQuery::parse(request.query);
+            let directive = if stream.listing.ended {
+                None
+            } else {
+                directive?
+            };
+            Target::Playlist {
+                variant: PlaylistVariant {
+                    span,
+                    is_delta: is_delta && !stream.listing.ended,
+                },
+                encoding: if request.accepts_gzip {
+                    Encoding::Gzip
+                } else {
+                    Encoding::Identity
+                },
+                directive,
+                needs_barrier: directive.is_none() || context.is_first_reload,
+            }
+        }
+    };
+    Ok(TrackRequest {
+        id: request.id,
+        arrived_at: context.arrived_at,
+        track,
+        target,
+    })
+}

@@ -1,0 +1,299 @@
+//! One thread's table of the media files that it is serving.
+//!
+//! The first request for a file reads the timeline and opens the relay's fills. All others find
+//! the file here, without a lock. An entry refers to the cache's buffers and copies nothing.
+
+use std::{
+    collections::hash_map::Entry,
+    ops::Range,
+    sync::Arc,
+    task::{Wake, Waker},
+    time::Instant,
+};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use livetier_http::{Mailbox, Responder};
+use livetier_manifest::MediaFile;
+use livetier_relay::{FillError, Priority, Relay};
+use livetier_timeline::{Epoch, PartKey, PartLookup, StreamDefinition, Track, TrackId};
+
+use super::{
+    Message, assembly::Assembly, refusals::Refusals, tracks::TrackRequest, view::StreamView,
+};
+use crate::{
+    heads::{Caching, MediaHeaders},
+    range::ByteRange,
+    refusal::Refusal,
+};
+
+/// A thread starts no further rewind fetch while its table refers to this many bytes.
+const MAX_TABLE_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MediaKey {
+    epoch: Epoch,
+    track: TrackId,
+    file: MediaFile,
+}
+
+/// The reason for which a file is not served now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MediaError {
+    /// It has expired, or it is a gap.
+    Gone,
+    /// This edge's timeline does not have it.
+    Unknown,
+    /// Its history is still loading, or too much rewind is in progress.
+    Busy,
+}
+
+pub struct MediaStore {
+    relay: Relay,
+    mailbox: Mailbox<Message>,
+    refusals: Refusals,
+    assemblies: HashMap<MediaKey, Assembly>,
+    /// The segments in `assemblies` whose length is not known yet.
+    growing: Vec<MediaKey>,
+    /// An upper bound of the total length of `assemblies`.
+    table_bytes: u64,
+}
+
+/// What a file consists of.
+enum Layout {
+    Inline(Bytes),
+    /// `length` is absent while the segment can grow.
+    Parts {
+        indices: Range<u64>,
+        length: Option<u64>,
+        priority: Priority,
+    },
+}
+
+/// Tells a worker that a fill has new bytes.
+struct FillWaker {
+    mailbox: Mailbox<Message>,
+    key: MediaKey,
+}
+
+impl MediaStore {
+    pub fn new(relay: Relay, mailbox: Mailbox<Message>, refusals: Refusals) -> Self {
+        Self {
+            relay,
+            mailbox,
+            refusals,
+            assemblies: HashMap::default(),
+            growing: Vec::new(),
+            table_bytes: 0,
+        }
+    }
+
+    /// Sends `file`, at once or as its bytes arrive.
+    pub fn serve_file(
+        &mut self,
+        stream: &StreamView,
+        request: &TrackRequest,
+        file: MediaFile,
+        range: Option<ByteRange>,
+        responder: &mut dyn Responder,
+    ) -> Result<(), MediaError> {
+        let key = MediaKey {
+            epoch: stream.listing.epoch,
+            track: request.track,
+            file,
+        };
+        if let Some(assembly) = self.assemblies.get_mut(&key) {
+            assembly.add_reader(request.id, range, request.arrived_at, responder);
+            return Ok(());
+        }
+        let assembly = self.create_assembly(stream, key, responder.now())?;
+        assembly.add_reader(request.id, range, request.arrived_at, responder);
+        self.handle_progress(key, responder);
+        Ok(())
+    }
+
+    /// Passes the new bytes of a file's fills to its readers.
+    pub fn handle_progress(&mut self, key: MediaKey, responder: &mut dyn Responder) {
+        let Entry::Occupied(mut entry) = self.assemblies.entry(key) else {
+            return;
+        };
+        let refusal = match entry.get_mut().forward_bytes(responder) {
+            Ok(()) => return,
+            Err(FillError::Gone) => Refusal::NotFound,
+            Err(FillError::Unavailable | FillError::Corrupt) => Refusal::UpstreamUnavailable,
+        };
+        entry
+            .remove()
+            .abort_readers(refusal, &self.refusals, responder);
+    }
+
+    /// Appends the newly released parts of `stream` to its growing segments.
+    pub fn extend_segments(&mut self, stream: &StreamView, responder: &mut dyn Responder) {
+        let keys: Vec<_> = self
+            .growing
+            .extract_if(.., |key| key.epoch == stream.listing.epoch)
+            .collect();
+        for key in keys {
+            if let (Ok(layout), Some(assembly)) =
+                (self.read_layout(stream, key), self.assemblies.get_mut(&key))
+            {
+                apply_layout(assembly, layout, key, &self.relay);
+                self.growing
+                    .extend(assembly.length().is_none().then_some(key));
+                self.handle_progress(key, responder);
+            }
+        }
+    }
+
+    /// Drops the files that are no longer in use, and fails the readers that can wait no longer.
+    pub fn handle_timeouts(&mut self, is_stale: bool, now: Instant, responder: &mut dyn Responder) {
+        self.assemblies.retain(|_, assembly| {
+            assembly.handle_timeouts(is_stale, now, &self.refusals, responder)
+        });
+        self.growing.retain(|key| self.assemblies.contains_key(key));
+        self.count_table_bytes();
+    }
+
+    fn create_assembly(
+        &mut self,
+        stream: &StreamView,
+        key: MediaKey,
+        now: Instant,
+    ) -> Result<&mut Assembly, MediaError> {
+        let layout = self.read_layout(stream, key)?;
+        if matches!(
+            layout,
+            Layout::Parts {
+                priority: Priority::Rewind,
+                ..
+            }
+        ) && self.table_bytes > MAX_TABLE_BYTES
+        {
+            self.assemblies
+                .retain(|_, assembly| !assembly.is_complete());
+            if self.count_table_bytes() > MAX_TABLE_BYTES {
+                return Err(MediaError::Busy);
+            }
+        }
+        let headers = MediaHeaders {
+            kind: stream.listing.definition.tracks[usize::from(key.track)].kind,
+            caching: if stream.is_protected {
+                Caching::Private
+            } else {
+                Caching::Immutable
+            },
+        };
+        let waker = Waker::from(Arc::new(FillWaker {
+            mailbox: self.mailbox.clone(),
+            key,
+        }));
+        let mut assembly = Assembly::new(headers, waker, stream.limits.hold_timeout, now);
+        apply_layout(&mut assembly, layout, key, &self.relay);
+        match assembly.length() {
+            Some(length) => self.table_bytes += length,
+            None if self.growing.contains(&key) => {}
+            None => self.growing.push(key),
+        }
+        Ok(self.assemblies.entry(key).or_insert(assembly))
+    }
+
+    fn read_layout(&self, stream: &StreamView, key: MediaKey) -> Result<Layout, MediaError> {
+        let part_end = stream.tracks[usize::from(key.track)]
+            .progress
+            .released_part_end;
+        let layout = self.relay.read_timeline(|_, timeline| {
+            let track = timeline
+                .get_track(key.epoch, key.track)
+                .ok_or(MediaError::Gone)?;
+            find_layout(track, &stream.listing.definition, key.file, part_end)
+        });
+        layout.unwrap_or(Err(MediaError::Busy))
+    }
+
+    fn count_table_bytes(&mut self) -> u64 {
+        self.table_bytes = self.assemblies.values().filter_map(Assembly::length).sum();
+        self.table_bytes
+    }
+}
+
+impl Wake for FillWaker {
+    fn wake(self: Arc<Self>) {
+        self.mailbox.send(Message::FillProgress(self.key));
+    }
+}
+
+/// A segment consists only of its parts before the index `part_end`.
+fn find_layout(
+    track: &Track,
+    definition: &StreamDefinition,
+    file: MediaFile,
+    part_end: u64,
+) -> Result<Layout, MediaError> {
+    let (msn, indices, length) = match file {
+        MediaFile::Init(id) => {
+            return track
+                .get_init(id)
+                .cloned()
+                .map(Layout::Inline)
+                .ok_or(MediaError::Unknown);
+        }
+        MediaFile::Part(index) => match track.find_part(index) {
+            PartLookup::Found { position, part } => {
+                (position.msn, index..index + 1, Some(part.length.into()))
+            }
+            PartLookup::Expired => return Err(MediaError::Gone),
+            PartLookup::Future | PartLookup::NotLoaded => return Err(MediaError::Busy),
+        },
+        MediaFile::Segment(msn) => match track.get_segment(msn) {
+            Some(segment) if !segment.is_gap() => {
+                let Range { start, end } = segment.part_indices();
+                (
+                    msn,
+                    start..end.min(part_end),
+                    (segment.closed && end <= part_end).then(|| segment.length()),
+                )
+            }
+            None if Some(msn) >= track.first_msn() => return Err(MediaError::Busy),
+            _ => return Err(MediaError::Gone),
+        },
+    };
+    let age_us = track.end_us() - track.get_segment(msn).map_or(0, |segment| segment.end_us());
+    let priority = if age_us < 2 * definition.target_duration_us() {
+        Priority::Live
+    } else if age_us < definition.live_window_us() {
+        Priority::Join
+    } else {
+        Priority::Rewind
+    };
+    Ok(Layout::Parts {
+        indices,
+        length,
+        priority,
+    })
+}
+
+fn apply_layout(assembly: &mut Assembly, layout: Layout, key: MediaKey, relay: &Relay) {
+    match layout {
+        Layout::Inline(bytes) => assembly.set_bytes(bytes),
+        Layout::Parts {
+            indices,
+            length,
+            priority,
+        } => {
+            let open_fill = |index| {
+                relay.get_part(
+                    PartKey {
+                        epoch: key.epoch,
+                        track: key.track,
+                        index,
+                    },
+                    priority,
+                )
+            };
+            let fills = indices
+                .skip(assembly.part_count())
+                .map(|index| open_fill(index).create_reader());
+            assembly.append_parts(fills, length);
+        }
+    }
+}

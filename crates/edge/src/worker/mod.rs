@@ -1,0 +1,290 @@
+//! The playback logic of one worker thread. It is the same for HTTP/1.1 and HTTP/2.
+
+mod access;
+mod assembly;
+mod dispatch;
+mod documents;
+mod media;
+mod refusals;
+mod tracks;
+mod view;
+
+use std::{
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use livetier_http::{ConnectionInfo, Handler, Mailbox, Method, Request, Responder};
+use livetier_node::Config;
+use livetier_relay::Relay;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use self::{
+    access::{Authorizer, Grant},
+    dispatch::{DeferredRequest, RequestContext},
+    media::{MediaKey, MediaStore},
+    refusals::Refusals,
+    tracks::TrackService,
+    view::View,
+};
+use crate::{
+    access_log::{self, Sampler},
+    admission::{Admission, Ticket},
+    heads::Response,
+    lister::Publication,
+    metrics::Metrics,
+    player::PlayerFiles,
+    refusal::Refusal,
+    route::{Resource, Route},
+    steering::Directory,
+    token::PlaybackKeys,
+};
+
+/// The resolution of all timeouts.
+const TIMER_INTERVAL: Duration = Duration::from_millis(50);
+/// A thread that did not run for this long was paused, and gives its probes time to recover.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(800);
+
+/// What other threads send to a worker.
+pub enum Message {
+    Publication(Arc<Publication>),
+    FillProgress(MediaKey),
+}
+
+/// What all threads of an edge share. No request takes either lock.
+pub struct Shared {
+    pub relay: Relay,
+    pub metrics: Metrics,
+    pub player: PlayerFiles,
+    pub access_log: mpsc::Sender<access_log::Entry>,
+    pub environment: Mutex<Arc<Environment>>,
+    /// One for each worker thread.
+    pub reports: Vec<Mutex<WorkerReport>>,
+}
+
+/// The state that changes slowly. Each worker copies it on its timer.
+pub struct Environment {
+    pub config: Arc<Config>,
+    pub keys: Arc<PlaybackKeys>,
+    pub directory: Directory,
+}
+
+/// A worker's report about itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WorkerReport {
+    pub viewer_count: u32,
+    pub is_full: bool,
+}
+
+pub struct Worker {
+    index: usize,
+    shared: Arc<Shared>,
+    environment: Arc<Environment>,
+    view: View,
+    tracks: TrackService,
+    /// Requests for documents and for unknown streams, which wait for a probe.
+    deferred: Vec<DeferredRequest>,
+    admission: Admission,
+    authorizer: Authorizer,
+    sampler: Sampler,
+    refusals: Refusals,
+    preflight: Response,
+    timer_fired_at: Instant,
+}
+
+pub struct Connection {
+    client: IpAddr,
+    is_tls: bool,
+    has_requested_playlist: bool,
+    ticket: Ticket,
+    grant: Option<Grant>,
+}
+
+impl Worker {
+    pub fn new(index: usize, shared: Arc<Shared>, mailbox: Mailbox<Message>) -> Self {
+        let now = Instant::now();
+        let refusals = Refusals::new(&shared.metrics);
+        let media = MediaStore::new(shared.relay.clone(), mailbox, refusals.clone());
+        let environment = shared.environment.lock().clone();
+        Self {
+            index,
+            environment,
+            view: View::default(),
+            tracks: TrackService::new(shared.relay.clone(), media, refusals.clone(), now),
+            deferred: Vec::new(),
+            admission: Admission::new(now),
+            authorizer: Authorizer::default(),
+            sampler: Sampler::new(shared.access_log.clone(), now),
+            refusals,
+            preflight: Response::create_preflight(),
+            timer_fired_at: now,
+            shared,
+        }
+    }
+
+    fn handle_get(
+        &mut self,
+        connection: &mut Connection,
+        request: &Request,
+        responder: &mut dyn Responder,
+    ) -> Result<(), Refusal> {
+        let Some(route) = Route::parse(request.path) else {
+            let response = match request.path {
+                documents::TIME_PATH => documents::create_time_response(),
+                path => self
+                    .shared
+                    .player
+                    .create_response(path)
+                    .ok_or(Refusal::NotFound)?,
+            };
+            response.send(request.id, responder);
+            return Ok(());
+        };
+        let (now, settings) = (responder.now(), &self.environment.config.edge);
+        self.sampler.record_request(
+            settings.access_log_rate,
+            request,
+            &route,
+            connection.client,
+            now,
+        );
+        if settings.is_protected(route.stream_name) {
+            let token = route.find_token(request.query).unwrap_or_default();
+            if !self
+                .authorizer
+                .authorize(&mut connection.grant, route.stream_name, token)
+            {
+                return Err(Refusal::InvalidToken);
+            }
+        }
+        // Documents are always served: they send the viewer to an edge that has capacity.
+        if matches!(route.resource, Resource::Track { .. })
+            && !self.admission.admit_request(&mut connection.ticket)
+        {
+            return Err(Refusal::Overloaded);
+        }
+        let is_first_reload = route.is_media_playlist()
+            && !std::mem::replace(&mut connection.has_requested_playlist, true);
+        let context = RequestContext {
+            arrived_at: now,
+            is_tls: connection.is_tls,
+            is_first_reload,
+        };
+        self.dispatch_or_defer(request, &route, context, responder);
+        Ok(())
+    }
+
+    fn apply_publication(&mut self, publication: &Publication, responder: &mut dyn Responder) {
+        let now = responder.now();
+        self.detect_pause(now);
+        self.tracks.confirmation.probe_sent_at = publication.probe_sent_at;
+        for stream in publication
+            .deleted
+            .iter()
+            .filter_map(|&epoch| self.view.remove_stream(epoch))
+        {
+            for request in stream.tracks.iter().flat_map(|track| &track.waiters) {
+                self.refusals.send(Refusal::NotFound, request.id, responder);
+            }
+        }
+        for update in &publication.changed {
+            let is_protected = self
+                .environment
+                .config
+                .edge
+                .is_protected(&update.listing.name);
+            let stream = self.view.get_or_insert(&update.listing, is_protected);
+            if stream.apply_update(update) {
+                self.tracks.media.extend_segments(stream, responder);
+                for track in update.listing.definition.track_ids() {
+                    self.tracks.release_waiters(stream, track, now, responder);
+                }
+            }
+        }
+        self.tracks
+            .release_probe_waiters(&mut self.view, now, responder);
+        self.retry_deferred(now, responder);
+    }
+
+    fn detect_pause(&mut self, now: Instant) {
+        if now > self.timer_fired_at + PAUSE_THRESHOLD {
+            self.tracks.confirmation.running_since = now;
+        }
+    }
+
+    fn update_environment(&mut self) {
+        let environment = self.shared.environment.lock().clone();
+        if !Arc::ptr_eq(&environment.config, &self.environment.config) {
+            for stream in self.view.streams.values_mut() {
+                stream.is_protected = environment.config.edge.is_protected(&stream.listing.name);
+            }
+        }
+        self.authorizer.update(
+            &environment.keys,
+            jiff::Timestamp::now().as_second().unsigned_abs(),
+        );
+        self.environment = environment;
+    }
+}
+
+impl Handler for Worker {
+    type Message = Message;
+    type Connection = Connection;
+
+    fn open_connection(&mut self, info: &ConnectionInfo) -> Connection {
+        Connection {
+            client: info.peer_address.ip(),
+            is_tls: info.is_tls,
+            has_requested_playlist: false,
+            ticket: Ticket::default(),
+            grant: None,
+        }
+    }
+
+    fn close_connection(&mut self, connection: Connection) {
+        self.admission.release_ticket(connection.ticket);
+    }
+
+    fn handle_request(
+        &mut self,
+        connection: &mut Connection,
+        request: &Request<'_>,
+        responder: &mut dyn Responder,
+    ) {
+        let result = match request.method {
+            Method::Get | Method::Head => self.handle_get(connection, request, responder),
+            Method::Options => {
+                self.preflight.send(request.id, responder);
+                Ok(())
+            }
+            Method::Other => Err(Refusal::MethodNotAllowed),
+        };
+        if let Err(refusal) = result {
+            self.refusals.send(refusal, request.id, responder);
+        }
+    }
+
+    fn handle_message(&mut self, message: Message, responder: &mut dyn Responder) {
+        match message {
+            Message::Publication(publication) => self.apply_publication(&publication, responder),
+            Message::FillProgress(key) => self.tracks.media.handle_progress(key, responder),
+        }
+    }
+
+    fn handle_timer(&mut self, responder: &mut dyn Responder) {
+        let now = responder.now();
+        self.detect_pause(now);
+        self.timer_fired_at = now;
+        responder.set_timer(now + TIMER_INTERVAL);
+        self.update_environment();
+        self.tracks.handle_timeouts(&mut self.view, now, responder);
+        self.retry_deferred(now, responder);
+        self.admission.handle_load(responder.get_load(), now);
+        *self.shared.reports[self.index].lock() = WorkerReport {
+            viewer_count: self.admission.viewer_count(),
+            is_full: self.admission.is_full(),
+        };
+    }
+}

@@ -1,0 +1,32 @@
+//! One thread's prebuilt error responses.
+
+use std::rc::Rc;
+
+use livetier_http::{RequestId, Responder};
+use prometheus_client::metrics::counter::Counter;
+use strum::VariantArray;
+
+use crate::{heads::Response, metrics::Metrics, refusal::Refusal};
+
+/// Sends and counts refusals. Clones share the responses.
+#[derive(Clone)]
+pub struct Refusals(Rc<[(Response, Counter)]>);
+
+impl Refusals {
+    pub fn new(metrics: &Metrics) -> Self {
+        let create_entry = |&refusal| {
+            (
+                Response::from_refusal(refusal),
+                metrics.get_refusal_counter(refusal),
+            )
+        };
+        Self(Refusal::VARIANTS.iter().map(create_entry).collect())
+    }
+
+    pub fn send(&self, refusal: Refusal, id: RequestId, responder: &mut dyn Responder) {
+        let (response, counter) = &self.0[refusal as usize];
+        if response.send(id, responder) {
+            counter.inc();
+        }
+    }
+}
