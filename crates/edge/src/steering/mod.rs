@@ -261,3 +261,6 @@ fn hash_to_fraction(name: &str, viewer: u64) -> f64 {
     let hash = xxh3_64_with_seed(&viewer.to_le_bytes(), xxh3_64_with_seed(name.as_bytes(), 0));
     hash as f64 / u64::MAX as f64
 }
+
+#[cfg(test)]
+mod tests;

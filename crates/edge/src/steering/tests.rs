@@ -1,0 +1,187 @@
+use livetier_cluster::Topology;
+use livetier_timeline::SteeringPolicy;
+use livetier_wire::LoadEntry;
+
+use super::*;
+
+const CONTEXT: UrlContext = UrlContext {
+    stream_path: "/live/final/",
+    is_tls: true,
+    span: Span::Live,
+};
+const VIEWER_COUNT: u64 = 2000;
+
+/// Provider `a` has `edge-1` and `edge-3`; provider `b` has `edge-2` and `edge-4`.
+fn build_directory(shares: [u32; 2], impaired: &[(&str, Availability)]) -> Directory {
+    let config = Topology::new(1, 4).build_local_config(|| Ok(8443)).unwrap();
+    let create_entry = |name: &str| {
+        let availability = impaired
+            .iter()
+            .find(|edge| edge.0 == name)
+            .map_or(Availability::Accepting, |edge| edge.1);
+        LoadEntry {
+            edge: name.into(),
+            age_ms: 0,
+            payload: Health {
+                availability,
+                ..Health::UNKNOWN
+            }
+            .encode()
+            .into(),
+        }
+    };
+    let table: Vec<_> = config
+        .nodes
+        .iter()
+        .map(|node| create_entry(&node.name))
+        .collect();
+    let policy = SteeringPolicy {
+        shares: ["a", "b"]
+            .map(String::from)
+            .into_iter()
+            .zip(shares)
+            .collect(),
+        ..Default::default()
+    };
+    let reports = HealthReports {
+        local: &config.nodes[0],
+        local_health: Health::UNKNOWN,
+        table: Some(&table),
+    };
+    Directory::build(&config, &policy, &reports)
+}
+
+/// Returns each viewer's host under `before`, and after a steering request under `after`.
+fn steer_viewers(before: &Directory, after: &Directory) -> Vec<(String, String)> {
+    let steer_viewer = |viewer| {
+        let initial = Assignment::create(before, viewer);
+        let query = initial.to_query(Span::Live);
+        let revised = Assignment::revise(after, &query).unwrap();
+        let next_query = revised.to_query(Span::Live);
+        let repeated = Assignment::revise(after, &next_query).unwrap();
+        assert_eq!(
+            repeated.to_manifest(CONTEXT),
+            revised.to_manifest(CONTEXT),
+            "the assignment is not stable"
+        );
+        (
+            initial.choices[0].host.name.clone(),
+            revised.choices[0].host.name.clone(),
+        )
+    };
+    (0..VIEWER_COUNT).map(steer_viewer).collect()
+}
+
+#[test]
+fn change_of_shares_moves_only_the_difference() {
+    let moves = steer_viewers(
+        &build_directory([50, 50], &[]),
+        &build_directory([20, 80], &[]),
+    );
+    let moved: Vec<_> = moves
+        .iter()
+        .filter(|(before, after)| before != after)
+        .collect();
+    assert!(
+        (540..660).contains(&moved.len()),
+        "{} of {VIEWER_COUNT} viewers moved",
+        moved.len()
+    );
+    assert!(
+        moved
+            .iter()
+            .all(|(_, after)| after == "edge-2" || after == "edge-4")
+    );
+}
+
+#[test]
+fn draining_edge_loses_its_viewers_and_nobody_else_moves() {
+    for shares in [[50, 50], [100, 0]] {
+        let draining = build_directory(shares, &[("edge-1", Availability::Draining)]);
+        for (before, after) in steer_viewers(&build_directory(shares, &[]), &draining) {
+            assert_eq!(before == "edge-1", before != after);
+            assert!(shares[1] > 0 || after == "edge-3");
+        }
+    }
+}
+
+#[test]
+fn full_edge_keeps_its_viewers_and_gets_no_new_ones() {
+    let full = build_directory([50, 50], &[("edge-1", Availability::Full)]);
+    assert!(
+        steer_viewers(&build_directory([50, 50], &[]), &full)
+            .iter()
+            .all(|(before, after)| before == after)
+    );
+    assert!(
+        steer_viewers(&full, &full)
+            .iter()
+            .all(|(before, _)| before != "edge-1")
+    );
+}
+
+#[test]
+fn provider_without_a_share_takes_over_from_one_that_is_down() {
+    let down = build_directory(
+        [100, 0],
+        &[
+            ("edge-1", Availability::Down),
+            ("edge-3", Availability::Down),
+        ],
+    );
+    assert!(
+        steer_viewers(&build_directory([100, 0], &[]), &down)
+            .iter()
+            .all(|(_, after)| after == "edge-2" || after == "edge-4")
+    );
+}
+
+#[test]
+fn manifest_replaces_a_failed_standby_by_a_clone_and_polls_it() {
+    let directory = build_directory([50, 50], &[("edge-2", Availability::Down)]);
+    let query = "viewer=0000000000000001&hosts=a.edge-1~b.edge-2&active=b&_DASH_pathway=%22a%22";
+    let manifest = Assignment::revise(&directory, query)
+        .unwrap()
+        .to_manifest(CONTEXT);
+    assert_eq!(manifest.priority, ["a", "b.edge-4"]);
+    assert_eq!(
+        (&*manifest.clones[0].base_id, &*manifest.clones[0].host),
+        ("b", "edge-4.localhost")
+    );
+    assert!(
+        manifest
+            .reload_uri
+            .starts_with("https://edge-4.localhost:8443/live/final/steering.json?")
+    );
+}
+
+#[test]
+fn pathway_is_an_edge_in_the_region_or_the_public_address_of_its_provider() {
+    let mut config = Topology::new(1, 4).build_local_config(|| Ok(8443)).unwrap();
+    config
+        .nodes
+        .iter_mut()
+        .find(|node| node.name == "edge-3")
+        .unwrap()
+        .region = "far".into();
+    config
+        .edge
+        .provider_urls
+        .insert("b".into(), "https://b.example.com/".into());
+    let reports = HealthReports {
+        local: config.find_node("edge-1").unwrap(),
+        local_health: Health::UNKNOWN,
+        table: None,
+    };
+    let directory = Directory::build(&config, &SteeringPolicy::default(), &reports);
+    let origins: Vec<_> = directory
+        .providers
+        .iter()
+        .flat_map(|provider| &provider.hosts)
+        .map(|host| host.get_origin(true))
+        .collect();
+    assert_eq!(
+        origins,
+        ["https://edge-1.localhost:8443", "https://b.example.com"]
+    );
+}

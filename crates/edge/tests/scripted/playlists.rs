@@ -1,0 +1,175 @@
+//! Blocking reloads, the read barrier and the freshness rule.
+
+use livetier_cluster::testing::wait_until;
+use livetier_relay::testing::{ProbeMode, build_definition};
+use livetier_sequencer::Command;
+use reqwest::Version;
+
+use crate::fixture::{STREAM, TestEdge, create_part, send_request};
+
+test_both_versions!(
+    blocking_reload_waits_for_its_part_or_segment,
+    requests_see_what_was_committed_just_before_them,
+    edge_without_a_path_refuses_playlists_and_serves_held_media,
+    idle_stream_stays_fresh_and_holds_for_three_target_durations,
+    cold_edge_lists_the_whole_rewind_window,
+);
+
+async fn blocking_reload_waits_for_its_part_or_segment(version: Version) {
+    let edge = TestEdge::start(version, 4).await;
+    for query in [
+        "_HLS_part=1",
+        "_HLS_msn=3",
+        "_HLS_msn=0&_HLS_part=13",
+        "_HLS_msn=x",
+    ] {
+        assert_eq!(
+            edge.fetch_status(&format!("live.m3u8?{query}")).await,
+            400,
+            "{query}"
+        );
+    }
+    for (index, query) in (4..).zip([
+        "_HLS_msn=0&_HLS_part=4",
+        "_HLS_msn=0",
+        "_HLS_msn=0&_HLS_part=99",
+    ]) {
+        let reload = edge.hold_request(&format!("live.m3u8?{query}")).await;
+        edge.publish_parts(index..index + 1);
+        let response = reload.await.unwrap();
+        assert_eq!(response.headers()["vary"], "accept-encoding");
+        assert!(
+            response
+                .text()
+                .await
+                .unwrap()
+                .contains(&format!("0.333333,URI=\"p{index}.m4s\"")),
+            "{query}"
+        );
+    }
+    let reload = edge.hold_request("live.m3u8?_HLS_msn=2").await;
+    edge.upstream
+        .apply_command(Command::EndStream {
+            stream: STREAM.into(),
+        })
+        .unwrap();
+    assert!(
+        reload
+            .await
+            .unwrap()
+            .text()
+            .await
+            .unwrap()
+            .ends_with("#EXT-X-ENDLIST\n")
+    );
+    edge.upstream.set_running(false);
+    assert!(
+        edge.fetch_text("live.m3u8?_HLS_msn=99")
+            .await
+            .ends_with("#EXT-X-ENDLIST\n")
+    );
+}
+
+async fn requests_see_what_was_committed_just_before_them(version: Version) {
+    let edge = TestEdge::start(version, 0).await;
+    for index in 0..50 {
+        edge.publish_parts(index..index + 1);
+        assert!(
+            edge.fetch_text("live.m3u8")
+                .await
+                .contains(&format!("TYPE=PART,URI=\"p{}.m4s\"", index + 1))
+        );
+        let name = format!("new-{index}");
+        let epoch = edge.upstream.create_stream(&name, build_definition(1));
+        edge.upstream.publish_next_part(&name, "v0", "bytes".into());
+        let path = if index % 2 == 0 {
+            "master.m3u8".into()
+        } else {
+            format!("{epoch}/v0/p0.m4s")
+        };
+        assert_eq!(
+            edge.fetch_status(&format!("/live/{name}/{path}")).await,
+            200
+        );
+    }
+    let hint = edge.hold_request("p50.m4s").await;
+    edge.upstream
+        .apply_command(Command::DeleteStream {
+            stream: STREAM.into(),
+        })
+        .unwrap();
+    assert_eq!(hint.await.unwrap().status(), 404);
+    assert_eq!(edge.fetch_status("live.m3u8").await, 404);
+}
+
+async fn edge_without_a_path_refuses_playlists_and_serves_held_media(version: Version) {
+    let edge = TestEdge::start(version, 3).await;
+    edge.fetch_text("live.m3u8").await;
+    edge.upstream.set_probe_mode(ProbeMode::Hold);
+    wait_until("the edge is not ready", async || !edge.context.is_ready()).await;
+    for path in [
+        "live.m3u8",
+        "live.m3u8?_HLS_msn=0&_HLS_part=0",
+        "live.m3u8?_HLS_msn=99",
+        "p99.m4s",
+        "/live/absent/master.m3u8",
+    ] {
+        let response = edge.build_request(path).send().await.unwrap();
+        assert_eq!(response.status(), 503, "{path}");
+        assert_eq!(response.headers()["retry-after"], "1");
+    }
+    assert_eq!(
+        edge.fetch_response("p2.m4s").await.bytes().await.unwrap(),
+        create_part(2)
+    );
+    edge.upstream.set_running(false);
+    edge.publish_parts(3..600);
+    edge.upstream.set_probe_mode(ProbeMode::Answer);
+    edge.upstream.set_running(true);
+    assert!(
+        edge.fetch_text("live.m3u8?_HLS_msn=0&_HLS_part=0")
+            .await
+            .contains("p600.m4s")
+    );
+}
+
+async fn idle_stream_stays_fresh_and_holds_for_three_target_durations(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    wait_until("a held reload times out", async || {
+        let started_at = std::time::Instant::now();
+        let response = edge
+            .build_request("live.m3u8?_HLS_msn=0&_HLS_part=1")
+            .send()
+            .await
+            .unwrap();
+        assert_eq!(response.status(), 503);
+        started_at.elapsed().as_secs() >= 6
+            && response
+                .text()
+                .await
+                .unwrap()
+                .contains("three target durations")
+    })
+    .await;
+    assert_eq!(edge.fetch_status("live.m3u8").await, 200);
+}
+
+async fn cold_edge_lists_the_whole_rewind_window(version: Version) {
+    let edge = TestEdge::start(version, 3000).await;
+    assert_eq!(
+        edge.fetch_text("dvr.m3u8").await.matches("#EXTINF").count(),
+        500
+    );
+    assert!(
+        edge.fetch_text("dvr.m3u8?_HLS_skip=YES")
+            .await
+            .contains("SKIPPED-SEGMENTS=493\n")
+    );
+    let response = send_request(
+        edge.build_request("dvr.m3u8")
+            .header("accept-encoding", "gzip"),
+    )
+    .await;
+    assert_eq!(response.headers()["content-encoding"], "gzip");
+    assert_eq!(response.headers()["cache-control"], "no-store");
+}

@@ -1,0 +1,167 @@
+//! A stream with 1 s parts, and listings of it.
+
+use std::{io::Read, sync::Arc};
+
+use livetier_manifest::{Encoding, PlaylistVariant, Span, StreamListing, TrackListing};
+use livetier_sequencer::{Command, PartUpload, Sequencer};
+use livetier_timeline::{Checksum, Epoch, Part, Position, Stream, TrackId};
+use serde_json::json;
+
+const STREAM: &str = "final";
+/// 2027-01-15T08:00:00Z.
+const START_DATE_US: i64 = 1_800_000_000_000_000;
+
+pub struct Fixture {
+    pub sequencer: Sequencer,
+    pub first_msn: u64,
+    /// Extended by every call of [`Self::extend_listing`], as on a running edge.
+    listings: Vec<Arc<TrackListing>>,
+}
+
+impl Fixture {
+    /// A track whose name starts with `a` is audio.
+    pub fn new(track_names: &[&str], window_s: u32) -> Self {
+        let define_track = |name: &&str| match name.starts_with('a') {
+            true => {
+                json!({"name": name, "kind": "audio", "bandwidth": 128, "codecs": "mp4a.40.2", "language": "en"})
+            }
+            false => {
+                json!({"name": name, "kind": "video", "bandwidth": 1000, "codecs": "avc1.64001e", "resolution": "640X360"})
+            }
+        };
+        let tracks: Vec<_> = track_names.iter().map(define_track).collect();
+        let definition = json!({
+            "target_duration_s": 2, "part_target_s": 1, "segment_duration_us": 2_000_000,
+            "window_s": window_s, "tracks": tracks,
+        });
+        let listings = track_names.iter().map(|_| Arc::default()).collect();
+        let mut fixture = Self {
+            sequencer: Sequencer::default(),
+            first_msn: 100,
+            listings,
+        };
+        let definition = serde_json::from_value(definition).unwrap();
+        fixture.apply_command(Command::CreateStream {
+            stream: STREAM.into(),
+            definition,
+            epoch: Epoch(1),
+        });
+        track_names
+            .iter()
+            .for_each(|name| fixture.put_init(name, "first"));
+        fixture
+    }
+
+    pub fn stream(&self) -> &Stream {
+        self.sequencer.timeline().find_stream(STREAM).unwrap()
+    }
+
+    pub fn put_init(&mut self, track: &str, content: &str) {
+        let (stream, track, bytes) = (STREAM.into(), track.into(), content.to_owned().into());
+        self.apply_command(Command::PutInit {
+            stream,
+            track,
+            writer: String::new(),
+            bytes,
+        });
+    }
+
+    /// Publishes `count` parts, in segments of two. Decode time counts from `first_msn`.
+    pub fn publish_parts(&mut self, track: &str, count: usize) {
+        for _ in 0..count {
+            let id = self.stream().definition.find_track(track).unwrap();
+            let first = Position {
+                msn: self.first_msn,
+                part: 0,
+            };
+            let position =
+                livetier_sequencer::get_next_position(self.stream(), id).unwrap_or(first);
+            let upload = PartUpload {
+                position,
+                part: Part {
+                    duration_us: 1_000_000,
+                    length: 1,
+                    checksum: Checksum([0; 16]),
+                    independent: position.part == 0,
+                    last: position.part == 1,
+                },
+                writer: String::new(),
+                date_us: None,
+                decode_time_us: Some((position.msn - self.first_msn) * 2_000_000),
+                received_at_us: START_DATE_US,
+            };
+            self.apply_command(Command::PutPart {
+                stream: STREAM.into(),
+                track: track.into(),
+                upload,
+            });
+        }
+    }
+
+    pub fn insert_discontinuity(&mut self) {
+        self.apply_command(Command::Discontinuity {
+            stream: STREAM.into(),
+            request_id: None,
+            writer: None,
+        });
+    }
+
+    pub fn end_stream(&mut self) {
+        self.apply_command(Command::EndStream {
+            stream: STREAM.into(),
+        });
+    }
+
+    pub fn advance_clock(&mut self, seconds: usize) {
+        (0..seconds).for_each(|_| self.apply_command(Command::Tick { elapsed_ms: 1000 }));
+    }
+
+    /// Lists all but the last `withheld_count` parts of each track, without removing a listed one.
+    pub fn extend_listing(&mut self, withheld_count: u64) -> StreamListing {
+        let stream = self.sequencer.timeline().find_stream(STREAM).unwrap();
+        for (track, listing) in stream.tracks.iter().zip(&mut self.listings) {
+            let indices = track.part_indices();
+            let part_end = indices
+                .end
+                .saturating_sub(withheld_count)
+                .max(listing.part_end())
+                .max(indices.start);
+            Arc::make_mut(listing).extend(track, part_end, &stream.definition);
+        }
+        StreamListing::new(stream, self.listings.clone())
+    }
+
+    /// Lists the same parts of `stream` as [`Self::extend_listing`] did, as a cold edge would.
+    pub fn create_listing(&self, stream: &Stream) -> StreamListing {
+        let tracks = stream
+            .tracks
+            .iter()
+            .zip(&self.listings)
+            .map(|(track, extended)| {
+                let mut listing = TrackListing::default();
+                listing.extend(track, extended.part_end(), &stream.definition);
+                Arc::new(listing)
+            });
+        StreamListing::new(stream, tracks.collect())
+    }
+
+    fn apply_command(&mut self, command: Command) {
+        self.sequencer
+            .apply_command(&command, &mut Vec::new())
+            .unwrap();
+    }
+}
+
+/// Returns a playlist of the first track, and checks that its gzip form has the same text.
+pub fn render_playlist(listing: &StreamListing, span: Span, is_delta: bool) -> Option<String> {
+    let document = listing.get_playlist(TrackId(0), PlaylistVariant { span, is_delta })?;
+    let mut text = String::new();
+    flate2::read::GzDecoder::new(&document.to_chunks(Encoding::Gzip).concat()[..])
+        .read_to_string(&mut text)
+        .unwrap();
+    assert_eq!(
+        text.as_bytes(),
+        document.to_chunks(Encoding::Identity).concat()
+    );
+    Some(text)
+}

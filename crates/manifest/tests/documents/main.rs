@@ -1,0 +1,6 @@
+//! Documents rendered from timelines that the real sequencer produces.
+
+mod dash;
+mod fixture;
+mod media_playlist;
+mod multivariant;

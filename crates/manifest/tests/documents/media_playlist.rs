@@ -1,0 +1,147 @@
+use livetier_manifest::{Encoding, PlaylistVariant, Span};
+use livetier_timeline::{InitId, TrackId};
+use proptest::{prelude::*, test_runner::RngSeed};
+
+use crate::fixture::{Fixture, render_playlist};
+
+#[test]
+fn playlist_shows_gap_discontinuity_hint_and_rendition_report() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_parts("v0", 2);
+    fixture.publish_parts("a0", 4);
+    fixture.insert_discontinuity();
+    fixture.put_init("v0", "second");
+    fixture.publish_parts("v0", 2);
+    let [first_init, second_init] =
+        ["first", "second"].map(|content| InitId::compute(content.as_bytes()));
+    let expected = format!(
+        r#"#EXTM3U
+#EXT-X-VERSION:9
+#EXT-X-TARGETDURATION:2
+#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=3.000,CAN-SKIP-UNTIL=12
+#EXT-X-PART-INF:PART-TARGET=1.000
+#EXT-X-MEDIA-SEQUENCE:100
+#EXT-X-DISCONTINUITY-SEQUENCE:0
+#EXT-X-MAP:URI="i{first_init}.mp4"
+#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:00.000Z
+#EXT-X-PART:DURATION=1.000,URI="p0.m4s",INDEPENDENT=YES
+#EXT-X-PART:DURATION=1.000,URI="p1.m4s"
+#EXTINF:2.000,
+s100.m4s
+#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:02.000Z
+#EXT-X-GAP
+#EXTINF:2.000,
+s101.m4s
+#EXT-X-DISCONTINUITY
+#EXT-X-MAP:URI="i{second_init}.mp4"
+#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:04.000Z
+#EXT-X-PART:DURATION=1.000,URI="p2.m4s",INDEPENDENT=YES
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="p3.m4s"
+#EXT-X-RENDITION-REPORT:URI="../a0/live.m3u8",LAST-MSN=101,LAST-PART=0
+"#
+    );
+    assert_eq!(
+        render_playlist(&fixture.extend_listing(1), Span::Live, false).unwrap(),
+        expected
+    );
+}
+
+#[test]
+fn end_list_appears_only_when_every_part_is_listed() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    assert_eq!(
+        render_playlist(&fixture.extend_listing(0), Span::Live, false),
+        None
+    );
+    fixture.publish_parts("v0", 3);
+    fixture.end_stream();
+    assert!(
+        !render_playlist(&fixture.extend_listing(1), Span::Live, false)
+            .unwrap()
+            .contains("ENDLIST")
+    );
+    let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+    assert!(
+        playlist.ends_with("#EXTINF:1.000,\ns101.m4s\n#EXT-X-ENDLIST\n"),
+        "{playlist}"
+    );
+}
+
+#[test]
+fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 7300);
+    let listing = fixture.extend_listing(0);
+    let count_segments = |span| {
+        render_playlist(&listing, span, false)
+            .unwrap()
+            .matches("#EXTINF")
+            .count()
+    };
+    assert_eq!([Span::Live, Span::Dvr].map(count_segments), [15, 3600]);
+    fixture.publish_parts("v0", 2);
+    let [before, after] = [listing, fixture.extend_listing(0)].map(|listing| {
+        let playlist = listing.get_playlist(
+            TrackId(0),
+            PlaylistVariant {
+                span: Span::Dvr,
+                is_delta: false,
+            },
+        );
+        playlist.unwrap().to_chunks(Encoding::Gzip)
+    });
+    assert_eq!(before[1].as_ptr(), after[1].as_ptr());
+    assert!(after[0].len() + after[2].len() < after[1].len() / 10);
+}
+
+/// Replaces `EXT-X-SKIP` in `delta` by the skipped lines of `full`.
+fn merge_delta(delta: &str, full: &str) -> String {
+    let Some((header, rest)) = delta.split_once("#EXT-X-SKIP:SKIPPED-SEGMENTS=") else {
+        return delta.to_owned();
+    };
+    let (count, kept) = rest.split_once('\n').unwrap();
+    assert!(
+        kept.matches("#EXTINF").count() >= 6,
+        "the delta skips past CAN-SKIP-UNTIL"
+    );
+    let skipped = full[header.len()..]
+        .split_inclusive(".m4s\n")
+        .take(count.parse().unwrap());
+    [header].into_iter().chain(skipped).chain([kept]).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 100, ..Default::default() })]
+
+    #[test]
+    fn running_restarted_and_cold_edges_render_the_same_playlists(
+        first_msn in prop::sample::select(vec![0, 100, 1 << 63]),
+        window_s in prop::sample::select(vec![1, 20, 600]),
+        steps in prop::collection::vec((0..12, 1..200usize, 0..3u64), 1..40),
+    ) {
+        let mut fixture = Fixture::new(&["v0", "v1"], window_s);
+        fixture.first_msn = first_msn;
+        for (action, count, withheld_count) in steps {
+            match action {
+                0 => fixture.insert_discontinuity(),
+                1 => fixture.put_init("v0", &count.to_string()),
+                2 => fixture.advance_clock(count),
+                3 => fixture.publish_parts("v1", count % 8),
+                4..8 => fixture.publish_parts("v0", count % 4),
+                _ => ["v0", "v1"].iter().for_each(|track| fixture.publish_parts(track, count)),
+            }
+            let running = fixture.extend_listing(withheld_count);
+            let restarted = fixture.create_listing(fixture.stream());
+            let cold = fixture.create_listing(fixture.sequencer.timeline().to_tail().streams().next().unwrap());
+            for span in [Span::Live, Span::Dvr] {
+                let full = render_playlist(&running, span, false);
+                prop_assert_eq!(&render_playlist(&restarted, span, false), &full);
+                let cold_playlist = render_playlist(&cold, span, false);
+                prop_assert!(cold_playlist == full || (span == Span::Dvr && cold_playlist.is_none()));
+                if let Some((delta, full)) = render_playlist(&running, span, true).zip(full) {
+                    prop_assert_eq!(merge_delta(&delta, &full), full);
+                }
+            }
+        }
+    }
+}
