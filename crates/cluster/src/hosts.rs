@@ -22,7 +22,7 @@ const OPTION_KEYS: &str = "region, provider, public_host, bind, base_port, https
 pub fn parse_host_list(text: &str, data_directory: &Path) -> Result<Vec<NodeConfig>> {
     let mut nodes = Vec::new();
     let mut first_lines = HashMap::new();
-    for (line, line_number) in text.lines().zip(1..) {
+    for (line, line_number) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
         let words: Vec<_> = line
             .split_whitespace()
             .take_while(|word| !word.starts_with('#'))

@@ -45,15 +45,15 @@ pub struct HttpServer {
 /// The limits of one listener. Handlers limit the size of request bodies.
 #[derive(Clone, Copy, Debug)]
 pub struct ServerLimits {
-    /// A connection beyond this count evicts another: the oldest that has had no successful
-    /// response, or else the one whose last success is oldest. A flood cannot lock clients out.
+    /// A connection beyond this count evicts the one that has been idle for longest. Those that
+    /// have had no successful response go first, so a flood cannot lock clients out.
     pub max_connections: usize,
     /// Concurrent HTTP/2 streams per connection.
     pub max_streams: u32,
     pub max_header_bytes: u32,
-    /// How long a connection may stay open without a first successful response.
+    /// How long a connection may stay open without a complete request head.
     pub first_request_timeout: Duration,
-    /// How long it may stay open after its latest successful response.
+    /// How long it may stay open after its latest response.
     pub idle_timeout: Duration,
     /// The longest pause within a request body.
     pub body_idle_timeout: Duration,
@@ -106,6 +106,7 @@ impl HttpServer {
             }
             let activity = watch::Sender::new(Activity {
                 has_succeeded: false,
+                idle_timeout: self.limits.first_request_timeout,
                 idle_since: Instant::now(),
                 request_count: 0,
             });
@@ -126,8 +127,9 @@ impl HttpServer {
 #[derive(Clone, Copy)]
 struct Activity {
     has_succeeded: bool,
-    /// The time of the accept or of the latest successful response.
+    /// The time of the accept or of the latest response.
     idle_since: Instant,
+    idle_timeout: Duration,
     /// Requests whose handler is running.
     request_count: usize,
 }
@@ -185,16 +187,17 @@ impl Connection {
         request.extensions_mut().insert(ConnectInfo(self.peer));
         let request = request.map(|body| TimeoutBody::new(self.limits.body_idle_timeout, body));
         let response = self.router.clone().oneshot(request);
-        self.activity
-            .send_modify(|activity| activity.request_count += 1);
+        self.activity.send_modify(|activity| {
+            activity.request_count += 1;
+            activity.idle_timeout = self.limits.idle_timeout;
+        });
         let guard = RequestGuard(self.activity.clone());
         async move {
             let response = response.await?;
             if response.status().is_success() {
-                guard.0.send_modify(|activity| {
-                    activity.has_succeeded = true;
-                    activity.idle_since = Instant::now();
-                });
+                guard
+                    .0
+                    .send_modify(|activity| activity.has_succeeded = true);
             }
             Ok(response)
         }
@@ -204,14 +207,10 @@ impl Connection {
         let mut changes = self.activity.subscribe();
         loop {
             let activity = *changes.borrow_and_update();
-            let limit = if activity.has_succeeded {
-                self.limits.idle_timeout
-            } else {
-                self.limits.first_request_timeout
-            };
+            let deadline = activity.idle_since + activity.idle_timeout;
             tokio::select! {
                 _ = changes.changed() => {}
-                () = tokio::time::sleep_until(activity.idle_since + limit), if activity.request_count == 0 => return,
+                () = tokio::time::sleep_until(deadline), if activity.request_count == 0 => return,
             }
         }
     }
@@ -230,7 +229,10 @@ impl Activity {
 
 impl Drop for RequestGuard {
     fn drop(&mut self) {
-        self.0.send_modify(|activity| activity.request_count -= 1);
+        self.0.send_modify(|activity| {
+            activity.request_count -= 1;
+            activity.idle_since = Instant::now();
+        });
     }
 }
 
