@@ -2,7 +2,7 @@
 //! collects the evidence for the checker.
 
 mod audit;
-mod disk;
+pub mod disk;
 mod faults;
 pub mod link;
 mod monitor;
