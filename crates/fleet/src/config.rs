@@ -34,6 +34,8 @@ pub struct FleetConfig {
     pub source_addresses: Vec<std::net::IpAddr>,
     /// The number of viewers, over all shards, whose every request is kept.
     pub sampled_viewers: u64,
+    /// Ends the run with an error if no viewer has loaded a media playlist after this long.
+    pub setup_timeout_s: Option<f64>,
 }
 
 /// A server that viewers can use.
@@ -87,7 +89,7 @@ pub struct Group {
     pub rendition_weights: Vec<f64>,
     /// Whether viewers change rendition, below their ceiling, by measured throughput.
     pub adaptive: bool,
-    /// Changes rendition at random, at this mean interval.
+    /// Draws a new ceiling, and changes to it, at this mean interval.
     pub switch_interval_s: Option<f64>,
     /// Changes edge at random, at this mean interval.
     pub move_interval_s: Option<f64>,
@@ -106,8 +108,10 @@ pub struct Group {
     pub steering: bool,
     /// Whether every request carries CMCD.
     pub cmcd: bool,
-    /// Whether each viewer has a token of its own.
+    /// Whether each viewer sends a unique, unsigned token, if there is no `token_file`.
     pub tokens: bool,
+    /// A file with one playback token on each line, for a protected stream. Viewers use them in turn.
+    pub token_file: Option<PathBuf>,
 
     /// Whether viewers move to another endpoint or pathway after an error or a silence.
     pub failover: bool,
@@ -184,6 +188,7 @@ impl Default for FleetConfig {
             ca_certificate: None,
             source_addresses: Vec::new(),
             sampled_viewers: 8,
+            setup_timeout_s: None,
         }
     }
 }
@@ -215,6 +220,7 @@ impl Default for Group {
             steering: false,
             cmcd: false,
             tokens: false,
+            token_file: None,
             failover: true,
             silence_timeout_s: None,
             obey_retry_after_share: 0.5,

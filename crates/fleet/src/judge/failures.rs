@@ -1,0 +1,140 @@
+//! Failed and slow requests: P2d, P3a and the limit on holding a request.
+
+use std::collections::BTreeMap;
+
+use livetier_history::{FailureKey, FailureKind, Failures, Merge, Predicate, RequestClass};
+
+use super::{Judge, Outcome};
+use crate::clock::SECOND_US;
+use crate::exchange::Exchange;
+use crate::net::Ending;
+
+/// How long after three target durations a request may still be held.
+const HOLD_TOLERANCE_US: u64 = 500_000;
+
+impl Judge {
+    /// Records a response that started too late, or had not started in time when it ended.
+    pub(super) fn check_timing(&mut self, exchange: &Exchange) {
+        let request = &exchange.request;
+        let (Some(sent_us), Some(source)) = (exchange.sent_us, &request.source) else {
+            return;
+        };
+        let wait_us = exchange.first_byte_us.unwrap_or(exchange.end_us) - sent_us;
+        if wait_us <= SECOND_US || request.viewer.is_self_limited() {
+            return;
+        }
+        if request.is_media() && request.class != RequestClass::Hint {
+            self.record_failure(exchange, FailureKind::SlowStart);
+        }
+        if self.tracks[source.track]
+            .target_duration_us
+            .is_some_and(|target_us| wait_us > 3 * target_us + HOLD_TOLERANCE_US)
+        {
+            self.record_failure(exchange, FailureKind::HeldTooLong);
+        }
+    }
+
+    /// Judges an exchange that did not end in a complete 2xx response.
+    pub(super) fn judge_failure(&mut self, exchange: &Exchange) -> Outcome {
+        let kind = match (&exchange.head, exchange.ending) {
+            (Some(head), _) if !exchange.is_successful() => {
+                return match (&head.location, head.status, exchange.request.class) {
+                    (Some(location), 300..400, RequestClass::Multivariant) => {
+                        Outcome::Redirect(location.clone())
+                    }
+                    _ => self.judge_status(exchange, head.status, head.retry_after_s),
+                };
+            }
+            (_, Some(Ending::Cancelled)) => return Outcome::Failed,
+            (_, Some(Ending::TimedOut)) => FailureKind::Timeout,
+            (_, Some(Ending::ConnectionLost)) => FailureKind::Connection,
+            (Some(_), _) => FailureKind::ResetAfterHeaders,
+            (None, _) => FailureKind::ResetBeforeHeaders,
+        };
+        // A server may disconnect a viewer that misbehaves.
+        if exchange.request.viewer.misbehaviour.is_none() {
+            self.record_failure(exchange, kind);
+        }
+        Outcome::Failed
+    }
+
+    fn judge_status(
+        &mut self,
+        exchange: &Exchange,
+        status: u16,
+        retry_after_s: Option<u32>,
+    ) -> Outcome {
+        let request = &exchange.request;
+        let is_premature = matches!(
+            (request.class, status),
+            (RequestClass::Hint, 404) | (RequestClass::BlockingReload, 400)
+        );
+        let may_have_expired =
+            request.class == RequestClass::Rewind || request.viewer.is_self_limited();
+        let is_missing_media = matches!(status, 404 | 410) && request.is_media();
+        let kind = match (request.class, status) {
+            (_, 503) if retry_after_s.is_some() => FailureKind::Refused,
+            (RequestClass::Steering, _) | (RequestClass::Multivariant, 401 | 403 | 404) => {
+                FailureKind::Status(status)
+            }
+            _ if is_premature || (is_missing_media && may_have_expired) => {
+                FailureKind::Status(status)
+            }
+            _ => FailureKind::ForbiddenStatus(status),
+        };
+        self.record_failure(exchange, kind);
+        if matches!(kind, FailureKind::ForbiddenStatus(_)) {
+            let (predicate, message) = match status {
+                503 => (Predicate::P2d, "a 503 has no valid Retry-After".to_owned()),
+                _ if is_missing_media => (
+                    Predicate::P3a,
+                    format!("media that a playlist named got status {status}"),
+                ),
+                _ => (
+                    Predicate::P2d,
+                    format!("a valid request got status {status} instead of 503 with Retry-After"),
+                ),
+            };
+            self.report_violation(predicate, message, exchange);
+        }
+        match status {
+            503 => Outcome::Refused(retry_after_s),
+            _ if is_premature => Outcome::Premature,
+            _ => Outcome::Failed,
+        }
+    }
+
+    fn record_failure(&mut self, exchange: &Exchange, kind: FailureKind) {
+        let (request, example) = (&exchange.request, self.build_record(exchange));
+        // The network's own message for a failed connection names the cause.
+        if kind != FailureKind::Connection || self.setup_error.is_none() {
+            self.note_setup_error(|| match example.status {
+                Some(status) => format!(
+                    "GET {} at {} got status {status}",
+                    example.url, example.edge
+                ),
+                None => format!("GET {} at {} got no response", example.url, example.edge),
+            });
+        }
+        let key = FailureKey {
+            edge: example.edge.clone(),
+            second: exchange.end_us / SECOND_US,
+            track: request
+                .source
+                .as_ref()
+                .map(|source| self.tracks[source.track].id.clone()),
+            class: request.class,
+            kind,
+        };
+        let failures = Failures {
+            count: 1,
+            first_end_us: example.end_us,
+            last_sent_us: example.sent_us,
+            lowest_position: request.position,
+            example,
+        };
+        self.history
+            .failures
+            .merge_from(BTreeMap::from([(key, failures)]));
+    }
+}

@@ -1,0 +1,93 @@
+//! Evidence for P3b, which the checker judges against the publisher's acknowledgements.
+
+use super::{Judge, Track};
+use crate::clock::SECOND_US;
+use crate::exchange::{Exchange, PlaylistReceipt};
+
+/// A playlist may trail the live edge by this many parts.
+const MAX_TRAILING_PARTS: usize = 3;
+/// Send times this close together are recorded as one interval.
+const MAX_SEND_GAP_US: u64 = 100_000;
+/// Evidence is kept if a clock error of this size could make it a violation.
+const CLOCK_MARGIN_US: u64 = 100_000;
+const MAX_SCHEDULE_ENTRIES: usize = 4096;
+
+impl Judge {
+    /// Records when the request for a 200 playlist was sent.
+    pub(super) fn record_receipt(&mut self, exchange: &Exchange, receipt: &PlaylistReceipt) {
+        let viewer = &exchange.request.viewer;
+        if !viewer.is_self_limited() {
+            let sent_us = receipt.sent_us - viewer.get_link_delay_us();
+            let freshness = self.tracks[receipt.track]
+                .freshness
+                .entry(receipt.edge)
+                .or_default();
+            freshness.sent.entry(receipt.last).or_default().insert(
+                sent_us,
+                sent_us,
+                MAX_SEND_GAP_US,
+            );
+        }
+    }
+
+    /// Records how long a reload was open while its viewer knew no newer part.
+    pub(super) fn record_waiting(&mut self, exchange: &Exchange) {
+        let (request, viewer) = (&exchange.request, &exchange.request.viewer);
+        let (Some(previous), Some(sent_us)) = (&request.previous, exchange.sent_us) else {
+            return;
+        };
+        // A viewer that paused, or came from another edge, is behind through no fault of this edge,
+        // which gets one second to answer. A refusal after the edge's own playlist gets none.
+        let is_continuous =
+            exchange.issued_us == previous.end_us || exchange.get_status() == Some(503);
+        let start_us = sent_us
+            + if is_continuous && previous.edge == request.site.edge {
+                0
+            } else {
+                SECOND_US
+            };
+        if start_us <= exchange.end_us && !viewer.is_self_limited() {
+            let delay_us = viewer.get_link_delay_us();
+            let freshness = self.tracks[previous.track]
+                .freshness
+                .entry(request.site.edge)
+                .or_default();
+            freshness.waiting.entry(previous.last).or_default().insert(
+                start_us - delay_us,
+                exchange.end_us - delay_us,
+                0,
+            );
+        }
+    }
+}
+
+impl Track {
+    /// Drops the entries that ended before `before_us` and cannot show a violation: a part is never
+    /// acknowledged before its scheduled send, so nothing is stale until 4 later parts were due.
+    pub(super) fn prune_freshness(&mut self, before_us: u64) {
+        let find_stale_time_us = |position| {
+            let (index, _) = self.schedule.get(&position)?;
+            let (_, &(later_index, scheduled_us)) = self
+                .schedule
+                .range(position..)
+                .nth(MAX_TRAILING_PARTS + 1)?;
+            (later_index.wrapping_sub(*index) == MAX_TRAILING_PARTS as u64 + 1)
+                .then_some(scheduled_us)
+        };
+        for map in self
+            .freshness
+            .values_mut()
+            .flat_map(|edge| [&mut edge.sent, &mut edge.waiting])
+        {
+            map.retain(|position, intervals| {
+                let end_us = intervals.iter().last().map_or(0, |(_, end_us)| end_us);
+                end_us >= before_us
+                    || find_stale_time_us(*position)
+                        .is_none_or(|time_us| end_us + CLOCK_MARGIN_US >= time_us)
+            });
+        }
+        while self.schedule.len() > MAX_SCHEDULE_ENTRIES {
+            self.schedule.pop_first();
+        }
+    }
+}

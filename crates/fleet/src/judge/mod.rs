@@ -1,0 +1,304 @@
+//! Judges every response before its player sees it, and records one thread's history.
+
+mod failures;
+mod freshness;
+mod media;
+mod presentation;
+mod reloads;
+mod timeline;
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::rc::Rc;
+
+use anyhow::{Context, ensure};
+use livetier_history::{
+    Cohort, CohortKey, EdgeFreshness, EdgeSecond, Fingerprint, History, Merge, Position, Predicate,
+    RequestClass, RequestRecord, TrackEvidence, TrackId, Violation,
+};
+use rustc_hash::FxHashMap;
+
+use crate::Progress;
+use crate::clock::SECOND_US;
+use crate::exchange::{Exchange, MAX_DOCUMENT_BYTES, PlaylistReceipt};
+use crate::net::Ending;
+use crate::playlist::{MediaPlaylist, Segment};
+use crate::site::{EdgeId, Sites, TOKEN_PLACEHOLDER};
+pub use media::{AcceptedMedia, Publication, get_init_key};
+pub use presentation::{Presentation, Rendition, Source};
+
+/// Bounds the history of a sampled viewer to about half an hour.
+const MAX_SAMPLED_REQUESTS: usize = 20_000;
+
+/// The shared knowledge and the history of one thread.
+#[derive(Default)]
+pub struct Judge {
+    pub sites: Sites,
+    /// Indexed by the result of [`Judge::intern_cohort`].
+    pub cohorts: Vec<Cohort>,
+    /// Whether any media playlist has been parsed.
+    pub has_playlist: bool,
+    /// The latest problem, until a media playlist has been parsed.
+    pub setup_error: Option<String>,
+    cohort_indexes: BTreeMap<CohortKey, usize>,
+    tracks: Vec<Track>,
+    sources: FxHashMap<(usize, Option<usize>, Rc<str>), Rc<Source>>,
+    /// Track indexes by the path of their media playlists.
+    playlist_tracks: FxHashMap<String, usize>,
+    /// By edge.
+    traffic: Vec<BTreeMap<u64, EdgeSecond>>,
+    /// Holds failures, violations and samples until [`Judge::finish_history`] adds the rest.
+    history: History,
+}
+
+struct Track {
+    id: TrackId,
+    evidence: TrackEvidence,
+    freshness: BTreeMap<EdgeId, EdgeFreshness>,
+    /// The closed segments of all playlists, without parts: the base of every delta.
+    segments: BTreeMap<u64, Segment>,
+    /// The encoder's index and the scheduled send of recent synthetic parts.
+    schedule: BTreeMap<Position, (u64, u64)>,
+    target_duration_us: Option<u64>,
+}
+
+/// What a finished exchange means for its player.
+pub enum Outcome {
+    /// A complete 2xx response with media, a multivariant playlist or a steering manifest.
+    Body,
+    /// A media playlist, with its receipt if it names anything.
+    Playlist(Rc<MediaPlaylist>, Option<PlaylistReceipt>),
+    /// A multivariant playlist has moved to this URI.
+    Redirect(Rc<str>),
+    /// The server has nothing under this URL yet: 404 for a hint, or 400 for a blocking reload.
+    Premature,
+    /// The server refused with 503, and perhaps gave Retry-After.
+    Refused(Option<u32>),
+    /// Any other failure.
+    Failed,
+}
+
+impl Judge {
+    /// Checks and records an exchange that has ended, in whatever way.
+    pub fn judge_exchange(&mut self, exchange: &Exchange) -> Outcome {
+        let request = &exchange.request;
+        let is_reload = matches!(
+            request.class,
+            RequestClass::PlainReload | RequestClass::BlockingReload
+        );
+        let is_complete = exchange.ending == Some(Ending::Complete) && exchange.is_successful();
+        self.check_timing(exchange);
+        if is_reload {
+            self.record_waiting(exchange);
+        }
+        let outcome = if exchange.is_successful() && !self.check_body(exchange, is_complete) {
+            Outcome::Failed
+        } else if !is_complete {
+            self.judge_failure(exchange)
+        } else if is_reload {
+            self.judge_reload(exchange)
+        } else {
+            Outcome::Body
+        };
+        let second = self.get_edge_second(request.site.edge, exchange.end_us);
+        match outcome {
+            _ if is_complete => {
+                second.responses += 1;
+                second.bytes += exchange.media.fingerprint.length + exchange.document.len() as u64;
+            }
+            Outcome::Refused(_) => second.refusals += 1,
+            Outcome::Failed if exchange.ending != Some(Ending::Cancelled) => second.errors += 1,
+            _ => {}
+        }
+        if request.viewer.is_sampled {
+            self.record_sample(exchange, &outcome);
+        }
+        outcome
+    }
+
+    /// Returns the index in [`Judge::cohorts`] of the cohort with `key`.
+    pub fn intern_cohort(&mut self, key: CohortKey) -> usize {
+        *self.cohort_indexes.entry(key).or_insert_with(|| {
+            self.cohorts.push(Cohort::default());
+            self.cohorts.len() - 1
+        })
+    }
+
+    /// Returns the identifier of the track at `index`.
+    pub fn get_track_id(&self, index: usize) -> &TrackId {
+        &self.tracks[index].id
+    }
+
+    /// Returns the traffic counters of `edge` at `time_us`.
+    pub fn get_edge_second(&mut self, edge: EdgeId, time_us: u64) -> &mut EdgeSecond {
+        if self.traffic.len() <= edge {
+            self.traffic.resize_with(edge + 1, BTreeMap::new);
+        }
+        self.traffic[edge].entry(time_us / SECOND_US).or_default()
+    }
+
+    /// Remembers why the stream cannot be played, in case it never can.
+    pub fn note_setup_error(&mut self, describe_error: impl FnOnce() -> String) {
+        if !self.has_playlist {
+            self.setup_error = Some(describe_error());
+        }
+    }
+
+    /// Summarizes the run so far. Rates are those of the second before `now_us`.
+    pub fn summarize_progress(&self, now_us: u64) -> Progress {
+        let second = now_us / SECOND_US - 1;
+        let mut progress = Progress {
+            violations: self.history.violations.get_total(),
+            ..Progress::default()
+        };
+        for traffic in self
+            .traffic
+            .iter()
+            .filter_map(|seconds| seconds.get(&second))
+        {
+            progress.traffic.merge_from(traffic.clone());
+        }
+        for (_, index) in self.cohort_indexes.iter().filter(|(key, _)| key.judged) {
+            let cohort = &self.cohorts[*index];
+            progress.stalled_viewers += cohort.stalled_viewers;
+            progress.parts.merge_from(
+                cohort
+                    .seconds
+                    .get(&(second - 1))
+                    .cloned()
+                    .unwrap_or_default(),
+            );
+        }
+        progress
+    }
+
+    /// Drops the state that no player uses, and the evidence older than `before_us` that cannot
+    /// show a violation.
+    pub fn compact_state(&mut self, before_us: u64) {
+        self.sources
+            .retain(|_, source| Rc::strong_count(source) > 1);
+        self.tracks
+            .iter_mut()
+            .for_each(|track| track.prune_freshness(before_us));
+    }
+
+    /// Returns everything that was recorded.
+    pub fn finish_history(mut self) -> History {
+        let get_name = |edge: EdgeId| self.sites.edge_names[edge].clone();
+        for (key, index) in self.cohort_indexes {
+            self.history
+                .cohorts
+                .insert(key, std::mem::take(&mut self.cohorts[index]));
+        }
+        // Two addresses may have the same configured name.
+        for (edge, seconds) in self
+            .traffic
+            .into_iter()
+            .enumerate()
+            .filter(|(_, seconds)| !seconds.is_empty())
+        {
+            self.history
+                .edges
+                .entry(get_name(edge))
+                .or_default()
+                .merge_from(seconds);
+        }
+        for Track {
+            id,
+            mut evidence,
+            freshness,
+            ..
+        } in self.tracks
+        {
+            for (edge, freshness) in freshness {
+                evidence
+                    .freshness
+                    .entry(get_name(edge))
+                    .or_default()
+                    .merge_from(freshness);
+            }
+            self.history.tracks.insert(id, evidence);
+        }
+        self.history
+    }
+
+    fn record_sample(&mut self, exchange: &Exchange, outcome: &Outcome) {
+        let mut record = self.build_record(exchange);
+        if let Outcome::Playlist(playlist, _) = outcome {
+            record.last = playlist.get_last_position();
+        }
+        let records = self.history.samples.entry(record.viewer).or_default();
+        if records.len() < MAX_SAMPLED_REQUESTS {
+            records.push(record);
+        }
+    }
+
+    fn build_record(&self, exchange: &Exchange) -> RequestRecord {
+        let (request, head) = (&exchange.request, exchange.head.as_ref());
+        let mut url = request.resource.get_path().to_owned();
+        request.append_directives(&mut url);
+        url.extend(request.resource.range.map(|range| format!(" {range}")));
+        RequestRecord {
+            viewer: request.viewer.id,
+            edge: self.sites.edge_names[request.site.edge].clone(),
+            class: request.class,
+            url,
+            sent_us: exchange.get_start_us(),
+            first_byte_us: exchange.first_byte_us,
+            end_us: exchange.end_us,
+            status: exchange.get_status(),
+            content_length: head.and_then(|head| head.content_length),
+            retry_after_s: head.and_then(|head| head.retry_after_s),
+            body: if request.is_media() {
+                exchange.media.fingerprint
+            } else {
+                Fingerprint::from_bytes(&exchange.document)
+            },
+            complete: exchange.ending == Some(Ending::Complete),
+            last: None,
+        }
+    }
+
+    /// Records a violation that `exchange` proves by itself.
+    fn report_violation(&mut self, predicate: Predicate, message: String, exchange: &Exchange) {
+        self.report_proof(predicate, message, vec![self.build_record(exchange)]);
+    }
+
+    fn report_proof(
+        &mut self,
+        predicate: Predicate,
+        message: String,
+        requests: Vec<RequestRecord>,
+    ) {
+        let time_us = requests.last().map_or(0, |request| request.end_us);
+        let violation = Violation {
+            predicate,
+            time_us,
+            message,
+            requests,
+        };
+        self.note_setup_error(|| violation.to_string());
+        self.history.violations.record(violation);
+    }
+}
+
+/// Decodes a document, and replaces the viewer's token in it by the placeholder.
+fn decode_document(exchange: &Exchange) -> anyhow::Result<String> {
+    let mut text = String::new();
+    let (mut bytes, limit) = (&exchange.document[..], MAX_DOCUMENT_BYTES as u64 + 1);
+    match exchange.head.as_ref().is_some_and(|head| head.is_gzip) {
+        true => flate2::bufread::MultiGzDecoder::new(bytes)
+            .take(limit)
+            .read_to_string(&mut text),
+        false => bytes.read_to_string(&mut text),
+    }
+    .context("cannot decode the body")?;
+    ensure!(
+        text.len() <= MAX_DOCUMENT_BYTES,
+        "the body is larger than {MAX_DOCUMENT_BYTES} bytes"
+    );
+    Ok(match &exchange.request.viewer.token {
+        Some(token) => text.replace(token, TOKEN_PLACEHOLDER),
+        None => text,
+    })
+}

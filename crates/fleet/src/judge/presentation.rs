@@ -1,0 +1,192 @@
+//! A viewer's multivariant playlist, with its media playlists shared across the thread.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use livetier_history::{MediaKind, TrackId};
+
+use super::reloads::CachedPlaylist;
+use super::{Judge, Track, decode_document};
+use crate::exchange::Exchange;
+use crate::playlist::{Multivariant, Route, SteeringManifest, Variant};
+use crate::site::{Resolver, Resource, Site};
+
+/// What one viewer can play.
+pub struct Presentation {
+    /// At least one route, best first.
+    pub routes: Vec<Route>,
+    /// The steering manifest.
+    pub steering: Option<(Rc<Site>, Resource)>,
+    /// For each pathway, at least one rendition, in ascending order of bandwidth.
+    ladders: Vec<Vec<Rendition>>,
+}
+
+/// A variant and its separate audio, if it has one.
+pub struct Rendition {
+    pub main: Rc<Source>,
+    pub audio: Option<Rc<Source>>,
+}
+
+/// A media playlist, on whichever edge.
+pub struct Source {
+    pub resource: Resource,
+    /// The index of its track in the judge.
+    pub track: usize,
+    /// The variant's BANDWIDTH; 0 if there is none.
+    pub bandwidth: u64,
+    /// The latest distinct bodies, newest first.
+    pub(super) cache: RefCell<VecDeque<CachedPlaylist>>,
+}
+
+impl Presentation {
+    /// Returns the renditions on `route`, in ascending order of bandwidth.
+    pub fn get_ladder(&self, route: &Route) -> &[Rendition] {
+        &self.ladders[route.pathway]
+    }
+}
+
+impl Rendition {
+    /// Iterates over the variant and its audio.
+    pub fn iter_sources(&self) -> impl Iterator<Item = &Rc<Source>> {
+        std::iter::once(&self.main).chain(&self.audio)
+    }
+}
+
+impl Judge {
+    /// Parses the playlist with which a viewer opens `stream`: multivariant, or else media.
+    pub fn parse_presentation(
+        &mut self,
+        exchange: &Exchange,
+        stream: &str,
+    ) -> anyhow::Result<Presentation> {
+        let request = &exchange.request;
+        let Multivariant {
+            mut routes,
+            mut pathways,
+            steering,
+        } = Multivariant::parse(
+            &decode_document(exchange)?,
+            &mut self.create_resolver(exchange)?,
+        )?;
+        if routes.is_empty() {
+            routes.push(Route {
+                id: ".".into(),
+                site: request.site.clone(),
+                pathway: 0,
+            });
+            pathways.push(vec![Variant {
+                playlist: request.resource.clone(),
+                bandwidth: 0,
+                kind: MediaKind::Video,
+                audio: None,
+            }]);
+        }
+        let ladders = pathways
+            .into_iter()
+            .map(|variants| self.build_ladder(variants, stream))
+            .collect();
+        Ok(Presentation {
+            routes,
+            steering,
+            ladders,
+        })
+    }
+
+    /// Parses a steering manifest for a viewer of `presentation`.
+    pub fn parse_steering(
+        &mut self,
+        exchange: &Exchange,
+        presentation: &Presentation,
+    ) -> anyhow::Result<SteeringManifest> {
+        SteeringManifest::parse(
+            &decode_document(exchange)?,
+            &presentation.routes,
+            &mut self.create_resolver(exchange)?,
+        )
+    }
+
+    /// Creates the resolver for the URIs in the response of `exchange`.
+    pub fn create_resolver(&mut self, exchange: &Exchange) -> anyhow::Result<Resolver<'_>> {
+        Resolver::new(
+            &mut self.sites,
+            &exchange.request.site,
+            &exchange.request.resource.target,
+        )
+    }
+
+    fn build_ladder(&mut self, mut variants: Vec<Variant>, stream: &str) -> Vec<Rendition> {
+        if variants
+            .iter()
+            .any(|variant| variant.kind == MediaKind::Video)
+        {
+            variants.retain(|variant| variant.kind == MediaKind::Video);
+        }
+        let mut intern = |kind, index: usize, resource, bandwidth| {
+            self.intern_source(
+                TrackId {
+                    stream: stream.to_owned(),
+                    kind,
+                    index: index as u16,
+                },
+                resource,
+                bandwidth,
+            )
+        };
+        let mut ladder = Vec::with_capacity(variants.len());
+        for (index, variant) in variants.into_iter().enumerate() {
+            ladder.push(Rendition {
+                main: intern(
+                    variant.kind,
+                    index,
+                    variant.playlist,
+                    variant.bandwidth.into(),
+                ),
+                audio: variant
+                    .audio
+                    .map(|(index, playlist)| intern(MediaKind::Audio, index, playlist, 0)),
+            });
+        }
+        ladder.sort_by_key(|rendition| rendition.main.bandwidth);
+        ladder
+    }
+
+    fn intern_source(&mut self, id: TrackId, resource: Resource, bandwidth: u64) -> Rc<Source> {
+        let track = self
+            .tracks
+            .iter()
+            .position(|track| track.id == id)
+            .unwrap_or_else(|| {
+                let (evidence, freshness, segments, schedule, target_duration_us) =
+                    Default::default();
+                self.tracks.push(Track {
+                    id,
+                    evidence,
+                    freshness,
+                    segments,
+                    schedule,
+                    target_duration_us,
+                });
+                self.tracks.len() - 1
+            });
+        let key = (
+            track,
+            resource.site.as_ref().map(|site| site.index),
+            resource.target.clone(),
+        );
+        let create_source = || {
+            self.playlist_tracks
+                .insert(resource.get_path().to_owned(), track);
+            Rc::new(Source {
+                resource,
+                track,
+                bandwidth,
+                cache: RefCell::default(),
+            })
+        };
+        self.sources
+            .entry(key)
+            .or_insert_with(create_source)
+            .clone()
+    }
+}

@@ -1,0 +1,264 @@
+//! HPACK (RFC 7541) for a client that reads six headers.
+//!
+//! The values of all other headers are skipped without Huffman decoding.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+
+use httlib_huffman::DecoderSpeed;
+use httlib_huffman::encoder::table::ENCODE_TABLE;
+
+use super::message::{HeaderName, RequestHead, ResponseHead, USER_AGENT};
+use crate::site::Site;
+
+/// The default size of a dynamic table, in bytes.
+const TABLE_BYTES: usize = 4096;
+/// Each entry counts at least 32 bytes.
+const MAX_TABLE_ENTRIES: usize = TABLE_BYTES / 32;
+const FIRST_DYNAMIC_INDEX: usize = 62;
+const INDEXED: u8 = 0x80;
+const INCREMENTAL: u8 = 0x40;
+
+/// Encodes requests as a browser does: constant headers are indexed, and strings Huffman-coded.
+#[derive(Default)]
+pub struct Encoder {
+    table: TableState,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum TableState {
+    #[default]
+    Empty,
+    /// Holds `:authority` and `user-agent`.
+    Filled,
+    /// The server shrank the table, and the next block must set its size to 0.
+    Disabling,
+    Disabled,
+}
+
+impl Encoder {
+    /// Applies the server's SETTINGS_HEADER_TABLE_SIZE.
+    pub fn set_table_size(&mut self, size: u32) {
+        if (size as usize) < TABLE_BYTES {
+            self.table = TableState::Disabling;
+        }
+    }
+
+    /// Appends the header block of `request` to `output`.
+    pub fn encode_request(&mut self, site: &Site, request: &RequestHead, output: &mut Vec<u8>) {
+        // Indexes of the static table (RFC 7541, appendix A).
+        const AUTHORITY: u8 = 1;
+        const METHOD_GET: u8 = 2;
+        const PATH: u8 = 4;
+        const SCHEME_HTTP: u8 = 6;
+        const ACCEPT_GZIP: u8 = 16;
+        const RANGE: u8 = 50;
+        const AGENT: u8 = 58;
+
+        if self.table == TableState::Disabling {
+            output.push(0x20);
+            self.table = TableState::Disabled;
+        }
+        output.extend([
+            INDEXED | METHOD_GET,
+            INDEXED | (SCHEME_HTTP + u8::from(site.is_tls)),
+        ]);
+        encode_literal(PATH, 0, request.target, output);
+        if self.table == TableState::Filled {
+            let newest = INDEXED | FIRST_DYNAMIC_INDEX as u8;
+            output.extend([newest + 1, newest]);
+        } else {
+            let mut flag = 0;
+            if self.table == TableState::Empty {
+                (self.table, flag) = (TableState::Filled, INCREMENTAL);
+            }
+            encode_literal(AUTHORITY, flag, &site.authority, output);
+            encode_literal(AGENT, flag, USER_AGENT, output);
+        }
+        if request.accepts_gzip {
+            output.push(INDEXED | ACCEPT_GZIP);
+        }
+        if let Some(range) = request.range {
+            encode_literal(RANGE, 0, &range.to_string(), output);
+        }
+    }
+}
+
+/// Decodes response header blocks.
+#[derive(Default)]
+pub struct Decoder {
+    /// Newest first. Indexes count from the newest entry, so keeping evicted entries is harmless,
+    /// and their decoded sizes are never needed.
+    table: VecDeque<Option<(HeaderName, Box<[u8]>)>>,
+    value: Vec<u8>,
+}
+
+impl Decoder {
+    /// Decodes one complete header block, or returns `None` if it is malformed.
+    pub fn decode_response(&mut self, mut block: &[u8]) -> Option<ResponseHead> {
+        let mut head = ResponseHead::default();
+        while let Some(&first) = block.first() {
+            match first {
+                0x80.. => self.apply_indexed(decode_integer(&mut block, 0x7f)?, &mut head)?,
+                0x40.. => {
+                    let name = self.apply_literal(&mut block, 0x3f, &mut head)?;
+                    self.table.truncate(MAX_TABLE_ENTRIES - 1);
+                    self.table
+                        .push_front(name.map(|name| (name, self.value[..].into())));
+                }
+                0x20.. => _ = decode_integer(&mut block, 0x1f)?,
+                _ => _ = self.apply_literal(&mut block, 0x0f, &mut head)?,
+            }
+        }
+        Some(head)
+    }
+
+    fn apply_indexed(&self, index: usize, head: &mut ResponseHead) -> Option<()> {
+        match index {
+            0 => return None,
+            8..=14 => head.status = [200, 204, 206, 304, 400, 404, 500][index - 8],
+            FIRST_DYNAMIC_INDEX.. => {
+                if let Some((name, value)) = self.table.get(index - FIRST_DYNAMIC_INDEX)? {
+                    head.set_header(*name, value);
+                }
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// Returns the header's name if `head` holds it, and then leaves its value in `self.value`.
+    fn apply_literal(
+        &mut self,
+        block: &mut &[u8],
+        mask: u8,
+        head: &mut ResponseHead,
+    ) -> Option<Option<HeaderName>> {
+        let name = match decode_integer(block, mask)? {
+            0 => match split_string(block)? {
+                (bytes, true) => find_huffman_name(bytes),
+                (bytes, false) => HeaderName::from_bytes(bytes),
+            },
+            8..=14 => Some(HeaderName::Status),
+            26 => Some(HeaderName::ContentEncoding),
+            28 => Some(HeaderName::ContentLength),
+            30 => Some(HeaderName::ContentRange),
+            46 => Some(HeaderName::Location),
+            53 => Some(HeaderName::RetryAfter),
+            index @ FIRST_DYNAMIC_INDEX.. => self
+                .table
+                .get(index - FIRST_DYNAMIC_INDEX)?
+                .as_ref()
+                .map(|entry| entry.0),
+            _ => None,
+        };
+        let (bytes, is_huffman) = split_string(block)?;
+        if let Some(name) = name {
+            self.value.clear();
+            if is_huffman {
+                httlib_huffman::decode(bytes, &mut self.value, DecoderSpeed::FourBits).ok()?;
+            } else {
+                self.value.extend_from_slice(bytes);
+            }
+            head.set_header(name, &self.value);
+        }
+        Some(name)
+    }
+}
+
+fn find_huffman_name(bytes: &[u8]) -> Option<HeaderName> {
+    static NAMES: LazyLock<[(HeaderName, Vec<u8>); 6]> = LazyLock::new(|| {
+        HeaderName::ALL.map(|(header, name)| {
+            let mut encoded = Vec::new();
+            encode_huffman(name, &mut encoded);
+            (header, encoded)
+        })
+    });
+    NAMES
+        .iter()
+        .find(|(_, encoded)| encoded == bytes)
+        .map(|(header, _)| *header)
+}
+
+fn decode_integer(block: &mut &[u8], mask: u8) -> Option<usize> {
+    let mut value = usize::from(block.split_off_first()? & mask);
+    if value < usize::from(mask) {
+        return Some(value);
+    }
+    for shift in [0, 7, 14, 21] {
+        let byte = block.split_off_first()?;
+        value += usize::from(byte & 0x7f) << shift;
+        if byte & 0x80 == 0 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// Returns a string's bytes and whether they are Huffman-coded.
+fn split_string<'a>(block: &mut &'a [u8]) -> Option<(&'a [u8], bool)> {
+    let is_huffman = block.first()? & 0x80 != 0;
+    let length = decode_integer(block, 0x7f)?;
+    Some((block.split_off(..length)?, is_huffman))
+}
+
+/// `flag` is [`INCREMENTAL`] to add the header to the dynamic table, or else 0.
+fn encode_literal(name_index: u8, flag: u8, value: &str, output: &mut Vec<u8>) {
+    let mask = if flag == INCREMENTAL { 0x3f } else { 0x0f };
+    encode_integer(name_index.into(), flag, mask, output);
+    let bit_count: usize = value
+        .bytes()
+        .map(|byte| usize::from(ENCODE_TABLE[usize::from(byte)].0))
+        .sum();
+    encode_integer(bit_count.div_ceil(8), 0x80, 0x7f, output);
+    encode_huffman(value, output);
+}
+
+fn encode_integer(value: usize, flag: u8, mask: u8, output: &mut Vec<u8>) {
+    let Some(mut rest) = value.checked_sub(mask.into()) else {
+        return output.push(flag | value as u8);
+    };
+    output.push(flag | mask);
+    while rest >= 0x80 {
+        output.push(0x80 | rest as u8);
+        rest >>= 7;
+    }
+    output.push(rest as u8);
+}
+
+fn encode_huffman(text: &str, output: &mut Vec<u8>) {
+    httlib_huffman::encode(text.as_bytes(), output).expect("every byte has a Huffman code");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode_hex(decoder: &mut Decoder, hex: &str) -> ResponseHead {
+        let bytes = (0..hex.len())
+            .step_by(2)
+            .map(|index| u8::from_str_radix(&hex[index..index + 2], 16).unwrap());
+        decoder.decode_response(&bytes.collect::<Vec<_>>()).unwrap()
+    }
+
+    /// RFC 7541, appendix C.6: Huffman coding, with evictions from the dynamic table.
+    #[test]
+    fn responses_of_the_specification_decode() {
+        let mut decoder = Decoder::default();
+        let heads = [
+            "488264025885aec3771a4b6196d07abe941054d444a8200595040b8166e082a62d1bff6e919d29ad171863c78f0b97c8e9ae82ae43d3",
+            "4883640effc1c0bf",
+            "88c16196d07abe941054d444a8200595040b8166e084a62d1bffc05a839bd9ab",
+        ]
+        .map(|hex| decode_hex(&mut decoder, hex));
+        assert_eq!(
+            heads.each_ref().map(|head| (head.status, head.is_gzip)),
+            [(302, false), (307, false), (200, true)]
+        );
+        assert!(
+            heads
+                .iter()
+                .all(|head| head.location.as_deref() == Some("https://www.example.com"))
+        );
+    }
+}

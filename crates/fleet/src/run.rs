@@ -1,0 +1,253 @@
+//! Runs the threads of one worker process and merges their histories.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fmt, fs, thread};
+
+use anyhow::{Context, bail, ensure};
+use livetier_history::{CohortSecond, EdgeSecond, History, Merge};
+use parking_lot::Mutex;
+
+use crate::clock::{Clock, SECOND_US, to_microseconds};
+use crate::judge::Judge;
+use crate::net::TlsConfigs;
+use crate::worker::run_worker;
+use crate::{FleetConfig, Group};
+
+const DEFAULT_VIEWERS_PER_THREAD: u64 = 250;
+/// Lets the threads start before the first viewer is due.
+const START_DELAY_US: u64 = 100_000;
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_TOKEN_BYTES: usize = 1024;
+
+/// The state of a running fleet. Displays as one line.
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    /// The time since the start of the run.
+    pub elapsed_s: u64,
+    /// The latest complete second, over all edges.
+    pub traffic: EdgeSecond,
+    /// The parts scheduled in the second before that.
+    pub parts: CohortSecond,
+    /// Judged viewers that have stalled so far.
+    pub stalled_viewers: u64,
+    /// Violations so far.
+    pub violations: u64,
+}
+
+/// Plays `config` to its end, or until `should_stop` returns true, and returns the history.
+///
+/// Blocks, and calls `report_progress` every second.
+pub fn run_fleet(
+    config: &FleetConfig,
+    should_stop: impl Fn() -> bool,
+    report_progress: impl FnMut(&Progress),
+) -> anyhow::Result<History> {
+    config.validate()?;
+    let run = &Run::new(config)?;
+    let results: Vec<_> = thread::scope(|scope| {
+        let spawn_worker = |index| {
+            scope.spawn(move || {
+                run_worker(run, index)
+                    .inspect_err(|_| run.is_stopping.store(true, Ordering::Relaxed))
+            })
+        };
+        let workers: Vec<_> = (0..run.thread_count).map(spawn_worker).collect();
+        run.supervise_threads(
+            || should_stop() || workers.iter().all(|worker| worker.is_finished()),
+            report_progress,
+        );
+        workers
+            .into_iter()
+            .map(|worker| {
+                worker
+                    .join()
+                    .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
+            .collect()
+    });
+    let mut history = History::default();
+    for result in results {
+        history.merge_from(result?);
+    }
+    let status = run.status.lock();
+    if config.setup_timeout_s.is_some() && !status.has_playlist && !history.cohorts.is_empty() {
+        bail!(
+            "cannot play the stream: {}",
+            status
+                .setup_error
+                .as_deref()
+                .unwrap_or("the server did not answer")
+        );
+    }
+    Ok(history)
+}
+
+/// What the threads of a run share.
+pub(crate) struct Run<'a> {
+    pub config: &'a FleetConfig,
+    pub tls: TlsConfigs,
+    /// The lines of each group's token file.
+    pub tokens: Vec<Arc<[String]>>,
+    pub thread_count: usize,
+    pub clock: Clock,
+    pub start_us: u64,
+    pub is_stopping: AtomicBool,
+    status: Mutex<Status>,
+}
+
+#[derive(Default)]
+struct Status {
+    /// By thread.
+    progress: Vec<Progress>,
+    has_playlist: bool,
+    setup_error: Option<String>,
+}
+
+impl<'a> Run<'a> {
+    /// Shares the state of thread `thread_index` with the supervising thread.
+    pub fn publish_status(&self, thread_index: usize, judge: &Judge, now_us: u64) {
+        let progress = judge.summarize_progress(now_us);
+        let mut status = self.status.lock();
+        status.progress[thread_index] = progress;
+        status.has_playlist |= judge.has_playlist;
+        status.setup_error = judge.setup_error.clone().or(status.setup_error.take());
+    }
+
+    fn new(config: &'a FleetConfig) -> anyhow::Result<Self> {
+        let viewer_count = config
+            .groups
+            .iter()
+            .map(|group| group.viewers)
+            .sum::<u64>()
+            .div_ceil(config.shard_count.into());
+        let thread_count = match config.threads {
+            0 => thread::available_parallelism()?
+                .get()
+                .min(viewer_count.div_ceil(DEFAULT_VIEWERS_PER_THREAD) as usize),
+            count => count,
+        };
+        let tls = TlsConfigs::load(config.ca_certificate.as_deref())?;
+        let tokens = config
+            .groups
+            .iter()
+            .map(read_tokens)
+            .collect::<Result<_, _>>()?;
+        let clock = Clock::new();
+        let start_us = config
+            .start_at
+            .map_or(clock.get_time_us() + START_DELAY_US, to_microseconds);
+        let lateness_s = clock.get_time_us().saturating_sub(start_us) as f64 / 1e6;
+        ensure!(
+            lateness_s < config.duration_s,
+            "start_at was {lateness_s:.0} s ago, so the run is already over"
+        );
+        let status = Mutex::new(Status {
+            progress: vec![Progress::default(); thread_count],
+            ..Status::default()
+        });
+        Ok(Self {
+            config,
+            tls,
+            tokens,
+            thread_count,
+            clock,
+            start_us,
+            is_stopping: AtomicBool::new(false),
+            status,
+        })
+    }
+
+    /// Reports progress until `is_finished` or the set-up timeout, and then stops the threads.
+    fn supervise_threads(
+        &self,
+        is_finished: impl Fn() -> bool,
+        mut report_progress: impl FnMut(&Progress),
+    ) {
+        // Threads publish at the start of each second, so reports are made in its middle.
+        let mut report_us = (self.start_us / SECOND_US + 1) * SECOND_US + SECOND_US / 2;
+        let setup_deadline_us = self.start_us.saturating_add(
+            self.config
+                .setup_timeout_s
+                .map_or(u64::MAX, to_microseconds),
+        );
+        while !is_finished()
+            && (self.clock.get_time_us() < setup_deadline_us || self.status.lock().has_playlist)
+        {
+            thread::sleep(SUPERVISION_INTERVAL);
+            if self.clock.get_time_us() >= report_us {
+                let mut total = Progress {
+                    elapsed_s: (report_us - self.start_us) / SECOND_US,
+                    ..Progress::default()
+                };
+                self.status
+                    .lock()
+                    .progress
+                    .iter()
+                    .for_each(|progress| total.merge_from(progress.clone()));
+                report_progress(&total);
+                report_us += SECOND_US;
+            }
+        }
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Merge for Progress {
+    fn merge_from(&mut self, other: Self) {
+        self.traffic.merge_from(other.traffic);
+        self.parts.merge_from(other.parts);
+        self.stalled_viewers += other.stalled_viewers;
+        self.violations += other.violations;
+    }
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            elapsed_s,
+            traffic,
+            parts,
+            stalled_viewers,
+            violations,
+        } = self;
+        let EdgeSecond {
+            viewers,
+            responses,
+            refusals,
+            errors,
+            ..
+        } = traffic;
+        let gbit_s = traffic.bytes as f64 * 8e-9;
+        let [median_ms, p99_ms] =
+            [0.5, 0.99].map(|quantile| parts.lag_us.get_quantile(quantile) / 1000);
+        write!(
+            formatter,
+            "{elapsed_s:4} s: {viewers} viewers, {gbit_s:.2} Gbit/s, {responses} responses/s, {refusals} refusals/s, \
+             {errors} errors/s, lag p50 {median_ms} ms p99 {p99_ms} ms, {stalled_viewers} stalled, {violations} violations"
+        )
+    }
+}
+
+fn read_tokens(group: &Group) -> anyhow::Result<Arc<[String]>> {
+    let Some(path) = &group.token_file else {
+        return Ok(Arc::default());
+    };
+    let text = fs::read_to_string(path)
+        .with_context(|| format!("cannot read token_file {}", path.display()))?;
+    let escape_token =
+        |token: &str| url::form_urlencoded::byte_serialize(token.as_bytes()).collect::<String>();
+    let tokens: Arc<[String]> = text
+        .trim_start_matches('\u{feff}')
+        .split_whitespace()
+        .map(escape_token)
+        .collect();
+    let has_valid_length = |token: &String| (8..=MAX_TOKEN_BYTES).contains(&token.len());
+    ensure!(
+        !tokens.is_empty() && tokens.iter().all(has_valid_length),
+        "token_file {} must hold tokens of 8 to {MAX_TOKEN_BYTES} bytes",
+        path.display()
+    );
+    Ok(tokens)
+}
