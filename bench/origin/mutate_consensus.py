@@ -59,7 +59,8 @@ def main() -> int:
     missed_count = 0
     with tempfile.TemporaryDirectory() as directory:
         workspace = Path(directory)
-        shutil.copytree(REPOSITORY / "crates", workspace / "crates")
+        for name in ("crates", "bench"):
+            shutil.copytree(REPOSITORY / name, workspace / name)
         for name in ("Cargo.toml", "Cargo.lock"):
             shutil.copy(REPOSITORY / name, workspace)
         for mutation in MUTATIONS:
