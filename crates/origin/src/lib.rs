@@ -3,6 +3,7 @@
 //! Bytes and order travel apart. The origin that receives a part first syncs its bytes on two
 //! origins (`parts`), and then commits the small command that names them (`log`).
 
+mod encoders;
 mod ingest;
 mod log;
 mod metrics;
@@ -14,6 +15,7 @@ mod status;
 use std::{fs::File, sync::Arc};
 
 use anyhow::{Context, Result};
+use encoders::EncoderMonitor;
 use livetier_consensus::Disk;
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
 use livetier_store::{Options, Store};
@@ -21,7 +23,7 @@ use log::{Driver, ReplicatedLog};
 use metrics::Metrics;
 use parts::{LocalParts, RepairQueue};
 use peers::Peers;
-pub use status::FORCE_RECOVERY_PATH;
+pub use status::{FORCE_RECOVERY_PATH, needs_forced_recovery};
 use tokio::{net::TcpListener, task::JoinSet};
 
 /// Runs an origin until shutdown.
@@ -60,6 +62,7 @@ struct Origin {
     repairs: RepairQueue,
     peers: Peers,
     metrics: Metrics,
+    encoders: EncoderMonitor,
 }
 
 impl Origin {
@@ -81,6 +84,7 @@ impl Origin {
             repairs: RepairQueue::default(),
             peers,
             metrics: Metrics::register(&context),
+            encoders: EncoderMonitor::default(),
             context,
         };
         Ok((Arc::new(origin), driver))

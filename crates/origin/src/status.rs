@@ -14,9 +14,17 @@ use crate::{Origin, log::Operation};
 /// The reply is `{"forced": BOOLEAN}`, which is false if the origin was not waiting.
 pub const FORCE_RECOVERY_PATH: &str = "/v1/origin/force-recovery";
 
+const WAITING_PHASES: [Phase; 2] = [Phase::AwaitingPeers, Phase::MajorityLost];
 const READINESS_INTERVAL: Duration = Duration::from_millis(50);
 /// An election is shorter than this, so it does not change readiness.
 const MAX_LEADERLESS_TIME: Duration = Duration::from_secs(1);
+
+/// Whether the origin that reported `status` waits for a peer's state.
+pub fn needs_forced_recovery(status: &ReplicationStatus) -> bool {
+    WAITING_PHASES
+        .map(format_phase)
+        .contains(&status.state.as_str())
+}
 
 pub(crate) fn register_reports(origin: &Arc<Origin>) {
     let routes = Router::new().route(FORCE_RECOVERY_PATH, post(force_recovery));
@@ -57,10 +65,7 @@ pub(crate) async fn update_readiness(origin: Arc<Origin>) {
 }
 
 async fn force_recovery(State(origin): State<Arc<Origin>>) -> Json<Value> {
-    let is_waiting = matches!(
-        origin.log.get_status().phase,
-        Phase::AwaitingPeers | Phase::MajorityLost
-    );
+    let is_waiting = WAITING_PHASES.contains(&origin.log.get_status().phase);
     if is_waiting {
         tracing::warn!("the operator forced recovery; acknowledged parts may be lost");
         tokio::spawn(async move {
@@ -81,6 +86,9 @@ fn fill_report(origin: &Origin, report: &mut NodeStatus) {
         .streams()
         .map(|stream| stream.name.to_string())
         .collect();
+    report.encoders = origin
+        .encoders
+        .list_encoders(timeline, status.phase == Phase::Leader);
     drop(state);
     report.requests = metrics.requests.get();
     report.shed_requests = metrics.shed_uploads.get();

@@ -8,6 +8,8 @@ mod init;
 mod node;
 mod playback_token;
 mod publish;
+mod recover;
+mod replace_origin;
 mod scenario;
 mod status;
 mod steer;
@@ -42,6 +44,8 @@ pub enum Command {
     Status(status::Arguments),
     Steer(steer::Arguments),
     Drain(drain::Arguments),
+    ReplaceOrigin(replace_origin::Arguments),
+    Recover(recover::Arguments),
 }
 
 impl Command {
@@ -62,6 +66,8 @@ impl Command {
             Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Steer(arguments) => block_on(steer::run(arguments)),
             Self::Drain(arguments) => block_on(drain::run(arguments)),
+            Self::ReplaceOrigin(arguments) => block_on(replace_origin::run(arguments)),
+            Self::Recover(arguments) => block_on(recover::run(arguments)),
         }
     }
 }

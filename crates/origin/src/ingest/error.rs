@@ -3,7 +3,7 @@
 use std::io;
 
 use axum::{
-    Json,
+    Extension, Json,
     response::{IntoResponse, Response},
 };
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
@@ -30,6 +30,10 @@ pub(super) enum IngestError {
     #[error("fewer than 2 origins stored the part: {0}")]
     NotStored(io::Error),
 }
+
+/// The extension through which an error response reaches the status report.
+#[derive(Clone)]
+pub(super) struct ErrorMessage(pub String);
 
 impl IngestError {
     pub fn from_invalid_input(cause: impl ToString) -> Self {
@@ -58,9 +62,10 @@ impl IngestError {
 
 impl IntoResponse for IngestError {
     fn into_response(self) -> Response {
+        let message = Extension(ErrorMessage(self.to_string()));
         let mut body = json!({ "error": self.to_string() });
         match &self {
-            Self::InvalidToken(error) => return error.into_response(),
+            Self::InvalidToken(error) => return (message, *error).into_response(),
             Self::Rejected(Rejection::DefinitionConflict(_)) => {
                 body["reason"] = json!("other_definition")
             }
@@ -71,7 +76,7 @@ impl IntoResponse for IngestError {
             }
             _ => {}
         }
-        let mut response = (self.get_status(), Json(body)).into_response();
+        let mut response = (self.get_status(), message, Json(body)).into_response();
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             response
                 .headers_mut()

@@ -16,6 +16,7 @@ use axum::{
     routing::{get, post, put},
 };
 use body::UploadBudget;
+use error::ErrorMessage;
 use http::{Method, StatusCode, Uri};
 use livetier_node::build_error_response;
 
@@ -53,7 +54,7 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         )
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
-        .layer(map_response_with_state(origin.clone(), count_response))
+        .layer(map_response_with_state(origin.clone(), record_response))
         .with_state(IngestState {
             origin,
             budget: UploadBudget::default(),
@@ -74,7 +75,22 @@ async fn reject_method(method: Method, uri: Uri) -> Response {
     )
 }
 
-async fn count_response(State(origin): State<Arc<Origin>>, response: Response) -> Response {
+async fn record_response(
+    State(origin): State<Arc<Origin>>,
+    uri: Uri,
+    mut response: Response,
+) -> Response {
     origin.metrics.record_response(response.status());
+    if let Some(ErrorMessage(message)) = response.extensions_mut().remove()
+        && let Some(name) = uri.path().split('/').nth(3)
+        && let Some(stream) = origin
+            .log
+            .read_state()
+            .sequencer
+            .timeline()
+            .find_stream(name)
+    {
+        origin.encoders.record_rejection(stream.epoch, message);
+    }
     response
 }

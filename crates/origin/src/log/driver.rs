@@ -185,6 +185,7 @@ impl Driver {
         if !records.is_empty() && origin.log.is_synchronized() {
             let sequence = origin.log.read_state().sequencer.timeline().sequence();
             origin.log.backlog.append_records(sequence, &records);
+            origin.encoders.observe_records(&records);
             origin.repairs.add_committed(
                 records
                     .iter()

@@ -1,0 +1,289 @@
+//! Measures three origin processes: `cargo bench --bench origin -- --help`.
+//!
+//! Their data is under `TMPDIR`. Latencies are those of a client that neither retries nor hedges,
+//! while `livetier publish` sends the reference stream beside it.
+
+#[path = "../../crates/cli/tests/origin/fixture.rs"]
+mod fixture;
+
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use fixture::{FAULTS, Fault, NAMES, Origins, PART_BYTES, list_peers};
+use futures::future::join_all;
+use livetier_cluster::Process;
+use livetier_node::settings::OriginSettings;
+use reqwest::StatusCode;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+const UPLOAD_INTERVAL: Duration = Duration::from_millis(5);
+const FAULT_DURATION: Duration = Duration::from_millis(600);
+/// Lets the round trips that a fault has inflated leave the origins' estimates.
+const SETTLING_TIME: Duration = Duration::from_millis(500);
+const SAMPLE_DURATION: Duration = Duration::from_secs(15);
+const REFILL_TIMEOUT: Duration = Duration::from_secs(600);
+const REWIND_READER_COUNT: u64 = 64;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    /// Cargo passes this flag
+    #[arg(long, global = true, hide = true)]
+    bench: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Benchmark {
+    /// The slowest acknowledgement after each fault of the leader and of a follower
+    Gaps {
+        #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+        trials: u32,
+    },
+    /// Restart time, refill rate, memory and latency with a full window
+    Window {
+        /// The history of the reference stream. 7200 s need 17 GB for each of the three copies
+        #[arg(long, default_value_t = 1200)]
+        seconds: u32,
+    },
+}
+
+struct Client<'a> {
+    origins: &'a Origins,
+    part_count: u64,
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() {
+    match Arguments::parse().benchmark {
+        Benchmark::Gaps { trials } => measure_gaps(trials).await,
+        Benchmark::Window { seconds } => measure_window(seconds).await,
+    }
+}
+
+async fn measure_gaps(trial_count: u32) {
+    let origins = Origins::start_with_fault_controls().await;
+    let _publisher = start_publisher(&origins, 60);
+    let mut client = Client {
+        origins: &origins,
+        part_count: 0,
+    };
+    print_distribution(
+        "no fault, every upload",
+        client.upload_during(&NAMES, sleep(SAMPLE_DURATION)).await,
+    );
+    for (target, hits_leader) in [("leader", true), ("follower", false)] {
+        for fault in FAULTS {
+            let mut gaps = Vec::new();
+            for _ in 0..trial_count {
+                gaps.push(measure_gap(&mut client, fault, hits_leader).await);
+            }
+            print_distribution(
+                &format!("{fault:?} {target}, slowest upload of each trial"),
+                gaps,
+            );
+        }
+    }
+    origins
+        .assert_parts_served(&NAMES, 0..client.part_count)
+        .await;
+}
+
+async fn measure_gap(client: &mut Client<'_>, fault: Fault, hits_leader: bool) -> Duration {
+    let leader = client.origins.find_leader().await;
+    let target = if hits_leader {
+        leader
+    } else {
+        list_peers(leader)[rand::random_range(0..2)]
+    };
+    client.origins.inject_fault(target, fault);
+    let latencies = client
+        .upload_during(&list_peers(target), sleep(FAULT_DURATION))
+        .await;
+    client.origins.heal_fault(target, fault).await;
+    sleep(SETTLING_TIME).await;
+    latencies.into_iter().max().unwrap()
+}
+
+async fn measure_window(seconds: u32) {
+    let origins = Origins::create(OriginSettings::default())
+        .start_nodes()
+        .await;
+    let window = seconds.to_string();
+    let arguments = [
+        "publish",
+        "--stream",
+        "reference",
+        "--window",
+        &window,
+        "--prefill",
+        &window,
+        "--duration",
+        "1",
+    ];
+    let output = origins.run_command(&arguments).await;
+    assert!(output.status.success(), "{output:?}");
+    print!("{}", String::from_utf8_lossy(&output.stdout));
+    let _publisher = start_publisher(&origins, seconds);
+    let mut client = Client {
+        origins: &origins,
+        part_count: 1,
+    };
+    origins.publish_parts(&NAMES, 0..1).await;
+    print_distribution(
+        "full window",
+        client.upload_during(&NAMES, sleep(SAMPLE_DURATION)).await,
+    );
+    let rewind = read_old_parts(&origins, client.part_count);
+    print_distribution(
+        "during rewind reads",
+        client.upload_during(&NAMES, rewind).await,
+    );
+    print_peak_memory(&origins);
+
+    for names in [
+        &NAMES[..1],
+        &NAMES[1..2],
+        &NAMES[2..],
+        &NAMES,
+        &NAMES,
+        &NAMES,
+    ] {
+        for name in names {
+            origins.kill_node(name).await.unwrap();
+        }
+        let start = Instant::now();
+        origins.restart_origins(names).await;
+        println!("restart of {names:?} until ready: {:.2?}", start.elapsed());
+    }
+    for name in NAMES {
+        origins.kill_and_wipe(name).await;
+        print_distribution(
+            "during the refill",
+            client
+                .upload_during(&list_peers(name), refill_origin(&origins, name))
+                .await,
+        );
+        print_peak_memory(&origins);
+    }
+    origins
+        .assert_parts_served(&NAMES, 0..client.part_count)
+        .await;
+}
+
+fn start_publisher(origins: &Origins, window_s: u32) -> Process {
+    origins.spawn_command(&[
+        "publish",
+        "--stream",
+        "reference",
+        "--window",
+        &window_s.to_string(),
+    ])
+}
+
+async fn read_old_parts(origins: &Origins, part_count: u64) {
+    let start = Instant::now();
+    let read_parts = async |reader: u64| {
+        let connection = origins
+            .connect_as_shield(NAMES[reader as usize % NAMES.len()])
+            .await;
+        let mut read_bytes = 0;
+        while start.elapsed() < SAMPLE_DURATION {
+            origins
+                .fetch_part(&connection, rand::random_range(0..part_count))
+                .await
+                .unwrap();
+            read_bytes += PART_BYTES;
+        }
+        read_bytes
+    };
+    let read_bytes = join_all((0..REWIND_READER_COUNT).map(read_parts))
+        .await
+        .into_iter()
+        .sum();
+    print_rate("rewind reads", read_bytes, start.elapsed());
+}
+
+async fn refill_origin(origins: &Origins, name: &str) {
+    let start = Instant::now();
+    origins.start_node(name).unwrap();
+    origins
+        .wait_until_ready(name, REFILL_TIMEOUT)
+        .await
+        .unwrap();
+    let stored_bytes = origins
+        .sum_metric(name, "livetier_origin_stored_bytes")
+        .await;
+    print_rate(
+        &format!("refill of {name}"),
+        stored_bytes as u64,
+        start.elapsed(),
+    );
+    assert_eq!(
+        origins.sum_metric(name, "livetier_origin_lost_parts").await,
+        0.0
+    );
+}
+
+impl Client<'_> {
+    /// Uploads parts to each of `names` in turn until `work` ends, and returns their latencies.
+    async fn upload_during(
+        &mut self,
+        names: &[&str],
+        work: impl Future<Output = ()>,
+    ) -> Vec<Duration> {
+        let (finished, mut latencies) = (CancellationToken::new(), Vec::new());
+        let uploads = async {
+            while !finished.is_cancelled() {
+                let name = names[self.part_count as usize % names.len()];
+                let (request, start) = (
+                    self.origins.build_upload(name, self.part_count),
+                    Instant::now(),
+                );
+                assert_eq!(request.send().await.unwrap().status(), StatusCode::CREATED);
+                latencies.push(start.elapsed());
+                self.part_count += 1;
+                sleep(UPLOAD_INTERVAL).await;
+            }
+        };
+        tokio::join!(uploads, async {
+            work.await;
+            finished.cancel();
+        });
+        latencies
+    }
+}
+
+fn print_distribution(label: &str, mut samples: Vec<Duration>) {
+    samples.sort_unstable();
+    let count = samples.len();
+    let [minimum, p50, p99, maximum] =
+        [0, count / 2, count * 99 / 100, count - 1].map(|index| samples[index].as_secs_f64() * 1e3);
+    println!(
+        "{label}: n {count}, min {minimum:.1}, p50 {p50:.1}, p99 {p99:.1}, max {maximum:.1} ms"
+    );
+}
+
+fn print_rate(label: &str, byte_count: u64, duration: Duration) {
+    let megabytes = byte_count as f64 / 1e6;
+    println!(
+        "{label}: {megabytes:.0} MB in {duration:.1?}, {:.0} MB/s",
+        megabytes / duration.as_secs_f64()
+    );
+}
+
+fn print_peak_memory(origins: &Origins) {
+    let peaks_mib = NAMES.map(|name| {
+        let status = std::fs::read_to_string(format!(
+            "/proc/{}/status",
+            origins.process(name).unwrap().pid()
+        ))
+        .unwrap();
+        let mut words = status
+            .split_whitespace()
+            .skip_while(|&word| word != "VmHWM:");
+        words.nth(1).unwrap().parse::<u64>().unwrap() / 1024
+    });
+    println!("peak resident memory: {peaks_mib:?} MiB");
+}

@@ -1,0 +1,241 @@
+//! Lost, old, corrupt, full and failing disks, and expiry.
+
+use std::fs;
+
+use livetier_cluster::testing::{TEST_TIMEOUT, wait_until};
+use livetier_harness::disk::{DiskFault, copy_directory, corrupt_files};
+use livetier_node::settings::OriginSettings;
+use livetier_wire::FetchError;
+use rand::{SeedableRng, rngs::StdRng};
+use reqwest::{Method, StatusCode};
+
+use crate::fixture::{Fault, NAMES, Origins, PART_BYTES, STREAM_PATH, send_with_retries};
+
+/// The log is compacted every few entries, so that an origin that lags needs a snapshot.
+async fn start_with_frequent_snapshots() -> Origins {
+    Origins::create(OriginSettings {
+        snapshot_log_bytes: 1024,
+        ..OriginSettings::default()
+    })
+    .start_nodes()
+    .await
+}
+
+async fn wait_for_metric(
+    origins: &Origins,
+    name: &str,
+    series: &str,
+    is_expected: impl Fn(u64) -> bool,
+) {
+    let series = format!("livetier_origin_{series}");
+    let description = format!("{series} on {name} has the expected value");
+    wait_until(&description, async || {
+        is_expected(origins.sum_metric(name, &series).await as u64)
+    })
+    .await;
+}
+
+/// Kills the other origins first, so that no part can come from a peer.
+async fn assert_first_origin_holds_parts(origins: &Origins, part_count: u64) {
+    for name in &NAMES[1..] {
+        origins.kill_node(name).await.unwrap();
+    }
+    origins
+        .assert_parts_served(&NAMES[..1], 0..part_count)
+        .await;
+}
+
+#[tokio::test]
+async fn parts_survive_a_crash_of_all_origins() {
+    let origins = start_with_frequent_snapshots().await;
+    origins.publish_parts(&NAMES, 0..60).await;
+    let log_path = origins.node(NAMES[0]).data_dir.join("log/log.v1");
+    wait_until("the log is compacted", async || {
+        fs::metadata(&log_path).unwrap().len() < 2048
+    })
+    .await;
+    for name in NAMES {
+        origins.kill_node(name).await.unwrap();
+    }
+    origins.restart_origins(&NAMES).await;
+    origins.publish_parts(&NAMES, 60..63).await;
+    origins.assert_parts_served(&NAMES, 0..63).await;
+}
+
+#[tokio::test]
+async fn parts_survive_the_loss_of_each_disk_in_turn() {
+    let origins = start_with_frequent_snapshots().await;
+    origins.publish_parts(&NAMES, 0..30).await;
+    for name in NAMES.into_iter().rev() {
+        origins.kill_and_wipe(name).await;
+        origins.restart_node(name).await;
+    }
+    assert_first_origin_holds_parts(&origins, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disk_forms_no_quorum_with_an_origin_that_lags() {
+    let origins = Origins::start_with_fault_controls().await;
+    let [reverted, current, lagging] = NAMES;
+    let (data_dir, backup) = (
+        &origins.node(reverted).data_dir,
+        origins.directory().join("backup"),
+    );
+    origins.kill_node(reverted).await.unwrap();
+    copy_directory(data_dir, &backup).unwrap();
+    origins.restart_node(reverted).await;
+
+    origins.inject_fault(lagging, Fault::CutBothWays);
+    origins.publish_parts(&[reverted, current], 0..4).await;
+    origins.kill_node(current).await.unwrap();
+    origins.kill_and_wipe(reverted).await;
+    copy_directory(&backup, data_dir).unwrap();
+    origins.start_node(reverted).unwrap();
+    origins.heal_links();
+    wait_until("the reverted origin runs", async || {
+        origins.has_state(reverted, "awaiting_peers").await
+    })
+    .await;
+    let response = origins
+        .build_upload(lagging, 0)
+        .body("a fork")
+        .send()
+        .await
+        .unwrap();
+    assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
+
+    origins.restart_node(current).await;
+    origins
+        .wait_until_ready(reverted, TEST_TIMEOUT)
+        .await
+        .unwrap();
+    assert_first_origin_holds_parts(&origins, 4).await;
+}
+
+#[tokio::test]
+async fn corrupt_log_snapshot_and_parts_are_repaired_after_a_restart() {
+    let origins = start_with_frequent_snapshots().await;
+    origins.publish_parts(&NAMES, 0..30).await;
+    origins.kill_node(NAMES[0]).await.unwrap();
+    corrupt_files(
+        &origins.node(NAMES[0]).data_dir,
+        &mut StdRng::seed_from_u64(1),
+    )
+    .unwrap();
+    origins.restart_node(NAMES[0]).await;
+    wait_for_metric(&origins, NAMES[0], "repaired_parts_total", |count| {
+        count > 0
+    })
+    .await;
+    assert_first_origin_holds_parts(&origins, 30).await;
+}
+
+#[tokio::test]
+async fn scrub_repairs_corrupt_parts_that_nobody_reads() {
+    let origins = Origins::create(OriginSettings::default())
+        .start_nodes()
+        .await;
+    origins.publish_parts(&NAMES, 0..10).await;
+    // The first start completes the copy. The second seals its files, which later starts trust.
+    for _ in 0..2 {
+        origins.kill_node(NAMES[0]).await.unwrap();
+        origins.restart_node(NAMES[0]).await;
+    }
+    origins.kill_node(NAMES[0]).await.unwrap();
+    for entry in fs::read_dir(origins.node(NAMES[0]).data_dir.join("parts"))
+        .unwrap()
+        .flatten()
+    {
+        if entry.path().extension().unwrap() == "parts" {
+            fs::write(
+                entry.path(),
+                vec![0xff; entry.metadata().unwrap().len() as usize],
+            )
+            .unwrap();
+        }
+    }
+    origins.restart_node(NAMES[0]).await;
+    wait_for_metric(&origins, NAMES[0], "repaired_parts_total", |count| {
+        count == 10
+    })
+    .await;
+    assert_first_origin_holds_parts(&origins, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_full_or_failing_disks_acknowledge_nothing_and_lose_nothing() {
+    let origins = Origins::start_with_fault_controls().await;
+    let cases = [
+        (
+            DiskFault {
+                is_full: true,
+                ..DiskFault::default()
+            },
+            StatusCode::INSUFFICIENT_STORAGE,
+        ),
+        (
+            DiskFault {
+                is_sync_failing: true,
+                ..DiskFault::default()
+            },
+            StatusCode::SERVICE_UNAVAILABLE,
+        ),
+    ];
+    for (index, (fault, expected_status)) in (1..).zip(cases) {
+        origins.publish_parts(&NAMES, index - 1..index).await;
+        origins.assert_parts_served(&NAMES, 0..index).await;
+        origins.set_disk_fault(&NAMES[1..], Some(fault));
+        wait_until("an upload fails with the disk's error", async || {
+            let response = origins
+                .build_upload(NAMES[0], index)
+                .body("refused")
+                .send()
+                .await
+                .unwrap();
+            assert!(response.status().is_server_error());
+            response.status() == expected_status
+                && response.text().await.unwrap().contains("os error")
+        })
+        .await;
+        origins.assert_parts_served(&NAMES, 0..index).await;
+        origins.set_disk_fault(&NAMES, None);
+    }
+    origins.publish_parts(&NAMES, 2..5).await;
+    origins.assert_parts_served(&NAMES, 0..5).await;
+}
+
+#[tokio::test]
+async fn expiry_frees_a_disk_that_has_reached_its_limit() {
+    let settings = OriginSettings {
+        max_disk_bytes: Some(5 * PART_BYTES),
+        ..OriginSettings::default()
+    };
+    let mut origins = Origins::create(settings).start_nodes().await;
+    send_with_retries(origins.build_request(NAMES[0], Method::DELETE, STREAM_PATH)).await;
+    origins.create_stream(6).await;
+    origins.publish_parts(&NAMES, 0..1).await;
+    let build_large_upload = || {
+        origins
+            .build_upload(NAMES[0], 1)
+            .body(vec![1; 4 * PART_BYTES as usize])
+    };
+    assert_eq!(
+        send_with_retries(build_large_upload()).await.status(),
+        StatusCode::INSUFFICIENT_STORAGE
+    );
+
+    let connection = origins.connect_as_shield(NAMES[0]).await;
+    wait_until("the part expires", async || {
+        origins.fetch_part(&connection, 0).await == Err(FetchError::Gone)
+    })
+    .await;
+    for name in NAMES {
+        wait_for_metric(&origins, name, "stored_bytes", |size| size == 0).await;
+    }
+    assert!(
+        send_with_retries(build_large_upload())
+            .await
+            .status()
+            .is_success()
+    );
+}

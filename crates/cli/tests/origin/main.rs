@@ -1,0 +1,7 @@
+//! Three origin processes, used through the ingest API and the shields' protocol.
+
+mod disks;
+mod failover;
+mod fixture;
+mod ingest_api;
+mod operator_commands;

@@ -1,0 +1,111 @@
+//! `livetier recover` and `livetier replace-origin`.
+
+use livetier_cluster::{ProcessSpec, testing::wait_until};
+use livetier_control::ControlClient;
+use livetier_node::{Config, settings::OriginSettings};
+
+use crate::fixture::{NAMES, Origins};
+
+async fn start_with_parts() -> Origins {
+    let origins = Origins::create(OriginSettings::default())
+        .start_nodes()
+        .await;
+    origins.publish_parts(&NAMES, 0..6).await;
+    // A restarted origin is ready only when it holds every part.
+    origins.kill_node(NAMES[0]).await.unwrap();
+    origins.restart_node(NAMES[0]).await;
+    origins
+}
+
+async fn assert_command_output(
+    origins: &Origins,
+    arguments: &[&str],
+    exit_code: i32,
+    expected_text: &str,
+) {
+    let output = origins.run_command(arguments).await;
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(exit_code), "{text}");
+    assert!(text.contains(expected_text), "{text}");
+}
+
+#[tokio::test]
+async fn loss_of_two_origins_needs_a_confirmed_recovery() {
+    let origins = start_with_parts().await;
+    assert_command_output(&origins, &["recover"], 0, "No origin needs").await;
+    for name in &NAMES[1..] {
+        origins.kill_and_wipe(name).await;
+    }
+    assert_command_output(&origins, &["recover"], 2, "recovery needs 2").await;
+    NAMES[1..]
+        .iter()
+        .for_each(|name| origins.start_node(name).unwrap());
+    wait_until("the loss is reported", async || {
+        origins.has_state(NAMES[1], "majority_lost").await
+    })
+    .await;
+    assert_command_output(&origins, &["recover"], 2, "The risks").await;
+    assert!(origins.has_state(NAMES[1], "majority_lost").await);
+
+    assert_command_output(
+        &origins,
+        &["recover", "--accept-data-loss"],
+        0,
+        "have a quorum",
+    )
+    .await;
+    origins.publish_parts(&NAMES, 6..9).await;
+    origins.assert_parts_served(&NAMES, 0..9).await;
+}
+
+#[tokio::test]
+async fn replacement_at_another_address_refills_and_joins_the_quorum() {
+    let origins = start_with_parts().await;
+    let replaced = NAMES[2];
+    origins.kill_node(replaced).await.unwrap();
+    assert_command_output(
+        &origins,
+        &["replace-origin", NAMES[1], "127.0.0.2"],
+        2,
+        "is not ready",
+    )
+    .await;
+
+    // No other test uses this loopback address, so its default ports are free.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let host = format!("127.{}.{middle}.{low}", high + 1);
+    let arguments = ["replace-origin", replaced, &host, "base_port=7350"];
+    wait_until("the command succeeds", async || {
+        origins.run_command(&arguments).await.status.success()
+    })
+    .await;
+    let config_path = origins
+        .directory()
+        .join("hosts")
+        .join(host)
+        .join("livetier.toml");
+    let spec = ProcessSpec {
+        arguments: [
+            "node",
+            "--config",
+            config_path.to_str().unwrap(),
+            "--name",
+            replaced,
+        ]
+        .map(Into::into)
+        .into(),
+        ..origins.spec(replaced).unwrap().clone()
+    };
+    let _process = spec.spawn().unwrap();
+    let config = Config::load(&config_path).unwrap();
+    let client = ControlClient::new(config.clone().into()).unwrap();
+    wait_until("the replacement has copied every part", async || {
+        let status = client
+            .fetch_status(config.find_node(replaced).unwrap())
+            .await;
+        status.is_ok_and(|status| status.ready && status.replication.unwrap().repaired_parts == 6)
+    })
+    .await;
+    origins.kill_node(NAMES[1]).await.unwrap();
+    origins.publish_parts(&NAMES[..1], 6..8).await;
+}
