@@ -88,6 +88,9 @@ fn format_hevc(config: &[u8]) -> Result<String> {
 }
 
 fn format_av1(mut config: &[u8]) -> Result<String> {
+    if config.is_empty() {
+        return Err(CmafError::EmptyCodecConfiguration);
+    }
     let [_, profile_and_level, flags, _] = config.try_get_u32()?.to_be_bytes();
     let (profile, level) = (profile_and_level >> 5, profile_and_level & 0x1f);
     let tier = if flags & 0x80 == 0 { 'M' } else { 'H' };

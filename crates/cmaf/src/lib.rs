@@ -26,6 +26,8 @@ pub enum CmafError {
     TrackCount(usize),
     #[error("sample entry {0:?} is not a supported audio or video codec")]
     UnsupportedCodec(String),
+    #[error("the codec configuration is empty; with ffmpeg, add -movflags +delay_moov")]
+    EmptyCodecConfiguration,
     #[error("{0} is out of range")]
     OutOfRange(&'static str),
     #[error("{object} is larger than the limit of {limit_bytes} bytes")]

@@ -273,7 +273,10 @@ impl<'a> PeriodForwarder<'a> {
         ) {
             track.retry_time = Some(Instant::now() + POLL_INTERVAL);
         } else {
-            self.stream.discard_parts(|head| head == part);
+            // After a deletion, the part can start the new stream.
+            if !matches!(error, IngestError::Rejected { status: 404, .. }) {
+                self.stream.discard_parts(|head| head == part);
+            }
             return Some(PeriodEnd::Interrupted);
         }
         None

@@ -176,13 +176,11 @@ impl Segmenter {
 }
 
 impl Track {
-    /// Audio without `styp` boxes cannot be cut before the segment duration is known.
+    /// Audio cannot be aligned with the video before the segment duration is known.
     fn needs_video_boundary(&self) -> bool {
         let fragments = self.held_fragments.iter().map(|(fragment, _)| fragment);
         !self.init.is_video()
-            && (self.cursor.is_none() || self.init_state != InitState::Unchanged)
             && fragments.len() < MAX_HELD_FRAGMENTS
-            && fragments.clone().all(|fragment| !fragment.starts_segment)
             && fragments
                 .map(|fragment| fragment.bytes.len())
                 .sum::<usize>()

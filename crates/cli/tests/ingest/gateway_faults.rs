@@ -1,0 +1,219 @@
+//! Restarts, outages and takeovers of encoders and gateways.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use livetier_cluster::{Signal, testing::wait_until};
+use livetier_node::TokenScope;
+
+use crate::{
+    encoder::{ALL_TRACKS, STREAM, ScriptedEncoder},
+    fixture::{Fixture, GATEWAY, STANDBY_GATEWAY},
+    playback::{Rendition, assert_aligned},
+};
+
+fn assert_timeline(renditions: &[Rendition], start_times_s: &[i64], discontinuities: &[u64]) {
+    for rendition in renditions {
+        assert_eq!(rendition.list_start_times(), start_times_s);
+        assert_eq!(rendition.list_discontinuities(), discontinuities);
+    }
+    assert_aligned(renditions);
+}
+
+fn signal_two_origins(fixture: &Fixture, signal: Signal) {
+    for name in ["origin-1", "origin-2"] {
+        fixture.signal_node(name, signal).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn restart_with_a_changed_init_section_gives_one_discontinuity() {
+    let fixture = Fixture::start().await;
+    let mut encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    encoder.send_parts(ALL_TRACKS, 2, 2).await;
+    encoder.files.swap(0, 1);
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 0..1).await;
+    encoder.send_parts(ALL_TRACKS, 1, 4).await;
+
+    let renditions = fixture.finish_stream(STREAM).await;
+    assert_timeline(&renditions, &[0, 2, 4, 0, 2], &[3]);
+    let segments = &renditions[0].segments;
+    assert_eq!(
+        [&segments[2].init, &segments[3].init],
+        [&encoder.get_init(1), &encoder.get_init(0)]
+    );
+    assert_eq!(segments[4].bytes, encoder.create_parts(0, 1)[..4].concat());
+    assert!(segments[3].date_us + 1000 >= segments[2].date_us + segments[2].duration_us);
+}
+
+#[tokio::test]
+async fn tracks_that_resume_at_different_numbers_give_one_discontinuity() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    tokio::join!(
+        encoder.send_segments(&[0], 6..8),
+        encoder.send_segments(&[1, 2], 7..8)
+    );
+    encoder.send_segments(ALL_TRACKS, 8..9).await;
+    assert_timeline(&fixture.finish_stream(STREAM).await, &[0, 2, 14, 16], &[2]);
+}
+
+#[tokio::test]
+async fn reordered_and_repeated_segments_leave_one_continuous_timeline() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    join_all([4, 3, 1, 2, 3].map(|number| encoder.send_segments(ALL_TRACKS, number..number + 1)))
+        .await;
+    assert_timeline(&fixture.finish_stream(STREAM).await, &[0, 2, 4, 6, 8], &[]);
+}
+
+#[tokio::test]
+async fn spool_and_init_sections_survive_a_crash_without_quorum() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    signal_two_origins(&fixture, Signal::STOP);
+    encoder.send_segments(ALL_TRACKS, 2..17).await;
+    fixture
+        .wait_for_error(STREAM, "no origin acknowledged")
+        .await;
+    fixture.kill_node(GATEWAY).await.unwrap();
+    fixture.restart_node(GATEWAY).await;
+    encoder.send_segments(ALL_TRACKS, 18..20).await;
+    signal_two_origins(&fixture, Signal::CONT);
+
+    let renditions = fixture.finish_stream(STREAM).await;
+    let numbers: Vec<_> = (0..17).chain(18..20).collect();
+    assert_timeline(
+        &renditions,
+        &numbers
+            .iter()
+            .map(|&number| 2 * number as i64)
+            .collect::<Vec<_>>(),
+        &[17],
+    );
+    for (track, rendition) in renditions.iter().enumerate() {
+        for (&number, segment) in numbers.iter().zip(&rendition.segments) {
+            assert!(
+                segment.bytes == encoder.create_parts(track, number).concat(),
+                "track {track}, segment {number}"
+            );
+        }
+    }
+    let directory = fixture.node(GATEWAY).data_dir.join("streams").join(STREAM);
+    wait_until("only the init sections and the period remain", async || {
+        directory.read_dir().unwrap().count() == 4
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn full_spool_refuses_new_parts_and_keeps_accepted_ones() {
+    let fixture = Fixture::start_with_config(|config| config.gateway.spool_limit_mib = 1).await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    signal_two_origins(&fixture, Signal::STOP);
+    encoder.send_segments(ALL_TRACKS, 2..5).await;
+    let body = (5..8)
+        .flat_map(|number| encoder.create_parts(0, number).concat())
+        .collect();
+    let (status, message) = encoder.send_file("chunk-stream0-00006.m4s", body).await;
+    assert!(
+        status == 507 && message.contains("spool_limit_mib"),
+        "{status} {message}"
+    );
+    signal_two_origins(&fixture, Signal::CONT);
+    fixture.wait_for_position(STREAM, (4, 6)).await;
+}
+
+#[tokio::test]
+async fn dead_track_is_padded_and_rejoins_without_a_discontinuity() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let mut number = 2;
+    wait_until("the origin pads the dead track", async || {
+        encoder.send_segments(&[0, 2], number..number + 1).await;
+        number += 1;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let status = fixture.ingest.get_stream(STREAM).await.unwrap().unwrap();
+        number > 6 && status.definition.tracks[1].next_msn > 2
+    })
+    .await;
+    encoder.send_segments(ALL_TRACKS, number..number + 1).await;
+
+    let renditions = fixture.finish_stream(STREAM).await;
+    let mut expected: Vec<_> = (0..=number as i64).map(|number| 2 * number).collect();
+    assert_timeline(&renditions[..1], &expected, &[]);
+    expected[2..number].fill(-1);
+    assert_eq!(renditions[1].list_start_times(), expected);
+    assert_aligned(&renditions);
+}
+
+#[tokio::test]
+async fn standby_takes_over_all_tracks_and_fences_the_paused_gateway() {
+    // The long delay keeps a slow test machine from causing a takeover of its own.
+    let fixture =
+        Fixture::start_with_config(|config| config.gateway.takeover_delay_ms = 5000).await;
+    let active = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let standby = ScriptedEncoder::new(&fixture, STANDBY_GATEWAY);
+    standby.send_inits().await;
+    let mut number = 2;
+    let mut send_until = async |encoders: &[(&ScriptedEncoder, usize)], gateway, metric| {
+        wait_until(metric, async || {
+            number += 1;
+            join_all(encoders.iter().map(|(encoder, offset)| {
+                encoder.send_segments(ALL_TRACKS, offset + number - 1..offset + number)
+            }))
+            .await;
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            fixture.sum_metric(gateway, metric).await == 1.0
+        })
+        .await;
+    };
+    let encoders = [(&active, 0), (&standby, 1000)];
+    send_until(
+        &encoders,
+        STANDBY_GATEWAY,
+        "livetier_gateway_standby_streams",
+    )
+    .await;
+    fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+    fixture.signal_node(GATEWAY, Signal::STOP).unwrap();
+    send_until(
+        &encoders[1..],
+        STANDBY_GATEWAY,
+        "livetier_gateway_periods_total",
+    )
+    .await;
+    fixture.signal_node(GATEWAY, Signal::CONT).unwrap();
+    send_until(&encoders, GATEWAY, "livetier_gateway_standby_streams").await;
+    fixture.wait_for_empty_spool(STANDBY_GATEWAY, STREAM).await;
+    fixture.ingest.end_stream(STREAM).await.unwrap();
+
+    let renditions = fixture.download_stream(STREAM).await;
+    let start_times_s = renditions[0].list_start_times();
+    let takeover_index = start_times_s
+        .iter()
+        .position(|&time_s| time_s >= 2000)
+        .unwrap();
+    assert_timeline(&renditions, &start_times_s, &[takeover_index as u64]);
+}
+
+#[tokio::test]
+async fn deleted_stream_is_created_again() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let url = format!(
+        "{}/v1/streams/{STREAM}",
+        fixture.node("origin-1").http_url().unwrap()
+    );
+    wait_until("the stream is deleted", async || {
+        let request = fixture
+            .client()
+            .delete(&url)
+            .bearer_auth(fixture.read_token(TokenScope::Admin));
+        request.send().await.unwrap().status() != 503
+    })
+    .await;
+    encoder.send_segments(ALL_TRACKS, 2..5).await;
+    assert_timeline(&fixture.finish_stream(STREAM).await, &[4, 6, 8], &[]);
+}

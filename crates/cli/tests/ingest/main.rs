@@ -1,0 +1,9 @@
+//! Encoders and `livetier publish` against a running cluster, judged by what an edge serves.
+
+mod encoder;
+mod ffmpeg;
+mod fixture;
+mod gateway_faults;
+mod gateway_input;
+mod playback;
+mod publish;
