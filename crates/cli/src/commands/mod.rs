@@ -13,8 +13,8 @@ mod replace_origin;
 mod scenario;
 mod status;
 mod steer;
-mod token;
 mod tap;
+mod token;
 mod up;
 
 use anyhow::Result;
