@@ -1,0 +1,99 @@
+"""The servers that can take the measured position. Each context yields a process identifier."""
+
+import socket
+import string
+import subprocess
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from .cluster import Cluster
+from .processes import start_process, wait_until
+from .settings import BUILD_DIRECTORY, REPOSITORY
+
+# Huge pages, and no return of freed memory to the kernel: both save the peers CPU time.
+MALLOC_SETTINGS = {
+    "hugetlb": 1,
+    "trim_threshold": 1 << 30,
+    "mmap_threshold": 4 << 20,
+    "top_pad": 16 << 20,
+}
+PEER_ENVIRONMENT = {
+    "GLIBC_TUNABLES": ":".join(
+        f"glibc.malloc.{name}={value}" for name, value in MALLOC_SETTINGS.items()
+    )
+}
+
+
+class ConfigurationTemplate(string.Template):
+    delimiter = "@"
+
+
+def start_edge(cluster: Cluster, cpus: list[int]) -> AbstractContextManager[int]:
+    return start_server(cluster.edge_command, cluster, cpus, {})
+
+
+@contextmanager
+def start_nginx(cluster: Cluster, cpus: list[int]) -> Iterator[int]:
+    program = install_peer("nginx") / "sbin" / "nginx"
+    with write_configuration("nginx.conf", cluster, cpus) as path:
+        command = [program, "-e", "stderr", "-p", path.parent, "-c", path]
+        with start_server(command, cluster, cpus, PEER_ENVIRONMENT) as pid:
+            yield pid
+
+
+PEERS = {"nginx": start_nginx}
+
+
+def install_peer(package: str) -> Path:
+    """Installs a peer with OpenSSL 3.6, whose AES-GCM is several times as fast as that of 3.0."""
+    prefix = BUILD_DIRECTORY / "peers" / package
+    if not prefix.exists():
+        options = ["--quiet", "--yes", f"--prefix={prefix}", "--channel=conda-forge"]
+        subprocess.run(
+            ["micromamba", "create", *options, package, "openssl=3.6"], check=True
+        )
+    return prefix
+
+
+@contextmanager
+def write_configuration(name: str, cluster: Cluster, cpus: list[int]) -> Iterator[Path]:
+    """Writes a peer's configuration into a new directory on tmpfs, which also holds its cache."""
+    template = ConfigurationTemplate(
+        (REPOSITORY / "bench" / "peers" / name).read_text()
+    )
+    with tempfile.TemporaryDirectory(
+        prefix="livetier-peer-", dir="/dev/shm"
+    ) as directory:
+        Path(directory).chmod(0o755)
+        text = template.safe_substitute(
+            directory=directory,
+            core_count=len(cpus),
+            core_mask=f"{sum(1 << cpu for cpu in cpus):b}",
+            upstream=urlsplit(cluster.upstream_url).netloc,
+            https_port=urlsplit(cluster.https_url).port,
+            http_port=urlsplit(cluster.http_url).port,
+            certificate=cluster.directory / "secrets" / "edge-1.https.pem",
+        )
+        Path(directory, name).write_text(text)
+        yield Path(directory, name)
+
+
+@contextmanager
+def start_server(
+    command: Sequence[object],
+    cluster: Cluster,
+    cpus: list[int],
+    environment: Mapping[str, str],
+) -> Iterator[int]:
+    log_path = cluster.directory / "server.log"
+    with start_process(command, cpus, log_path, environment) as process:
+        wait_until(lambda: is_listening(cluster.https_url), process, log_path)
+        yield process.pid
+
+
+def is_listening(url: str) -> bool:
+    with socket.socket() as connection:
+        return connection.connect_ex((urlsplit(url).hostname, urlsplit(url).port)) == 0
