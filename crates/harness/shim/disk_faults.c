@@ -1,7 +1,7 @@
 /* Injects disk faults into a node from outside, through LD_PRELOAD.
  *
  * The harness writes a `struct control` to the file named by LIVETIER_DISK_CONTROL, and this
- * library maps it. Only regular files other than the standard streams are affected. */
+ * library maps it. Only regular files other than standard error are affected. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -36,7 +36,7 @@ __attribute__((constructor)) static void map_control_file(void) {
 /* Files under /proc are regular but have no size, so `minimum_size` of 1 excludes them. */
 static int is_data_file(int descriptor, off_t minimum_size) {
     struct stat status;
-    return descriptor > STDERR_FILENO && fstat(descriptor, &status) == 0 &&
+    return descriptor != STDERR_FILENO && fstat(descriptor, &status) == 0 &&
            S_ISREG(status.st_mode) && status.st_size >= minimum_size;
 }
 

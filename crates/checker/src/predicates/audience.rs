@@ -95,9 +95,9 @@ fn check_smoothness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings
                 FaultKind::Evict | FaultKind::Steer | FaultKind::Drain
             )
     });
-    let Some(first_event) = events.iter().next() else {
+    if !events.overlaps(context.span) {
         return;
-    };
+    }
     for (name, cohort) in groups {
         let values = measure_cohort(cohort);
         findings.count_checks(Predicate::D4, cohort.joined_viewers);
@@ -112,7 +112,7 @@ fn check_smoothness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings
             {
                 let message =
                     format!("group {name:?} has {metric} = {value:.2}; the limit is {limit}");
-                findings.add_timing_violation(Predicate::D4, first_event.start_us, message);
+                findings.add_timing_violation(Predicate::D4, context.span.end_us, message);
             }
         }
     }

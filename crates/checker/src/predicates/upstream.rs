@@ -156,12 +156,13 @@ fn check_collapsing<'a>(
         findings.count_checks(Predicate::D1, 1);
         let mut transfers = transfers.clone();
         transfers.sort_by_key(|transfer| transfer.arrival_us);
-        // A cancellation and the next request travel on different links, and may pass each other.
+        // A cancellation and the next request may travel on different connections, and pass each other.
         let overlaps = |pair: &&[&Transfer]| {
             let delays =
                 [&pair[0].client, &pair[0].server].map(|name| context.get_origin_delay_us(name));
             let margin_us = delays[0].max(delays[1]) + TRANSIT_MARGIN_US + context.clock_error_us;
-            pair[1].arrival_us + margin_us < pair[0].end_us
+            let is_same_connection = pair[0].connection_us == pair[1].connection_us;
+            pair[1].arrival_us + if is_same_connection { 0 } else { margin_us } < pair[0].end_us
         };
         if let Some(pair) = transfers.windows(2).find(overlaps) {
             let proof: String = pair

@@ -1,0 +1,8 @@
+//! The exact limits and exceptions of each predicate, on constructed evidence.
+
+mod content;
+mod durability;
+mod fixture;
+mod playlists;
+mod upstream;
+mod verdict;

@@ -1,0 +1,147 @@
+use livetier_checker::run::FaultKind;
+use livetier_history::{FailureKind, Predicate::*, RequestClass};
+
+use crate::fixture::*;
+
+/// Part 14 is acknowledged at 4672 ms, so a playlist that ends at part 10 is stale from this time.
+const STALE_MS: u64 = 4672 + 50;
+
+fn wait_at_part_ten(until_ms: u64) -> Fixture {
+    let mut fixture = Fixture::new();
+    let waiting = &mut fixture
+        .track_mut()
+        .freshness
+        .entry("edge-1".into())
+        .or_default()
+        .waiting;
+    waiting
+        .entry(to_position(10))
+        .or_default()
+        .insert(to_time_us(3400), to_time_us(until_ms), 0);
+    fixture
+}
+
+#[test]
+fn viewer_may_trail_by_three_parts_but_not_four() {
+    wait_at_part_ten(STALE_MS - 1).assert_broken(&[]);
+    wait_at_part_ten(STALE_MS).assert_broken(&[P3b]);
+}
+
+#[test]
+fn only_delay_on_every_path_extends_the_limit() {
+    let mut fixture = wait_at_part_ten(STALE_MS + 79);
+    fixture
+        .add_fault(FaultKind::Delay, "shield-1", [0, 9000])
+        .delay_ms = Some(80.0);
+    fixture.assert_broken(&[P3b]);
+    fixture
+        .add_fault(FaultKind::Delay, "edge-1", [0, 9000])
+        .delay_ms = Some(80.0);
+    fixture.assert_broken(&[]);
+}
+
+#[test]
+fn path_may_pass_two_shields_but_not_three() {
+    let mut fixture = wait_at_part_ten(5000);
+    fixture.cut_link("edge-1", "shield-2, shield-3", [3000, 6000]);
+    fixture.cut_link("shield-1, shield-2", "origins", [3000, 6000]);
+    fixture.assert_broken(&[P3b]);
+    fixture.cut_link("shield-1", "shield-3", [3000, 6000]);
+    fixture.assert_broken(&[]);
+}
+
+#[test]
+fn exception_ends_one_second_after_the_path_returns() {
+    for (until_ms, expected) in [(5990, &[][..]), (6010, &[P3b])] {
+        let mut fixture = wait_at_part_ten(until_ms);
+        fixture.add_fault(FaultKind::Pause, "shields", [3000, 5000]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn rate_cap_removes_the_path_only_below_the_rate_of_the_ladder() {
+    for (mbit_per_s, expected) in [(0.02, &[][..]), (0.03, &[P3b])] {
+        let mut fixture = wait_at_part_ten(5000);
+        fixture
+            .add_fault(FaultKind::RateCap, "edge-1", [3000, 6000])
+            .mbit_per_s = Some(mbit_per_s);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn catch_up_burst_excuses_one_second() {
+    for (until_ms, expected) in [(5990, &[][..]), (6100, &[P3b])] {
+        let mut fixture = wait_at_part_ten(until_ms);
+        fixture.uploads[11..=15]
+            .iter_mut()
+            .for_each(|upload| upload.reply_us = Some(to_time_us(5010)));
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn edge_without_a_path_must_not_serve_a_stale_playlist() {
+    let mut fixture = Fixture::new();
+    let sent = &mut fixture
+        .track_mut()
+        .freshness
+        .entry("edge-1".into())
+        .or_default()
+        .sent;
+    sent.entry(to_position(10))
+        .or_default()
+        .insert(to_time_us(5000), to_time_us(5000), 0);
+    fixture.add_fault(FaultKind::Kill, "shields", [3000, 9000]);
+    fixture.assert_broken(&[P3b]);
+}
+
+#[test]
+fn refusal_of_named_media_needs_a_lost_path_or_an_overload() {
+    let cases = [
+        (FaultKind::Kill, "shield-1", &[P3a][..]),
+        (FaultKind::Kill, "origin-1, origin-2", &[P3a]),
+        (FaultKind::Kill, "shields", &[]),
+        (FaultKind::Overload, "edge-2", &[P3a]),
+        (FaultKind::Overload, "shield-1", &[]),
+    ];
+    for (kind, target, expected) in cases {
+        let mut fixture = Fixture::new();
+        fixture.add_failure(RequestClass::Named, FailureKind::Refused, 3);
+        fixture.add_fault(kind, target, [4950, 5050]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn status_is_judged_by_the_true_live_edge() {
+    let cases = [
+        (
+            RequestClass::BlockingReload,
+            FailureKind::Status(400),
+            16,
+            &[P2d][..],
+        ),
+        (
+            RequestClass::BlockingReload,
+            FailureKind::Status(400),
+            40,
+            &[],
+        ),
+        (RequestClass::Hint, FailureKind::Status(404), 16, &[P2d]),
+        (RequestClass::Rewind, FailureKind::Status(410), 1, &[P2d]),
+        (
+            RequestClass::Hint,
+            FailureKind::ResetBeforeHeaders,
+            16,
+            &[P2d],
+        ),
+        (RequestClass::Hint, FailureKind::HeldTooLong, 16, &[P3b]),
+    ];
+    for (class, kind, index, expected) in cases {
+        let mut fixture = Fixture::new();
+        fixture.add_failure(class, kind, index);
+        fixture.assert_broken(expected);
+    }
+}

@@ -1,0 +1,90 @@
+use livetier_checker::{
+    observation::{Priority, Transfer, TransferOutcome},
+    run::FaultKind,
+};
+use livetier_history::Predicate::*;
+
+use crate::fixture::*;
+
+fn add_refusal(fixture: &mut Fixture) -> &mut Transfer {
+    let transfer = fixture.add_transfer("edge-1", "shield-1", [5000; 3]);
+    (transfer.status, transfer.has_retry_after) = (Some(503), true);
+    (transfer.first_byte_us, transfer.byte_count) = (None, 0);
+    transfer
+}
+
+#[test]
+fn second_origin_fetch_needs_a_restart_or_an_interrupted_transfer() {
+    let cases = [
+        (FaultKind::Evict, "shield-1", [3000, 3000], &[P5a][..]),
+        (FaultKind::Pause, "shield-1", [3000, 4000], &[P5a]),
+        (FaultKind::Kill, "shield-1", [3000, 4000], &[]),
+        (FaultKind::Kill, "origin-1", [1015, 4000], &[]),
+        (FaultKind::Kill, "origin-3", [1015, 4000], &[P5a]),
+    ];
+    for (kind, target, times_ms, expected) in cases {
+        let mut fixture = Fixture::new();
+        fixture.add_transfer("shield-1", "origin-1", [700, 1010, 1020]);
+        fixture.add_transfer("shield-1", "origin-2", [8000, 8010, 8020]);
+        fixture.add_fault(kind, target, times_ms);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn queueing_counts_from_the_acknowledgement() {
+    for (first_byte_ms, expected) in [(1009 + 1500, &[][..]), (1009 + 1501, &[P5b])] {
+        let mut fixture = Fixture::new();
+        fixture.add_transfer("edge-1", "shield-1", [0, first_byte_ms, first_byte_ms]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn shedding_is_a_503_with_retry_after_in_an_overload() {
+    let mut fixture = Fixture::new();
+    add_refusal(&mut fixture);
+    fixture.assert_broken(&[P5b]);
+    fixture.add_fault(FaultKind::Overload, "shield-1", [4000, 6000]);
+    fixture.assert_broken(&[]);
+    fixture.evidence.transfers[0].has_retry_after = false;
+    fixture.assert_broken(&[P5b]);
+    let transfer = &mut fixture.evidence.transfers[0];
+    (transfer.status, transfer.outcome) = (None, TransferOutcome::ServerReset);
+    fixture.assert_broken(&[P5b]);
+}
+
+#[test]
+fn rewinds_are_shed_before_live_requests() {
+    for (priority, expected) in [(Priority::Rewind, &[][..]), (Priority::Live, &[P5b])] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::Overload, "shield-1", [4000, 6000]);
+        add_refusal(&mut fixture).priority = priority;
+        for time_ms in [4900, 5100] {
+            fixture
+                .add_transfer("edge-2", "shield-1", [time_ms; 3])
+                .priority = Priority::Rewind;
+        }
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn body_must_keep_making_progress() {
+    let mut fixture = Fixture::new();
+    fixture
+        .add_transfer("edge-1", "shield-1", [2000, 2000, 4000])
+        .longest_pause_us = 1_600_000;
+    fixture.assert_broken(&[P5b]);
+}
+
+#[test]
+fn edge_may_hedge_under_a_fault_but_not_after_an_eviction() {
+    for (kind, expected) in [(FaultKind::SlowDisk, &[][..]), (FaultKind::Evict, &[D1])] {
+        let mut fixture = Fixture::new();
+        fixture.add_transfer("edge-1", "shield-1", [2000, 2000, 2150]);
+        fixture.add_transfer("edge-1", "shield-2", [2010, 2010, 2150]);
+        fixture.add_fault(kind, "shield-1", [1900, 2000]);
+        fixture.assert_broken(expected);
+    }
+}

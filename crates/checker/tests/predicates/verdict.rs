@@ -1,0 +1,150 @@
+use std::fs;
+
+use livetier_checker::{
+    gates::Metric,
+    observation::{Observation, ObservationWriter, Traffic, read_observations},
+    report::Status,
+    run::FaultKind,
+};
+use livetier_history::{Predicate::*, *};
+
+use crate::fixture::*;
+
+fn add_cohort<'a>(
+    fixture: &'a mut Fixture,
+    group: &str,
+    failed_edge: Option<&str>,
+    viewer_count: u64,
+) -> &'a mut Cohort {
+    let key = CohortKey {
+        group: group.into(),
+        judged: true,
+        failed_edge: failed_edge.map(Into::into),
+    };
+    let cohort = fixture.evidence.history.cohorts.entry(key).or_default();
+    (cohort.arrived_viewers, cohort.joined_viewers) = (viewer_count, viewer_count);
+    cohort
+}
+
+#[test]
+fn predicate_without_evidence_is_not_checked() {
+    let report = Fixture::new().build_report();
+    let checked = report
+        .promises
+        .iter()
+        .filter(|promise| promise.status != Status::NotChecked);
+    assert_eq!(Vec::from_iter(checked.map(|promise| promise.id)), [P1c]);
+}
+
+#[test]
+fn explicit_gate_without_evidence_or_missing_shard_fails_the_run() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.build_report().verdict, Status::Passed);
+    fixture
+        .evidence
+        .run
+        .gates
+        .limits
+        .insert(Metric::SeekP99Ms, 1000.0);
+    assert_eq!(fixture.build_report().verdict, Status::Failed);
+    fixture.evidence.run.promises_only = true;
+    assert_eq!(fixture.build_report().verdict, Status::Passed);
+    fixture.evidence.history.workers[0].shard_count = 2;
+    assert_eq!(fixture.build_report().verdict, Status::Failed);
+}
+
+#[test]
+fn slow_fleet_voids_time_limits_but_not_wrong_answers() {
+    let mut fixture = Fixture::new();
+    fixture.evidence.history.workers[0]
+        .scheduling_lag_us
+        .record(30_000);
+    fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
+    assert_eq!(fixture.build_report().verdict, Status::Void);
+    fixture.add_failure(RequestClass::Hint, FailureKind::Status(404), 16);
+    assert_eq!(fixture.build_report().verdict, Status::Failed);
+}
+
+#[test]
+fn viewers_are_judged_apart_only_if_a_fault_explains_their_edge_failure() {
+    let mut fixture = Fixture::new();
+    add_cohort(&mut fixture, "all", None, 100);
+    add_cohort(&mut fixture, "all", Some("edge-1"), 0).stalled_viewers = 10;
+    assert_eq!(
+        fixture.build_report().measurements[&Metric::StallFreePercent],
+        90.0
+    );
+    fixture.add_fault(FaultKind::Pause, "edge-1", [3000, 4000]);
+    assert_eq!(
+        fixture.build_report().measurements[&Metric::StallFreePercent],
+        100.0
+    );
+}
+
+#[test]
+fn large_group_does_not_hide_stalls_at_a_cold_edge() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::Restart, "edge-1", [3000, 3100]);
+    add_cohort(&mut fixture, "established", None, 100_000);
+    add_cohort(&mut fixture, "joiners", None, 100).stalled_viewers = 10;
+    fixture.assert_broken(&[D4]);
+}
+
+#[test]
+fn timeliness_counts_from_the_acknowledgement_and_its_gate_from_the_schedule() {
+    let mut fixture = Fixture::new();
+    let cohort = add_cohort(&mut fixture, "all", None, 100);
+    let counts = CohortSecond {
+        due_parts: 100,
+        on_time_parts: 99,
+        ..CohortSecond::default()
+    };
+    cohort.seconds.insert(to_time_us(0) / 1_000_000, counts);
+    let late = LatePart {
+        scheduled_us: to_time_us(0),
+        ends_us: [(to_time_us(1100), 1)].into(),
+    };
+    cohort
+        .late_parts
+        .entry(build_track_id())
+        .or_default()
+        .insert(to_position(0), late);
+    fixture.assert_broken(&[D3]);
+    fixture.uploads[0].reply_us = Some(to_time_us(200));
+    fixture.assert_broken(&[]);
+    assert_eq!(
+        fixture.build_report().measurements[&Metric::OnTimePercent],
+        99.0
+    );
+}
+
+#[test]
+fn page_shows_the_proving_request_as_text() {
+    let mut fixture = Fixture::new();
+    fixture.evidence.run.name = "<script>".into();
+    fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
+    let directory = tempfile::tempdir().unwrap();
+    fixture
+        .build_report()
+        .write_files(directory.path())
+        .unwrap();
+    let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
+    assert!(page.contains("viewer 7 at edge-1: GET /&lt;script&gt;"));
+    assert!(!page.contains("<script") && !page.contains("://"));
+}
+
+#[test]
+fn observations_survive_a_killed_writer() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = ObservationWriter::create(directory.path(), "tap").unwrap();
+    writer
+        .append_batch(&vec![Observation::Traffic(Traffic::default()); 3])
+        .unwrap();
+    let path = fs::read_dir(&directory)
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
+    assert_eq!(read_observations(&path).unwrap().len(), 3);
+}

@@ -1,0 +1,97 @@
+//! Parsing and validation of scenario files.
+
+use livetier_checker::document::Document;
+use livetier_harness::scenario::Scenario;
+use proptest::{prelude::*, test_runner::RngSeed};
+
+const HEADER: &str = "duration_s = 30\n[[audience]]\nviewers = 10\n";
+
+#[test]
+fn mistake_names_its_line_and_key() {
+    let cases = [
+        (
+            "viewerz = 1",
+            "line 4, key `audience[0].viewerz`: unknown field",
+        ),
+        ("dvr_share = 30", "line 4, key `audience[0].dvr_share`"),
+        (
+            "edges = ['edge-9']",
+            "line 4, key `audience[0].edges`: \"edge-9\"",
+        ),
+        (
+            "[stream]\nsize_scale = 'thin'",
+            "line 5, key `stream.size_scale`: invalid type",
+        ),
+        (
+            "[stream]\nsize_scale = nan",
+            "line 5, key `stream.size_scale`: must be between",
+        ),
+        (
+            "[[fault]]\nat_s = 1\nkind = 'crash'",
+            "line 6, key `fault[0].kind`: unknown variant",
+        ),
+        (
+            "[[fault]]\nat_s = 1\nkind = 'kill'",
+            "line 4, key `fault[0].target`: this kill fault needs it",
+        ),
+        (
+            "[[fault]]\nat_s = 99\nkind = 'encoder-stall'",
+            "line 5, key `fault[0].at_s`",
+        ),
+        (
+            "[[fault]]\nat_s = 1\nkind = 'kill'\ntarget = 'edge-1, edge-9'",
+            "line 7, key `fault[0].target`: \"edge-9\"",
+        ),
+        (
+            "[[fault]]\nat_s = 1\nkind = 'kill'\ntarget = 'leader'\ndelay_ms = 5",
+            "line 8, key `fault[0].delay_ms`: does not apply",
+        ),
+        ("[gates]\nwaive = ['P3b']", "line 5, key `gates.waive[0]`"),
+        ("[gates.limits]\nstalls = 0", "line 5, key `gates.limits"),
+        (
+            "[gates.group.other]\njoin_p50_ms = 1",
+            "line 4, key `gates.group.other`",
+        ),
+        (
+            "[config.edge]\nthreadz = 1",
+            "line 5, key `config.edge.threadz`",
+        ),
+        ("name = ", "line 4"),
+    ];
+    for (text, expected) in cases {
+        let message = Scenario::parse(&format!("{HEADER}{text}\n"))
+            .unwrap_err()
+            .to_string();
+        assert!(message.starts_with(expected), "{text:?} gave {message:?}");
+    }
+}
+
+#[test]
+fn random_faults_depend_only_on_the_seed() {
+    let describe = |text: String| Scenario::parse(&text).unwrap().describe_schedule();
+    let expected = describe(format!("seed = 1\n{HEADER}[random]\n"));
+    assert!(expected.lines().count() > 6);
+    assert_eq!(
+        describe(format!("\u{feff}seed = 1\n{HEADER}[random]\n").replace('\n', "\r\n")),
+        expected
+    );
+    assert_ne!(describe(format!("seed = 2\n{HEADER}[random]\n")), expected);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+    #[test]
+    fn any_value_gives_a_schedule_or_a_located_error(
+        index: prop::sample::Index,
+        value in r#"-?[0-9]{1,20}|-?inf|nan|1e-?300|0|\[\]|\{\}|"[ -!#-\[]{0,8}""#,
+    ) {
+        let text = concat!(include_str!("../../../scenarios/shield-overload.toml"), "[random]\nmean_gap_s = 1\nstart_s = 1");
+        let assignments: Vec<_> = text.lines().filter(|line| line.contains(" = ")).collect();
+        let line = *index.get(&assignments);
+        let replacement = format!("{} = {value}", line.split_once(" = ").unwrap().0);
+        match Scenario::parse(&text.replacen(line, &replacement, 1)) {
+            Ok(scenario) => prop_assert!(scenario.describe_schedule().contains("overload")),
+            Err(error) => prop_assert!(error.to_string().starts_with("line "), "{error}"),
+        }
+    }
+}
