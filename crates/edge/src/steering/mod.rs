@@ -19,6 +19,9 @@ pub use self::{
 use crate::route::find_parameter;
 
 const TTL_S: u32 = 1;
+/// Players serialize the query again with `URLSearchParams`, which escapes all punctuation except
+/// `*`, `-`, `.` and `_`.
+const HOST_SEPARATOR: &str = "*";
 /// Viewers return to a recovered edge over this time, so that their handshakes are spread out.
 const RETURN_DURATION: Duration = Duration::from_secs(5);
 
@@ -73,7 +76,7 @@ impl<'a> Assignment<'a> {
             .trim_start_matches("%22")
             .trim_end_matches("%22")
             .trim_matches('"');
-        let base_ids = find_parameter(query, "hosts")?.split('~');
+        let base_ids = find_parameter(query, "hosts")?.split(HOST_SEPARATOR);
         let choices = directory.providers.iter().filter_map(|provider| {
             let parse_host_name = |id: &'a str| id.strip_prefix(&provider.name)?.strip_prefix('.');
             let base_host_name = base_ids.clone().find_map(parse_host_name)?;
@@ -152,7 +155,7 @@ impl<'a> Assignment<'a> {
         format!(
             "viewer={:016x}&hosts={}&active={active_id}{span}",
             self.viewer,
-            hosts.join("~")
+            hosts.join(HOST_SEPARATOR)
         )
     }
 

@@ -139,7 +139,7 @@ fn provider_without_a_share_takes_over_from_one_that_is_down() {
 #[test]
 fn manifest_replaces_a_failed_standby_by_a_clone_and_polls_it() {
     let directory = build_directory([50, 50], &[("edge-2", Availability::Down)]);
-    let query = "viewer=0000000000000001&hosts=a.edge-1~b.edge-2&active=b&_DASH_pathway=%22a%22";
+    let query = "viewer=0000000000000001&hosts=a.edge-1*b.edge-2&active=b&_DASH_pathway=%22a%22";
     let manifest = Assignment::revise(&directory, query)
         .unwrap()
         .to_manifest(CONTEXT);
