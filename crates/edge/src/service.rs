@@ -154,6 +154,7 @@ fn build_server_config(context: &NodeContext) -> Result<ServerConfig> {
         thread_count,
         tls,
         cleartext_address: node.http.as_ref().map(|listener| listener.bind),
+        ..Default::default()
     })
 }
 

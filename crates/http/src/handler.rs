@@ -93,7 +93,8 @@ pub trait Responder {
     /// The recent load of this thread.
     fn get_load(&self) -> Load;
 
-    /// While `is_accepting` is false, this thread closes new connections before any TLS work.
+    /// While `is_accepting` is false, this thread gets no new connections. If no thread accepts,
+    /// they are closed before any TLS work.
     fn set_accepting(&mut self, is_accepting: bool);
 }
 
@@ -122,8 +123,11 @@ pub struct ConnectionInfo {
 pub struct Load {
     /// The fraction of wall time in which the thread had work, from 0 to 1.
     pub utilization: f64,
-    /// The longest time that a ready response waited for the thread to write it.
+    /// The longest time that a connection with input or a ready response waited for the thread.
     pub queue_delay: Duration,
     /// Open connections, including those in a handshake.
     pub connection_count: usize,
+    /// Connections whose socket was full at the last check, which runs once a second. A large share
+    /// means that the link is saturated.
+    pub blocked_connection_count: usize,
 }

@@ -5,15 +5,32 @@
 //! a message or a timer arrives. [`ResponseHead`] and [`Chunk`] are built once per thread and
 //! shared by any number of responses. This crate knows nothing of HLS.
 
+mod acceptor;
+mod batch;
+mod connection;
+mod exchange;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod handler;
+mod http1;
+mod http2;
+mod limits;
+mod load;
 mod request;
 mod response;
+mod schedule;
 mod server;
+mod session;
+mod table;
+#[cfg(test)]
+mod testing;
 mod tls;
 mod worker;
+mod writer;
 
 pub use handler::{ConnectionInfo, Handler, Load, Responder, SendState};
 pub use http::{HeaderName, HeaderValue, StatusCode, header};
+pub use limits::Limits;
 pub use request::{Method, Request, RequestId};
 pub use response::{Chunk, ResponseHead};
 pub use server::{Mailbox, Server, ServerConfig, Statistics};

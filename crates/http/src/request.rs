@@ -1,5 +1,9 @@
 //! The handler's view of a request.
 
+use std::ops::Range;
+
+use http::StatusCode;
+
 /// Identifies a request within its worker thread. A value is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId {
@@ -34,6 +38,9 @@ pub struct Request<'a> {
     pub range: Option<&'a str>,
     /// Whether `Accept-Encoding` allows gzip.
     pub accepts_gzip: bool,
+    /// The values of the `CMCD-*` headers (CTA-5004), joined by commas. Empty if there are none, or
+    /// if they are not printable ASCII.
+    pub cmcd_headers: &'a str,
 }
 
 impl Method {
@@ -46,6 +53,129 @@ impl Method {
             _ => Self::Other,
         }
     }
+}
+
+/// A request as either HTTP version parses it, before validation.
+pub struct RawRequest<'a> {
+    pub stream: u32,
+    pub method: Method,
+    /// The path and the query.
+    pub target: &'a [u8],
+    pub authority: &'a [u8],
+    pub range: Option<&'a [u8]>,
+    pub cmcd_headers: &'a [u8],
+    pub accepts_gzip: bool,
+}
+
+/// The requests of one read. They are stored apart from their connection, so that the handler can
+/// borrow them while it modifies any connection.
+#[derive(Default)]
+pub struct RequestQueue {
+    requests: Vec<QueuedRequest>,
+    text: String,
+}
+
+/// The ranges refer to [`RequestQueue::text`].
+struct QueuedRequest {
+    stream: u32,
+    method: Method,
+    target: Range<usize>,
+    authority: Range<usize>,
+    range: Option<Range<usize>>,
+    cmcd_headers: Range<usize>,
+    accepts_gzip: bool,
+}
+
+impl RequestQueue {
+    /// Queues `request`, or returns the status with which to reject it.
+    pub fn push(&mut self, request: &RawRequest<'_>) -> Result<(), StatusCode> {
+        let RawRequest {
+            stream,
+            method,
+            target,
+            authority,
+            range,
+            cmcd_headers,
+            accepts_gzip,
+        } = *request;
+        if !(target.starts_with(b"/") || (target == b"*" && method == Method::Options)) {
+            return Err(StatusCode::BAD_REQUEST);
+        }
+        let is_printable = |byte| matches!(byte, b' '..=b'~' | b'\t');
+        let request = QueuedRequest {
+            stream,
+            method,
+            target: self.push_text(target, |byte| byte.is_ascii_graphic())?,
+            authority: self.push_text(authority, is_authority_byte)?,
+            range: range
+                .map(|range| self.push_text(range, is_printable))
+                .transpose()?,
+            cmcd_headers: self
+                .push_text(cmcd_headers, is_printable)
+                .unwrap_or_default(),
+            accepts_gzip,
+        };
+        self.requests.push(request);
+        Ok(())
+    }
+
+    /// The queued requests, which arrived on `connection`.
+    pub fn iter(&self, connection: u64) -> impl Iterator<Item = Request<'_>> {
+        self.requests.iter().map(move |request| {
+            let target = &self.text[request.target.clone()];
+            let (path, query) = target.split_once('?').unwrap_or((target, ""));
+            Request {
+                id: RequestId {
+                    connection,
+                    stream: request.stream,
+                },
+                method: request.method,
+                path,
+                query,
+                authority: &self.text[request.authority.clone()],
+                range: request.range.clone().map(|range| &self.text[range]),
+                accepts_gzip: request.accepts_gzip,
+                cmcd_headers: &self.text[request.cmcd_headers.clone()],
+            }
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.requests.clear();
+        self.text.clear();
+    }
+
+    fn push_text(
+        &mut self,
+        bytes: &[u8],
+        is_allowed: impl Fn(u8) -> bool,
+    ) -> Result<Range<usize>, StatusCode> {
+        let text = str::from_utf8(bytes)
+            .ok()
+            .filter(|_| all_bytes(bytes, is_allowed));
+        let start = self.text.len();
+        self.text.push_str(text.ok_or(StatusCode::BAD_REQUEST)?);
+        Ok(start..self.text.len())
+    }
+}
+
+/// Appends `value` to the comma-separated `list`.
+pub fn append_to_list(list: &mut Vec<u8>, value: &[u8]) {
+    if !list.is_empty() {
+        list.push(b',');
+    }
+    list.extend_from_slice(value);
+}
+
+/// Like [`Iterator::all`] without the early exit, so that the compiler can vectorize it.
+pub fn all_bytes(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> bool {
+    bytes
+        .iter()
+        .fold(true, |result, &byte| result & predicate(byte))
 }
 
 /// Whether an `Accept-Encoding` value lists gzip with a weight above zero.
@@ -61,4 +191,9 @@ pub fn accepts_gzip(value: &[u8]) -> bool {
 
 fn is_zero_weight(parameter: &[u8]) -> bool {
     matches!(parameter, [b'q' | b'Q', b'=', weight @ ..] if weight.iter().all(|byte| b"0.".contains(byte)))
+}
+
+fn is_authority_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric()
+        || matches!(byte, b'-' | b'.' | b'_' | b'~' | b'%' | b':' | b'[' | b']')
 }

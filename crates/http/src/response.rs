@@ -6,6 +6,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, StatusCode};
 
+use crate::http2::hpack;
+
 /// A status and headers, encoded once for both HTTP versions. Cloning is free of allocation and
 /// of atomic operations, so build one per thread and object, not one per request.
 #[derive(Clone, Debug)]
@@ -24,6 +26,10 @@ struct EncodedHead {
     status: StatusCode,
     headers: Vec<(HeaderName, HeaderValue)>,
     content_length: Option<u64>,
+    /// The status line and header lines.
+    http1: Vec<u8>,
+    /// A header block that does not depend on the connection.
+    http2: Vec<u8>,
 }
 
 impl ResponseHead {
@@ -34,11 +40,27 @@ impl ResponseHead {
         headers: impl IntoIterator<Item = (HeaderName, HeaderValue)>,
         content_length: Option<u64>,
     ) -> Self {
-        let headers = headers.into_iter().collect();
+        let headers: Vec<_> = headers.into_iter().collect();
+        let reason = status.canonical_reason().unwrap_or_default();
+        let mut http1 = format!("HTTP/1.1 {} {reason}\r\n", status.as_str()).into_bytes();
+        let mut http2 = Vec::new();
+        hpack::encode_field(":status", status.as_str().as_bytes(), &mut http2);
+        let length_header = content_length
+            .filter(|_| status != StatusCode::NO_CONTENT)
+            .map(|length| (http::header::CONTENT_LENGTH, length.into()));
+        for (name, value) in headers.iter().chain(&length_header) {
+            let value = value.as_bytes().trim_ascii();
+            for piece in [name.as_ref(), b": ".as_slice(), value, b"\r\n"] {
+                http1.extend_from_slice(piece);
+            }
+            hpack::encode_field(name.as_str(), value, &mut http2);
+        }
         Self(Rc::new(EncodedHead {
             status,
             headers,
             content_length,
+            http1,
+            http2,
         }))
     }
 
@@ -56,6 +78,21 @@ impl ResponseHead {
     pub fn content_length(&self) -> Option<u64> {
         self.0.content_length
     }
+
+    pub(crate) fn allows_body(&self) -> bool {
+        !matches!(
+            self.0.status,
+            StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED
+        )
+    }
+
+    pub(crate) fn as_http1(&self) -> &[u8] {
+        &self.0.http1
+    }
+
+    pub(crate) fn as_http2(&self) -> &[u8] {
+        &self.0.http2
+    }
 }
 
 impl Chunk {
@@ -70,6 +107,13 @@ impl Chunk {
             bytes: self.bytes.clone(),
             range: start..start + length,
         }
+    }
+
+    /// Removes and returns the first `length` bytes, which must be in bounds.
+    pub(crate) fn split_to(&mut self, length: usize) -> Self {
+        let prefix = self.slice(0..length);
+        self.range.start += length;
+        prefix
     }
 }
 

@@ -1,16 +1,21 @@
 //! Starts, drains and stops the worker threads.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener};
-use std::sync::{Arc, Mutex};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
-use socket2::{Domain, Socket, Type};
-use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
+use mio::{Poll, Token, Waker};
+use parking_lot::Mutex;
 
-use crate::worker::{self, WorkerSetup};
-use crate::{Handler, Load, TlsConfig};
+use crate::acceptor::Acceptor;
+use crate::table::MAX_SLOT_COUNT;
+use crate::tls::HandshakeConfigs;
+use crate::worker::{self, Command, WorkerSetup};
+use crate::{Handler, Limits, Load, TlsConfig};
+
+pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 
 /// Listeners and limits of a [`Server`].
 #[derive(Clone)]
@@ -21,6 +26,8 @@ pub struct ServerConfig {
     pub tls: Option<TlsConfig>,
     /// HTTP/1.1 and prior-knowledge HTTP/2 without TLS. Port 0 selects a free port.
     pub cleartext_address: Option<SocketAddr>,
+    /// Timeouts and size limits.
+    pub limits: Limits,
 }
 
 /// A running server whose handlers take messages of type `M`. Dropping it closes every
@@ -29,14 +36,18 @@ pub struct Server<M> {
     mailboxes: Vec<Mailbox<M>>,
     tls_address: Option<SocketAddr>,
     cleartext_address: Option<SocketAddr>,
-    statistics: Vec<Arc<Mutex<Statistics>>>,
-    draining: CancellationToken,
-    stopping: CancellationToken,
+    statuses: Vec<Arc<WorkerStatus>>,
+    acceptor_waker: Waker,
+    is_draining: AtomicBool,
+    /// The worker threads, and then the acceptor thread.
     threads: Vec<JoinHandle<()>>,
 }
 
 /// Sends messages to the [`Handler`] of one worker thread, from any thread.
-pub struct Mailbox<M>(mpsc::UnboundedSender<M>);
+pub struct Mailbox<M> {
+    sender: mpsc::Sender<Command<M>>,
+    waker: Arc<Waker>,
+}
 
 /// Counters of one worker thread since it started, and its load.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,12 +68,23 @@ pub struct Statistics {
     pub sent_bytes: u64,
 }
 
+/// What a worker thread shares with the acceptor and the [`Server`].
+#[derive(Default)]
+pub(crate) struct WorkerStatus {
+    pub statistics: Mutex<Statistics>,
+    /// Includes connections that are still in the worker's mailbox.
+    pub connection_count: AtomicUsize,
+    pub refused_connections: AtomicU64,
+    pub is_refusing: AtomicBool,
+}
+
 impl Default for ServerConfig {
     fn default() -> Self {
         Self {
             thread_count: 1,
             tls: None,
             cleartext_address: None,
+            limits: Limits::default(),
         }
     }
 }
@@ -74,50 +96,64 @@ impl<M: Send + 'static> Server<M> {
         config: ServerConfig,
         create_handler: impl Fn(usize, Mailbox<M>) -> H + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let tls_config = config.tls.as_ref().map(TlsConfig::build_server_config);
-        let tls_config = tls_config
+        if config.thread_count == 0 {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                "thread_count must be at least 1",
+            ));
+        }
+        let handshake_configs = config
+            .tls
+            .as_ref()
+            .map(HandshakeConfigs::new)
             .transpose()
-            .map_err(io::Error::other)?
-            .map(Arc::new);
-        let create_handler = Arc::new(create_handler);
+            .map_err(io::Error::other)?;
+        let mut acceptor = Acceptor {
+            poll: Poll::new()?,
+            listeners: Vec::new(),
+            workers: Vec::new(),
+            max_connections: config.limits.max_connections.min(MAX_SLOT_COUNT),
+        };
         let mut server = Self {
             mailboxes: Vec::new(),
-            tls_address: config.tls.map(|tls| tls.address),
-            cleartext_address: config.cleartext_address,
-            statistics: Vec::new(),
-            draining: CancellationToken::new(),
-            stopping: CancellationToken::new(),
+            tls_address: config
+                .tls
+                .map(|tls| acceptor.bind(tls.address, true))
+                .transpose()?,
+            cleartext_address: config
+                .cleartext_address
+                .map(|address| acceptor.bind(address, false))
+                .transpose()?,
+            statuses: Vec::new(),
+            acceptor_waker: Waker::new(acceptor.poll.registry(), WAKER_TOKEN)?,
+            is_draining: AtomicBool::new(false),
             threads: Vec::new(),
         };
+        let create_handler = Arc::new(create_handler);
         for index in 0..config.thread_count {
-            let (sender, messages) = mpsc::unbounded_channel();
+            let (sender, commands) = mpsc::channel();
             let setup = WorkerSetup {
-                tls_listener: server.tls_address.as_mut().map(bind_listener).transpose()?,
-                cleartext_listener: server
-                    .cleartext_address
-                    .as_mut()
-                    .map(bind_listener)
-                    .transpose()?,
-                tls_config: tls_config.clone(),
-                messages,
-                statistics: Arc::default(),
-                draining: server.draining.clone(),
-                stopping: server.stopping.clone(),
+                poll: Poll::new()?,
+                commands,
+                status: Arc::default(),
+                handshake_configs: handshake_configs.clone(),
+                limits: config.limits,
             };
-            server.statistics.push(setup.statistics.clone());
-            server.mailboxes.push(Mailbox(sender.clone()));
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()?;
+            let mailbox = Mailbox {
+                sender,
+                waker: Arc::new(Waker::new(setup.poll.registry(), WAKER_TOKEN)?),
+            };
+            acceptor
+                .workers
+                .push((mailbox.clone(), setup.status.clone()));
+            server.mailboxes.push(mailbox.clone());
+            server.statuses.push(setup.status.clone());
             let create_handler = create_handler.clone();
-            let thread = std::thread::Builder::new()
-                .name(format!("http-{index}"))
-                .spawn(move || {
-                    let handler = create_handler(index, Mailbox(sender));
-                    tokio::task::LocalSet::new().block_on(&runtime, worker::run(setup, handler));
-                })?;
-            server.threads.push(thread);
+            server.spawn_thread(format!("http-{index}"), move || {
+                worker::run(setup, create_handler(index, mailbox))
+            })?;
         }
+        server.spawn_thread("http-accept".to_owned(), || acceptor.run())?;
         Ok(server)
     }
 
@@ -138,27 +174,48 @@ impl<M: Send + 'static> Server<M> {
 
     /// The statistics of each worker thread, at most about 100 ms old.
     pub fn get_statistics(&self) -> Vec<Statistics> {
-        self.statistics
+        self.statuses
             .iter()
-            .filter_map(|shared| shared.lock().ok().map(|value| *value))
+            .map(|status| *status.statistics.lock())
             .collect()
     }
 
-    /// Whether a worker thread has ended, which happens only if it panicked.
+    /// Whether a thread has ended through a panic or a failure of its event queue.
     pub fn has_failed(&self) -> bool {
-        self.threads.iter().any(JoinHandle::is_finished)
+        let first_finished = self.threads.iter().position(JoinHandle::is_finished);
+        first_finished.is_some_and(|index| {
+            index < self.mailboxes.len() || !self.is_draining.load(Ordering::SeqCst)
+        })
     }
 
     /// Closes the listeners, and closes each connection once its current requests are answered.
     /// Returns at once. The drain is complete when every `load.connection_count` is zero.
     pub fn start_drain(&self) {
-        self.draining.cancel();
+        self.is_draining.store(true, Ordering::SeqCst);
+        wake_thread(&self.acceptor_waker);
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: String,
+        run: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let thread = std::thread::Builder::new().name(name).spawn(|| {
+            if let Err(error) = run() {
+                tracing::error!(%error, "an HTTP server thread cannot poll its sockets");
+            }
+        })?;
+        self.threads.push(thread);
+        Ok(())
     }
 }
 
 impl<M> Drop for Server<M> {
     fn drop(&mut self) {
-        self.stopping.cancel();
+        wake_thread(&self.acceptor_waker);
+        for mailbox in &self.mailboxes {
+            mailbox.send_command(Command::Stop);
+        }
         for thread in self.threads.drain(..) {
             // The panic hook has already reported a thread that panicked.
             let _ = thread.join();
@@ -169,26 +226,28 @@ impl<M> Drop for Server<M> {
 impl<M> Mailbox<M> {
     /// Queues `message` and wakes the thread. Never blocks. Returns false if the thread has ended.
     pub fn send(&self, message: M) -> bool {
-        self.0.send(message).is_ok()
+        self.send_command(Command::Message(message))
+    }
+
+    pub(crate) fn send_command(&self, command: Command<M>) -> bool {
+        self.sender
+            .send(command)
+            .inspect(|()| wake_thread(&self.waker))
+            .is_ok()
     }
 }
 
 impl<M> Clone for Mailbox<M> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self {
+            sender: self.sender.clone(),
+            waker: self.waker.clone(),
+        }
     }
 }
 
-/// Binds one thread's listener, and stores the bound port in `address` for the next thread.
-fn bind_listener(address: &mut SocketAddr) -> io::Result<TcpListener> {
-    let socket = Socket::new(Domain::for_address(*address), Type::STREAM, None)?;
-    socket.set_reuse_address(true)?;
-    socket.set_reuse_port(true)?;
-    socket.set_nonblocking(true)?;
-    socket.set_tcp_nodelay(true)?;
-    socket.bind(&(*address).into())?;
-    socket.listen(4096)?;
-    let listener = TcpListener::from(socket);
-    *address = listener.local_addr()?;
-    Ok(listener)
+fn wake_thread(waker: &Waker) {
+    if let Err(error) = waker.wake() {
+        tracing::debug!(%error, "cannot wake an HTTP server thread");
+    }
 }

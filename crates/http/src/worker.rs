@@ -1,472 +1,356 @@
-//! One worker thread on tokio, hyper and tokio-rustls, with their default settings.
+//! The event loop of one worker thread.
 
-use std::cell::RefCell;
-use std::collections::{HashMap, VecDeque};
-use std::future::poll_fn;
 use std::io;
-use std::pin::{Pin, pin};
-use std::rc::Rc;
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant, SystemTime};
 
-use bytes::Bytes;
-use http::header;
-use hyper::body::{Body, Frame, Incoming};
-use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, mpsc};
-use tokio::task::spawn_local;
-use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token};
 
-use crate::request::accepts_gzip;
-use crate::{
-    Chunk, ConnectionInfo, Handler, Load, Method, Request, RequestId, Responder, ResponseHead,
-    SendState, Statistics,
-};
+use crate::connection::{Buffers, CloseReason, Connection};
+use crate::load::{LoadMeter, SAMPLE_INTERVAL};
+use crate::schedule::Class;
+use crate::server::WorkerStatus;
+use crate::table::ConnectionTable;
+use crate::tls::HandshakeConfigs;
+use crate::{ConnectionInfo, Handler, Limits, RequestId, Responder, Statistics};
 
-const HIGH_WATER_BYTES: usize = 256 * 1024;
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time that each class may use in one turn. A class without work uses none, so these are
+/// shares of a saturated thread: handshakes then get a ninth of it, and never starve.
+const TIME_SLICES: [(Class, Duration); 3] = [
+    (Class::Interactive, Duration::from_micros(2000)),
+    (Class::FanOut, Duration::from_micros(2000)),
+    (Class::Handshake, Duration::from_micros(500)),
+];
+const MAX_EVENTS_PER_TURN: usize = 1024;
+const MAX_COMMANDS_PER_TURN: usize = 1024;
 
-pub(crate) struct WorkerSetup<M> {
-    pub tls_listener: Option<std::net::TcpListener>,
-    pub cleartext_listener: Option<std::net::TcpListener>,
-    pub tls_config: Option<Arc<rustls::ServerConfig>>,
-    pub messages: mpsc::UnboundedReceiver<M>,
-    pub statistics: Arc<Mutex<Statistics>>,
-    pub draining: CancellationToken,
-    pub stopping: CancellationToken,
+/// What other threads send to a worker.
+pub enum Command<M> {
+    Message(M),
+    AddConnection(TcpStream, ConnectionInfo),
+    Drain,
+    Stop,
 }
 
-pub(crate) async fn run<H: Handler>(mut setup: WorkerSetup<H::Message>, handler: H) {
-    let timer_changed = Rc::new(Notify::new());
-    let exchanges = Exchanges {
-        by_id: HashMap::new(),
-        deadline: Some(Instant::now()),
-        timer_changed: timer_changed.clone(),
-        is_accepting: true,
-        connection_drains: HashMap::new(),
+/// The parts of a worker that are created before its thread.
+pub struct WorkerSetup<M> {
+    pub poll: Poll,
+    pub commands: mpsc::Receiver<Command<M>>,
+    pub status: Arc<WorkerStatus>,
+    pub handshake_configs: Option<HandshakeConfigs>,
+    pub limits: Limits,
+}
+
+/// Runs the event loop until [`Command::Stop`].
+pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result<()> {
+    let now = Instant::now();
+    let mut worker = Worker {
+        table: ConnectionTable::new(setup.status.clone()),
+        setup,
+        handler,
+        handler_states: Vec::new(),
+        buffers: Buffers::default(),
+        meter: LoadMeter::default(),
         statistics: Statistics::default(),
+        sample_time: now,
+        timeout_check_time: now,
+        has_queued_commands: false,
+        is_stopped: false,
     };
-    let worker = Rc::new(Worker {
-        state: RefCell::new((handler, exchanges)),
-        draining: setup.draining,
-    });
-    worker.fire_timer();
-    if let Some(listener) = setup.tls_listener {
-        spawn_local(
-            worker
-                .clone()
-                .accept_connections(listener, setup.tls_config.map(TlsAcceptor::from)),
-        );
-    }
-    if let Some(listener) = setup.cleartext_listener {
-        spawn_local(worker.clone().accept_connections(listener, None));
-    }
-    spawn_local(worker.clone().publish_statistics(setup.statistics));
-    loop {
-        let deadline = worker.with_state(|_, exchanges| exchanges.deadline);
-        let timer = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now).into());
-        tokio::select! {
-            () = setup.stopping.cancelled() => return,
-            () = timer_changed.notified() => {}
-            () = timer, if deadline.is_some() => worker.fire_timer(),
-            Some(message) = setup.messages.recv() => {
-                worker.with_state(|handler, exchanges| handler.handle_message(message, exchanges));
-            }
+    worker.buffers.context.set_date(SystemTime::now());
+    worker.handler.handle_timer(&mut worker.table);
+    let mut events = Events::with_capacity(MAX_EVENTS_PER_TURN);
+    while !worker.is_stopped {
+        worker.poll_sockets(&mut events)?;
+        worker.handle_commands();
+        worker.handle_timers();
+        worker.table.step_time = Instant::now();
+        for (class, time_slice) in TIME_SLICES {
+            worker.serve_class(class, time_slice);
         }
     }
+    Ok(())
 }
 
-struct Worker<H> {
-    state: RefCell<(H, Exchanges)>,
-    draining: CancellationToken,
-}
-
-struct Exchanges {
-    by_id: HashMap<RequestId, Exchange>,
-    deadline: Option<Instant>,
-    timer_changed: Rc<Notify>,
-    is_accepting: bool,
-    connection_drains: HashMap<u64, CancellationToken>,
+struct Worker<H: Handler> {
+    setup: WorkerSetup<H::Message>,
+    table: ConnectionTable,
+    handler: H,
+    /// The handler's state for each slot, created at the connection's first request.
+    handler_states: Vec<Option<H::Connection>>,
+    buffers: Buffers,
+    meter: LoadMeter,
     statistics: Statistics,
-}
-
-#[derive(Default)]
-struct Exchange {
-    head: Option<ResponseHead>,
-    chunks: VecDeque<Bytes>,
-    queued_bytes: usize,
-    body_bytes: u64,
-    is_full: bool,
-    is_head: bool,
-    is_finished: bool,
-    is_reset: bool,
-    waker: Option<Waker>,
-}
-
-/// Owns an [`Exchange`] from the request until the end of the body.
-struct ResponseBody<H: Handler> {
-    worker: Rc<Worker<H>>,
-    id: RequestId,
-}
-
-#[derive(Clone)]
-struct LocalExecutor;
-
-impl<F: Future + 'static> hyper::rt::Executor<F> for LocalExecutor {
-    fn execute(&self, future: F) {
-        spawn_local(future);
-    }
+    sample_time: Instant,
+    timeout_check_time: Instant,
+    has_queued_commands: bool,
+    is_stopped: bool,
 }
 
 impl<H: Handler> Worker<H> {
-    fn with_state<T>(&self, action: impl FnOnce(&mut H, &mut Exchanges) -> T) -> T {
-        let (handler, exchanges) = &mut *self.state.borrow_mut();
-        action(handler, exchanges)
-    }
-
-    fn fire_timer(&self) {
-        self.with_state(|handler, exchanges| {
-            exchanges.deadline = None;
-            handler.handle_timer(exchanges);
-        });
-    }
-
-    async fn publish_statistics(self: Rc<Self>, shared: Arc<Mutex<Statistics>>) {
-        let metrics = tokio::runtime::Handle::current().metrics();
-        loop {
-            let (start, busy_before) = (Instant::now(), metrics.worker_total_busy_duration(0));
-            tokio::time::sleep(SAMPLE_INTERVAL).await;
-            let sample = (metrics.worker_total_busy_duration(0) - busy_before)
-                .div_duration_f64(start.elapsed());
-            self.with_state(|_, exchanges| {
-                let load = &mut exchanges.statistics.load;
-                load.utilization += 0.1 * (sample.min(1.0) - load.utilization);
-                if let Ok(mut shared) = shared.lock() {
-                    *shared = exchanges.statistics;
-                }
-            });
+    fn poll_sockets(&mut self, events: &mut Events) -> io::Result<()> {
+        let start = Instant::now();
+        let is_idle = self.table.schedule.is_empty() && !self.has_queued_commands;
+        let sample_deadline = self.sample_time + SAMPLE_INTERVAL;
+        let deadline = self
+            .table
+            .timer_deadline
+            .map_or(sample_deadline, |timer| timer.min(sample_deadline));
+        let timeout = if is_idle {
+            deadline - start
+        } else {
+            Duration::ZERO
+        };
+        match self.setup.poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            other => other?,
         }
-    }
-
-    async fn accept_connections(
-        self: Rc<Self>,
-        listener: std::net::TcpListener,
-        tls: Option<TlsAcceptor>,
-    ) -> io::Result<()> {
-        let listener = TcpListener::from_std(listener)?;
-        while let Some(accepted) = self.draining.run_until_cancelled(listener.accept()).await {
-            match accepted {
-                Ok((socket, peer_address))
-                    if self.with_state(|_, exchanges| exchanges.is_accepting) =>
-                {
-                    let info = ConnectionInfo {
-                        peer_address,
-                        is_tls: tls.is_some(),
-                    };
-                    spawn_local(self.clone().serve_socket(socket, info, tls.clone()));
-                }
-                Ok(_) => {
-                    self.with_state(|_, exchanges| exchanges.statistics.refused_connections += 1)
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "accept failed");
-                    tokio::time::sleep(SAMPLE_INTERVAL).await;
-                }
+        self.table.step_time = Instant::now();
+        if is_idle {
+            self.meter.record_idle_time(self.table.step_time - start);
+        }
+        for event in events.iter() {
+            let Token(index) = event.token();
+            if let Some(slot) = self.table.slots.get_mut(index)
+                && slot.connection.handle_event(event)
+            {
+                let class = if slot.connection.is_handshaking() {
+                    Class::Handshake
+                } else {
+                    slot.ready_time.get_or_insert(self.table.step_time);
+                    Class::Interactive
+                };
+                self.table.schedule.push(class, index);
             }
         }
         Ok(())
     }
 
-    async fn serve_socket(
-        self: Rc<Self>,
-        socket: TcpStream,
-        info: ConnectionInfo,
-        tls: Option<TlsAcceptor>,
-    ) {
-        let connection_id = self.with_state(|_, exchanges| {
-            exchanges.statistics.load.connection_count += 1;
-            exchanges.statistics.accepted_connections += 1;
-            exchanges.statistics.accepted_connections
-        });
-        match tls {
-            None => self.serve_http(socket, info, connection_id).await,
-            Some(tls) => {
-                if let Ok(Ok(stream)) =
-                    tokio::time::timeout(Duration::from_secs(10), tls.accept(socket)).await
-                {
-                    self.with_state(|_, exchanges| exchanges.statistics.full_handshakes += 1);
-                    self.serve_http(stream, info, connection_id).await;
+    fn handle_commands(&mut self) {
+        for _ in 0..MAX_COMMANDS_PER_TURN {
+            let command = self.setup.commands.try_recv();
+            self.has_queued_commands = command.is_ok();
+            match command {
+                Ok(Command::Message(message)) => {
+                    self.handler.handle_message(message, &mut self.table)
                 }
+                Ok(Command::AddConnection(socket, info)) => self.add_connection(socket, info),
+                Ok(Command::Drain) => self.start_drain(),
+                Ok(Command::Stop) => self.is_stopped = true,
+                Err(_) => return,
             }
         }
-        self.with_state(|_, exchanges| exchanges.statistics.load.connection_count -= 1);
     }
 
-    async fn serve_http(
-        self: &Rc<Self>,
-        stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
-        info: ConnectionInfo,
-        connection_id: u64,
-    ) {
-        let draining = self.draining.child_token();
-        let state = RefCell::new(self.with_state(|handler, exchanges| {
-            exchanges
-                .connection_drains
-                .insert(connection_id, draining.clone());
-            (handler.open_connection(&info), 0)
-        }));
+    fn add_connection(&mut self, socket: TcpStream, info: ConnectionInfo) {
+        self.statistics.accepted_connections += 1;
+        let index = self
+            .table
+            .insert(Connection::new(socket, info.is_tls), info);
+        if self.handler_states.len() <= index {
+            self.handler_states.resize_with(index + 1, || None);
+        }
+        let socket = &mut self.table.slots[index].connection.socket;
+        if let Err(error) = self.setup.poll.registry().register(
+            socket,
+            Token(index),
+            Interest::READABLE | Interest::WRITABLE,
+        ) {
+            tracing::warn!(%error, "cannot register a connection for readiness events");
+            self.close_connection(index, CloseReason::Ended);
+        }
+    }
+
+    fn start_drain(&mut self) {
+        for (index, slot) in &mut self.table.slots {
+            slot.connection.session.start_drain();
+            self.table.schedule.push(Class::FanOut, index);
+        }
+    }
+
+    fn handle_timers(&mut self) {
+        let now = self.table.step_time;
+        if self
+            .table
+            .timer_deadline
+            .take_if(|deadline| *deadline <= now)
+            .is_some()
         {
-            let service = hyper::service::service_fn(|request| {
-                let (connection, request_count) = &mut *state.borrow_mut();
-                *request_count += 1;
-                let id = RequestId {
-                    connection: connection_id,
-                    stream: *request_count,
-                };
-                self.dispatch_request(connection, id, &request);
-                ResponseBody {
-                    worker: self.clone(),
-                    id,
-                }
-                .wait_for_head()
-            });
-            let builder = hyper_util::server::conn::auto::Builder::new(LocalExecutor);
-            let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-            if draining
-                .run_until_cancelled(connection.as_mut())
-                .await
-                .is_none()
-            {
-                connection.as_mut().graceful_shutdown();
-                let _ = connection.await;
-            }
+            self.handler.handle_timer(&mut self.table);
         }
-        self.with_state(|handler, exchanges| {
-            exchanges.connection_drains.remove(&connection_id);
-            handler.close_connection(state.into_inner().0);
-        });
-    }
-
-    fn dispatch_request(
-        &self,
-        connection: &mut H::Connection,
-        id: RequestId,
-        request: &http::Request<Incoming>,
-    ) {
-        let get_header = |name| {
-            request
-                .headers()
-                .get(name)
-                .and_then(|value| value.to_str().ok())
-        };
-        let uri = request.uri();
-        let host =
-            get_header(header::HOST).and_then(|host| host.parse::<http::uri::Authority>().ok());
-        let view = Request {
-            id,
-            method: Method::from_bytes(request.method().as_str().as_bytes()),
-            path: uri.path(),
-            query: uri.query().unwrap_or_default(),
-            authority: uri
-                .authority()
-                .or(host.as_ref())
-                .map_or("", |authority| authority.as_str()),
-            range: get_header(header::RANGE),
-            accepts_gzip: get_header(header::ACCEPT_ENCODING)
-                .is_some_and(|value| accepts_gzip(value.as_bytes())),
-        };
-        self.with_state(|handler, exchanges| {
-            exchanges.statistics.requests += 1;
-            exchanges.by_id.insert(
-                id,
-                Exchange {
-                    is_head: view.method == Method::Head,
-                    ..Exchange::default()
-                },
-            );
-            handler.handle_request(connection, &view, exchanges);
-        });
-    }
-}
-
-impl Exchanges {
-    /// Returns the exchange if the handler may still act on it, and wakes its task.
-    fn wake_exchange(&mut self, id: RequestId) -> Option<&mut Exchange> {
-        let exchange = self
-            .by_id
-            .get_mut(&id)
-            .filter(|exchange| exchange.is_open())?;
-        if let Some(waker) = exchange.waker.take() {
-            waker.wake();
+        if now - self.sample_time >= SAMPLE_INTERVAL {
+            self.publish_statistics(now);
+            self.buffers.context.set_date(SystemTime::now());
         }
-        Some(exchange)
-    }
-}
-
-impl Exchange {
-    fn is_open(&self) -> bool {
-        !self.is_finished && !self.is_reset
-    }
-}
-
-impl Responder for Exchanges {
-    fn start_response(&mut self, id: RequestId, head: &ResponseHead) -> bool {
-        let exchange = self
-            .wake_exchange(id)
-            .filter(|exchange| exchange.head.is_none());
-        let Some(exchange) = exchange else {
-            return false;
-        };
-        exchange.head = Some(head.clone());
-        exchange.is_finished = exchange.is_head;
-        true
-    }
-
-    fn send_chunk(&mut self, id: RequestId, chunk: &Chunk) -> SendState {
-        let Some(exchange) = self.wake_exchange(id) else {
-            return SendState::Closed;
-        };
-        exchange.chunks.push_back(chunk.into());
-        exchange.queued_bytes += chunk.len();
-        exchange.body_bytes += chunk.len() as u64;
-        exchange.is_full |= exchange.queued_bytes >= HIGH_WATER_BYTES;
-        if exchange.is_full {
-            SendState::Full
-        } else {
-            SendState::Ready
+        let check_interval = self.setup.limits.get_check_interval();
+        if now - self.timeout_check_time >= check_interval {
+            self.timeout_check_time = now;
+            self.check_timeouts(check_interval);
         }
     }
 
-    fn finish_response(&mut self, id: RequestId) {
-        if let Some(exchange) = self.wake_exchange(id) {
-            exchange.is_finished = exchange.head.as_ref().is_some_and(|head| {
-                head.content_length()
-                    .is_none_or(|length| length == exchange.body_bytes)
-            });
-            exchange.is_reset = !exchange.is_finished;
-        }
+    fn publish_statistics(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.sample_time, now);
+        (self.table.load.utilization, self.table.load.queue_delay) =
+            self.meter.finish_sample(elapsed);
+        self.statistics.load = self.table.get_load();
+        self.statistics.sent_bytes = self.buffers.write.sent_bytes;
+        self.statistics.protocol_errors = self.buffers.context.protocol_error_count;
+        self.statistics.refused_connections = self
+            .setup
+            .status
+            .refused_connections
+            .load(Ordering::Relaxed);
+        *self.setup.status.statistics.lock() = self.statistics;
     }
 
-    fn reset_response(&mut self, id: RequestId) {
-        if let Some(exchange) = self.wake_exchange(id) {
-            exchange.is_reset = true;
-        }
-    }
-
-    fn is_open(&self, id: RequestId) -> bool {
-        self.by_id.get(&id).is_some_and(Exchange::is_open)
-    }
-
-    fn drain_connection(&mut self, id: RequestId) {
-        if let Some(draining) = self.connection_drains.get(&id.connection) {
-            draining.cancel();
-        }
-    }
-
-    fn now(&self) -> Instant {
-        Instant::now()
-    }
-
-    fn set_timer(&mut self, deadline: Instant) {
-        if self.deadline.is_none_or(|pending| deadline < pending) {
-            self.deadline = Some(deadline);
-            self.timer_changed.notify_one();
-        }
-    }
-
-    fn get_load(&self) -> Load {
-        self.statistics.load
-    }
-
-    fn set_accepting(&mut self, is_accepting: bool) {
-        self.is_accepting = is_accepting;
-    }
-}
-
-impl<H: Handler> ResponseBody<H> {
-    async fn wait_for_head(self) -> io::Result<http::Response<Self>> {
-        let head = poll_fn(|context| {
-            self.worker.with_state(|_, exchanges| {
-                let exchange = exchanges.by_id.entry(self.id).or_default();
-                match &exchange.head {
-                    Some(head) => Poll::Ready(Ok(head.clone())),
-                    None if exchange.is_reset => Poll::Ready(Err(io::ErrorKind::ConnectionAborted)),
-                    None => {
-                        exchange.waker = Some(context.waker().clone());
-                        Poll::Pending
-                    }
-                }
-            })
-        })
-        .await?;
-        let mut response = http::Response::new(self);
-        *response.status_mut() = head.status();
-        response
-            .headers_mut()
-            .extend(head.headers().iter().cloned());
-        if let Some(length) = head.content_length() {
-            response
-                .headers_mut()
-                .insert(header::CONTENT_LENGTH, length.into());
-        }
-        Ok(response)
-    }
-}
-
-impl<H: Handler> Body for ResponseBody<H> {
-    type Data = Bytes;
-    type Error = io::Error;
-
-    fn poll_frame(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        self.worker.with_state(|handler, exchanges| {
-            let exchange = exchanges.by_id.entry(self.id).or_default();
-            if exchange.is_reset {
-                return Poll::Ready(Some(Err(io::ErrorKind::ConnectionAborted.into())));
-            }
-            let Some(bytes) = exchange.chunks.pop_front() else {
-                exchange.waker = Some(context.waker().clone());
-                return if exchange.is_finished {
-                    Poll::Ready(None)
-                } else {
-                    Poll::Pending
-                };
+    fn check_timeouts(&mut self, elapsed: Duration) {
+        self.table.load.blocked_connection_count = 0;
+        for index in 0..self.handler_states.len() {
+            let Some(slot) = self.table.slots.get_mut(index) else {
+                continue;
             };
-            exchange.queued_bytes -= bytes.len();
-            if exchange.is_full && exchange.is_open() && exchange.chunks.is_empty() {
-                exchange.is_full = false;
-                handler.handle_writable(self.id, exchanges);
+            self.table.load.blocked_connection_count += usize::from(slot.connection.is_blocked());
+            let result = slot.connection.advance_time(
+                elapsed,
+                &self.setup.limits,
+                &mut self.buffers.context,
+            );
+            let connection_id = slot.id;
+            self.notify_handler(connection_id);
+            match result {
+                Ok(false) => {}
+                Ok(true) => self.table.schedule.push(Class::FanOut, index),
+                Err(reason) => self.close_connection(index, reason),
             }
-            Poll::Ready(Some(Ok(Frame::data(bytes))))
-        })
+        }
     }
 
-    fn is_end_stream(&self) -> bool {
-        self.worker.with_state(|_, exchanges| {
-            exchanges
-                .by_id
-                .get(&self.id)
-                .is_some_and(|exchange| exchange.is_finished && exchange.chunks.is_empty())
-        })
+    fn serve_class(&mut self, class: Class, time_slice: Duration) {
+        let deadline = self.table.step_time + time_slice;
+        while self.table.step_time < deadline
+            && let Some(index) = self.table.schedule.pop(class)
+        {
+            // The connection may have closed, and its slot been reused, since it was scheduled.
+            let Some(slot) = self.table.slots.get(index) else {
+                continue;
+            };
+            let result = if slot.connection.is_handshaking() {
+                self.serve_handshake(index)
+            } else {
+                self.serve_connection(index)
+            };
+            if let Err(reason) = result {
+                self.close_connection(index, reason);
+            }
+            self.table.step_time = Instant::now();
+        }
     }
-}
 
-impl<H: Handler> Drop for ResponseBody<H> {
-    fn drop(&mut self) {
-        self.worker.with_state(|handler, exchanges| {
-            if exchanges
-                .by_id
-                .remove(&self.id)
-                .is_some_and(|exchange| exchange.is_open())
+    fn serve_handshake(&mut self, index: usize) -> Result<(), CloseReason> {
+        let configs = self
+            .setup
+            .handshake_configs
+            .as_ref()
+            .ok_or(CloseReason::TlsError)?;
+        let connection = &mut self.table.slots[index].connection;
+        match connection.advance_handshake(configs, &mut self.buffers)? {
+            Some(true) => self.statistics.resumed_handshakes += 1,
+            Some(false) => self.statistics.full_handshakes += 1,
+            None => {
+                if connection.has_unread_input() {
+                    self.table.schedule.push(Class::Handshake, index);
+                }
+                return Ok(());
+            }
+        }
+        self.serve_connection(index)
+    }
+
+    /// Reads once, calls the handler for the new requests, and writes everything that is ready.
+    fn serve_connection(&mut self, index: usize) -> Result<(), CloseReason> {
+        let slot = &mut self.table.slots[index];
+        let connection_id = slot.id;
+        // While this is set, the handler's responses do not schedule the connection again.
+        let ready_time = *slot.ready_time.get_or_insert(self.table.step_time);
+        self.meter
+            .record_queue_delay(self.table.step_time - ready_time);
+        let receive_result = slot.connection.receive(&mut self.buffers);
+        self.dispatch_requests(index);
+        self.notify_handler(connection_id);
+
+        let slot = &mut self.table.slots[index];
+        slot.ready_time = None;
+        let connection = &mut slot.connection;
+        let had_pipelined_input = connection.has_pipelined_input();
+        let has_more_output = connection.flush(&mut self.buffers)?;
+        if has_more_output
+            || connection.has_unread_input()
+            || (had_pipelined_input && connection.session.is_idle())
+        {
+            self.table.schedule.push(Class::Interactive, index);
+        }
+        self.notify_handler(connection_id);
+        receive_result
+    }
+
+    fn dispatch_requests(&mut self, index: usize) {
+        let context = &mut self.buffers.context;
+        let slot = &mut self.table.slots[index];
+        slot.request_count = slot.request_count.saturating_add(context.requests.len());
+        self.statistics.requests += context.requests.len() as u64;
+        for request in context.requests.iter(slot.id) {
+            // The handler never sees a request that was cancelled within the same read.
+            if let Some(position) = context
+                .cancelled_streams
+                .iter()
+                .position(|&stream| stream == request.id.stream)
             {
-                handler.handle_cancel(self.id, exchanges);
+                context.cancelled_streams.remove(position);
+                continue;
             }
-        });
+            let state = self.handler_states[index]
+                .get_or_insert_with(|| self.handler.open_connection(&self.table.slots[index].info));
+            self.handler
+                .handle_request(state, &request, &mut self.table);
+        }
+        context.requests.clear();
+    }
+
+    /// Reports the streams that the last operation on `connection` cancelled or drained.
+    fn notify_handler(&mut self, connection: u64) {
+        while let Some(stream) = self.buffers.context.cancelled_streams.pop() {
+            self.handler
+                .handle_cancel(RequestId { connection, stream }, &mut self.table);
+        }
+        while let Some(stream) = self.buffers.context.writable_streams.pop() {
+            self.handler
+                .handle_writable(RequestId { connection, stream }, &mut self.table);
+        }
+    }
+
+    fn close_connection(&mut self, index: usize, reason: CloseReason) {
+        let mut slot = self.table.slots.remove(index);
+        match reason {
+            CloseReason::Ended => {}
+            CloseReason::TlsError => self.buffers.context.protocol_error_count += 1,
+            CloseReason::SlowReader => {
+                self.statistics.slow_reader_disconnects += 1;
+                // A reset frees the kernel's send buffer at once. Without one it times out.
+                let _ = socket2::SockRef::from(&slot.connection.socket)
+                    .set_linger(Some(Duration::ZERO));
+            }
+        }
+        slot.connection.session.abort(&mut self.buffers.context);
+        self.notify_handler(slot.id);
+        if let Some(state) = self.handler_states[index].take() {
+            self.handler.close_connection(state);
+        }
+        self.setup
+            .status
+            .connection_count
+            .fetch_sub(1, Ordering::Relaxed);
     }
 }

@@ -88,6 +88,7 @@ impl Worker {
                 authority: &deferred.authority,
                 range: deferred.range.as_deref(),
                 accepts_gzip: deferred.accepts_gzip,
+                cmcd_headers: "",
             };
             Route::parse(request.path).is_some_and(|route| {
                 self.dispatch_request(&request, &route, deferred.context, now, responder)

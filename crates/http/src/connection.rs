@@ -1,0 +1,363 @@
+//! One client connection: joins its socket, its TLS state and its HTTP session.
+
+use std::io::{self, Read};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use mio::net::TcpStream;
+
+use crate::session::{MAX_HEAD_BYTES, Session, SessionContext, SlowReader};
+use crate::tls::{Handshake, HandshakeConfigs, PeerState, RecordLayer, TlsError};
+use crate::writer::{WriteBuffers, Writer};
+use crate::{Limits, http1, http2};
+
+/// Holds a partial TLS record and at least as many new bytes. It bounds the work of one read.
+const READ_BUFFER_BYTES: usize = 36 * 1024;
+/// A connection yields to the others after writing this much.
+const MAX_FLUSH_BYTES: usize = 1024 * 1024;
+/// After our FIN, the connection stays open until the client has been silent for this time. Closing
+/// earlier could send a TCP reset, which discards responses that the client has yet to read.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_LINGER_BYTES: usize = 1024 * 1024;
+
+pub struct Connection {
+    pub session: Session,
+    pub socket: TcpStream,
+    security: Security,
+    writer: Writer,
+    /// The start of an incomplete TLS record, or unprocessed handshake records.
+    unread_ciphertext: Vec<u8>,
+    /// The start of an incomplete frame or request head, or pipelined requests.
+    unread_plaintext: Vec<u8>,
+    /// The socket may hold data. Readiness is edge-triggered, so only a short read clears this.
+    is_readable: bool,
+    /// The client has closed its side, so a short read does not show that the socket is drained.
+    has_pending_eof: bool,
+    timers: Timers,
+}
+
+/// The buffers that all connections of a thread share.
+pub struct Buffers {
+    pub context: SessionContext,
+    pub write: WriteBuffers,
+    received: Box<[u8]>,
+    plaintext: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseReason {
+    /// The client closed or reset the connection, or it timed out.
+    Ended,
+    TlsError,
+    SlowReader,
+}
+
+enum Security {
+    Cleartext,
+    Handshaking(Box<Handshake>),
+    Established(RecordLayer),
+    /// All output is encoded, and input is discarded.
+    Closing {
+        is_fin_sent: bool,
+        discarded_bytes: usize,
+    },
+}
+
+/// The time spent in each state that has a timeout. Counting intervals, instead of comparing with
+/// the clock, keeps a pause of the server from disconnecting its clients.
+#[derive(Default)]
+struct Timers {
+    idle: Duration,
+    incomplete_input: Duration,
+    blocked: Duration,
+}
+
+impl Default for Buffers {
+    fn default() -> Self {
+        Self {
+            context: SessionContext::default(),
+            write: WriteBuffers::default(),
+            received: vec![0; READ_BUFFER_BYTES].into(),
+            plaintext: Vec::new(),
+        }
+    }
+}
+
+impl Connection {
+    pub fn new(socket: TcpStream, is_tls: bool) -> Self {
+        Self {
+            session: Session::Undetected,
+            socket,
+            security: if is_tls {
+                Security::Handshaking(Box::default())
+            } else {
+                Security::Cleartext
+            },
+            writer: Writer::default(),
+            unread_ciphertext: Vec::new(),
+            unread_plaintext: Vec::new(),
+            is_readable: false,
+            has_pending_eof: false,
+            timers: Timers::default(),
+        }
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        matches!(self.security, Security::Handshaking(_))
+    }
+
+    /// Whether output is waiting for space in the socket.
+    pub fn is_blocked(&self) -> bool {
+        self.writer.is_blocked
+    }
+
+    /// Records the socket's readiness. Returns whether the connection now has work to do.
+    pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
+        self.has_pending_eof |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.has_pending_eof;
+        let is_unblocked = event.is_writable() && std::mem::take(&mut self.writer.is_blocked);
+        self.is_readable || is_unblocked
+    }
+
+    /// Whether [`Connection::receive`] could make progress without a new event.
+    pub fn has_unread_input(&self) -> bool {
+        self.is_readable && self.unread_plaintext.len() < MAX_HEAD_BYTES
+    }
+
+    /// Whether input is waiting for the current HTTP/1.1 response to end.
+    pub fn has_pipelined_input(&self) -> bool {
+        !self.unread_plaintext.is_empty()
+            && matches!(&self.session, Session::Http1(session) if !session.is_idle())
+    }
+
+    /// Reads and answers handshake records. Once the handshake is complete, returns whether it
+    /// resumed a session.
+    pub fn advance_handshake(
+        &mut self,
+        configs: &HandshakeConfigs,
+        buffers: &mut Buffers,
+    ) -> Result<Option<bool>, CloseReason> {
+        if matches!(self.session, Session::Closed) {
+            return Err(CloseReason::Ended);
+        }
+        // Half of the buffer, so that the records after the handshake fit in it later.
+        let count = self.read_socket(&mut buffers.received[..READ_BUFFER_BYTES / 2])?;
+        self.unread_ciphertext
+            .extend_from_slice(&buffers.received[..count]);
+        let Security::Handshaking(handshake) = &mut self.security else {
+            return Ok(None);
+        };
+        let outcome = handshake.advance(
+            configs,
+            &mut self.unread_ciphertext,
+            &mut self.writer.encoded,
+        );
+        let Ok(Some(record_layer)) = outcome else {
+            self.writer
+                .write_encoded(&mut self.socket, &mut buffers.write)?;
+            return Ok(outcome.map(|_| None)?);
+        };
+        self.session = if record_layer.is_http2 {
+            Session::Http2(http2::Session::default())
+        } else {
+            Session::Http1(http1::Session::default())
+        };
+        let is_resumed = record_layer.is_resumed;
+        self.security = Security::Established(record_layer);
+        self.timers = Timers::default();
+        Ok(Some(is_resumed))
+    }
+
+    /// Reads from the socket at most once, and passes all buffered input to the session.
+    /// `buffers.context` may hold requests even if the result is an error.
+    pub fn receive(&mut self, buffers: &mut Buffers) -> Result<(), CloseReason> {
+        let Buffers {
+            context,
+            received,
+            plaintext,
+            ..
+        } = buffers;
+        let start = self.unread_ciphertext.len();
+        received[..start].copy_from_slice(&self.unread_ciphertext);
+        let count = self.read_socket(&mut received[start..])?;
+        let mut input = &mut received[..start + count];
+        self.unread_plaintext.clone_into(plaintext);
+        let mut peer_state = PeerState::Open;
+        match &mut self.security {
+            Security::Established(record_layer) => {
+                peer_state = record_layer.open_records(&mut input, plaintext)?;
+                self.unread_ciphertext = input.to_vec();
+            }
+            Security::Cleartext => plaintext.extend_from_slice(input),
+            Security::Closing {
+                discarded_bytes, ..
+            } if *discarded_bytes < MAX_LINGER_BYTES => {
+                *discarded_bytes += count;
+                if count > 0 {
+                    self.timers.idle = Duration::ZERO;
+                }
+            }
+            Security::Closing { .. } | Security::Handshaking(_) => return Err(CloseReason::Ended),
+        }
+        let consumed_bytes = self.session.receive(plaintext, context);
+        self.unread_plaintext = plaintext[consumed_bytes..].to_vec();
+        if context.requests.len() > 0 {
+            self.timers.idle = Duration::ZERO;
+            self.timers.incomplete_input = Duration::ZERO;
+        }
+        if peer_state == PeerState::Open {
+            Ok(())
+        } else {
+            Err(CloseReason::Ended)
+        }
+    }
+
+    /// Writes ready output. Returns true if it stopped only to yield to other connections.
+    pub fn flush(&mut self, buffers: &mut Buffers) -> Result<bool, CloseReason> {
+        let sent_bytes_before = buffers.write.sent_bytes;
+        let mut has_more_output = true;
+        while has_more_output && !self.writer.is_blocked {
+            has_more_output = self.write_batch(buffers)?;
+            let sent_bytes = (buffers.write.sent_bytes - sent_bytes_before) as usize;
+            if sent_bytes > 0 {
+                self.timers.blocked = Duration::ZERO;
+            }
+            if sent_bytes >= MAX_FLUSH_BYTES {
+                return Ok(true);
+            }
+        }
+        if matches!(self.session, Session::Closed) && self.writer.is_empty() {
+            self.shut_down(buffers)?;
+        }
+        Ok(false)
+    }
+
+    /// Advances the timeouts by `elapsed`. Returns whether that produced output.
+    pub fn advance_time(
+        &mut self,
+        elapsed: Duration,
+        limits: &Limits,
+        context: &mut SessionContext,
+    ) -> Result<bool, CloseReason> {
+        let is_closing = matches!(self.security, Security::Closing { .. });
+        let is_idle = self.session.is_idle() && self.writer.is_empty();
+        let has_partial_input =
+            !self.unread_ciphertext.is_empty() || !self.unread_plaintext.is_empty();
+        let awaits_input = self.is_handshaking() || (is_idle && has_partial_input);
+        let advance_timer = |timer: &mut Duration, is_running: bool| {
+            *timer = if is_running {
+                *timer + elapsed
+            } else {
+                Duration::ZERO
+            };
+            *timer
+        };
+        if advance_timer(
+            &mut self.timers.blocked,
+            self.writer.is_blocked || is_closing,
+        ) > limits.send_timeout
+        {
+            return Err(CloseReason::SlowReader);
+        }
+        let idle_time = advance_timer(&mut self.timers.idle, is_idle);
+        if advance_timer(&mut self.timers.incomplete_input, awaits_input) > limits.request_timeout
+            || (is_closing && idle_time >= LINGER_TIMEOUT)
+        {
+            return Err(CloseReason::Ended);
+        }
+        let is_expired = idle_time > limits.idle_timeout;
+        if is_expired {
+            self.session.start_drain();
+        }
+        self.session.advance_time(elapsed, limits, context)?;
+        Ok(is_expired || self.session.has_control_output())
+    }
+
+    /// Returns the number of bytes read, which is 0 if none are available.
+    fn read_socket(&mut self, buffer: &mut [u8]) -> Result<usize, CloseReason> {
+        if !self.has_unread_input() {
+            return Ok(0);
+        }
+        let count = match self.socket.read(buffer) {
+            Ok(0) => return Err(CloseReason::Ended),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            other => other?,
+        };
+        self.is_readable = count == buffer.len() || (self.has_pending_eof && count > 0);
+        Ok(count)
+    }
+
+    /// Returns whether more output may be ready.
+    fn write_batch(&mut self, buffers: &mut Buffers) -> Result<bool, CloseReason> {
+        let mut record_layer = match &mut self.security {
+            Security::Established(record_layer) => Some(record_layer),
+            _ => None,
+        };
+        if let Some(record_layer) = &mut record_layer {
+            record_layer.update_key_if_due(&mut self.writer.encoded)?;
+        }
+        self.writer
+            .write_encoded(&mut self.socket, &mut buffers.write)?;
+        if self.writer.is_blocked {
+            return Ok(true);
+        }
+        let batch = &mut buffers.write.batch;
+        let target_length = self.writer.start_batch(batch);
+        if batch.len() < target_length {
+            self.session
+                .write_output(batch, target_length, &mut buffers.context);
+        }
+        let is_full = batch.len() >= target_length;
+        if !batch.is_empty() {
+            self.writer
+                .write_batch(&mut self.socket, record_layer, &mut buffers.write)?;
+        }
+        Ok(is_full)
+    }
+
+    /// Sends close_notify and then FIN, each once.
+    fn shut_down(&mut self, buffers: &mut Buffers) -> Result<(), CloseReason> {
+        match &mut self.security {
+            Security::Closing {
+                is_fin_sent: true, ..
+            } => return Ok(()),
+            Security::Handshaking(_) => return Err(CloseReason::Ended),
+            Security::Established(record_layer) => {
+                record_layer.seal_close_notify(&mut self.writer.encoded)?
+            }
+            Security::Cleartext | Security::Closing { .. } => {}
+        }
+        self.writer
+            .write_encoded(&mut self.socket, &mut buffers.write)?;
+        let is_fin_sent = self.writer.is_empty();
+        if is_fin_sent {
+            self.socket.shutdown(Shutdown::Write)?;
+        }
+        self.security = Security::Closing {
+            is_fin_sent,
+            discarded_bytes: 0,
+        };
+        self.unread_ciphertext = Vec::new();
+        self.unread_plaintext = Vec::new();
+        self.timers = Timers::default();
+        Ok(())
+    }
+}
+
+impl From<io::Error> for CloseReason {
+    fn from(_: io::Error) -> Self {
+        Self::Ended
+    }
+}
+
+impl From<TlsError> for CloseReason {
+    fn from(_: TlsError) -> Self {
+        Self::TlsError
+    }
+}
+
+impl From<SlowReader> for CloseReason {
+    fn from(_: SlowReader) -> Self {
+        Self::SlowReader
+    }
+}

@@ -1,0 +1,180 @@
+//! The state of one response, common to both HTTP versions.
+
+use std::time::Duration;
+
+use http::{HeaderValue, StatusCode, header};
+
+use crate::batch::{Batch, ChunkQueue};
+use crate::{Chunk, Method, ResponseHead, SendState};
+
+/// A streamed response reports [`SendState::Full`] at this many queued bytes.
+const HIGH_WATER_BYTES: usize = 256 * 1024;
+/// A full response becomes writable again at this many queued bytes.
+const LOW_WATER_BYTES: usize = 64 * 1024;
+/// A client must read this much to count as making progress, so that it cannot hold a body in
+/// memory by reading one byte at a time.
+const MIN_PROGRESS_BYTES: usize = 16 * 1024;
+
+/// Holds what the handler has produced until the protocol can send it.
+pub struct Exchange {
+    phase: Phase,
+    unsent_head: Option<ResponseHead>,
+    body: ChunkQueue,
+    /// The part of the declared length that the handler has yet to supply.
+    missing_bytes: Option<u64>,
+    is_head_request: bool,
+    is_full: bool,
+    progress_bytes: usize,
+    stall_time: Duration,
+}
+
+/// How far the handler has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Held,
+    Streaming,
+    /// The body is complete. Only this phase may end a response cleanly.
+    Finished,
+    Reset,
+}
+
+impl Exchange {
+    pub fn new(method: Method) -> Self {
+        Self {
+            phase: Phase::Held,
+            unsent_head: None,
+            body: ChunkQueue::default(),
+            missing_bytes: None,
+            is_head_request: method == Method::Head,
+            is_full: false,
+            progress_bytes: 0,
+            stall_time: Duration::ZERO,
+        }
+    }
+
+    /// The finished response to a request that the server rejects without the handler.
+    pub fn from_error(status: StatusCode) -> Self {
+        let headers = [
+            (
+                header::ACCESS_CONTROL_ALLOW_ORIGIN,
+                HeaderValue::from_static("*"),
+            ),
+            (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
+        ];
+        let mut exchange = Self::new(Method::Get);
+        exchange.start(&ResponseHead::new(status, headers, Some(0)));
+        exchange.finish();
+        exchange
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Held | Phase::Streaming)
+    }
+
+    pub fn start(&mut self, head: &ResponseHead) -> bool {
+        if self.phase != Phase::Held {
+            return false;
+        }
+        let has_body = !self.is_head_request && head.allows_body();
+        self.phase = if has_body {
+            Phase::Streaming
+        } else {
+            Phase::Finished
+        };
+        self.missing_bytes = head.content_length();
+        self.unsent_head = Some(head.clone());
+        true
+    }
+
+    pub fn push_chunk(&mut self, chunk: &Chunk) -> SendState {
+        let length = chunk.len() as u64;
+        if self.phase == Phase::Held || self.missing_bytes.is_some_and(|missing| length > missing) {
+            self.reset();
+        }
+        if self.phase != Phase::Streaming {
+            return SendState::Closed;
+        }
+        self.missing_bytes = self.missing_bytes.map(|missing| missing - length);
+        self.body.push_back(chunk.clone());
+        self.is_full |= self.body.len() >= HIGH_WATER_BYTES;
+        if self.is_full {
+            SendState::Full
+        } else {
+            SendState::Ready
+        }
+    }
+
+    pub fn finish(&mut self) {
+        if self.phase == Phase::Streaming && self.missing_bytes.unwrap_or(0) == 0 {
+            self.phase = Phase::Finished;
+        } else {
+            self.reset();
+        }
+    }
+
+    /// Resets the response unless the handler has finished it.
+    pub fn reset(&mut self) {
+        if self.is_open() {
+            self.phase = Phase::Reset;
+            self.body = ChunkQueue::default();
+        }
+    }
+
+    /// Whether the head is yet to be sent and declares no length.
+    pub fn has_unsent_head_without_length(&self) -> bool {
+        self.unsent_head
+            .as_ref()
+            .is_some_and(|head| head.allows_body() && head.content_length().is_none())
+    }
+
+    /// Takes the head if it can be sent. A head that declares an empty body would complete the
+    /// response by itself, so it waits until the handler finishes.
+    pub fn take_head(&mut self) -> Option<ResponseHead> {
+        self.unsent_head
+            .take_if(|head| self.phase == Phase::Finished || head.content_length() != Some(0))
+    }
+
+    /// The body bytes that can be sent. The last byte of a declared length waits until the handler
+    /// finishes, because an HTTP/1.1 client could not see a reset after it.
+    pub fn count_sendable_bytes(&self) -> usize {
+        let withholds_last_byte = self.phase == Phase::Streaming && self.missing_bytes == Some(0);
+        self.body
+            .len()
+            .saturating_sub(usize::from(withholds_last_byte))
+    }
+
+    /// Whether sending `count` more bytes completes the body.
+    pub fn ends_after(&self, count: usize) -> bool {
+        self.phase == Phase::Finished && self.body.len() == count
+    }
+
+    pub fn write_body(&mut self, count: usize, batch: &mut Batch) {
+        batch.push_from_queue(&mut self.body, count);
+        self.progress_bytes += count;
+    }
+
+    /// Returns true once after a full response has drained.
+    pub fn poll_writable(&mut self) -> bool {
+        self.body.len() <= LOW_WATER_BYTES && self.clear_full()
+    }
+
+    /// Returns whether the handler is waiting for this response to drain.
+    pub fn clear_full(&mut self) -> bool {
+        std::mem::take(&mut self.is_full) && self.is_open()
+    }
+
+    /// Adds `elapsed` to the time for which the client has made no progress, and returns the sum.
+    pub fn update_stall_time(&mut self, elapsed: Duration) -> Duration {
+        if self.count_sendable_bytes() == 0 || self.progress_bytes >= MIN_PROGRESS_BYTES {
+            self.progress_bytes = 0;
+            self.stall_time = Duration::ZERO;
+        } else {
+            self.stall_time += elapsed;
+        }
+        self.stall_time
+    }
+}

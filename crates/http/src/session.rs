@@ -1,0 +1,147 @@
+//! The HTTP state of one connection, without I/O: bytes in, requests out, responses in, bytes out.
+
+use std::time::{Duration, SystemTime};
+
+use crate::batch::Batch;
+use crate::exchange::Exchange;
+use crate::request::RequestQueue;
+use crate::{Limits, http1, http2};
+
+/// The limit on a request's head, as sent and after decompression.
+pub const MAX_HEAD_BYTES: usize = 32 * 1024;
+
+pub enum Session {
+    /// The first bytes will show whether the client speaks HTTP/2.
+    Undetected,
+    Http1(http1::Session),
+    Http2(http2::Session),
+    Closed,
+}
+
+/// What a session tells its worker, and the buffers that all sessions of a thread share.
+#[derive(Default)]
+pub struct SessionContext {
+    pub requests: RequestQueue,
+    /// Streams that ended while the handler had them open.
+    pub cancelled_streams: Vec<u32>,
+    /// Streams whose full response has drained.
+    pub writable_streams: Vec<u32>,
+    pub protocol_error_count: u64,
+    /// The value of the `Date` header.
+    pub date: String,
+    pub field_buffers: http2::FieldBuffers,
+}
+
+/// The client has not read its responses within the [`Limits`].
+#[derive(Debug, PartialEq, Eq)]
+pub struct SlowReader;
+
+impl SessionContext {
+    pub fn set_date(&mut self, now: SystemTime) {
+        self.date = httpdate::fmt_http_date(now.max(SystemTime::UNIX_EPOCH));
+    }
+}
+
+impl Session {
+    /// Parses a prefix of `input` and returns its length. The caller passes the rest again.
+    pub fn receive(&mut self, input: &[u8], context: &mut SessionContext) -> usize {
+        if matches!(self, Self::Undetected) {
+            if input.starts_with(http2::PREFACE) {
+                *self = Self::Http2(http2::Session::default());
+            } else if !http2::PREFACE.starts_with(input) {
+                *self = Self::Http1(http1::Session::default());
+            }
+        }
+        match self {
+            Self::Undetected => 0,
+            Self::Http1(session) => session.receive(input, context),
+            Self::Http2(session) => session.receive(input, context),
+            Self::Closed => input.len(),
+        }
+    }
+
+    /// Appends output to `batch` until it holds at least `target_length` bytes or nothing is ready.
+    pub fn write_output(
+        &mut self,
+        batch: &mut Batch,
+        target_length: usize,
+        context: &mut SessionContext,
+    ) {
+        let is_finished = match self {
+            Self::Undetected | Self::Closed => false,
+            Self::Http1(session) => {
+                session.write_output(batch, target_length, context);
+                session.is_finished()
+            }
+            Self::Http2(session) => {
+                session.write_output(batch, target_length, context);
+                session.is_finished()
+            }
+        };
+        if is_finished {
+            *self = Self::Closed;
+        }
+    }
+
+    pub fn get_exchange(&self, stream: u32) -> Option<&Exchange> {
+        match self {
+            Self::Undetected | Self::Closed => None,
+            Self::Http1(session) => session.get_exchange(stream),
+            Self::Http2(session) => session.get_exchange(stream),
+        }
+    }
+
+    pub fn get_exchange_mut(&mut self, stream: u32) -> Option<&mut Exchange> {
+        match self {
+            Self::Undetected | Self::Closed => None,
+            Self::Http1(session) => session.get_exchange_mut(stream),
+            Self::Http2(session) => session.get_exchange_mut(stream),
+        }
+    }
+
+    /// Whether no request is in progress.
+    pub fn is_idle(&self) -> bool {
+        match self {
+            Self::Undetected | Self::Closed => true,
+            Self::Http1(session) => session.is_idle(),
+            Self::Http2(session) => session.is_idle(),
+        }
+    }
+
+    /// Ends the session once its current requests are answered.
+    pub fn start_drain(&mut self) {
+        match self {
+            Self::Undetected | Self::Closed => *self = Self::Closed,
+            Self::Http1(session) => session.start_drain(),
+            Self::Http2(session) => session.start_drain(),
+        }
+    }
+
+    /// Advances the session's timeouts and rate limits by `elapsed`.
+    pub fn advance_time(
+        &mut self,
+        elapsed: Duration,
+        limits: &Limits,
+        context: &mut SessionContext,
+    ) -> Result<(), SlowReader> {
+        match self {
+            Self::Undetected | Self::Closed => Ok(()),
+            Self::Http1(session) => session.advance_time(elapsed, limits),
+            Self::Http2(session) => session.advance_time(elapsed, limits, context),
+        }
+    }
+
+    /// Whether the session has output that no request or response caused.
+    pub fn has_control_output(&self) -> bool {
+        matches!(self, Self::Http2(session) if session.has_control_output())
+    }
+
+    /// Ends the session at once, and reports its open requests as cancelled.
+    pub fn abort(&mut self, context: &mut SessionContext) {
+        match std::mem::replace(self, Self::Closed) {
+            Self::Undetected | Self::Closed => {}
+            Self::Http1(session) => context.cancelled_streams.extend(session.get_open_stream()),
+            Self::Http2(mut session) => session.cancel_streams(context),
+        }
+    }
+}

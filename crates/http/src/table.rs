@@ -1,0 +1,180 @@
+//! A thread's connections, and the [`Responder`] through which its handler reaches them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use slab::Slab;
+
+use crate::connection::Connection;
+use crate::exchange::Exchange;
+use crate::schedule::{Class, Schedule};
+use crate::server::WorkerStatus;
+use crate::{Chunk, ConnectionInfo, Load, RequestId, Responder, ResponseHead, SendState};
+
+/// A joining player needs several round trips before it can play, so the responses to a
+/// connection's first requests do not wait for the fan-out scan.
+const JOIN_REQUEST_COUNT: usize = 8;
+
+pub struct ConnectionTable {
+    pub slots: Slab<Slot>,
+    pub schedule: Schedule,
+    pub timer_deadline: Option<Instant>,
+    pub load: Load,
+    pub status: Arc<WorkerStatus>,
+    /// The time at which the current step of the event loop began.
+    pub step_time: Instant,
+    generation: u64,
+}
+
+pub struct Slot {
+    /// The slot index in the low [`INDEX_BITS`] bits, and a generation above them.
+    pub id: u64,
+    pub connection: Connection,
+    pub info: ConnectionInfo,
+    pub request_count: usize,
+    /// When the connection was scheduled, if it is waiting to be served.
+    pub ready_time: Option<Instant>,
+}
+
+const INDEX_BITS: u32 = 24;
+/// The number of slot indexes that a connection identifier can hold.
+pub const MAX_SLOT_COUNT: usize = 1 << INDEX_BITS;
+
+impl ConnectionTable {
+    pub fn new(status: Arc<WorkerStatus>) -> Self {
+        Self {
+            slots: Slab::new(),
+            schedule: Schedule::default(),
+            timer_deadline: None,
+            load: Load::default(),
+            status,
+            step_time: Instant::now(),
+            generation: 0,
+        }
+    }
+
+    /// Returns the index of the new slot.
+    pub fn insert(&mut self, connection: Connection, info: ConnectionInfo) -> usize {
+        self.generation += 1;
+        let id = self.generation << INDEX_BITS | self.slots.vacant_key() as u64;
+        self.slots.insert(Slot {
+            id,
+            connection,
+            info,
+            request_count: 0,
+            ready_time: None,
+        })
+    }
+
+    /// Returns the exchange of `id` if the handler may still act on it, and schedules a write.
+    fn modify_exchange(&mut self, id: RequestId) -> Option<&mut Exchange> {
+        let index = to_slot_index(id);
+        let slot = self
+            .slots
+            .get_mut(index)
+            .filter(|slot| slot.id == id.connection)?;
+        let exchange = slot
+            .connection
+            .session
+            .get_exchange_mut(id.stream)
+            .filter(|exchange| exchange.is_open())?;
+        if slot.ready_time.is_none() {
+            slot.ready_time = Some(self.step_time);
+            let is_joining = slot.request_count <= JOIN_REQUEST_COUNT;
+            self.schedule.push(
+                if is_joining {
+                    Class::Interactive
+                } else {
+                    Class::FanOut
+                },
+                index,
+            );
+        }
+        Some(exchange)
+    }
+}
+
+impl Responder for ConnectionTable {
+    fn respond(&mut self, id: RequestId, head: &ResponseHead, body: &[Chunk]) -> bool {
+        let Some(exchange) = self.modify_exchange(id) else {
+            return false;
+        };
+        let is_started = exchange.start(head);
+        if is_started {
+            for chunk in body {
+                exchange.push_chunk(chunk);
+            }
+            exchange.finish();
+        }
+        is_started
+    }
+
+    fn start_response(&mut self, id: RequestId, head: &ResponseHead) -> bool {
+        self.modify_exchange(id)
+            .is_some_and(|exchange| exchange.start(head))
+    }
+
+    fn send_chunk(&mut self, id: RequestId, chunk: &Chunk) -> SendState {
+        self.modify_exchange(id)
+            .map_or(SendState::Closed, |exchange| exchange.push_chunk(chunk))
+    }
+
+    fn finish_response(&mut self, id: RequestId) {
+        if let Some(exchange) = self.modify_exchange(id) {
+            exchange.finish();
+        }
+    }
+
+    fn reset_response(&mut self, id: RequestId) {
+        if let Some(exchange) = self.modify_exchange(id) {
+            exchange.reset();
+        }
+    }
+
+    fn is_open(&self, id: RequestId) -> bool {
+        let slot = self
+            .slots
+            .get(to_slot_index(id))
+            .filter(|slot| slot.id == id.connection);
+        slot.and_then(|slot| slot.connection.session.get_exchange(id.stream))
+            .is_some_and(Exchange::is_open)
+    }
+
+    fn drain_connection(&mut self, id: RequestId) {
+        if self.modify_exchange(id).is_some() {
+            self.slots[to_slot_index(id)]
+                .connection
+                .session
+                .start_drain();
+        }
+    }
+
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn set_timer(&mut self, deadline: Instant) {
+        self.timer_deadline = Some(
+            self.timer_deadline
+                .map_or(deadline, |pending| pending.min(deadline)),
+        );
+    }
+
+    fn get_load(&self) -> Load {
+        Load {
+            connection_count: self.slots.len(),
+            ..self.load
+        }
+    }
+
+    fn set_accepting(&mut self, is_accepting: bool) {
+        self.status
+            .is_refusing
+            .store(!is_accepting, Ordering::Relaxed);
+    }
+}
+
+fn to_slot_index(id: RequestId) -> usize {
+    id.connection as usize % MAX_SLOT_COUNT
+}

@@ -1,0 +1,100 @@
+//! TLS: rustls performs the handshake and the key schedule, and its provider the cryptography.
+//! Only the framing of records after the handshake is ours, so that no plaintext is copied.
+
+mod handshake;
+mod record;
+mod ticket;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub use handshake::Handshake;
+pub use record::{PeerState, RecordLayer};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
+use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
+use rustls::{ServerConfig, SupportedCipherSuite};
+
+/// The TLS listener.
+#[derive(Clone)]
+pub struct TlsConfig {
+    /// The address to bind. Port 0 selects a free port.
+    pub address: SocketAddr,
+    /// Consulted at each handshake, so a resolver that replaces its key reloads the certificate.
+    pub certificate_resolver: Arc<dyn ResolvesServerCert>,
+    /// Servers with the same secret resume each other's sessions. It needs at least 128 bits of
+    /// entropy. Without one, sessions resume on this server only.
+    pub ticket_secret: Option<Vec<u8>>,
+}
+
+/// Two configurations that differ only in the order of their cipher suites.
+#[derive(Clone)]
+pub struct HandshakeConfigs {
+    /// AES-128-GCM first, which is the cheapest for the server.
+    pub prefer_aes: Arc<ServerConfig>,
+    /// For clients that list ChaCha20 first, which shows that they have no AES hardware.
+    pub prefer_chacha: Arc<ServerConfig>,
+}
+
+/// The peer broke the TLS protocol, or a record failed authentication.
+#[derive(Debug, PartialEq, Eq)]
+pub struct TlsError;
+
+static AES_128_SUITES: [SupportedCipherSuite; 3] = [
+    cipher_suite::TLS13_AES_128_GCM_SHA256,
+    cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+    cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+];
+static AES_256_SUITES: [SupportedCipherSuite; 3] = [
+    cipher_suite::TLS13_AES_256_GCM_SHA384,
+    cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+    cipher_suite::TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
+];
+static CHACHA_SUITES: [SupportedCipherSuite; 3] = [
+    cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    cipher_suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+    cipher_suite::TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+];
+
+impl HandshakeConfigs {
+    pub fn new(tls: &TlsConfig) -> Result<Self, rustls::Error> {
+        let ticketer = match &tls.ticket_secret {
+            Some(secret) => Arc::new(ticket::SharedTicketer::new(secret)),
+            None => rustls::crypto::aws_lc_rs::Ticketer::new()?,
+        };
+        let build_config = |suites: [[SupportedCipherSuite; 3]; 3]| {
+            let provider = CryptoProvider {
+                cipher_suites: suites.concat(),
+                ..default_provider()
+            };
+            let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_cert_resolver(tls.certificate_resolver.clone());
+            config.alpn_protocols =
+                vec![b"h2".to_vec(), b"http/1.1".to_vec(), b"http/1.0".to_vec()];
+            config.ignore_client_order = true;
+            config.enable_secret_extraction = true;
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.ticketer = ticketer.clone();
+            Ok::<_, rustls::Error>(Arc::new(config))
+        };
+        Ok(Self {
+            prefer_aes: build_config([AES_128_SUITES, AES_256_SUITES, CHACHA_SUITES])?,
+            prefer_chacha: build_config([CHACHA_SUITES, AES_128_SUITES, AES_256_SUITES])?,
+        })
+    }
+}
+
+impl From<rustls::Error> for TlsError {
+    fn from(error: rustls::Error) -> Self {
+        tracing::debug!(%error, "TLS connection failed");
+        Self
+    }
+}
+
+impl From<aws_lc_rs::error::Unspecified> for TlsError {
+    fn from(_: aws_lc_rs::error::Unspecified) -> Self {
+        Self
+    }
+}
