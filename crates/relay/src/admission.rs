@@ -156,8 +156,8 @@ impl<T> Admission<T> {
         }
     }
 
-    /// Returns the next decision. Call it until it returns `None` after each other call, and at
-    /// [`Self::get_next_deadline`].
+    /// Returns the next decision. Call it until it returns `None` after each other call, and
+    /// periodically while requests wait.
     pub fn poll_decision(&mut self, now: Instant) -> Option<(T, Decision)> {
         while let Some((&permit, _)) = self
             .in_service
@@ -187,38 +187,36 @@ impl<T> Admission<T> {
         Some((request, Decision::Admit(PermitId(self.permit_count))))
     }
 
-    /// The next instant at which a decision can become due without another call.
-    pub fn get_next_deadline(&self) -> Option<Instant> {
-        let queue_deadline = self.queues.iter().filter_map(Queue::get_deadline).min()?;
-        let permit_deadline = self
-            .in_service
-            .values()
-            .next()
-            .map(|entry| entry.0 + PERMIT_LIFETIME);
-        Some(permit_deadline.map_or(queue_deadline, |deadline| deadline.min(queue_deadline)))
-    }
-
     fn apply_measurement(&mut self, now: Instant) {
         let has_queue = self.queued_bytes() > 0;
         let measurement =
             std::mem::replace(&mut self.measurement, Measurement::new(has_queue, now));
         let mean_delay = measurement.total_delay / measurement.sample_count;
-        let ratio = TARGET_DELAY.div_duration_f64(mean_delay);
         // The square root damps the loop, since the samples lag the window by one service delay.
-        let factor = ratio.sqrt().min(if has_queue { 4.0 } else { 1.0 });
-        let window_bytes = if has_queue || factor < 1.0 {
-            self.window_bytes * factor
+        let factor = TARGET_DELAY
+            .div_duration_f64(mean_delay)
+            .sqrt()
+            .min(MAX_GROWTH_FACTOR);
+        // Without a queue, a low delay says nothing about a larger window.
+        let max_bytes = if has_queue {
+            MAX_WINDOW_BYTES
         } else {
-            self.window_bytes
-                .max(INITIAL_WINDOW_BYTES.min(2.0 * self.window_bytes))
+            self.window_bytes.max(INITIAL_WINDOW_BYTES)
         };
-        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        self.window_bytes = (self.window_bytes * factor).clamp(MIN_WINDOW_BYTES, max_bytes);
         if has_queue {
-            // While the window grows, it limits the rate, and the capacity is still unknown.
-            let is_saturated = measurement.began_with_queue && ratio < 2.0;
             let rate =
                 measurement.completed_bytes as f64 / (now - measurement.started_at).as_secs_f64();
-            self.drain_rate = Some((if is_saturated { rate } else { f64::INFINITY }, now));
+            // While the window grows, it limits the measured rate, and the capacity is higher.
+            let capacity = rate * factor.max(1.0).powi(2);
+            self.drain_rate = Some((
+                if measurement.began_with_queue {
+                    capacity
+                } else {
+                    f64::INFINITY
+                },
+                now,
+            ));
         }
     }
 }

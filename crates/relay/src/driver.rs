@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -66,6 +66,8 @@ pub(crate) struct Channels {
     pub(crate) state: watch::Sender<RelayState>,
     pub(crate) load_table: watch::Sender<Option<LoadTable>>,
     pub(crate) upstreams: Mutex<Vec<UpstreamStatus>>,
+    /// The newest refusal by an upstream, such as a version mismatch, and its time.
+    pub(crate) refusal: Mutex<Option<(String, Instant)>>,
 }
 
 pub(crate) struct Driver {
@@ -99,6 +101,7 @@ impl Driver {
             state: watch::Sender::default(),
             load_table: watch::Sender::default(),
             upstreams: Mutex::default(),
+            refusal: Mutex::default(),
         });
         channels.send_input(Input::UpstreamsChanged(options.upstreams));
         let driver = Self {

@@ -149,8 +149,7 @@ impl Relay {
 
     /// Drops every complete part from memory. The live tail is then fetched again.
     pub fn evict_cache(&self) {
-        self.shared.cache.lock().evict_all();
-        self.channels.send_input(Input::CacheEvicted);
+        self.channels.send_input(self.shared.evict_all());
     }
 }
 

@@ -22,6 +22,8 @@ use crate::{
 
 /// The pause after a refused or lost connection.
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// The pause after an upstream has refused the protocol version or the role of this node.
+pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// While a dial has no outcome, a further one starts at this interval.
 const DIAL_OVERLAP_INTERVAL: Duration = Duration::from_millis(600);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -128,7 +130,13 @@ impl LinkTask {
                     self.media.send_replace(None);
                     self.channels.send_input(Input::Disconnected(self.id));
                     tokio::spawn(sleep(LINGER_DURATION).map(|()| drop(connections)));
-                    sleep(REDIAL_DELAY).await;
+                    let mut delay = REDIAL_DELAY;
+                    if matches!(error, WireError::Status { .. }) {
+                        let warning = format!("{} refuses this node with {error}.", self.name);
+                        *self.channels.refusal.lock() = Some((warning, Instant::now().into()));
+                        delay = REFUSAL_DELAY;
+                    }
+                    sleep(delay).await;
                     self.dial_until_connected().await
                 }
             };

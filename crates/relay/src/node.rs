@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use crate::{
     Relay, RelayOptions, Transport,
     engine::{Input, RelayRole, UpstreamSpec},
+    link::REFUSAL_DELAY,
 };
 
 impl RelayOptions {
@@ -123,10 +124,16 @@ fn fill_status(relay: &Relay, status: &mut NodeStatus) {
             .map(|stream| stream.name.to_string())
             .collect();
     });
-    let confirmation = relay.watch_state().borrow().freshness.confirmation;
+    let confirmation = relay.get_state().freshness.confirmation;
     status.lag_ms =
         confirmation.map(|confirmation| confirmation.sent_at.elapsed().as_millis() as u64);
     status.upstreams = relay.channels.upstreams.lock().clone();
+    let refusal = relay.channels.refusal.lock().clone();
+    status.warnings.extend(
+        refusal
+            .filter(|(_, instant)| instant.elapsed() < 2 * REFUSAL_DELAY)
+            .map(|(warning, _)| warning),
+    );
     status.cache = Some(CacheStatus {
         hits: relay.metrics.hit_lookups.get(),
         collapsed: relay.metrics.collapsed_lookups.get(),

@@ -78,6 +78,13 @@ impl Shared {
         &self.backlog
     }
 
+    /// Drops every complete part, and returns the input that tells the engine so.
+    #[must_use]
+    pub fn evict_all(&self) -> Input {
+        self.cache.lock().evict_all();
+        Input::CacheEvicted
+    }
+
     /// Returns the fill of `key`, and the input that the engine needs if this request changes it.
     pub fn open_fill(
         &self,

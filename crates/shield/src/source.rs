@@ -8,15 +8,15 @@ use std::{
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use livetier_node::NodeContext;
 use livetier_relay::{
-    Fill, FillError, Freshness, PathState, Relay, RelayState, Requester, read_clock,
+    Confirmation, Fill, FillError, Freshness, PathState, Relay, RelayState, Requester, read_clock,
 };
-use livetier_timeline::{PartKey, PartLookup, Timeline};
+use livetier_timeline::{Part, PartKey, Timeline};
 use livetier_wire::{
     Backlog, Caller, CallerRole, ClusterId, Commit, DeliveryCallback, FetchError, FetchRequest,
     PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
 };
 use prometheus_client::metrics::counter::Counter;
-use tokio::time::{sleep_until, timeout, timeout_at};
+use tokio::time::{timeout, timeout_at};
 
 use crate::{DiskCache, gate::Gate};
 
@@ -64,7 +64,7 @@ impl Shield {
             (
                 &self.unavailable_requests,
                 "unavailable_requests",
-                "Fetches refused because no upstream supplied the part",
+                "Fetches answered with 503, shed ones included",
             ),
             (&self.sent_bytes, "sent_bytes", "Part bytes sent"),
         ] {
@@ -92,17 +92,12 @@ impl Shield {
     async fn admit_request(
         &self,
         request: FetchRequest,
+        part: Option<Part>,
     ) -> Result<Option<DeliveryCallback>, FetchError> {
         if request.priority == Priority::Live {
             return Ok(None);
         }
-        let part =
-            self.relay
-                .read_timeline(|_, timeline| match timeline.find_part(request.key)? {
-                    PartLookup::Found { part, .. } => Some(*part),
-                    _ => None,
-                });
-        let part = part.flatten();
+
         let length = part.map_or(ASSUMED_PART_BYTES, |part| part.length);
         let Some(permit) = self.gate.acquire_permit(request.priority, length).await else {
             self.shed_requests.inc();
@@ -120,12 +115,36 @@ impl Shield {
         })))
     }
 
+    /// Holds a request while probes confirm that its part is not committed. Returns the record, if
+    /// it is loaded, and the deadline for the first byte. A held request causes no upstream fetch.
+    async fn wait_for_commit(
+        &self,
+        caller: &Caller,
+        key: PartKey,
+    ) -> Result<(Option<Part>, Instant), FetchError> {
+        let mut deadline = read_clock() + START_TIMEOUT;
+        if let Some(record) = wait_for_record(self, key).now_or_never() {
+            return Ok((record.ok(), deadline));
+        }
+        loop {
+            if let Ok(record) = timeout_at(deadline.into(), wait_for_record(self, key)).await {
+                return Ok((record.ok(), read_clock() + HELD_START_TIMEOUT));
+            }
+            match select_freshness(&self.relay.get_state(), caller).confirmation {
+                Some(Confirmation { sent_at, .. }) if sent_at + START_TIMEOUT > deadline => {
+                    deadline = sent_at + START_TIMEOUT
+                }
+                _ => return Err(FetchError::UNAVAILABLE),
+            }
+        }
+    }
+
     /// Returns the fill once it has its first bytes.
     async fn start_fill(
         &self,
         caller: &Caller,
         request: FetchRequest,
-        arrived_at: Instant,
+        deadline: Instant,
     ) -> Result<Arc<Fill>, FillError> {
         let requester = match caller.role {
             CallerRole::Edge => Requester::Downstream,
@@ -142,32 +161,35 @@ impl Shield {
         let fill = self
             .relay
             .get_part_for(request.key, request.priority, requester);
-        let mut reader = fill.create_reader();
-        tokio::select! {
-            biased;
-            chunk = reader.read_chunk() => chunk.and(Ok(fill)),
-            () = self.wait_for_start_timeout(caller, request.key, arrived_at) => Err(FillError::Unavailable),
-        }
+        let first_chunk = timeout_at(deadline.into(), fill.create_reader().read_chunk()).await;
+        first_chunk
+            .unwrap_or(Err(FillError::Unavailable))
+            .and(Ok(fill))
     }
 
-    /// A request is held only while probes confirm that its part is not committed yet.
-    async fn wait_for_start_timeout(&self, caller: &Caller, key: PartKey, arrived_at: Instant) {
-        let mut deadline = arrived_at + START_TIMEOUT;
-        if wait_for_record(self, key).now_or_never().is_some() {
-            return sleep_until(deadline.into()).await;
-        }
-        while timeout_at(deadline.into(), wait_for_record(self, key))
+    async fn open_body(
+        &self,
+        caller: &Caller,
+        request: FetchRequest,
+    ) -> Result<PartBody, FetchError> {
+        let (part, deadline) = self.wait_for_commit(caller, request.key).await?;
+        let on_delivery = self.admit_request(request, part).await?;
+        let fill = self
+            .start_fill(caller, request, deadline)
             .await
-            .is_err()
-        {
-            match select_freshness(&self.relay.get_state(), caller).confirmation {
-                Some(confirmation) if confirmation.sent_at + START_TIMEOUT > deadline => {
-                    deadline = confirmation.sent_at + START_TIMEOUT
-                }
-                _ => return,
-            }
-        }
-        sleep_until((read_clock() + HELD_START_TIMEOUT).into()).await;
+            .map_err(convert_error)?;
+        let sent_bytes = self.sent_bytes.clone();
+        let chunks = fill
+            .create_reader()
+            .map_err(convert_error)
+            .inspect_ok(move |chunk| {
+                sent_bytes.inc_by(chunk.len() as u64);
+            });
+        Ok(PartBody {
+            header: fill.get_header().ok_or(FetchError::UNAVAILABLE)?,
+            chunks: chunks.boxed(),
+            on_delivery,
+        })
     }
 }
 
@@ -207,28 +229,10 @@ impl Source for Shield {
         caller: &Caller,
         request: FetchRequest,
     ) -> Result<PartBody, FetchError> {
-        let arrived_at = read_clock();
         self.requests.inc();
-        let on_delivery = self.admit_request(request).await?;
-        let fill = self
-            .start_fill(caller, request, arrived_at)
-            .await
-            .map_err(|error| {
-                self.unavailable_requests
-                    .inc_by((error != FillError::Gone).into());
-                convert_error(error)
-            })?;
-        let sent_bytes = self.sent_bytes.clone();
-        let chunks = fill
-            .create_reader()
-            .map_err(convert_error)
-            .inspect_ok(move |chunk| {
-                sent_bytes.inc_by(chunk.len() as u64);
-            });
-        Ok(PartBody {
-            header: fill.get_header().ok_or(FetchError::UNAVAILABLE)?,
-            chunks: chunks.boxed(),
-            on_delivery,
+        self.open_body(caller, request).await.inspect_err(|error| {
+            self.unavailable_requests
+                .inc_by((*error != FetchError::Gone).into());
         })
     }
 }

@@ -17,8 +17,8 @@ pub use crate::framing::MessageReader;
 use crate::{
     CHECKSUM_HEADER, Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest,
     PROTOCOL_VERSION, PartHeader, Probe, ProbeAnswer, VERSION_HEADER, WireError,
+    callers::MAX_REQUESTS,
     framing::{MAX_RESPONSE_BYTES, encode_message, read_chunks},
-    server::MAX_STREAMS,
 };
 
 /// 200 Mbit/s for one part at a round trip of 160 ms.
@@ -51,8 +51,8 @@ impl Connection {
         let (sender, connection) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .initial_max_send_streams(MAX_STREAMS)
-            .max_concurrent_reset_streams(MAX_STREAMS)
+            .initial_max_send_streams(MAX_REQUESTS)
+            .max_concurrent_reset_streams(MAX_REQUESTS)
             .max_local_error_reset_streams(None)
             .enable_push(false)
             .handshake(transport)

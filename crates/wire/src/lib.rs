@@ -5,6 +5,7 @@
 
 mod backlog;
 mod batcher;
+mod callers;
 pub mod client;
 mod fetch;
 mod framing;

@@ -1,6 +1,6 @@
 //! The listener of an origin or a shield.
 
-use std::{sync::Arc, time::Duration};
+use std::{io::ErrorKind, sync::Arc, time::Duration};
 
 use h2::{Ping, PingPong};
 use livetier_node::{Role, tls::NodeTls};
@@ -13,17 +13,19 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Batcher, Caller, CallerRole, Source, Tier, WireError, load::LoadRegistry, session::Session,
+    Batcher, Caller, CallerRole, Source, Tier, WireError,
+    callers::{CallerRegistry, MAX_REQUESTS},
+    load::LoadRegistry,
+    session::Session,
 };
 
-/// Enough for two held fetches on each of 64 tracks of 1,024 streams.
-pub(crate) const MAX_STREAMS: usize = 200_000;
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// Keeps the queue of a slow link in this process, where admission control measures it.
 #[cfg(target_os = "linux")]
 const UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves one [`Source`] to the next tier.
@@ -31,6 +33,8 @@ pub struct Server<S> {
     pub(crate) source: Arc<S>,
     pub(crate) loads: Mutex<LoadRegistry>,
     pub(crate) shutdown: CancellationToken,
+    callers: Mutex<CallerRegistry>,
+    next_warning_at: Mutex<Instant>,
 }
 
 impl<S: Source> Server<S> {
@@ -41,6 +45,8 @@ impl<S: Source> Server<S> {
             source,
             loads: Mutex::default(),
             shutdown,
+            callers: Mutex::default(),
+            next_warning_at: Mutex::new(Instant::now()),
         })
     }
 
@@ -75,18 +81,25 @@ impl<S: Source> Server<S> {
         caller: Caller,
     ) -> Result<(), WireError> {
         let mut connection = h2::server::Builder::new()
-            .max_concurrent_streams(MAX_STREAMS as u32)
+            .max_concurrent_streams(MAX_REQUESTS as u32)
             // After a pause, the socket holds many requests that were cancelled meanwhile.
-            .max_pending_accept_reset_streams(MAX_STREAMS)
+            .max_pending_accept_reset_streams(MAX_REQUESTS)
             .max_header_list_size(4 << 10)
             .max_send_buffer_size(SEND_BUFFER_BYTES)
             .handshake(transport)
             .await?;
         let pings = start_ping_batcher(connection.ping_pong().ok_or(WireError::Closed)?);
+        let closed = CancellationToken::new();
+        let _close_guard = closed.drop_guard_ref();
+        let request_permits = self
+            .callers
+            .lock()
+            .register_connection(&caller.name, closed.clone());
         let session = Arc::new(Session {
             server: self,
             caller,
             pings,
+            request_permits,
         });
         let requests = async {
             while let Some((request, responder)) = connection.accept().await.transpose()? {
@@ -97,6 +110,7 @@ impl<S: Source> Server<S> {
         };
         tokio::select! {
             result = requests => result,
+            () = closed.cancelled() => Err(WireError::Closed),
             () = wait_for_ping_failure(&session.pings) => Err(WireError::Closed),
         }
     }
@@ -112,20 +126,38 @@ impl<S: Source> Server<S> {
             Tier::Origin => &[Role::Shield],
             Tier::Shield => &[Role::Shield, Role::Edge],
         };
-        let (transport, identity) = tls.accept_peer(socket, allowed_roles).await?;
+        let (transport, identity) =
+            tls.accept_peer(socket, allowed_roles)
+                .await
+                .inspect_err(|error| {
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::PermissionDenied | ErrorKind::InvalidData
+                    ) {
+                        self.log_refusal(&error.to_string())
+                    }
+                })?;
         let role = if identity.role == Role::Shield {
             CallerRole::Shield
         } else {
             CallerRole::Edge
         };
-        self.serve_connection(
-            transport,
-            Caller {
-                name: identity.name.into(),
-                role,
-            },
-        )
-        .await
+        let caller = Caller {
+            name: identity.name.as_str().into(),
+            role,
+        };
+        tokio::select! {
+            result = self.serve_connection(transport, caller) => result,
+            () = tls.wait_until_removed(&identity) => Ok(()),
+        }
+    }
+
+    pub(crate) fn log_refusal(&self, cause: &str) {
+        let mut next_warning_at = self.next_warning_at.lock();
+        if Instant::now() >= *next_warning_at {
+            *next_warning_at = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!(cause, "refused a caller on the internal listener");
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{Request, Response, StatusCode, header};
 use livetier_timeline::Segment;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     Batcher, CHECKSUM_HEADER, Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest,
@@ -25,6 +25,7 @@ type Responder = SendResponse<Bytes>;
 pub(crate) struct Session<S> {
     pub(crate) server: Arc<Server<S>>,
     pub(crate) caller: Caller,
+    pub(crate) request_permits: Arc<Semaphore>,
     /// One run is one HTTP/2 ping, which follows all data written before it. Its result is the
     /// lowest round-trip time so far, or `None` after a failure.
     pub(crate) pings: Batcher<Option<Duration>>,
@@ -37,11 +38,17 @@ impl<S: Source> Session<S> {
         mut responder: Responder,
     ) -> Result<(), WireError> {
         let (head, body) = request.into_parts();
-        let version = head.headers.get(VERSION_HEADER);
-        if version.is_none_or(|version| version != PROTOCOL_VERSION) {
+        let version = head
+            .headers
+            .get(VERSION_HEADER)
+            .and_then(|version| version.to_str().ok())
+            .unwrap_or_default();
+        if version != PROTOCOL_VERSION {
             let message = format!(
                 "expected protocol version {PROTOCOL_VERSION}, but the request has {version:?}"
             );
+            self.server
+                .log_refusal(&format!("{}: {message}", self.caller.name));
             return send_refusal(&mut responder, StatusCode::UPGRADE_REQUIRED, message);
         }
         if S::TIER == Tier::Origin && self.caller.role != CallerRole::Shield {
@@ -51,6 +58,9 @@ impl<S: Source> Session<S> {
             );
             return send_refusal(&mut responder, StatusCode::FORBIDDEN, message);
         }
+        let Ok(_permit) = self.request_permits.try_acquire() else {
+            return send_fetch_error(&mut responder, FetchError::UNAVAILABLE);
+        };
         let shutdown = &self.server.shutdown;
         match head.uri.path() {
             "/v1/feed" => shutdown

@@ -159,12 +159,17 @@ impl Job {
         environment: &Environment,
     ) -> Option<UpstreamId> {
         let now = environment.now;
-        let origin_delay = self
-            .get_origin_delay(upstreams)
-            .filter(|_| environment.is_shield());
-        let may_use_parents = origin_delay
-            .is_none_or(|delay| self.due_at.is_some_and(|due_at| now >= due_at + delay));
-        let prefers_peers = self.has_used_origin || origin_delay.is_some();
+        let origin_attempt = self.find_origin_attempt(upstreams, environment);
+        let may_use_parents = origin_attempt.is_none_or(|(attempt, origin)| {
+            let delay = if origin.health > Health::Unknown {
+                FAILING_ORIGIN_DELAY
+            } else {
+                SLOW_ORIGIN_DELAY
+            };
+            self.due_at
+                .is_some_and(|due_at| now >= due_at.max(attempt.started_at) + delay)
+        });
+        let prefers_peers = self.has_used_origin || origin_attempt.is_some();
         let candidates = upstreams.iter_ranked().filter(|(id, upstream)| {
             let is_allowed = match upstream.spec.is_peer {
                 true => self.may_use_peers,
@@ -192,30 +197,39 @@ impl Job {
     ///
     /// An edge's first hedge replaces the slow fetch and resumes from its offset, so a mistaken
     /// hedge transfers nothing twice. Later hedges run beside it.
-    pub(super) fn choose_replaced_attempt(&self, environment: &Environment) -> Option<usize> {
+    /// A shield never gives up a fetch from an origin, which it may not repeat.
+    pub(super) fn choose_replaced_attempt(
+        &self,
+        upstreams: &Upstreams,
+        environment: &Environment,
+    ) -> Option<usize> {
         let limit = if self.hedge_count == 0 && !environment.is_shield() {
             1
         } else {
             MAX_ATTEMPTS
         };
-        // A shield keeps its first attempt, which is normally the one origin fetch that it may make.
-        (self.attempts.len() >= limit).then_some(environment.is_shield().into())
+        let is_replaceable = |attempt: &Attempt| {
+            !environment.is_shield()
+                || upstreams
+                    .get(attempt.upstream)
+                    .is_none_or(|upstream| upstream.spec.is_peer)
+        };
+        self.attempts
+            .iter()
+            .position(is_replaceable)
+            .filter(|_| self.attempts.len() >= limit)
     }
 
-    /// While a fetch from a parent is open, the age at which a shield may start another one.
-    fn get_origin_delay(&self, upstreams: &Upstreams) -> Option<Duration> {
-        let used_upstreams = self
+    /// Returns a shield's newest open fetch from an origin.
+    pub(super) fn find_origin_attempt<'a>(
+        &self,
+        upstreams: &'a Upstreams,
+        environment: &Environment,
+    ) -> Option<(&Attempt, &'a Upstream)> {
+        let mut attempts = self
             .attempts
             .iter()
-            .filter_map(|attempt| upstreams.get(attempt.upstream));
-        let health = used_upstreams
-            .filter(|upstream| !upstream.spec.is_peer)
-            .map(|upstream| upstream.health)
-            .min()?;
-        Some(if health > Health::Unknown {
-            FAILING_ORIGIN_DELAY
-        } else {
-            SLOW_ORIGIN_DELAY
-        })
+            .filter_map(|attempt| Some((attempt, upstreams.get(attempt.upstream)?)));
+        attempts.rfind(|(_, upstream)| environment.is_shield() && !upstream.spec.is_peer)
     }
 }

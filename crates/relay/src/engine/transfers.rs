@@ -172,8 +172,10 @@ impl Transfers {
     ) {
         self.retry_debt = self.retry_debt.saturating_sub(RETRY_COST);
         let jobs = self.take_jobs(.., |job| {
+            let may_be_committed =
+                job.due_at.is_some() || environment.now < job.last_progress_at + FILL_IDLE_TIMEOUT;
             let is_started =
-                job.received_bytes > 0 || (environment.is_shield() && job.due_at.is_some());
+                job.received_bytes > 0 || (environment.is_shield() && may_be_committed);
             !is_started
                 && !is_prefetched(job.fill.key())
                 && environment
@@ -294,8 +296,9 @@ impl Transfers {
             let target = job
                 .choose_upstream(upstreams, environment)
                 .filter(|id| !upstreams.is_impaired(*id));
-            if let Some(target) = target.filter(|_| job.due_at.is_none() || job.attempts.is_empty())
-            {
+            let is_movable =
+                job.due_at.is_none() && job.find_origin_attempt(upstreams, environment).is_none();
+            if let Some(target) = target.filter(|_| is_movable || job.attempts.is_empty()) {
                 close_attempts(&mut job, environment);
                 self.start_attempt(&mut job, target, upstreams, environment);
             }
@@ -434,7 +437,7 @@ impl Transfers {
         }
         job.slow_upstreams
             .extend(job.attempts.last().map(|attempt| attempt.upstream));
-        if let Some(index) = job.choose_replaced_attempt(environment) {
+        if let Some(index) = job.choose_replaced_attempt(upstreams, environment) {
             close_attempt(job, index, environment);
         }
         job.hedge_count += 1;
@@ -561,7 +564,9 @@ impl Transfers {
             None if job.is_reading_disk => Some(BULK_HEDGE_DELAY),
             None => Some(RETRY_DELAY),
             Some(_) if job.due_at.is_none() => None,
-            Some(_) if has_alternative && job.is_impaired(upstreams) => Some(IMPAIRED_IDLE_TIMEOUT),
+            Some(attempt) if has_alternative && job.is_impaired(upstreams) => {
+                Some(IMPAIRED_IDLE_TIMEOUT + get_request_delay(&job, attempt, upstreams))
+            }
             Some(attempt) => Some(self.get_hedge_delay(&job, attempt, upstreams)),
         };
         let key = job.fill.key();

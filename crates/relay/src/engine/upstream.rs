@@ -8,6 +8,7 @@ use std::{
 use livetier_node::status::UpstreamStatus;
 
 use super::{UpstreamSpec, estimator::Estimator};
+use crate::PathState;
 
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time by which an answer must be overdue before the upstream counts as silent.
@@ -16,6 +17,8 @@ const MIN_SILENCE_MARGIN: Duration = Duration::from_millis(120);
 const RECONNECT_AFTER: Duration = Duration::from_millis(1500);
 /// The answers that arrive together after a stall count as one round-trip sample.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// "No leader" counts as healthy for this long, so that an election changes no upstream.
+const ELECTION_GRACE: Duration = Duration::from_millis(320);
 const MAX_PENDING_PROBES: usize = 256;
 const MIN_PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(64);
@@ -101,6 +104,14 @@ impl Upstream {
         self.answered_health.0 != Health::Disconnected
     }
 
+    pub(super) fn get_path_state(&self) -> PathState {
+        match self.health.max(self.answered_health.0) {
+            Health::Healthy | Health::Unknown => PathState::Available,
+            Health::Leaderless => PathState::NoLeader,
+            Health::Failing | Health::Disconnected => PathState::NoPath,
+        }
+    }
+
     /// Whether there is evidence against using it.
     pub(super) fn is_impaired(&self) -> bool {
         self.health > Health::Unknown || self.is_penalized
@@ -163,9 +174,8 @@ impl Upstream {
         }
     }
 
-    /// Returns whether `health` or `is_penalized` changed. "No leader" counts as healthy for
-    /// `election_grace`.
-    pub(super) fn update_health(&mut self, election_grace: Duration, now: Instant) -> bool {
+    /// Returns whether `health` or `is_penalized` changed.
+    pub(super) fn update_health(&mut self, now: Instant) -> bool {
         let previous = (self.health, self.is_penalized);
         self.health = match self.answered_health {
             _ if self
@@ -175,7 +185,7 @@ impl Upstream {
                 Health::Failing
             }
             (Health::Leaderless, since)
-                if now < since + election_grace && self.health == Health::Healthy =>
+                if now < since + ELECTION_GRACE && self.health == Health::Healthy =>
             {
                 Health::Healthy
             }

@@ -19,8 +19,6 @@ const FOLLOWED_COUNT: usize = 2;
 const TICKS_PER_IDLE_PROBE: u64 = 20;
 const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_millis(450);
-/// An edge keeps its shields through an election of this length. A shield looks for a leader at once.
-const EDGE_ELECTION_GRACE: Duration = Duration::from_millis(300);
 /// Remote upstreams whose round trips differ by less than about this are equally near.
 const ROUND_TRIP_BUCKET_MS: u128 = 50;
 
@@ -266,11 +264,10 @@ impl Upstreams {
             .upstreams
             .values()
             .filter(|upstream| includes_peers || !upstream.spec.is_peer);
-        match upstreams.map(|upstream| upstream.health).min() {
-            Some(Health::Healthy | Health::Unknown) => PathState::Available,
-            Some(Health::Leaderless) => PathState::NoLeader,
-            _ => PathState::NoPath,
-        }
+        upstreams
+            .map(Upstream::get_path_state)
+            .min()
+            .unwrap_or_default()
     }
 
     pub(super) fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
@@ -294,13 +291,8 @@ impl Upstreams {
     }
 
     fn update_health(&mut self, environment: &mut Environment) {
-        let election_grace = if environment.is_shield() {
-            Duration::ZERO
-        } else {
-            EDGE_ELECTION_GRACE
-        };
         for (&id, upstream) in &mut self.upstreams {
-            if upstream.update_health(election_grace, environment.now) {
+            if upstream.update_health(environment.now) {
                 self.is_ranking_stale = true;
                 tracing::debug!(name = &*upstream.spec.name, health = ?upstream.health, upstream.is_penalized, "upstream changed");
             }

@@ -1,0 +1,229 @@
+//! A relay between scripted upstreams, over real HTTP/2 and on Tokio's virtual clock.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use livetier_relay::{
+    FillError, PathState, Priority, Relay, RelayRole,
+    testing::{ProbeMode, ScriptedUpstream, build_definition, build_relay_options, wait_until},
+};
+use livetier_sequencer::Command;
+use livetier_timeline::{PartKey, Timeline, TrackId};
+use livetier_wire::{ClusterId, FetchError, ProbeError, Source};
+use tokio::time::{sleep, timeout};
+
+#[tokio::test(start_paused = true)]
+async fn cold_start_fetches_the_newest_parts_first_and_then_loads_history() {
+    let upstream = create_upstream(1, 6 * 1500 + 3);
+    let relay = start_warm_edge(&[&upstream]).await;
+    let fetches = upstream.get_fetches();
+    let list_indices = |priority| {
+        fetches
+            .iter()
+            .filter(|fetch| fetch.priority == priority)
+            .map(|fetch| fetch.key.index)
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(list_indices(Priority::Live), [9002, 9003, 9004]);
+    assert_eq!(
+        list_indices(Priority::Join),
+        Vec::from_iter((8994..9002).rev())
+    );
+    wait_for_timeline(&relay, &upstream).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_parts_of_60_streams_are_held_and_fetched_once() {
+    let upstream = ScriptedUpstream::new();
+    let streams: Vec<_> = (0..60).map(|index| format!("stream-{index}")).collect();
+    for stream in &streams {
+        upstream.create_stream(stream, build_definition(7));
+    }
+    let relay = start_warm_edge(&[&upstream]).await;
+    wait_until("all fetches are held", || {
+        upstream.get_fetches().len() == 60 * 7 * 2
+    })
+    .await;
+    for stream in &streams {
+        let key = upstream.publish_next_part(stream, "v6", stream.clone().into());
+        wait_until("the part is held", || {
+            relay.get_held_end(key.epoch, TrackId(6)) == Some(1)
+        })
+        .await;
+        assert_eq!(
+            (upstream.count_fetches(key), relay.get_complete_part(key)),
+            (1, Some(stream.clone().into()))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_skips_to_the_live_tail() {
+    let upstream = create_upstream(1, 1);
+    let relay = start_warm_edge(&[&upstream]).await;
+    let key = publish_parts(&upstream, 3000);
+    wait_until("the burst is held", || {
+        relay.get_held_end(key.epoch, key.track) == Some(3001)
+    })
+    .await;
+    assert!(upstream.get_fetches().len() < 100);
+    assert!(
+        relay
+            .get_part(PartKey { index: 700, ..key }, Priority::Rewind)
+            .wait_for_result()
+            .await
+            .is_ok()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn lagging_upstream_causes_no_step_back() {
+    let (ahead, behind) = (create_upstream(1, 20), create_upstream(1, 5));
+    behind.set_probe_mode(ProbeMode::Fail(ProbeError::NoPath));
+    let relay = start_warm_edge(&[&ahead, &behind]).await;
+    ahead.set_running(false);
+    sleep(Duration::from_secs(5)).await;
+    assert!(has_timeline_of(&relay, &ahead));
+    assert_eq!(relay.get_state().freshness.path, PathState::NoPath);
+    publish_parts(&behind, 20);
+    wait_for_timeline(&relay, &behind).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_cluster_is_adopted_only_when_the_old_one_answers_no_probe() {
+    let (old, new) = (create_upstream(1, 20), create_upstream(2, 0));
+    let key = new.publish_next_part("final", "v0", "other bytes".into());
+    new.set_running(false);
+    let relay = start_warm_edge(&[&old, &new]).await;
+    relay
+        .get_part(key, Priority::Rewind)
+        .wait_for_result()
+        .await
+        .unwrap();
+    new.set_running(true);
+    sleep(Duration::from_secs(5)).await;
+    assert!(has_timeline_of(&relay, &old));
+
+    old.set_probe_mode(ProbeMode::Fail(ProbeError::NoPath));
+    wait_for_timeline(&relay, &new).await;
+    old.set_running(true);
+    sleep(Duration::from_secs(5)).await;
+    assert!(has_timeline_of(&relay, &new));
+    assert_eq!(relay.get_complete_part(key).unwrap(), "other bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn barrier_needs_a_probe_that_is_sent_after_it() {
+    let upstream = create_upstream(1, 1);
+    let relay = start_warm_edge(&[&upstream]).await;
+    upstream.set_probe_mode(ProbeMode::Hold);
+    assert!(
+        timeout(Duration::from_secs(5), relay.wait_for_barrier())
+            .await
+            .is_err()
+    );
+    upstream.set_probe_mode(ProbeMode::Answer);
+    publish_parts(&upstream, 3);
+    relay.wait_for_barrier().await;
+    assert!(has_timeline_of(&relay, &upstream));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_are_retried_elsewhere_until_the_budget_is_spent() {
+    let (first, second) = (create_upstream(1, 999), create_upstream(1, 1000));
+    let newest = publish_parts(&first, 1);
+    let relay = start_warm_edge(&[&first, &second]).await;
+    let keys: Vec<_> = (0..501).map(|index| PartKey { index, ..newest }).collect();
+    first.script_refusal(keys[0], FetchError::UNAVAILABLE);
+    assert!(
+        relay
+            .get_part(keys[0], Priority::Rewind)
+            .wait_for_result()
+            .await
+            .is_ok()
+    );
+    let request_refused_part = |&key: &PartKey| {
+        first.script_refusal(key, FetchError::UNAVAILABLE);
+        second.script_refusal(key, FetchError::UNAVAILABLE);
+        relay.get_part(key, Priority::Rewind)
+    };
+    for fill in Vec::from_iter(keys[1..].iter().map(request_refused_part)) {
+        assert_eq!(fill.wait_for_result().await, Err(FillError::Unavailable));
+    }
+    let fetch_count: usize = keys[1..]
+        .iter()
+        .map(|&key| first.count_fetches(key) + second.count_fetches(key))
+        .sum();
+    assert_eq!(fetch_count, 500 + 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn end_cancels_held_fills_and_deletion_drops_cached_parts() {
+    let upstream = create_upstream(1, 0);
+    let key = publish_parts(&upstream, 1);
+    let relay = start_warm_edge(&[&upstream]).await;
+    let held_fill = relay.get_part(PartKey { index: 1, ..key }, Priority::Live);
+    upstream
+        .apply_command(Command::EndStream {
+            stream: "final".into(),
+        })
+        .unwrap();
+    assert_eq!(held_fill.wait_for_result().await, Err(FillError::Gone));
+    assert!(relay.contains_part(key));
+    upstream
+        .apply_command(Command::DeleteStream {
+            stream: "final".into(),
+        })
+        .unwrap();
+    wait_until("the part is dropped", || !relay.contains_part(key)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_report_returns_in_the_table() {
+    let relay = start_warm_edge(&[&create_upstream(1, 0)]).await;
+    relay.set_load_report(b"busy");
+    let table = relay
+        .watch_load_table()
+        .wait_for(Option::is_some)
+        .await
+        .unwrap()
+        .clone()
+        .unwrap();
+    assert_eq!(&*table.entries[0].payload, b"busy");
+}
+
+fn create_upstream(cluster: u64, part_count: usize) -> Arc<ScriptedUpstream> {
+    let upstream = ScriptedUpstream::with_cluster(ClusterId(cluster));
+    upstream.create_stream("final", build_definition(1));
+    if part_count > 0 {
+        publish_parts(&upstream, part_count);
+    }
+    upstream
+}
+
+/// Returns the key of the last part.
+fn publish_parts(upstream: &ScriptedUpstream, part_count: usize) -> PartKey {
+    (0..part_count)
+        .map(|_| upstream.publish_next_part("final", "v0", Bytes::from_static(b"part")))
+        .max()
+        .unwrap()
+}
+
+async fn start_warm_edge(upstreams: &[&Arc<ScriptedUpstream>]) -> Relay {
+    let upstreams: Vec<_> = upstreams.iter().copied().cloned().collect();
+    let (relay, _) = Relay::start(build_relay_options(RelayRole::Edge, &upstreams));
+    wait_until("the relay is warm", || relay.get_state().is_warm).await;
+    relay
+}
+
+fn has_timeline_of(relay: &Relay, upstream: &ScriptedUpstream) -> bool {
+    let copy_timeline = |cluster, timeline: &Timeline| (cluster, timeline.clone());
+    relay.read_timeline(copy_timeline) == upstream.read_timeline(copy_timeline)
+}
+
+async fn wait_for_timeline(relay: &Relay, upstream: &ScriptedUpstream) {
+    wait_until("the timelines are equal", || {
+        has_timeline_of(relay, upstream)
+    })
+    .await;
+}

@@ -1,0 +1,108 @@
+//! Runs the real engine and admission control of 4 shields and 2 edges under a virtual clock and
+//! network, with faults drawn from a seed.
+//!
+//! `SIMULATION_SEEDS=17..18` replays a range of seeds.
+
+mod checker;
+mod network;
+mod relay_node;
+mod schedule;
+mod server;
+mod world;
+
+use std::{collections::BTreeMap, ops::Range};
+
+use checker::{Outcome, Rule};
+use schedule::Schedule;
+use world::{Defect, World};
+
+#[test]
+fn single_fault_delays_no_part_beyond_the_hold_back() {
+    check_schedules(0..1200, 1);
+}
+
+#[test]
+fn overlapping_faults_break_no_invariant() {
+    check_schedules(10_000..10_800, 5);
+}
+
+#[test]
+fn no_part_is_transferred_twice_without_a_fault() {
+    check_schedules(20_000..20_050, 0);
+}
+
+#[test]
+fn seed_replays_the_same_run() {
+    let run_seed = |seed| World::new(Schedule::draw(seed, 5), None).run_to_end();
+    assert_eq!(run_seed(7), run_seed(7));
+    assert_ne!(run_seed(7), run_seed(8));
+}
+
+#[test]
+fn injected_defects_are_detected() {
+    for (defect, expected_rule) in [
+        (Defect::StaleProbeAnswers, Rule::ConfirmationCoversCommits),
+        (Defect::UnverifiedDiskReads, Rule::BytesAreIdentical),
+        (Defect::DroppedDiskWrites, Rule::OneFetch),
+        (Defect::DroppedHedges, Rule::PartIsOnTime),
+        (Defect::AlteredRecords, Rule::TimelineIsAPrefix),
+    ] {
+        let is_detected = (0..300).any(|seed| {
+            let outcome = World::new(Schedule::draw(seed, 1), Some(defect)).run_to_end();
+            outcome
+                .violations
+                .iter()
+                .any(|(rule, _)| *rule == expected_rule)
+        });
+        assert!(is_detected, "no schedule detects {defect:?}");
+    }
+}
+
+/// Also prints, for each kind of first fault, the worst delay and the ratio of bytes transferred.
+fn check_schedules(default_seeds: Range<u64>, fault_count: usize) {
+    let (mut outcomes, mut failures) = (BTreeMap::<_, Vec<Outcome>>::new(), Vec::new());
+    for seed in read_seeds().unwrap_or(default_seeds) {
+        let schedule = Schedule::draw(seed, fault_count);
+        let outcome = World::new(schedule.clone(), None).run_to_end();
+        failures.extend(
+            outcome
+                .violations
+                .first()
+                .map(|violation| format!("{violation:?} in {schedule:?}")),
+        );
+        outcomes
+            .entry(schedule.faults.first().map(|fault| fault.kind))
+            .or_default()
+            .push(outcome);
+    }
+    for (kind, outcomes) in outcomes {
+        let max_delay_ms = outcomes
+            .iter()
+            .map(|outcome| outcome.max_delay_ms)
+            .max()
+            .unwrap();
+        let byte_ratio = outcomes
+            .iter()
+            .map(|outcome| outcome.live_byte_ratio)
+            .sum::<f64>()
+            / outcomes.len() as f64;
+        println!(
+            "{kind:?}: {} runs, max delay {max_delay_ms} ms, live bytes x{byte_ratio:.2}",
+            outcomes.len()
+        );
+    }
+    assert!(
+        failures.is_empty(),
+        "{} schedules fail:\n{}",
+        failures.len(),
+        failures[..failures.len().min(20)].join("\n")
+    );
+}
+
+fn read_seeds() -> Option<Range<u64>> {
+    let text = std::env::var("SIMULATION_SEEDS").ok()?;
+    let (start, end) = text
+        .split_once("..")
+        .expect("SIMULATION_SEEDS must be START..END");
+    Some(start.parse().unwrap()..end.parse().unwrap())
+}

@@ -1,0 +1,156 @@
+//! The topology and the faults of one run. Times are virtual milliseconds.
+
+use std::ops::Range;
+
+use rand::{prelude::*, rngs::Xoshiro256PlusPlus};
+
+pub const ORIGINS: Range<usize> = 0..3;
+/// Shields 3 and 4 are in the origins' region; 5 and 6 are in the remote one.
+pub const SHIELDS: Range<usize> = 3..7;
+/// One in each region.
+pub const EDGES: Range<usize> = 7..9;
+pub const END_MS: u64 = 8000;
+
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    pub seed: u64,
+    /// The one-way delay between the regions.
+    pub remote_delay_ms: u64,
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub nodes: Range<usize>,
+    pub interval_ms: Range<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Silence,
+    DropInbound,
+    DropOutbound,
+    /// Connections are reset repeatedly.
+    Flap,
+    /// Media leaves the node at a tenth of the stream's rate.
+    RateCap,
+    /// The node's media chunks have a wrong byte.
+    Corrupt,
+    CutFromOrigins,
+    /// Both shields of a region.
+    SilenceRegion,
+    CutRegionFromOrigins,
+    /// All origins answer probes with "no leader".
+    Election,
+    /// All shields and edges lose their memory caches.
+    Evict,
+}
+
+pub fn is_remote(node: usize) -> bool {
+    matches!(node, 5 | 6 | 8)
+}
+
+impl Schedule {
+    pub fn draw(seed: u64, fault_count: usize) -> Self {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        Self {
+            seed,
+            remote_delay_ms: *[2, 40, 80, 80].choose(&mut random).unwrap(),
+            faults: (0..fault_count).map(|_| Fault::draw(&mut random)).collect(),
+        }
+    }
+
+    /// Returns the end of a fault of `kind` that affects `node` at `now_ms`.
+    pub fn find_fault_end(&self, kind: FaultKind, node: usize, now_ms: u64) -> Option<u64> {
+        self.find_end(now_ms, |fault| {
+            fault.kind == kind && fault.nodes.contains(&node)
+        })
+    }
+
+    /// Returns the first time from `now_ms` on at which `sender` reaches `receiver`.
+    pub fn get_unblocked_time(&self, sender: usize, receiver: usize, mut now_ms: u64) -> u64 {
+        while let Some(end_ms) = self.find_end(now_ms, |fault| fault.blocks_link(sender, receiver))
+        {
+            now_ms = end_ms;
+        }
+        now_ms
+    }
+
+    /// Whether a fault may have cut or stalled a transfer of `node` in `interval_ms`.
+    pub fn is_disturbed(&self, node: usize, interval_ms: Range<u64>) -> bool {
+        self.faults.iter().any(|fault| {
+            !matches!(fault.kind, FaultKind::Election | FaultKind::Evict)
+                && fault.nodes.contains(&node)
+                && fault.interval_ms.start < interval_ms.end
+                && interval_ms.start <= fault.interval_ms.end
+        })
+    }
+
+    fn find_end(&self, now_ms: u64, predicate: impl Fn(&Fault) -> bool) -> Option<u64> {
+        let faults = self
+            .faults
+            .iter()
+            .filter(|fault| fault.interval_ms.contains(&now_ms) && predicate(fault));
+        faults.map(|fault| fault.interval_ms.end).max()
+    }
+}
+
+impl Fault {
+    fn draw(random: &mut impl Rng) -> Self {
+        use FaultKind::*;
+        let kinds = [
+            Kill,
+            Pause,
+            Silence,
+            DropInbound,
+            DropOutbound,
+            Flap,
+            RateCap,
+            Corrupt,
+            CutFromOrigins,
+            SilenceRegion,
+            CutRegionFromOrigins,
+            Election,
+            Evict,
+        ];
+        let kind = *kinds.choose(random).unwrap();
+        let (first_node, node_count) = match kind {
+            Election => (ORIGINS.start, ORIGINS.len()),
+            Evict => (SHIELDS.start, SHIELDS.len() + EDGES.len()),
+            SilenceRegion | CutRegionFromOrigins => {
+                (SHIELDS.start + 2 * random.random_range(0..2usize), 2)
+            }
+            CutFromOrigins => (random.random_range(SHIELDS), 1),
+            RateCap | Corrupt => (random.random_range(0..SHIELDS.end), 1),
+            _ => (random.random_range(0..EDGES.end), 1),
+        };
+        let start_ms = random.random_range(2000..3500);
+        let duration_ms = random.random_range(if kind == Election {
+            100..250
+        } else {
+            100..2500
+        });
+        Self {
+            kind,
+            nodes: first_node..first_node + node_count,
+            interval_ms: start_ms..start_ms + duration_ms,
+        }
+    }
+
+    fn blocks_link(&self, sender: usize, receiver: usize) -> bool {
+        let (is_sender, is_receiver) =
+            (self.nodes.contains(&sender), self.nodes.contains(&receiver));
+        match self.kind {
+            FaultKind::Silence | FaultKind::SilenceRegion => is_sender || is_receiver,
+            FaultKind::DropInbound => is_receiver,
+            FaultKind::DropOutbound => is_sender,
+            FaultKind::CutFromOrigins | FaultKind::CutRegionFromOrigins => {
+                (is_sender || is_receiver) && ORIGINS.contains(&sender.min(receiver))
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! The event loop of one run.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use livetier_relay::{
+    Priority, Requester,
+    engine::Input,
+    testing::{ScriptedUpstream, build_definition},
+};
+use livetier_timeline::Checksum;
+use livetier_wire::{Cursor, FeedMessage, Source};
+use rand::prelude::*;
+
+use crate::{
+    checker::{Checker, Outcome},
+    network::{Connection, Message, Network},
+    relay_node::RelayNode,
+    schedule::{EDGES, END_MS, Fault, FaultKind, ORIGINS, Schedule},
+    server::Server,
+};
+
+const PART_INTERVAL_MS: usize = 333;
+/// More than a tail holds, so that every node loads history.
+const PREFILL_PART_COUNT: usize = 132;
+const REDIAL_DELAY_MS: u64 = 100;
+
+/// A deliberate bug around the engine, which the checker must report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    StaleProbeAnswers,
+    UnverifiedDiskReads,
+    DroppedDiskWrites,
+    DroppedHedges,
+    AlteredRecords,
+}
+
+pub struct World {
+    environment: Environment,
+    /// By node index; `None` while the node is down or has no such side.
+    relays: [Option<RelayNode>; EDGES.end],
+    servers: [Option<Server>; EDGES.end],
+}
+
+/// Everything outside the nodes' memory.
+pub struct Environment {
+    pub network: Network,
+    pub checker: Checker,
+    pub defect: Option<Defect>,
+    /// The committed state, which all running origins serve.
+    pub origin: Arc<ScriptedUpstream>,
+    /// By client and server.
+    pub connections: BTreeMap<(usize, usize), Connection>,
+    pub disks: BTreeMap<(usize, Checksum), Bytes>,
+}
+
+impl World {
+    pub fn new(schedule: Schedule, defect: Option<Defect>) -> Self {
+        let mut network = Network::new(schedule.clone());
+        (0..EDGES.end).for_each(|node| network.schedule_message(0, node, Message::Start));
+        for time_ms in (1..END_MS).step_by(PART_INTERVAL_MS) {
+            network.schedule_message(time_ms, ORIGINS.start, Message::Publish);
+            for edge in EDGES {
+                let offset_ms = network.random.random_range(0..PART_INTERVAL_MS as u64);
+                network.schedule_message(time_ms + offset_ms, edge, Message::Rewind);
+            }
+        }
+        schedule
+            .faults
+            .iter()
+            .for_each(|fault| schedule_fault(&mut network, fault));
+        let mut environment = Environment {
+            network,
+            checker: Checker::default(),
+            defect,
+            origin: ScriptedUpstream::new(),
+            connections: BTreeMap::new(),
+            disks: BTreeMap::new(),
+        };
+        environment
+            .origin
+            .create_stream("final", build_definition(2));
+        (0..PREFILL_PART_COUNT).for_each(|_| environment.publish_parts());
+        Self {
+            environment,
+            relays: Default::default(),
+            servers: Default::default(),
+        }
+    }
+
+    pub fn run_to_end(mut self) -> Outcome {
+        while let Some((node, message)) = self.environment.network.pop_message()
+            && self.environment.network.now_ms < END_MS
+        {
+            self.handle_message(node, message);
+            let (relay, environment) = (&mut self.relays[node], &mut self.environment);
+            relay
+                .iter_mut()
+                .for_each(|relay| relay.advance_engine(environment));
+            if let Some(server) = &mut self.servers[node] {
+                server.send_responses(node, relay.as_mut(), environment);
+                relay
+                    .iter_mut()
+                    .for_each(|relay| relay.advance_engine(environment));
+            }
+        }
+        self.environment
+            .checker
+            .finish_run(&self.environment.network)
+    }
+
+    fn handle_message(&mut self, node: usize, message: Message) {
+        let environment = &mut self.environment;
+        let now = environment.network.read_clock();
+        match (message, &mut self.relays[node], &mut self.servers[node]) {
+            (
+                Message::Request(connection, _)
+                | Message::Response(connection, _)
+                | Message::Delivered(connection, _),
+                ..,
+            ) if environment
+                .connections
+                .get(&(connection.client, connection.server))
+                != Some(&connection) => {}
+            (Message::Request(connection, action), relay, Some(server)) => {
+                server.handle_request(connection, action, relay.as_mut(), environment)
+            }
+            (Message::Response(_, input), Some(relay), _) => relay.engine.handle_input(input, now),
+            (Message::Delivered(connection, permit), _, Some(server)) => {
+                server.handle_delivery(connection, permit, environment)
+            }
+            (Message::Dial { server }, Some(_), _) => self.open_connection(node, server),
+            (Message::Start, None, None)
+                if !environment.network.has_fault(FaultKind::Kill, node) =>
+            {
+                environment.checker.begin_lifetime(node);
+                self.relays[node] = (!ORIGINS.contains(&node)).then(|| RelayNode::new(node, now));
+                self.servers[node] = (!EDGES.contains(&node)).then(|| Server::new(now));
+            }
+            (Message::Kill, relay, server) => {
+                (*relay, *server) = (None, None);
+                self.reset_connections(node);
+            }
+            (Message::ResetConnections, ..) => self.reset_connections(node),
+            (Message::Evict, Some(relay), _) => {
+                relay.engine.handle_input(relay.shared.evict_all(), now)
+            }
+            (Message::Publish, ..) => environment.publish_parts(),
+            (Message::Rewind, Some(relay), _) => {
+                let key = *environment
+                    .checker
+                    .parts
+                    .keys()
+                    .choose(&mut environment.network.random)
+                    .unwrap();
+                let fill = relay.request_part(key, Priority::Rewind, Requester::Downstream, now);
+                relay.viewer_fills.push(fill);
+                relay.engine.handle_input(Input::ProbeRequested, now);
+            }
+            _ => {}
+        }
+    }
+
+    fn open_connection(&mut self, client: usize, server: usize) {
+        let Environment {
+            network,
+            connections,
+            ..
+        } = &mut self.environment;
+        let is_blocked = |sender, receiver| {
+            network
+                .schedule
+                .get_unblocked_time(sender, receiver, network.now_ms)
+                > network.now_ms
+        };
+        if connections.contains_key(&(client, server)) {
+            return;
+        }
+        if self.servers[server].is_none()
+            || network.has_fault(FaultKind::Pause, server)
+            || is_blocked(client, server)
+            || is_blocked(server, client)
+        {
+            return self
+                .environment
+                .schedule_dial(client, server, REDIAL_DELAY_MS);
+        }
+        network.message_count += 1;
+        let connection = Connection {
+            client,
+            server,
+            serial: network.message_count,
+        };
+        connections.insert((client, server), connection);
+        self.relays[client].as_mut().unwrap().handle_connection(
+            connection,
+            true,
+            network.read_clock(),
+        );
+    }
+
+    fn reset_connections(&mut self, node: usize) {
+        let connections: Vec<_> = self
+            .environment
+            .connections
+            .extract_if(.., |&(client, server), _| client == node || server == node)
+            .collect();
+        for ((client, server), connection) in connections {
+            if let Some(server) = &mut self.servers[server] {
+                server.close_connection(connection);
+            }
+            if let Some(relay) = &mut self.relays[client] {
+                let network = &mut self.environment.network;
+                relay.handle_connection(connection, false, network.read_clock());
+                network.schedule_message(network.now_ms, client, Message::Timer);
+                self.environment
+                    .schedule_dial(client, server, REDIAL_DELAY_MS);
+            }
+        }
+    }
+}
+
+impl Environment {
+    pub fn send_response(&mut self, connection: Connection, input: Input) {
+        self.network.send_message(
+            connection.server,
+            connection.client,
+            Message::Response(connection, input),
+        );
+    }
+
+    /// The handshakes take two round trips after `delay_ms`.
+    pub fn schedule_dial(&mut self, client: usize, server: usize, delay_ms: u64) {
+        let time_ms =
+            self.network.now_ms + delay_ms + 4 * self.network.get_delay_ms(client, server);
+        self.network
+            .schedule_message(time_ms, client, Message::Dial { server });
+    }
+
+    fn publish_parts(&mut self) {
+        let now_ms = self.network.now_ms;
+        for (track, lengths) in [("v0", 1..200), ("v1", 400..1200)] {
+            let mut bytes = vec![0; self.network.random.random_range(lengths)];
+            self.network.random.fill_bytes(&mut bytes);
+            let bytes = Bytes::from(bytes);
+            self.checker.parts.insert(
+                self.origin.publish_next_part("final", track, bytes.clone()),
+                (now_ms, bytes),
+            );
+        }
+        let sequence = self.checker.records.len() as u64;
+        let message = self.origin.read_timeline(|cluster, timeline| {
+            self.origin.backlog().get_feed_message(
+                cluster,
+                timeline,
+                &mut Some(Cursor { cluster, sequence }),
+            )
+        });
+        if let Some(FeedMessage::Records { records, .. }) = message.flatten() {
+            self.checker
+                .records
+                .extend(records.into_iter().map(|record| (now_ms, record)));
+        }
+    }
+}
+
+/// Schedules the faults that are events. The others are states that the network looks up.
+fn schedule_fault(
+    network: &mut Network,
+    Fault {
+        kind,
+        nodes,
+        interval_ms,
+    }: &Fault,
+) {
+    for node in nodes.clone() {
+        match kind {
+            FaultKind::Kill => {
+                network.schedule_message(interval_ms.start, node, Message::Kill);
+                network.schedule_message(interval_ms.end, node, Message::Start);
+            }
+            FaultKind::Flap => interval_ms.clone().step_by(450).for_each(|time_ms| {
+                network.schedule_message(time_ms, node, Message::ResetConnections)
+            }),
+            FaultKind::Evict => network.schedule_message(interval_ms.start, node, Message::Evict),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! Exchanges with a shield over real HTTP/2. Tests without a disk run on Tokio's virtual clock.
+
+mod fixture;
+
+use std::time::Duration;
+
+use fixture::{Fixture, fetch_part, read_body, read_chunk};
+use futures::future::join_all;
+use livetier_relay::{
+    PartDisk, Priority,
+    testing::{ProbeMode, connect_in_memory, wait_until},
+};
+use livetier_shield::DiskCache;
+use livetier_timeline::{Checksum, PartKey};
+use livetier_wire::{CallerRole, FetchError, PartHeader};
+use tokio::time::timeout;
+
+const PART_LENGTH: usize = 50_000;
+/// More than the flow-control window of one stream.
+const LARGE_PART_LENGTH: usize = 6 << 20;
+const PROMISED_DELAY: Duration = Duration::from_millis(1500);
+
+#[tokio::test(start_paused = true)]
+async fn thousand_concurrent_misses_stream_from_one_fetch() {
+    let fixture = Fixture::start(3, PART_LENGTH, None).await;
+    let script = fixture.origins[0].script_fetch(fixture.key);
+    script.send_chunk(fixture.bytes.slice(..1000));
+    let connections = join_all((0..20).map(|_| fixture.connect_edge())).await;
+    let requests = connections
+        .iter()
+        .cycle()
+        .take(1000)
+        .map(|connection| fetch_part(connection, fixture.key, Priority::Live));
+    let mut responses: Vec<_> = join_all(requests)
+        .await
+        .into_iter()
+        .map(Result::unwrap)
+        .collect();
+    for response in &mut responses {
+        assert_eq!(read_chunk(response).await, fixture.bytes[..1000]);
+    }
+    script.send_chunk(fixture.bytes.slice(1000..));
+    for response in responses {
+        assert_eq!(read_body(response).await.unwrap(), fixture.bytes[1000..]);
+    }
+    assert_eq!(fixture.count_origin_fetches(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fill_outlives_its_first_requester() {
+    let fixture = Fixture::start(1, PART_LENGTH, None).await;
+    let script = fixture.origins[0].script_fetch(fixture.key);
+    script.send_chunk(fixture.bytes.slice(..1000));
+    drop(fixture.open_response().await);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let response = fixture.open_response().await;
+    script.send_chunk(fixture.bytes.slice(1000..));
+    assert_eq!(read_body(response).await.unwrap(), fixture.bytes);
+    assert_eq!(fixture.count_origin_fetches(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_requester_that_does_not_read_delays_nobody() {
+    let fixture = Fixture::start(1, LARGE_PART_LENGTH, None).await;
+    let connection = fixture.connect_edge().await;
+    let slow = fetch_part(&connection, fixture.key, Priority::Live)
+        .await
+        .unwrap();
+    let fast = fetch_part(&connection, fixture.key, Priority::Live)
+        .await
+        .unwrap();
+    assert!(read_body(fast).await.unwrap() == fixture.bytes);
+    assert!(read_body(slow).await.unwrap() == fixture.bytes);
+    assert_eq!(fixture.count_origin_fetches(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_or_corrupted_body_resets_every_waiter_and_is_not_cached() {
+    for wrong_byte_count in [0, PART_LENGTH - 1000] {
+        let fixture = Fixture::start(1, PART_LENGTH, None).await;
+        let script = fixture.origins[0].script_fetch(fixture.key);
+        script.send_chunk(fixture.bytes.slice(..1000));
+        let responses = [fixture.open_response().await, fixture.open_response().await];
+        match wrong_byte_count {
+            0 => fixture.origins[0].set_running(false),
+            _ => script.send_chunk(vec![0; wrong_byte_count].into()),
+        }
+        assert_eq!(join_all(responses.map(read_body)).await, [None, None]);
+        assert!(!fixture.relay.contains_part(fixture.key));
+        fixture.origins[0].set_running(true);
+        assert_eq!(
+            read_body(fixture.open_response().await).await.unwrap(),
+            fixture.bytes
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_body_resumes_from_its_offset_on_another_origin() {
+    let fixture = Fixture::start(2, PART_LENGTH, None).await;
+    let script = fixture.origins[0].script_fetch(fixture.key);
+    script.send_chunk(fixture.bytes.slice(..1000));
+    let response = fixture.open_response().await;
+    drop(script);
+    assert_eq!(read_body(response).await.unwrap(), fixture.bytes);
+    let resumed = fixture.origins[1]
+        .get_fetches()
+        .into_iter()
+        .find(|fetch| fetch.key == fixture.key);
+    assert_eq!(resumed.unwrap().offset, 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_is_held_only_while_probes_confirm_that_its_part_is_uncommitted() {
+    let fixture = Fixture::start(1, 1, None).await;
+    let (connection, key) = (
+        fixture.connect_edge().await,
+        PartKey {
+            index: u64::MAX,
+            ..fixture.key
+        },
+    );
+    let mut request = Box::pin(fetch_part(&connection, key, Priority::Live));
+    assert!(
+        timeout(Duration::from_secs(60), &mut request)
+            .await
+            .is_err()
+    );
+    assert_eq!(fixture.origins[0].count_fetches(key), 0);
+    fixture.origins[0].set_probe_mode(ProbeMode::Hold);
+    assert_eq!(
+        timeout(PROMISED_DELAY, request).await.unwrap().err(),
+        Some(FetchError::UNAVAILABLE)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_window_sheds_rewind_in_time_and_never_live() {
+    let fixture = Fixture::start(1, LARGE_PART_LENGTH, None).await;
+    let connection = fixture.connect_edge().await;
+    let requests =
+        join_all((0..50).map(|_| fetch_part(&connection, fixture.key, Priority::Rewind)));
+    let results = timeout(PROMISED_DELAY, requests).await.unwrap();
+    assert_eq!(
+        results
+            .iter()
+            .filter(|result| matches!(result, Err(FetchError::UNAVAILABLE)))
+            .count(),
+        48
+    );
+    let live_body = timeout(Duration::from_millis(10), async {
+        read_body(fixture.open_response().await).await
+    });
+    assert!(live_body.await.unwrap().unwrap() == fixture.bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_refuses_held_fetches_and_finishes_transfers() {
+    let fixture = Fixture::start(1, LARGE_PART_LENGTH, None).await;
+    let (connection, response) = (fixture.connect_edge().await, fixture.open_response().await);
+    let mut feed = connection.open_feed(None).await.unwrap();
+    feed.read_message().await.unwrap();
+    fixture.shutdown.cancel();
+    let held = fetch_part(
+        &connection,
+        PartKey {
+            index: 30,
+            ..fixture.key
+        },
+        Priority::Live,
+    );
+    assert_eq!(held.await.err(), Some(FetchError::UNAVAILABLE));
+    assert!(feed.read_message().await.is_err());
+    assert!(read_body(response).await.unwrap() == fixture.bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_protocol_version_is_refused_with_both_versions() {
+    let fixture = Fixture::start(1, 1, None).await;
+    let transport = connect_in_memory(&fixture.server, CallerRole::Edge, Default::default());
+    let (mut client, driver) = h2::client::handshake(transport).await.unwrap();
+    tokio::spawn(driver);
+    let request = http::Request::post("https://livetier/v1/feed").header("livetier-protocol", "0");
+    let mut response = client
+        .send_request(request.body(()).unwrap(), true)
+        .unwrap()
+        .0
+        .await
+        .unwrap();
+    assert_eq!(response.status(), 426);
+    let message = response.body_mut().data().await.unwrap().unwrap();
+    assert_eq!(
+        message,
+        "expected protocol version 1, but the request has \"0\""
+    );
+}
+
+#[tokio::test]
+async fn evicted_part_is_read_from_disk_until_its_file_is_corrupted() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = DiskCache::start(directory.path().into(), None);
+    let fixture = Fixture::start(1, PART_LENGTH, Some(disk.clone())).await;
+    for (step, expected_fetch_count) in [("miss", 1), ("disk hit", 1), ("corrupt file", 2)] {
+        if step == "corrupt file" {
+            for entry in std::fs::read_dir(&directory).unwrap().map(Result::unwrap) {
+                std::fs::write(
+                    entry.path(),
+                    vec![7; entry.metadata().unwrap().len() as usize],
+                )
+                .unwrap();
+            }
+        }
+        assert_eq!(fetch_and_evict(&fixture).await, expected_fetch_count);
+        wait_for_writes(&disk, step).await;
+    }
+}
+
+#[tokio::test]
+async fn full_disk_raises_a_warning_and_fails_no_request() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = DiskCache::start(directory.path().into(), Some(0));
+    let fixture = Fixture::start(1, PART_LENGTH, Some(disk.clone())).await;
+    wait_until("a write has failed", || disk.get_write_error().is_some()).await;
+    assert_eq!(fetch_and_evict(&fixture).await, 1);
+}
+
+/// Returns the number of origin fetches so far. It bypasses the shield's real-time limit.
+async fn fetch_and_evict(fixture: &Fixture) -> usize {
+    let fill = fixture.relay.get_part(fixture.key, Priority::Rewind);
+    assert_eq!(fill.wait_for_result().await.unwrap(), fixture.bytes);
+    wait_until("the part is cached", || {
+        fixture.relay.contains_part(fixture.key)
+    })
+    .await;
+    fixture.relay.evict_cache();
+    fixture.count_origin_fetches()
+}
+
+/// Writes are in order, so all earlier ones have ended once the unique `marker` is stored.
+async fn wait_for_writes(disk: &DiskCache, marker: &'static str) {
+    let checksum = Checksum::compute(marker.as_bytes());
+    disk.write_part(
+        PartHeader {
+            length: marker.len() as u32,
+            checksum,
+        },
+        marker.into(),
+    );
+    wait_until("the marker is stored", || disk.contains(checksum)).await;
+}
