@@ -26,6 +26,7 @@ const DRAIN_RATE_LIFETIME: Duration = Duration::from_secs(1);
 /// The fixed cost of a request, as the bytes that take as long to send.
 const REQUEST_COST_BYTES: u64 = 16 << 10;
 const MIN_CONCURRENCY: usize = 2;
+const MAX_GROWTH_FACTOR: f64 = 4.0;
 const MIN_WINDOW_BYTES: f64 = 64e3;
 const INITIAL_WINDOW_BYTES: f64 = 2e6;
 const MAX_WINDOW_BYTES: f64 = 128e6;
@@ -70,6 +71,7 @@ struct Measurement {
     completed_bytes: u64,
     sample_count: u32,
     total_delay: Duration,
+    total_round_trips: Duration,
 }
 
 impl<T> Admission<T> {
@@ -140,6 +142,7 @@ impl<T> Admission<T> {
         round_trips: Option<Duration>,
         now: Instant,
     ) {
+        let is_limited = self.is_window_full() && self.queued_bytes() > 0;
         let Some((admitted_at, cost)) = self.in_service.remove(&permit) else {
             return;
         };
@@ -149,10 +152,11 @@ impl<T> Admission<T> {
         };
         self.measurement.completed_bytes += cost;
         self.measurement.sample_count += 1;
+        self.measurement.total_round_trips += round_trips;
         self.measurement.total_delay +=
             MAX_DELAY_SAMPLE.min((now - admitted_at).saturating_sub(round_trips));
         if now >= self.measurement.started_at + MEASUREMENT_INTERVAL {
-            self.apply_measurement(now);
+            self.apply_measurement(is_limited, now);
         }
     }
 
@@ -175,8 +179,7 @@ impl<T> Admission<T> {
         if let Some(request) = refused {
             return Some((request, Decision::Refuse));
         }
-        if self.in_service.len() >= MIN_CONCURRENCY && self.in_service_bytes >= self.window_bytes()
-        {
+        if self.is_window_full() {
             return None;
         }
         let (request, cost) = self.queues.iter_mut().find_map(Queue::pop_request)?;
@@ -187,27 +190,37 @@ impl<T> Admission<T> {
         Some((request, Decision::Admit(PermitId(self.permit_count))))
     }
 
-    fn apply_measurement(&mut self, now: Instant) {
-        let has_queue = self.queued_bytes() > 0;
+    fn is_window_full(&self) -> bool {
+        self.in_service.len() >= MIN_CONCURRENCY && self.in_service_bytes >= self.window_bytes()
+    }
+
+    fn apply_measurement(&mut self, is_limited: bool, now: Instant) {
         let measurement =
-            std::mem::replace(&mut self.measurement, Measurement::new(has_queue, now));
+            std::mem::replace(&mut self.measurement, Measurement::new(is_limited, now));
         let mean_delay = measurement.total_delay / measurement.sample_count;
-        // The square root damps the loop, since the samples lag the window by one service delay.
+        let rate =
+            measurement.completed_bytes as f64 / (now - measurement.started_at).as_secs_f64();
+        // The samples lag the window by one service delay. The square root damps the loop, and the
+        // window never drops below what sustains the measured rate at the target delay.
         let factor = TARGET_DELAY
             .div_duration_f64(mean_delay)
             .sqrt()
             .min(MAX_GROWTH_FACTOR);
-        // Without a queue, a low delay says nothing about a larger window.
-        let max_bytes = if has_queue {
+        let target_duration =
+            TARGET_DELAY + measurement.total_round_trips / measurement.sample_count;
+        let min_bytes = self
+            .window_bytes
+            .min(rate * target_duration.as_secs_f64())
+            .max(MIN_WINDOW_BYTES);
+        // Unless the window is the limit, a low delay says nothing about a larger one.
+        let max_bytes = if is_limited {
             MAX_WINDOW_BYTES
         } else {
             self.window_bytes.max(INITIAL_WINDOW_BYTES)
         };
-        self.window_bytes = (self.window_bytes * factor).clamp(MIN_WINDOW_BYTES, max_bytes);
-        if has_queue {
-            let rate =
-                measurement.completed_bytes as f64 / (now - measurement.started_at).as_secs_f64();
-            // While the window grows, it limits the measured rate, and the capacity is higher.
+        self.window_bytes = (self.window_bytes * factor).clamp(min_bytes, max_bytes);
+        if is_limited {
+            // While the window grows, the capacity is above the measured rate.
             let capacity = rate * factor.max(1.0).powi(2);
             self.drain_rate = Some((
                 if measurement.began_with_queue {
@@ -240,6 +253,7 @@ impl Measurement {
             began_with_queue,
             completed_bytes: 0,
             sample_count: 0,
+            total_round_trips: Duration::ZERO,
             total_delay: Duration::ZERO,
         }
     }

@@ -21,7 +21,7 @@ const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
 /// The time for which a shield leaves a part to its peers before it asks a second origin, while the
 /// first origin fails its probes.
 const FAILING_ORIGIN_DELAY: Duration = Duration::from_millis(300);
-/// The same, while the first origin answers its probes.
+/// The same, while the first origin answers its probes. It is doubled below live priority.
 const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
 const MAX_ATTEMPTS: usize = 3;
 
@@ -163,8 +163,10 @@ impl Job {
         let may_use_parents = origin_attempt.is_none_or(|(attempt, origin)| {
             let delay = if origin.health > Health::Unknown {
                 FAILING_ORIGIN_DELAY
-            } else {
+            } else if attempt.priority == Priority::Live {
                 SLOW_ORIGIN_DELAY
+            } else {
+                2 * SLOW_ORIGIN_DELAY
             };
             self.due_at
                 .is_some_and(|due_at| now >= due_at.max(attempt.started_at) + delay)

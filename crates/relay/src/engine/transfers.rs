@@ -24,8 +24,8 @@ use crate::{
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(120);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// Longer than the 1.5 s within which a shield starts or refuses a request.
-const BULK_HEDGE_DELAY: Duration = Duration::from_millis(1600);
+/// Leaves a second upstream time to start within the 1 s that a viewer is promised.
+const BULK_HEDGE_DELAY: Duration = Duration::from_millis(600);
 /// A fill of a committed part is aborted after this long without a new byte.
 const FILL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The pause after every upstream has failed once.
@@ -88,6 +88,12 @@ impl Transfers {
                 upstreams,
                 environment,
             );
+        }
+        if let Some(standby) = upstreams.find_remote_standby(environment)
+            && let Some(mut job) = self.take_jobs(key..=key, |job| job.due_at.is_none()).pop()
+        {
+            self.start_attempt(&mut job, standby, upstreams, environment);
+            self.store_job(job, upstreams, environment.now);
         }
     }
 

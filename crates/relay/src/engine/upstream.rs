@@ -206,6 +206,12 @@ impl Upstream {
                 .is_some_and(|start| now >= start + RECONNECT_AFTER)
     }
 
+    /// Whether it has failed for longer than a transient fault lasts.
+    pub(super) fn is_down(&self, now: Instant) -> bool {
+        let (health, since) = self.answered_health;
+        self.needs_reconnect(now) || (health >= Health::Failing && now >= since + RECONNECT_AFTER)
+    }
+
     /// Ranks the upstream lower for a time, which doubles while the slowness recurs.
     pub(super) fn apply_penalty(&mut self, now: Instant) {
         if now < self.penalized_until || self.health > Health::Unknown {

@@ -66,6 +66,17 @@ impl Upstreams {
             .filter_map(|&id| Some((id, self.get(id)?)))
     }
 
+    /// When failures have left an edge's region with one shield, returns the remote shield from which
+    /// to fetch live parts as well. An idle long path would need about 1 s of TCP slow start.
+    pub(super) fn find_remote_standby(&self, environment: &Environment) -> Option<UpstreamId> {
+        let mut ranked = self.iter_ranked();
+        let ((_, best), (id, second)) = (ranked.next()?, ranked.next()?);
+        let has_local_failure = ranked
+            .any(|(_, upstream)| !upstream.spec.is_remote && upstream.is_down(environment.now));
+        let is_needed = has_local_failure && !environment.is_shield() && !best.spec.is_remote;
+        (is_needed && second.spec.is_remote && !second.is_impaired()).then_some(id)
+    }
+
     pub(super) fn replace_specs(
         &mut self,
         specs: Vec<UpstreamSpec>,

@@ -8,7 +8,7 @@ use livetier_timeline::{PartKey, Record};
 
 use crate::{
     network::{Connection, Network},
-    schedule::{EDGES, END_MS, FaultKind, ORIGINS, Schedule},
+    schedule::{EDGES, END_MS, ORIGINS, Schedule},
 };
 
 /// A player needs a part this long after its commit, not counting the propagation delay.
@@ -79,10 +79,6 @@ impl Checker {
         let is_disturbed = [client, server]
             .iter()
             .any(|&node| schedule.is_disturbed(node, now_ms..now_ms + 120));
-        // The corrupted bytes of one transfer cost the whole fill, and so one other transfer.
-        if network.has_fault(FaultKind::Corrupt, server) {
-            *self.transfer_counts.entry((client, key)).or_default() -= 1;
-        }
         if schedule.faults.is_empty() || (ORIGINS.contains(&server) && !is_disturbed) {
             let count = self.transfer_counts.entry((client, key)).or_default();
             *count += 1;
@@ -91,6 +87,11 @@ impl Checker {
                 format!("{client} fetches {key} again from {server} at {now_ms}")
             });
         }
+    }
+
+    /// Like a cut transfer, a corrupted one permits one more fetch.
+    pub fn record_corrupted_transfer(&mut self, client: usize, key: PartKey) {
+        *self.transfer_counts.entry((client, key)).or_default() -= 1;
     }
 
     pub fn check_event(&mut self, node: usize, event: &Event, network: &Network) {

@@ -1,7 +1,7 @@
 //! Runs the real engine and admission control of 4 shields and 2 edges under a virtual clock and
 //! network, with faults drawn from a seed.
 //!
-//! `SIMULATION_SEEDS=17..18` replays a range of seeds.
+//! `SIMULATION_SEEDS=17..18` replays a range of seeds, and `SIMULATION_TRACE=1` prints every action.
 
 mod checker;
 mod network;

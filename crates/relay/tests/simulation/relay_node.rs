@@ -106,6 +106,9 @@ impl RelayNode {
         let (now, now_ms) = (environment.network.read_clock(), environment.network.now_ms);
         self.engine.advance_to(now);
         while let Some(action) = self.engine.poll_action() {
+            if environment.is_traced {
+                println!("{now_ms} ms, node {}: {action:?}", self.node);
+            }
             if let Some(input) = self.perform_action(action, environment) {
                 self.engine.handle_input(input, now);
                 self.engine.advance_to(now);

@@ -43,6 +43,7 @@ struct Fetch {
     deadline: Instant,
     fill: Option<(std::sync::Arc<Fill>, FillReader)>,
     position: usize,
+    is_corrupted: bool,
     permit: Option<PermitId>,
 }
 
@@ -113,6 +114,7 @@ impl Server {
                     deadline: now + START_TIMEOUT,
                     fill: None,
                     position: 0,
+                    is_corrupted: false,
                     permit: None,
                 };
                 self.fetches.insert((connection, attempt), fetch);
@@ -304,6 +306,14 @@ impl Fetch {
             environment
                 .checker
                 .check_transfer(connection, self.request.key, &environment.network);
+        }
+        let Environment {
+            checker, network, ..
+        } = environment;
+        let is_intact = checker.parts[&self.request.key].1[self.position..].starts_with(&bytes)
+            && !network.has_fault(FaultKind::Corrupt, connection.server);
+        if !is_intact && !std::mem::replace(&mut self.is_corrupted, true) {
+            checker.record_corrupted_transfer(connection.client, self.request.key);
         }
         let skipped_count = (self.request.offset as usize)
             .saturating_sub(self.position)

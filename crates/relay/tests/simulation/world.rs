@@ -47,6 +47,7 @@ pub struct Environment {
     pub network: Network,
     pub checker: Checker,
     pub defect: Option<Defect>,
+    pub is_traced: bool,
     /// The committed state, which all running origins serve.
     pub origin: Arc<ScriptedUpstream>,
     /// By client and server.
@@ -72,6 +73,7 @@ impl World {
         let mut environment = Environment {
             network,
             checker: Checker::default(),
+            is_traced: std::env::var_os("SIMULATION_TRACE").is_some(),
             defect,
             origin: ScriptedUpstream::new(),
             connections: BTreeMap::new(),
