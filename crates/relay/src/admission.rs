@@ -1,11 +1,12 @@
 //! A shield's admission control for requests below live priority, without I/O and without a clock.
 //!
-//! A window limits the bytes in service. It follows the measured service delay, from admission to
-//! the requester's receipt of the last byte, so it adapts alike to a shortage of CPU, disk or link.
-//! The excess waits in this queue, where it delays no live part and can still be refused.
+//! The bytes in service are limited to what the shield delivers in [`TARGET_DELAY`] at its measured
+//! drain rate, so the limit adapts alike to a shortage of CPU, disk or link. The excess waits in
+//! this queue, where it delays no live part and can still be refused.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -13,36 +14,39 @@ use livetier_wire::Priority;
 
 /// The longest wait in the queue. The remainder of the promised 1.5 s is for the first byte.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(700);
+/// The backlog that admitted requests may build at the bottleneck, ahead of live parts.
+pub const TARGET_DELAY: Duration = Duration::from_millis(60);
 
-/// The mean service delay at which the window is steady. It bounds the delay added to live parts.
-const TARGET_DELAY: Duration = Duration::from_millis(60);
-/// One slow requester must not close the window for all others.
-const MAX_DELAY_SAMPLE: Duration = Duration::from_millis(240);
+/// The window also covers this multiple of the requests' fixed latency. The excess over 1 keeps a
+/// long path busy although its requests complete in bursts.
+const LATENCY_GAIN: f64 = 1.35;
 /// After this long, a request no longer counts as in service.
 const PERMIT_LIFETIME: Duration = Duration::from_secs(1);
-const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
-/// The drain rate is discarded this long after the queue was last busy.
-const DRAIN_RATE_LIFETIME: Duration = Duration::from_secs(1);
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
+/// The window returns to this size while no request waits.
+const INITIAL_WINDOW_BYTES: f64 = 2e6;
+const MAX_GROWTH_FACTOR: f64 = 8.0;
+const SAMPLE_WEIGHT: f64 = 0.3;
 /// The fixed cost of a request, as the bytes that take as long to send.
 const REQUEST_COST_BYTES: u64 = 16 << 10;
 const MIN_CONCURRENCY: usize = 2;
-const MAX_GROWTH_FACTOR: f64 = 4.0;
-const MIN_WINDOW_BYTES: f64 = 64e3;
-const INITIAL_WINDOW_BYTES: f64 = 2e6;
-const MAX_WINDOW_BYTES: f64 = 128e6;
 
-/// The queue and the window. `T` identifies a request to the caller.
+/// The queue and the window. `T` identifies a request.
 pub struct Admission<T> {
-    /// Joining viewers' requests, then rewind requests.
-    queues: [Queue<T>; 2],
+    /// By priority and caller. No queue is empty.
+    queues: BTreeMap<(Priority, Arc<str>), Queue<T>>,
     refused: VecDeque<T>,
-    /// The admission time and the cost of each request in service, oldest first.
-    in_service: BTreeMap<PermitId, (Instant, u64)>,
+    /// Oldest first.
+    permits: BTreeMap<PermitId, Permit>,
     in_service_bytes: u64,
+    in_service_join_bytes: u64,
+    in_service_bytes_by_caller: BTreeMap<Arc<str>, u64>,
     permit_count: u64,
-    window_bytes: f64,
-    /// Bytes completed per second while requests waited, and when that was last measured.
-    drain_rate: Option<(f64, Instant)>,
+    /// Bytes per second.
+    drain_rate: f64,
+    /// `drain_rate` is the capacity, not only a lower bound of it.
+    is_saturated: bool,
+    mean_latency: Duration,
     measurement: Measurement,
 }
 
@@ -60,189 +64,229 @@ pub enum Decision {
 }
 
 struct Queue<T> {
-    /// Each with its arrival time and its cost.
+    /// Each with its deadline and its cost.
     requests: VecDeque<(T, Instant, u64)>,
     byte_count: u64,
+}
+
+struct Permit {
+    caller: Arc<str>,
+    admitted_at: Instant,
+    cost: u64,
+    /// Equal to `cost` for a joining viewer, and otherwise 0.
+    join_cost: u64,
 }
 
 struct Measurement {
     started_at: Instant,
     began_with_queue: bool,
     completed_bytes: u64,
-    sample_count: u32,
+    request_count: u32,
+    total_latency: Duration,
+    /// The time in service beyond the latency.
     total_delay: Duration,
-    total_round_trips: Duration,
 }
 
 impl<T> Admission<T> {
     /// Creates an empty queue.
     pub fn new(now: Instant) -> Self {
         Self {
-            queues: [(); 2].map(|()| Queue {
-                requests: VecDeque::new(),
-                byte_count: 0,
-            }),
+            queues: BTreeMap::new(),
             refused: VecDeque::new(),
-            in_service: BTreeMap::new(),
+            permits: BTreeMap::new(),
             in_service_bytes: 0,
+            in_service_join_bytes: 0,
+            in_service_bytes_by_caller: BTreeMap::new(),
             permit_count: 0,
-            window_bytes: INITIAL_WINDOW_BYTES,
-            drain_rate: None,
+            drain_rate: INITIAL_WINDOW_BYTES / TARGET_DELAY.as_secs_f64(),
+            is_saturated: false,
+            mean_latency: Duration::ZERO,
             measurement: Measurement::new(false, now),
         }
     }
 
-    /// The limit for the bytes in service.
-    pub fn window_bytes(&self) -> u64 {
-        self.window_bytes as u64
+    /// Returns the limit for the bytes in service.
+    pub fn get_window_bytes(&self) -> u64 {
+        (self.drain_rate * self.get_window_duration().as_secs_f64()) as u64
     }
 
-    /// The cost of all waiting requests.
-    pub fn queued_bytes(&self) -> u64 {
-        self.queues.iter().map(|queue| queue.byte_count).sum()
+    /// Returns the cost of all waiting requests.
+    pub fn get_queued_bytes(&self) -> u64 {
+        self.queues.values().map(|queue| queue.byte_count).sum()
     }
 
-    /// Adds a request for `length` bytes. It is refused at once if, at the measured drain rate, it
-    /// could not start within [`MAX_QUEUE_DELAY`].
-    pub fn submit_request(&mut self, request: T, priority: Priority, length: u32, now: Instant) {
-        if self
-            .drain_rate
-            .take_if(|(_, measured_at)| now > *measured_at + DRAIN_RATE_LIFETIME)
-            .is_some()
-        {
-            // The capacity may have dropped since the window was last tested.
-            self.window_bytes = self
-                .window_bytes
-                .min(INITIAL_WINDOW_BYTES.max(2.0 * self.in_service_bytes as f64));
-        }
-        let queue_index = usize::from(priority == Priority::Rewind);
-        let bytes_ahead: u64 = self.queues[..=queue_index]
-            .iter()
-            .map(|queue| queue.byte_count)
-            .sum();
-        if self
-            .drain_rate
-            .is_some_and(|(rate, _)| bytes_ahead as f64 > rate * MAX_QUEUE_DELAY.as_secs_f64())
+    /// Adds a request of `caller` for `length` bytes. It is refused at once if, at the measured
+    /// drain rate, it could not start within [`MAX_QUEUE_DELAY`].
+    pub fn submit_request(
+        &mut self,
+        request: T,
+        caller: &Arc<str>,
+        priority: Priority,
+        length: u32,
+        now: Instant,
+    ) {
+        let key = (priority, caller.clone());
+        if self.is_saturated
+            && self.count_bytes_ahead(&key) as f64 > self.drain_rate * MAX_QUEUE_DELAY.as_secs_f64()
         {
             return self.refused.push_back(request);
         }
-        let (queue, cost) = (
-            &mut self.queues[queue_index],
-            u64::from(length) + REQUEST_COST_BYTES,
-        );
-        queue.requests.push_back((request, now, cost));
+        let queue = self.queues.entry(key).or_insert_with(|| Queue {
+            requests: VecDeque::new(),
+            byte_count: 0,
+        });
+        let cost = u64::from(length) + REQUEST_COST_BYTES;
+        queue
+            .requests
+            .push_back((request, now + MAX_QUEUE_DELAY, cost));
         queue.byte_count += cost;
     }
 
-    /// Ends a request. `round_trips` is the part of its duration that was propagation delay; `None`
-    /// means that the request was cancelled or failed.
-    pub fn complete_request(
-        &mut self,
-        permit: PermitId,
-        round_trips: Option<Duration>,
-        now: Instant,
-    ) {
-        let is_limited = self.is_window_full() && self.queued_bytes() > 0;
-        let Some((admitted_at, cost)) = self.in_service.remove(&permit) else {
+    /// Ends a request. `latency` is the part of its duration in which it occupied no shared
+    /// resource, such as round trips. `None` means that the request was cancelled or failed.
+    pub fn complete_request(&mut self, permit: PermitId, latency: Option<Duration>, now: Instant) {
+        let has_queue = self.is_window_full() && !self.queues.is_empty();
+        let Some(Permit {
+            caller,
+            cost,
+            join_cost,
+            admitted_at,
+        }) = self.permits.remove(&permit)
+        else {
             return;
         };
         self.in_service_bytes -= cost;
-        let Some(round_trips) = round_trips else {
-            return;
-        };
-        self.measurement.completed_bytes += cost;
-        self.measurement.sample_count += 1;
-        self.measurement.total_round_trips += round_trips;
-        self.measurement.total_delay +=
-            MAX_DELAY_SAMPLE.min((now - admitted_at).saturating_sub(round_trips));
-        if now >= self.measurement.started_at + MEASUREMENT_INTERVAL {
-            self.apply_measurement(is_limited, now);
+        self.in_service_join_bytes -= join_cost;
+        *self.in_service_bytes_by_caller.entry(caller).or_default() -= cost;
+        let Some(latency) = latency else { return };
+        let measurement = &mut self.measurement;
+        measurement.completed_bytes += cost;
+        measurement.request_count += 1;
+        measurement.total_latency += latency;
+        measurement.total_delay += (now - admitted_at).saturating_sub(latency);
+        let mean_latency = measurement.total_latency / measurement.request_count;
+        if now >= measurement.started_at + MIN_MEASUREMENT_INTERVAL.max(mean_latency) {
+            // A change of latency alone does not change the window.
+            let previous_duration = self.get_window_duration();
+            self.mean_latency = mean_latency;
+            self.drain_rate *= previous_duration.div_duration_f64(self.get_window_duration());
+            self.update_drain_rate(has_queue, now);
         }
     }
 
     /// Returns the next decision. Call it until it returns `None` after each other call, and
     /// periodically while requests wait.
     pub fn poll_decision(&mut self, now: Instant) -> Option<(T, Decision)> {
-        while let Some((&permit, _)) = self
-            .in_service
+        while let Some((&id, _)) = self
+            .permits
             .first_key_value()
-            .filter(|(_, entry)| now >= entry.0 + PERMIT_LIFETIME)
+            .filter(|(_, permit)| now >= permit.admitted_at + PERMIT_LIFETIME)
         {
-            self.complete_request(permit, Some(Duration::ZERO), now);
+            self.complete_request(id, None, now);
         }
-        let is_expired =
-            |queue: &&mut Queue<T>| queue.get_deadline().is_some_and(|deadline| now >= deadline);
-        let refused = self
-            .refused
-            .pop_front()
-            .or_else(|| Some(self.queues.iter_mut().find(is_expired)?.pop_request()?.0));
-        if let Some(request) = refused {
+        if let Some(request) = self.refused.pop_front() {
             return Some((request, Decision::Refuse));
         }
-        if self.is_window_full() {
+        if let Some((key, _)) = self
+            .queues
+            .iter()
+            .find(|(_, queue)| now >= queue.requests[0].1)
+        {
+            return Some((self.pop_request(&key.clone())?.0, Decision::Refuse));
+        }
+
+        // The caller with the least in service goes first, so a slow one cannot occupy the window.
+        let key = self
+            .queues
+            .iter()
+            .min_by_key(|((priority, caller), queue)| {
+                let in_service_bytes = self.in_service_bytes_by_caller.get(caller).unwrap_or(&0);
+                (*priority, *in_service_bytes, queue.requests[0].1)
+            })?
+            .0
+            .clone();
+        // Half of the window is open to joining viewers even while rewinds exceed it.
+        let is_within_reserve =
+            key.0 == Priority::Join && self.in_service_join_bytes < self.get_window_bytes() / 2;
+        if self.is_window_full() && !is_within_reserve {
             return None;
         }
-        let (request, cost) = self.queues.iter_mut().find_map(Queue::pop_request)?;
+        let (request, cost) = self.pop_request(&key)?;
+        let join_cost = if key.0 == Priority::Join { cost } else { 0 };
+        self.in_service_join_bytes += join_cost;
         self.permit_count += 1;
-        self.in_service
-            .insert(PermitId(self.permit_count), (now, cost));
         self.in_service_bytes += cost;
+        *self
+            .in_service_bytes_by_caller
+            .entry(key.1.clone())
+            .or_default() += cost;
+        self.permits.insert(
+            PermitId(self.permit_count),
+            Permit {
+                caller: key.1,
+                admitted_at: now,
+                cost,
+                join_cost,
+            },
+        );
         Some((request, Decision::Admit(PermitId(self.permit_count))))
     }
 
-    fn is_window_full(&self) -> bool {
-        self.in_service.len() >= MIN_CONCURRENCY && self.in_service_bytes >= self.window_bytes()
+    fn get_window_duration(&self) -> Duration {
+        TARGET_DELAY + self.mean_latency.mul_f64(LATENCY_GAIN)
     }
 
-    fn apply_measurement(&mut self, is_limited: bool, now: Instant) {
+    fn is_window_full(&self) -> bool {
+        self.permits.len() >= MIN_CONCURRENCY && self.in_service_bytes >= self.get_window_bytes()
+    }
+
+    /// All requests of a higher priority, and as much from each other caller as this one has queued.
+    fn count_bytes_ahead(&self, key: &(Priority, Arc<str>)) -> u64 {
+        let own_bytes = self.queues.get(key).map_or(0, |queue| queue.byte_count);
+        let queues = self
+            .queues
+            .iter()
+            .filter(|((priority, _), _)| *priority <= key.0);
+        queues
+            .map(|((priority, _), queue)| {
+                if *priority < key.0 {
+                    queue.byte_count
+                } else {
+                    queue.byte_count.min(own_bytes)
+                }
+            })
+            .sum()
+    }
+
+    fn pop_request(&mut self, key: &(Priority, Arc<str>)) -> Option<(T, u64)> {
+        let queue = self.queues.get_mut(key)?;
+        let (request, _, cost) = queue.requests.pop_front()?;
+        queue.byte_count -= cost;
+        if queue.requests.is_empty() {
+            self.queues.remove(key);
+        }
+        Some((request, cost))
+    }
+
+    fn update_drain_rate(&mut self, has_queue: bool, now: Instant) {
         let measurement =
-            std::mem::replace(&mut self.measurement, Measurement::new(is_limited, now));
-        let mean_delay = measurement.total_delay / measurement.sample_count;
+            std::mem::replace(&mut self.measurement, Measurement::new(has_queue, now));
         let rate =
             measurement.completed_bytes as f64 / (now - measurement.started_at).as_secs_f64();
-        // The samples lag the window by one service delay. The square root damps the loop, and the
-        // window never drops below what sustains the measured rate at the target delay.
-        let factor = TARGET_DELAY
-            .div_duration_f64(mean_delay)
-            .sqrt()
-            .min(MAX_GROWTH_FACTOR);
-        let target_duration =
-            TARGET_DELAY + measurement.total_round_trips / measurement.sample_count;
-        let min_bytes = self
-            .window_bytes
-            .min(rate * target_duration.as_secs_f64())
-            .max(MIN_WINDOW_BYTES);
-        // Unless the window is the limit, a low delay says nothing about a larger one.
-        let max_bytes = if is_limited {
-            MAX_WINDOW_BYTES
-        } else {
-            self.window_bytes.max(INITIAL_WINDOW_BYTES)
+        let headroom = (TARGET_DELAY / 2)
+            .div_duration_f64(measurement.total_delay / measurement.request_count);
+        self.is_saturated = has_queue && headroom < 1.0;
+        let sample = match has_queue || measurement.began_with_queue {
+            true => rate * headroom.sqrt().clamp(1.0, MAX_GROWTH_FACTOR),
+            false => rate.max(INITIAL_WINDOW_BYTES / self.get_window_duration().as_secs_f64()),
         };
-        self.window_bytes = (self.window_bytes * factor).clamp(min_bytes, max_bytes);
-        if is_limited {
-            // While the window grows, the capacity is above the measured rate.
-            let capacity = rate * factor.max(1.0).powi(2);
-            self.drain_rate = Some((
-                if measurement.began_with_queue {
-                    capacity
-                } else {
-                    f64::INFINITY
-                },
-                now,
-            ));
-        }
-    }
-}
-
-impl<T> Queue<T> {
-    fn get_deadline(&self) -> Option<Instant> {
-        Some(self.requests.front()?.1 + MAX_QUEUE_DELAY)
-    }
-
-    fn pop_request(&mut self) -> Option<(T, u64)> {
-        let (request, _, cost) = self.requests.pop_front()?;
-        self.byte_count -= cost;
-        Some((request, cost))
+        // Behind a backlog, requests complete in bursts, so one high sample is no evidence of capacity.
+        let weight = if sample > self.drain_rate && !self.is_saturated {
+            1.0
+        } else {
+            SAMPLE_WEIGHT
+        };
+        self.drain_rate += (sample - self.drain_rate) * weight;
     }
 }
 
@@ -252,9 +296,9 @@ impl Measurement {
             started_at,
             began_with_queue,
             completed_bytes: 0,
-            sample_count: 0,
-            total_round_trips: Duration::ZERO,
+            request_count: 0,
             total_delay: Duration::ZERO,
+            total_latency: Duration::ZERO,
         }
     }
 }

@@ -27,8 +27,7 @@ struct Outcome {
 
 #[test]
 fn fivefold_overload_is_shed_in_time_and_keeps_goodput() {
-    for seed in 0..200 {
-        let outcome = simulate_overload(seed);
+    for (seed, outcome) in Vec::from_iter((0..200).map(simulate_overload).enumerate()) {
         let refusals = outcome
             .refusal_times_ms
             .clone()
@@ -54,19 +53,30 @@ fn requester_that_never_reads_releases_the_window_after_one_second() {
     let start = Instant::now();
     let mut admission = Admission::new(start);
     for request in 0..2 {
-        admission.submit_request(request, Priority::Rewind, 16 << 20, start);
+        admission.submit_request(request, &"edge".into(), Priority::Rewind, 16 << 20, start);
         assert!(matches!(
             admission.poll_decision(start),
             Some((_, Decision::Admit(_)))
         ));
     }
     let later = start + Duration::from_millis(500);
-    admission.submit_request(2, Priority::Rewind, 1, later);
+    admission.submit_request(2, &"edge".into(), Priority::Rewind, 1, later);
     assert_eq!(admission.poll_decision(later), None);
     assert!(matches!(
         admission.poll_decision(start + Duration::from_secs(1)),
         Some((2, Decision::Admit(_)))
     ));
+}
+
+#[test]
+fn caller_with_the_least_in_service_is_admitted_first() {
+    let now = Instant::now();
+    let mut admission = Admission::new(now);
+    for caller in ["a", "a", "a", "b"] {
+        admission.submit_request(caller, &caller.into(), Priority::Rewind, 16 << 20, now);
+    }
+    let callers = std::iter::from_fn(|| Some(admission.poll_decision(now)?.0));
+    assert_eq!(Vec::from_iter(callers), ["a", "b"]);
 }
 
 /// The admitted requests share the capacity equally, as streams share a link or a CPU.
@@ -90,7 +100,13 @@ fn simulate_overload(seed: u64) -> Outcome {
                 Priority::Rewind
             };
             let length = random.random_range(1..2 * MEAN_PART_BYTES);
-            admission.submit_request((priority, length, now_ms), priority, length, now);
+            admission.submit_request(
+                (priority, length, now_ms),
+                &"edge".into(),
+                priority,
+                length,
+                now,
+            );
             let offered_bytes_per_ms = bytes_per_ms * if is_overloaded { 5.0 } else { 0.5 };
             next_arrival_ms -=
                 random.random::<f64>().ln() * f64::from(MEAN_PART_BYTES) / offered_bytes_per_ms;
@@ -123,5 +139,6 @@ fn simulate_overload(seed: u64) -> Outcome {
                 .map(|entry| (entry.0, now_ms + round_trip_ms)),
         );
     }
+    println!("{bytes_per_ms:.0} bytes/ms, round trip {round_trip_ms} ms: {outcome:.2?}");
     outcome
 }

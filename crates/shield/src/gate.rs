@@ -28,7 +28,7 @@ pub(crate) struct Permit {
     gate: Arc<Gate>,
     decision: oneshot::Receiver<PermitId>,
     id: Option<PermitId>,
-    round_trips: Option<Duration>,
+    latency: Option<Duration>,
 }
 
 impl Gate {
@@ -43,6 +43,7 @@ impl Gate {
     /// Returns `None` if the request is refused.
     pub(crate) async fn acquire_permit(
         self: &Arc<Self>,
+        caller: &Arc<str>,
         priority: Priority,
         length: u32,
     ) -> Option<Permit> {
@@ -51,10 +52,10 @@ impl Gate {
             gate: self.clone(),
             decision,
             id: None,
-            round_trips: None,
+            latency: None,
         };
         self.update_admission(|admission, now| {
-            admission.submit_request(sender, priority, length, now)
+            admission.submit_request(sender, caller, priority, length, now)
         });
         while permit.id.is_none() {
             match timeout(POLL_INTERVAL, &mut permit.decision).await {
@@ -79,15 +80,15 @@ impl Gate {
                 admission.complete_request(id, None, now);
             }
         }
-        self.queued_bytes.set(admission.queued_bytes() as i64);
-        self.window_bytes.set(admission.window_bytes() as i64);
+        self.queued_bytes.set(admission.get_queued_bytes() as i64);
+        self.window_bytes.set(admission.get_window_bytes() as i64);
     }
 }
 
 impl Permit {
-    /// Ends a delivered request, of whose duration `round_trips` was propagation delay.
-    pub(crate) fn record_delivery(mut self, round_trips: Duration) {
-        self.round_trips = Some(round_trips);
+    /// Ends a delivered request, with the `latency` of [`Admission::complete_request`].
+    pub(crate) fn record_delivery(mut self, latency: Duration) {
+        self.latency = Some(latency);
     }
 }
 
@@ -96,7 +97,7 @@ impl Drop for Permit {
         self.decision.close();
         if let Some(id) = self.id.or_else(|| self.decision.try_recv().ok()) {
             self.gate.update_admission(|admission, now| {
-                admission.complete_request(id, self.round_trips, now)
+                admission.complete_request(id, self.latency, now)
             });
         }
     }

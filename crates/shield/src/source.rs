@@ -18,13 +18,18 @@ use livetier_wire::{
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::{timeout, timeout_at};
 
-use crate::{DiskCache, gate::Gate};
+use crate::{
+    DiskCache,
+    gate::{Gate, Permit},
+};
 
 /// A request that has not started this long after its arrival gets 503, unless its part is known
 /// to be uncommitted. The promise is 1.5 s.
 pub(crate) const START_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The same for a held request, from the arrival of its part's record.
 const HELD_START_TIMEOUT: Duration = Duration::from_millis(1050);
+/// A queue at the disk delays no live part, so it may be longer than one at the link.
+const MAX_DISK_LATENCY: Duration = Duration::from_millis(120);
 /// The admission cost of a part whose record is not loaded.
 const ASSUMED_PART_BYTES: u32 = 128 << 10;
 
@@ -91,28 +96,32 @@ impl Shield {
     /// Waits for admission. A live request needs none.
     async fn admit_request(
         &self,
-        request: FetchRequest,
+        caller: &Caller,
+        priority: Priority,
         part: Option<Part>,
-    ) -> Result<Option<DeliveryCallback>, FetchError> {
-        if request.priority == Priority::Live {
+    ) -> Result<Option<Permit>, FetchError> {
+        if priority == Priority::Live {
             return Ok(None);
         }
-
         let length = part.map_or(ASSUMED_PART_BYTES, |part| part.length);
-        let Some(permit) = self.gate.acquire_permit(request.priority, length).await else {
-            self.shed_requests.inc();
-            return Err(FetchError::UNAVAILABLE);
-        };
+        let permit = self
+            .gate
+            .acquire_permit(&caller.name, priority, length)
+            .await;
+        self.shed_requests.inc_by(permit.is_none().into());
+        permit.map(Some).ok_or(FetchError::UNAVAILABLE)
+    }
+
+    /// Returns how much of the wait for a part's first byte counts as latency and not as queueing.
+    fn get_max_latency(&self, part: Option<Part>) -> Duration {
         let is_on_disk = part
             .zip(self.disk.as_ref())
             .is_some_and(|(part, disk)| disk.contains(part.checksum));
-        let upstream_round_trip = match is_on_disk || self.relay.contains_part(request.key) {
-            true => Duration::ZERO,
-            false => self.relay.get_upstream_round_trip(),
-        };
-        Ok(Some(Box::new(move |round_trip| {
-            permit.record_delivery(round_trip + upstream_round_trip)
-        })))
+        if is_on_disk {
+            MAX_DISK_LATENCY
+        } else {
+            self.relay.get_upstream_round_trip()
+        }
     }
 
     /// Holds a request while probes confirm that its part is not committed. Returns the record, if
@@ -173,11 +182,17 @@ impl Shield {
         request: FetchRequest,
     ) -> Result<PartBody, FetchError> {
         let (part, deadline) = self.wait_for_commit(caller, request.key).await?;
-        let on_delivery = self.admit_request(request, part).await?;
+        let permit = self.admit_request(caller, request.priority, part).await?;
+        let admitted_at = read_clock();
+        let permit = permit.map(|permit| (permit, self.get_max_latency(part)));
         let fill = self
             .start_fill(caller, request, deadline)
             .await
             .map_err(convert_error)?;
+        let on_delivery = permit.map(|(permit, max_latency)| -> DeliveryCallback {
+            let latency = max_latency.min(read_clock() - admitted_at);
+            Box::new(move |round_trip| permit.record_delivery(latency + round_trip))
+        });
         let sent_bytes = self.sent_bytes.clone();
         let chunks = fill
             .create_reader()

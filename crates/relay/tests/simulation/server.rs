@@ -121,6 +121,7 @@ impl Server {
                 if relay.is_some() && request.priority != Priority::Live {
                     self.admission.submit_request(
                         (connection, attempt),
+                        &connection.client.to_string().into(),
                         request.priority,
                         200_000,
                         now,
