@@ -1,28 +1,26 @@
 //! The ingest API over three origins, any of which may fail.
 
-use std::{
-    io,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use livetier_synthetic::get_unix_time_us;
 use parking_lot::Mutex;
-use reqwest::{Method, StatusCode, header};
-use serde::{Deserialize, de::DeserializeOwned};
+use reqwest::{Method, header};
+use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     api::{ConflictReason, PartUpload, StreamDefinition, StreamStatus},
+    exchange::{Attempt, Reply, Request},
     hedging::{HedgeSchedule, OriginHistory},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const BATCH_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -47,37 +45,6 @@ pub enum IngestError {
     },
     #[error("the origin answered {status}: {message}")]
     Rejected { status: u16, message: String },
-}
-
-/// One HTTP exchange, as the upload record needs it. Times are microseconds since the Unix epoch.
-pub(crate) struct Attempt {
-    pub origin: String,
-    pub first_byte_us: u64,
-    pub last_byte_us: Arc<OnceLock<u64>>,
-    pub reply_us: Option<u64>,
-    pub status: Option<u16>,
-    pub location: Option<String>,
-    /// Called on drop, so that it sees cancelled attempts too.
-    observer: Option<AttemptObserver>,
-}
-
-pub(crate) type AttemptObserver = Arc<dyn Fn(&Attempt) + Send + Sync>;
-
-#[derive(Clone)]
-pub(crate) struct Request {
-    method: Method,
-    /// The path and query after `/v1/streams/`.
-    target: String,
-    body: Bytes,
-    pub observer: Option<AttemptObserver>,
-    /// Aborts the request after this many body bytes.
-    pub cut_offset: Option<usize>,
-}
-
-pub(crate) struct Reply {
-    status: StatusCode,
-    location: Option<String>,
-    body: Bytes,
 }
 
 struct SharedState {
@@ -224,6 +191,9 @@ impl IngestClient {
     pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, IngestError> {
         let start_time = Instant::now();
         let mut schedule = self.create_schedule();
+        if request.is_batch {
+            schedule.hedge_delay = BATCH_HEDGE_DELAY;
+        }
         let mut attempts = FuturesUnordered::new();
         loop {
             let (origin, latency, result) = tokio::select! {
@@ -242,7 +212,10 @@ impl IngestClient {
             };
             match result {
                 Ok(reply) => {
-                    self.0.history.lock().record_reply(origin, latency);
+                    self.0
+                        .history
+                        .lock()
+                        .record_reply(origin, (!request.is_batch).then_some(latency));
                     return Reply::check_status(reply);
                 }
                 Err(cause) if start_time.elapsed() >= timeout => {
@@ -296,7 +269,7 @@ impl IngestClient {
             last_byte_us: Arc::default(),
             reply_us: None,
             status: None,
-            location: None,
+            locations: Vec::new(),
             observer: request.observer.clone(),
         };
         let url = format!("{}/v1/streams/{}", attempt.origin, request.target);
@@ -318,121 +291,18 @@ impl IngestClient {
             .map_err(reqwest::Error::without_url)?;
         let status = response.status();
         let location = response.headers().get(header::LOCATION);
-        attempt.location = location.and_then(|value| Some(value.to_str().ok()?.into()));
+        let location = location.and_then(|value| Some(value.to_str().ok()?.into()));
         attempt.reply_us = Some(get_unix_time_us());
         attempt.status = Some(status.as_u16());
         let reply = Reply {
             status,
-            location: attempt.location.clone(),
+            location,
             body: response.bytes().await?,
         };
+        attempt.locations = reply.list_locations();
         let is_final = !status.is_server_error() && !matches!(status.as_u16(), 408 | 429);
         anyhow::ensure!(is_final, "{status}: {}", reply.parse_error().error);
         Ok(reply)
-    }
-}
-
-impl Request {
-    pub fn from_upload(upload: &PartUpload) -> Self {
-        let PartUpload {
-            stream,
-            track,
-            msn,
-            part,
-            ..
-        } = upload;
-        let date = upload
-            .date_us
-            .and_then(|date_us| jiff::Timestamp::from_microsecond(date_us).ok());
-        Self::new(
-            Method::PUT,
-            format!("{stream}/tracks/{track}/parts/{msn}/{part}"),
-            upload.bytes.clone(),
-        )
-        .add_parameter("duration_us", Some(upload.duration_us))
-        .add_parameter("independent", Some(upload.independent))
-        .add_parameter("last", Some(upload.last))
-        .add_parameter("writer", upload.writer.as_ref())
-        .add_parameter("date", date)
-        .add_parameter("decode_time_us", upload.decode_time_us)
-    }
-
-    fn new(method: Method, target: String, body: Bytes) -> Self {
-        Self {
-            method,
-            target,
-            body,
-            observer: None,
-            cut_offset: None,
-        }
-    }
-
-    fn add_parameter(mut self, name: &str, value: Option<impl std::fmt::Display>) -> Self {
-        if let Some(value) = value {
-            let separator = if self.target.contains('?') { '&' } else { '?' };
-            self.target += &format!("{separator}{name}={value}");
-        }
-        self
-    }
-
-    fn create_body(&self, last_byte_us: Arc<OnceLock<u64>>) -> reqwest::Body {
-        let mut head = self.body.clone();
-        let tail = head.split_off(self.cut_offset.unwrap_or(head.len() - 1));
-        let is_cut = self.cut_offset.is_some();
-        let tail = async move {
-            if is_cut {
-                // The delay lets the head reach the origin before the reset discards it.
-                tokio::time::sleep(Duration::from_millis(5)).await;
-                return Err(io::Error::other("injected cut"));
-            }
-            last_byte_us.get_or_init(get_unix_time_us);
-            Ok(tail)
-        };
-        reqwest::Body::wrap_stream(
-            futures::stream::iter([Ok(head)]).chain(futures::stream::once(tail)),
-        )
-    }
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct ErrorBody {
-    error: String,
-    reason: ConflictReason,
-}
-
-impl Reply {
-    fn check_status(self) -> Result<Self, IngestError> {
-        if self.status.is_success() {
-            return Ok(self);
-        }
-        let ErrorBody {
-            error: message,
-            reason,
-        } = self.parse_error();
-        Err(match self.status.as_u16() {
-            409 => IngestError::Conflict { reason, message },
-            status => IngestError::Rejected { status, message },
-        })
-    }
-
-    fn parse_error(&self) -> ErrorBody {
-        serde_json::from_slice(&self.body).unwrap_or_default()
-    }
-
-    fn parse_json<T: DeserializeOwned>(&self) -> Result<T, IngestError> {
-        serde_json::from_slice(&self.body).map_err(|error| IngestError::Rejected {
-            status: self.status.as_u16(),
-            message: format!("the body is not the expected JSON: {error}"),
-        })
-    }
-}
-
-impl Drop for Attempt {
-    fn drop(&mut self) {
-        if let Some(observer) = &self.observer {
-            observer(self);
-        }
     }
 }
 

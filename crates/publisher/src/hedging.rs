@@ -26,7 +26,7 @@ pub(crate) struct HedgeSchedule {
     idle_origins: Vec<(usize, Instant)>,
     start_time: Instant,
     hedge_time: Instant,
-    hedge_delay: Duration,
+    pub hedge_delay: Duration,
 }
 
 impl OriginHistory {
@@ -37,10 +37,12 @@ impl OriginHistory {
         }
     }
 
-    pub fn record_reply(&mut self, origin: usize, latency: Duration) {
+    pub fn record_reply(&mut self, origin: usize, latency: Option<Duration>) {
         self.preferred = origin;
-        self.latencies.rotate_right(1);
-        self.latencies[0] = latency;
+        if let Some(latency) = latency {
+            self.latencies.rotate_right(1);
+            self.latencies[0] = latency;
+        }
     }
 
     /// The hedge delay follows the median latency, so that a slow disk or uplink does not triple
@@ -86,7 +88,7 @@ mod tests {
     #[test]
     fn silent_origins_are_hedged_in_turn_from_the_last_that_replied() {
         let (mut history, mut now) = (OriginHistory::new(), Instant::now());
-        history.record_reply(2, Duration::from_secs(3));
+        history.record_reply(2, Some(Duration::from_secs(3)));
         let mut schedule = history.create_schedule(3, now);
         for expected_origin in [2, 0, 1] {
             assert_eq!(schedule.next_attempt_time(), Some(now));
@@ -112,7 +114,7 @@ mod tests {
     fn hedge_delay_grows_when_most_replies_are_slow() {
         let (mut history, now) = (OriginHistory::new(), Instant::now());
         for _ in 0..LATENCY_SAMPLE_COUNT {
-            history.record_reply(0, Duration::from_millis(200));
+            history.record_reply(0, Some(Duration::from_millis(200)));
         }
         assert_eq!(
             history.create_schedule(3, now).hedge_delay,

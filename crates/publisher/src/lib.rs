@@ -7,6 +7,7 @@ pub mod api;
 mod client;
 mod clip;
 pub mod derive;
+mod exchange;
 mod hedging;
 mod ladder;
 mod options;

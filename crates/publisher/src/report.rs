@@ -12,7 +12,7 @@ pub struct PublishReport {
     /// Acknowledged parts, history included.
     pub part_count: u64,
     pub byte_count: u64,
-    /// Requests that carried a part: first attempts, hedges, retries and injected faults.
+    /// Requests that carried parts: first attempts, hedges, retries and injected faults.
     pub attempt_count: u64,
     pub prefill_part_count: u64,
     /// The time that the slowest stream needed to write its history.

@@ -22,12 +22,15 @@ use crate::{
     api::{PartUpload, StreamDefinition, TrackKind},
     options::convert_to_us,
     source::{MediaSource, PartLayout},
-    uploader::{Uploader, retry_while_unavailable},
+    uploader::{PreparedPart, Uploader, retry_while_unavailable},
 };
 
 const DEFAULT_WINDOW_S: u32 = 7200;
 /// With `--duration`, the publisher fails if parts are unacknowledged this long after the end.
 const DRAIN_TIMEOUT_S: f64 = 60.0;
+/// Batches of history stay small, so that they do not delay the live parts of other streams.
+const MAX_BATCH_PARTS: usize = 32;
+const MAX_BATCH_BYTES: usize = 2 << 20;
 
 pub(crate) struct StreamPublisher {
     pub name: String,
@@ -225,7 +228,7 @@ impl StreamPublisher {
     /// Publishes parts until none is overdue, and returns the date from which the media is live.
     /// Tracks advance in steps, so that none is far ahead of another.
     async fn write_history(&self, period: Period, cursors: &mut [TrackCursor]) -> Result<u64> {
-        const STEP_US: u64 = 4_000_000;
+        const STEP_US: u64 = 10_000_000;
         let (start_time, mut written_until_us) = (Instant::now(), period.date_us);
         loop {
             let next = cursors
@@ -262,63 +265,68 @@ impl StreamPublisher {
         cursor: &mut TrackCursor,
         end_us: u64,
     ) -> Result<()> {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         while period.date_us + self.describe_next_part(cursor).end_us <= end_us {
-            self.publish_part(period, cursor).await?;
+            let part = self.prepare_part(period, cursor)?;
             cursor.ordinal += 1;
             cursor.index += 1;
+            if !part.header.prefill {
+                self.publish_live_part(part, &mut cursor.random).await?;
+                continue;
+            }
+            batch_bytes += part.upload.bytes.len();
+            if !batch.is_empty()
+                && (batch_bytes > MAX_BATCH_BYTES || batch.len() == MAX_BATCH_PARTS)
+            {
+                self.uploader
+                    .upload_parts(&std::mem::take(&mut batch))
+                    .await?;
+                batch_bytes = part.upload.bytes.len();
+            }
+            batch.push(part);
+        }
+        if !batch.is_empty() {
+            self.uploader.upload_parts(&batch).await?;
         }
         Ok(())
     }
 
-    async fn publish_part(&self, period: Period, cursor: &mut TrackCursor) -> Result<()> {
-        let (header, upload) = self.create_upload(period, cursor)?;
-        if let Some(delay_us) = header.scheduled_us.checked_sub(get_unix_time_us()) {
+    async fn publish_live_part(&self, mut part: PreparedPart, random: &mut StdRng) -> Result<()> {
+        if let Some(delay_us) = part.header.scheduled_us.checked_sub(get_unix_time_us()) {
             tokio::time::sleep(Duration::from_micros(delay_us)).await;
         }
-        let has_fault = !header.prefill
-            && cursor
-                .random
-                .random_bool(self.options.upload_fault_fraction);
+        let has_fault = random.random_bool(self.options.upload_fault_fraction);
         let faults = [
             UploadFault::Cut,
             UploadFault::Repeated,
             UploadFault::Conflicting,
         ];
-        let fault = has_fault.then(|| faults[cursor.random.random_range(0..faults.len())]);
+        let fault = has_fault.then(|| faults[random.random_range(0..faults.len())]);
         if fault == Some(UploadFault::Cut) {
-            self.uploader.send_cut_upload(&upload, &header).await;
+            self.uploader.send_cut_upload(&part).await;
         }
-        self.uploader.upload_part(&upload, &header).await?;
-        let upload = match fault {
-            Some(UploadFault::Repeated) => upload,
+        self.uploader
+            .upload_parts(std::slice::from_ref(&part))
+            .await?;
+        match fault {
+            Some(UploadFault::Repeated) => {}
             Some(UploadFault::Conflicting) => {
-                let other = PayloadHeader {
-                    seed: !header.seed,
-                    length: upload.bytes.len() as u32,
-                    ..header
-                };
-                PartUpload {
-                    bytes: other.generate_payload().into(),
-                    ..upload
-                }
+                part.header.seed = !part.header.seed;
+                part.header.length = part.upload.bytes.len() as u32;
+                part.upload.bytes = part.header.generate_payload().into();
             }
             _ => return Ok(()),
-        };
-        let (uploader, expects_success) =
-            (self.uploader.clone(), fault == Some(UploadFault::Repeated));
-        self.fault_tasks.spawn(async move {
-            uploader
-                .send_second_upload(&upload, &header, expects_success)
-                .await
-        });
+        }
+        let expects_success = fault == Some(UploadFault::Repeated);
+        self.fault_tasks.spawn(
+            self.uploader
+                .clone()
+                .send_second_upload(part, expects_success),
+        );
         Ok(())
     }
 
-    fn create_upload(
-        &self,
-        period: Period,
-        cursor: &TrackCursor,
-    ) -> Result<(PayloadHeader, PartUpload)> {
+    fn prepare_part(&self, period: Period, cursor: &TrackCursor) -> Result<PreparedPart> {
         let layout = self.describe_next_part(cursor);
         let due_us = period.date_us + layout.end_us;
         let live_time_s = period
@@ -358,7 +366,7 @@ impl StreamPublisher {
                 self.options.get_size_scale(live_time_s),
             )?,
         };
-        Ok((header, upload))
+        Ok(PreparedPart { header, upload })
     }
 
     fn describe_next_part(&self, cursor: &TrackCursor) -> PartLayout {

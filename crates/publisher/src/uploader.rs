@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::{
     IngestClient, IngestError, Percentiles, PublishReport,
     api::PartUpload,
-    client::{Attempt, Request},
+    exchange::{Attempt, Request},
 };
 
 const MAX_LATENCY_US: u64 = 86_400_000_000;
@@ -28,6 +28,12 @@ pub(crate) struct Uploader {
     recorder: Option<UploadRecorder>,
     record_error: OnceLock<io::Error>,
     statistics: Mutex<Statistics>,
+}
+
+/// An upload and its schedule. For CMAF, `header` is not in the bytes.
+pub(crate) struct PreparedPart {
+    pub header: PayloadHeader,
+    pub upload: PartUpload,
 }
 
 struct Statistics {
@@ -88,55 +94,47 @@ impl Uploader {
         report.prefill_duration_s = report.prefill_duration_s.max(duration.as_secs_f64());
     }
 
-    pub async fn upload_part(
-        self: &Arc<Self>,
-        upload: &PartUpload,
-        header: &PayloadHeader,
-    ) -> Result<()> {
-        let (request, start_us) = (self.create_request(upload, header), get_unix_time_us());
-        retry_while_unavailable(&upload.stream, || self.client.send_request(request.clone()))
+    /// Uploads one or more consecutive parts of one track.
+    pub async fn upload_parts(self: &Arc<Self>, parts: &[PreparedPart]) -> Result<()> {
+        let (request, start_us) = (self.create_request(parts), get_unix_time_us());
+        let PartUpload {
+            stream,
+            track,
+            msn,
+            part,
+            ..
+        } = &parts[0].upload;
+        retry_while_unavailable(stream, || self.client.send_request(request.clone()))
             .await
-            .with_context(|| {
-                format!(
-                    "part {}.{} of track {}",
-                    upload.msn, upload.part, upload.track
-                )
-            })?;
+            .with_context(|| format!("part {msn}.{part} of track {track}"))?;
         let (end_us, mut statistics) = (get_unix_time_us(), self.statistics.lock());
-        statistics.report.part_count += 1;
-        statistics.report.byte_count += upload.bytes.len() as u64;
-        if header.prefill {
-            statistics.report.prefill_part_count += 1;
-        } else {
-            statistics
-                .acknowledgement_us
-                .saturating_record(end_us.saturating_sub(start_us));
-            statistics
-                .scheduled_to_acknowledged_us
-                .saturating_record(end_us.saturating_sub(header.scheduled_us));
+        for PreparedPart { header, upload } in parts {
+            statistics.report.part_count += 1;
+            statistics.report.byte_count += upload.bytes.len() as u64;
+            if header.prefill {
+                statistics.report.prefill_part_count += 1;
+            } else {
+                statistics
+                    .acknowledgement_us
+                    .saturating_record(end_us.saturating_sub(start_us));
+                statistics
+                    .scheduled_to_acknowledged_us
+                    .saturating_record(end_us.saturating_sub(header.scheduled_us));
+            }
         }
         self.check_record()
     }
 
     /// Sends the first half of the body, then aborts the request.
-    pub async fn send_cut_upload(self: &Arc<Self>, upload: &PartUpload, header: &PayloadHeader) {
-        let mut request = self.create_request(upload, header);
-        request.cut_offset = Some(upload.bytes.len() / 2);
+    pub async fn send_cut_upload(self: &Arc<Self>, part: &PreparedPart) {
+        let mut request = self.create_request(std::slice::from_ref(part));
+        request.cut_offset = Some(part.upload.bytes.len() / 2);
         self.client.send_once(request).await;
     }
 
     /// Uploads to a committed position, and counts the reply if it is not the expected one.
-    pub async fn send_second_upload(
-        self: &Arc<Self>,
-        upload: &PartUpload,
-        header: &PayloadHeader,
-        expects_success: bool,
-    ) {
-        let is_wrong = match self
-            .client
-            .send_request(self.create_request(upload, header))
-            .await
-        {
+    pub async fn send_second_upload(self: Arc<Self>, part: PreparedPart, expects_success: bool) {
+        let is_wrong = match self.client.send_request(self.create_request(&[part])).await {
             Err(IngestError::Unavailable(_)) => false,
             result => result.is_ok() != expects_success,
         };
@@ -163,32 +161,33 @@ impl Uploader {
         }
     }
 
-    fn create_request(self: &Arc<Self>, upload: &PartUpload, header: &PayloadHeader) -> Request {
-        let template = self
-            .recorder
-            .is_some()
-            .then(|| describe_upload(upload, header));
-        let (uploader, mut request) = (self.clone(), Request::from_upload(upload));
+    fn create_request(self: &Arc<Self>, parts: &[PreparedPart]) -> Request {
+        let templates: Vec<_> = parts
+            .iter()
+            .filter(|_| self.recorder.is_some())
+            .map(describe_upload)
+            .collect();
+        let uploads: Vec<_> = parts.iter().map(|part| &part.upload).collect();
+        let (uploader, mut request) = (self.clone(), Request::from_uploads(&uploads));
         request.observer = Some(Arc::new(move |attempt: &Attempt| {
             uploader.statistics.lock().report.attempt_count += 1;
-            let Some(template) = template.clone() else {
-                return;
-            };
-            uploader.record_event(&UploadEvent::Upload(Upload {
-                origin: attempt.origin.clone(),
-                first_byte_us: attempt.first_byte_us,
-                last_byte_us: attempt.last_byte_us.get().copied(),
-                status: attempt.status,
-                reply_us: attempt.reply_us,
-                location: attempt.location.clone(),
-                ..template
-            }));
+            for (index, template) in templates.iter().enumerate() {
+                uploader.record_event(&UploadEvent::Upload(Upload {
+                    origin: attempt.origin.clone(),
+                    first_byte_us: attempt.first_byte_us,
+                    last_byte_us: attempt.last_byte_us.get().copied(),
+                    status: attempt.status,
+                    reply_us: attempt.reply_us,
+                    location: attempt.locations.get(index).cloned(),
+                    ..template.clone()
+                }));
+            }
         }));
         request
     }
 }
 
-fn describe_upload(upload: &PartUpload, header: &PayloadHeader) -> Upload {
+fn describe_upload(PreparedPart { header, upload }: &PreparedPart) -> Upload {
     Upload {
         stream: upload.stream.clone(),
         track: upload.track.clone(),

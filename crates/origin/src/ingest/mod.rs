@@ -1,5 +1,6 @@
 //! The ingest API, which `docs/ingest-api.md` describes.
 
+mod batch;
 mod body;
 mod error;
 mod parts;
@@ -47,6 +48,10 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(
             "/v1/streams/{stream}/tracks/{track}/parts/{msn}/{part}",
             put(parts::put_part),
+        )
+        .route(
+            "/v1/streams/{stream}/tracks/{track}/parts",
+            post(batch::post_parts),
         )
         .route(
             "/v1/steering",

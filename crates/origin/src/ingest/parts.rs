@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Origin,
-    log::{Operation, Proposal},
+    log::{Operation, Proposal, ProposalId},
 };
 
 #[derive(Deserialize)]
@@ -30,17 +30,17 @@ struct InitQuery {
 }
 
 #[derive(Deserialize)]
-struct PartPath {
-    stream: String,
-    track: String,
-    msn: u64,
-    part: u32,
+pub(super) struct PartPath {
+    pub stream: String,
+    pub track: String,
+    pub msn: u64,
+    pub part: u32,
 }
 
 /// A misspelt flag would commit the wrong value for good, so unknown parameters are errors.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct PartQuery {
+pub(super) struct PartQuery {
     duration_us: u32,
     #[serde(default, deserialize_with = "deserialize_flag")]
     independent: bool,
@@ -76,10 +76,7 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
     let query = request.parse_query()?;
     let bytes = request.read_body(MAX_PART_BYTES as usize).await?;
     let (origin, start) = (&request.origin, Instant::now());
-    if check_track(origin, &path).is_err() {
-        origin.require_current_state().await?;
-        check_track(origin, &path)?;
-    }
+    require_track(origin, &path).await?;
     if bytes.is_empty() {
         return Err(IngestError::from_invalid_input(
             "the body of a part must not be empty",
@@ -104,10 +101,24 @@ async fn commit_part(
     query: PartQuery,
     bytes: Bytes,
 ) -> IngestResult<Outcome> {
-    let received_at_us = Timestamp::now().as_microsecond();
     let id = origin
         .require_quorum(origin.log.create_proposal_id())
         .await?;
+    let operation = Operation::Command(store_part(origin, id, path, query, bytes).await?);
+    Ok(origin
+        .require_quorum(origin.log.commit_proposal(Proposal { id, operation }))
+        .await??)
+}
+
+/// Syncs the bytes on a quorum, and returns the command that the proposal `id` may commit.
+pub(super) async fn store_part(
+    origin: &Arc<Origin>,
+    id: ProposalId,
+    path: &PartPath,
+    query: PartQuery,
+    bytes: Bytes,
+) -> IngestResult<Command> {
+    let received_at_us = Timestamp::now().as_microsecond();
     let staged = origin.stage_part(bytes, id.expires_at_ms).await;
     origin
         .write_to_quorum(&staged)
@@ -130,17 +141,23 @@ async fn commit_part(
         decode_time_us: query.decode_time_us,
         received_at_us,
     };
-    let operation = Operation::Command(Command::PutPart {
+    Ok(Command::PutPart {
         stream: path.stream.clone(),
         track: path.track.clone(),
         upload,
-    });
-    Ok(origin
-        .require_quorum(origin.log.commit_proposal(Proposal { id, operation }))
-        .await??)
+    })
 }
 
-/// Keeps uploads to unknown tracks off the disks. The local state may be stale.
+/// Keeps uploads to unknown tracks off the disks.
+pub(super) async fn require_track(origin: &Arc<Origin>, path: &PartPath) -> IngestResult<()> {
+    if check_track(origin, path).is_err() {
+        origin.require_current_state().await?;
+        check_track(origin, path)?;
+    }
+    Ok(())
+}
+
+/// The local state may be stale.
 fn check_track(origin: &Origin, path: &PartPath) -> Result<(), Rejection> {
     let state = origin.log.read_state();
     let stream = state.sequencer.timeline().find_stream(&path.stream);

@@ -32,6 +32,8 @@ pub(crate) enum Operation {
     Command(Command),
     /// Follows a forced recovery, so that shields and edges discard records that may be lost.
     RenewClusterId,
+    /// Applies commands in order, up to the first rejection. The result is that of the last one.
+    Batch(Vec<Command>),
 }
 
 /// Its serialized form is the snapshot.
@@ -72,11 +74,26 @@ impl ReplicatedState {
             return None;
         }
         let cluster = ClusterId(proposal.id.nonce);
-        let Operation::Command(command) = &proposal.operation else {
-            self.cluster = Some(cluster);
-            return Some(Ok(Outcome::Applied));
-        };
         self.cluster.get_or_insert(cluster);
+        Some(match &proposal.operation {
+            Operation::Command(command) => self.apply_command(command, records),
+            Operation::Batch(commands) => {
+                commands.iter().try_fold(Outcome::Unchanged, |_, command| {
+                    self.apply_command(command, records)
+                })
+            }
+            Operation::RenewClusterId => {
+                self.cluster = Some(cluster);
+                Ok(Outcome::Applied)
+            }
+        })
+    }
+
+    fn apply_command(
+        &mut self,
+        command: &Command,
+        records: &mut Vec<Record>,
+    ) -> Result<Outcome, Rejection> {
         if let Command::Tick { elapsed_ms } = *command {
             self.clock_ms += u64::from(elapsed_ms);
             let oldest = ProposalId {
@@ -85,7 +102,7 @@ impl ReplicatedState {
             };
             self.unexpired_ids = self.unexpired_ids.split_off(&oldest);
         }
-        Some(self.sequencer.apply_command(command, records))
+        self.sequencer.apply_command(command, records)
     }
 }
 
