@@ -4,7 +4,7 @@
 //! every other writer, so all tracks of a segment come from one encoder. While another writer
 //! advances the stream, this gateway is its standby and discards its own parts.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use livetier_publisher::{IngestError, api::StreamStatus};
 use livetier_synthetic::compute_hash;
@@ -33,7 +33,13 @@ pub(crate) struct PeriodMapping {
     pub first_msn: u64,
     pub start_us: i64,
     pub date_us: i64,
+    pub init_hashes: InitHashes,
+    /// Those of the previous period: `None` if there was none, and empty if it was another writer's.
+    previous_init_hashes: Option<InitHashes>,
 }
+
+/// The hash of each track's initialization section.
+pub(crate) type InitHashes = BTreeMap<String, u64>;
 
 /// The state that outlives a period.
 #[derive(Default)]
@@ -42,6 +48,8 @@ pub(crate) struct Acquisition {
     pub min_period: u64,
     /// The date at which the published media ends.
     pub end_date_us: i64,
+    /// Those of this gateway's latest period.
+    pub init_hashes: InitHashes,
     /// Another writer has covered the time before this.
     covered_until_us: i64,
     observation: Option<Observation>,
@@ -60,6 +68,12 @@ impl PeriodMapping {
         Ok(files::load_files(directory, "period", files::read_value)?
             .pop()
             .map(|(_, mapping)| mapping))
+    }
+
+    /// Whether the track's initialization section may differ from that of the previous period.
+    pub fn has_new_init(&self, track: &str) -> bool {
+        let previous = self.previous_init_hashes.as_ref();
+        previous.is_some_and(|previous| previous.get(track) != self.init_hashes.get(track))
     }
 
     /// Without the stored mapping, a restart costs one more discontinuity, so uploads do not wait
@@ -193,10 +207,8 @@ impl Acquisition {
 
     /// Returns whether the stream is unused, this gateway's own, or left by its writer.
     fn observe_writer(&mut self, stream: &Stream, status: &StreamStatus) -> bool {
-        match &status.writer {
-            Some(writer) if writer.starts_with(&get_writer_prefix(stream)) => return true,
-            None if !status.started => return true,
-            _ => {}
+        if is_own_stream(stream, status) || (status.writer.is_none() && !status.started) {
+            return true;
         }
         let delay_ms = stream.services.context.config().gateway.takeover_delay_ms;
         let timeout = Duration::from_micros(status.definition.part_target_us() as u64)
@@ -246,6 +258,10 @@ impl Acquisition {
         {
             return None;
         }
+        let init_hashes = heads
+            .clone()
+            .filter_map(|part| Some((part.track.clone(), compute_hash(part.init.as_ref()?))));
+        let own_hashes = is_own_stream(stream, status).then(|| self.init_hashes.clone());
         let first = heads.max_by_key(|part| part.segment)?;
         // The part that arrived with the least delay gives the best estimate of the encoder's clock.
         let parts = state.spool.list_queues().flatten().map(|part| part.info());
@@ -260,8 +276,17 @@ impl Acquisition {
             first_msn: 0,
             start_us: first.start_us,
             date_us: self.end_date_us.max(first.start_us + clock_offset_us),
+            init_hashes: init_hashes.collect(),
+            previous_init_hashes: status.started.then(|| own_hashes.unwrap_or_default()),
         })
     }
+}
+
+fn is_own_stream(stream: &Stream, status: &StreamStatus) -> bool {
+    status
+        .writer
+        .as_ref()
+        .is_some_and(|writer| writer.starts_with(&get_writer_prefix(stream)))
 }
 
 /// Returns the start of this gateway's writer names. The hash keeps truncated node names distinct.

@@ -47,6 +47,7 @@ pub(crate) async fn forward_stream(stream: Arc<Stream>, stored: Option<PeriodMap
         let end = forwarder.forward_parts().await;
         acquisition.min_period = forwarder.mapping.period + u64::from(end == PeriodEnd::Complete);
         acquisition.end_date_us = acquisition.end_date_us.max(forwarder.end_date_us);
+        acquisition.init_hashes = forwarder.mapping.init_hashes;
         if end == PeriodEnd::Superseded {
             acquisition.enter_standby(&stream);
         }
@@ -209,6 +210,13 @@ impl<'a> PeriodForwarder<'a> {
         track.is_uploading = true;
         let init = info.init.clone().filter(|_| info.init != track.sent_init);
         let segment_offset = info.segment.abs_diff(self.mapping.first_segment);
+        let starts_period = segment_offset == 0 && info.part == 0;
+        // A player that follows preload hints gets this part before any playlist has named the new
+        // section, and Shaka then fails to decode it. So the part carries a copy of the section.
+        let prefix = info
+            .init
+            .clone()
+            .filter(|_| starts_period && self.mapping.has_new_init(&info.track));
         let upload = PartUpload {
             stream: stream.name.clone(),
             track: info.track.clone(),
@@ -218,9 +226,10 @@ impl<'a> PeriodForwarder<'a> {
                 .min(self.status.definition.part_target_us()) as u32,
             independent: info.independent,
             writer: Some(self.mapping.writer.clone()),
-            date_us: (segment_offset == 0 && info.part == 0).then_some(self.mapping.date_us),
+            date_us: starts_period.then_some(self.mapping.date_us),
             decode_time_us: Some(info.start_us.max(0) as u64),
-            ..PartUpload::default()
+            last: false,
+            bytes: prefix.unwrap_or_default(),
         };
         Some(async move {
             let result = upload_part(stream, &part, init, upload).await;
@@ -316,6 +325,7 @@ impl<'a> PeriodForwarder<'a> {
     }
 }
 
+/// Appends the bytes of `part` to those of `upload`, and sends it after `init`.
 async fn upload_part(
     stream: &Stream,
     part: &SpooledPart,
@@ -323,7 +333,12 @@ async fn upload_part(
     mut upload: PartUpload,
 ) -> Result<(), UploadError> {
     let client = &stream.services.client;
-    upload.bytes = part.read_bytes().await.map_err(UploadError::Spool)?;
+    let bytes = part.read_bytes().await.map_err(UploadError::Spool)?;
+    upload.bytes = if upload.bytes.is_empty() {
+        bytes
+    } else {
+        [upload.bytes, bytes].concat().into()
+    };
     if let Some(init) = init {
         client
             .put_init(&stream.name, &upload.track, upload.writer.as_deref(), init)

@@ -43,6 +43,11 @@ async fn restart_with_a_changed_init_section_gives_one_discontinuity() {
         [&segments[2].init, &segments[3].init],
         [&encoder.get_init(1), &encoder.get_init(0)]
     );
+    assert!(segments[3].bytes.starts_with(&segments[3].init));
+    assert_eq!(
+        renditions[2].segments[3].bytes,
+        encoder.create_parts(2, 0).concat()
+    );
     assert_eq!(segments[4].bytes, encoder.create_parts(0, 1)[..4].concat());
     assert!(segments[3].date_us + 1000 >= segments[2].date_us + segments[2].duration_us);
 }
