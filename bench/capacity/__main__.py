@@ -3,6 +3,7 @@
 import statistics
 
 from .search import confirm_capacity, estimate_capacity
+from .servers import PEERS, install_nginx
 from .settings import Settings, parse_settings
 from .trial import Trial, run_roofline, run_trial
 
@@ -44,6 +45,10 @@ def print_summary(results: list[list[Trial]]) -> None:
 
 def main() -> None:
     settings = parse_settings()
+    if PEERS.keys() & settings.servers:
+        install_nginx()
+    if settings.install_only:
+        return
     results = [measure_workload(settings, workload) for workload in settings.workloads]
     print("\nResults (µs: CPU time per viewer and part interval; lag: p50/p99)")
     for workload_results in results:

@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .processes import start_process, wait_until
-from .settings import LIVETIER, SIZE_SCALES, Settings
+from .settings import LIVETIER, Settings
+from .workloads import Workload
 
 STREAM = "bench"
 
@@ -25,11 +26,12 @@ class Cluster:
     http_url: str
     upstream_url: str
     """A second edge, on the cluster's cores, from which peers fetch over HTTP/1.1."""
+    upstream_admin_url: str
 
 
 @contextmanager
 def start_cluster(
-    settings: Settings, program: Path, workload: str
+    settings: Settings, program: Path, workload: Workload
 ) -> Iterator[Cluster]:
     with ExitStack() as stack:
         directory = Path(
@@ -57,7 +59,13 @@ def start_cluster(
         options = [
             f"--state-dir={directory}",
             f"--stream={STREAM}",
-            f"--size-scale={SIZE_SCALES[workload]}",
+            f"--size-scale={workload.size_scale}",
+            *(
+                [f"--stream-count={workload.stream_count}"]
+                if workload.stream_count > 1
+                else []
+            ),
+            *workload.publish_arguments,
             *settings.publish_arguments,
         ]
         process = stack.enter_context(
@@ -73,4 +81,5 @@ def start_cluster(
             https_url=edge["url"],
             http_url=edge["http_url"],
             upstream_url=upstream["http_url"],
+            upstream_admin_url=upstream["admin_url"],
         )

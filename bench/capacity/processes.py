@@ -16,6 +16,7 @@ STOP_TIMEOUT_S = 5
 
 @dataclass(frozen=True)
 class Usage:
+    time_s: float
     cpu_seconds: float
     memory_kib: int
 
@@ -65,7 +66,7 @@ def wait_until(
 
 def read_usage(pid: int) -> Usage:
     """Returns the user and kernel time and the proportional memory of a process tree."""
-    directory = Path(f"/proc/{pid}")
+    directory, time_s = Path(f"/proc/{pid}"), time.monotonic()
     user_ticks, kernel_ticks = (
         (directory / "stat").read_text().rpartition(")")[2].split()[11:13]
     )
@@ -78,6 +79,7 @@ def read_usage(pid: int) -> Usage:
     children = [read_usage(int(child_pid)) for child_pid in child_pids]
     cpu_seconds = (int(user_ticks) + int(kernel_ticks)) / os.sysconf("SC_CLK_TCK")
     return Usage(
+        time_s,
         cpu_seconds + sum(child.cpu_seconds for child in children),
         memory_kib + sum(child.memory_kib for child in children),
     )

@@ -1,11 +1,12 @@
 """The servers that can take the measured position. Each context yields a process identifier."""
 
+import shutil
 import socket
 import string
 import subprocess
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -31,54 +32,74 @@ class ConfigurationTemplate(string.Template):
     delimiter = "@"
 
 
-def start_edge(cluster: Cluster, cpus: list[int]) -> AbstractContextManager[int]:
-    return start_server(cluster.edge_command, cluster, cpus, {})
-
-
 @contextmanager
 def start_nginx(cluster: Cluster, cpus: list[int]) -> Iterator[int]:
-    program = install_peer("nginx") / "sbin" / "nginx"
-    with write_configuration("nginx.conf", cluster, cpus) as path:
-        command = [program, "-e", "stderr", "-p", path.parent, "-c", path]
+    program = install_nginx() / "sbin" / "nginx"
+    with write_configuration("nginx", cluster, cpus) as directory:
+        command = [
+            program,
+            "-e",
+            "stderr",
+            "-p",
+            directory,
+            "-c",
+            directory / "nginx.conf",
+        ]
         with start_server(command, cluster, cpus, PEER_ENVIRONMENT) as pid:
             yield pid
 
 
-PEERS = {"nginx": start_nginx}
+@contextmanager
+def start_traffic_server(cluster: Cluster, cpus: list[int]) -> Iterator[int]:
+    """Runs Debian's `trafficserver` package with the OpenSSL that nginx uses."""
+    libraries = [
+        install_nginx() / "lib" / name for name in ("libcrypto.so.3", "libssl.so.3")
+    ]
+    with write_configuration("trafficserver", cluster, cpus) as directory:
+        shutil.chown(directory, "nobody")
+        environment = {
+            **PEER_ENVIRONMENT,
+            "LD_PRELOAD": " ".join(map(str, libraries)),
+            "PROXY_CONFIG_CONFIG_DIR": str(directory),
+        }
+        with start_server(["traffic_server"], cluster, cpus, environment) as pid:
+            yield pid
 
 
-def install_peer(package: str) -> Path:
-    """Installs a peer with OpenSSL 3.6, whose AES-GCM is several times as fast as that of 3.0."""
-    prefix = BUILD_DIRECTORY / "peers" / package
+PEERS = {"nginx": start_nginx, "trafficserver": start_traffic_server}
+
+
+def install_nginx() -> Path:
+    """Installs nginx with OpenSSL 3.6, whose AES-GCM is several times as fast as that of 3.0."""
+    prefix = BUILD_DIRECTORY / "peers" / "nginx"
     if not prefix.exists():
         options = ["--quiet", "--yes", f"--prefix={prefix}", "--channel=conda-forge"]
         subprocess.run(
-            ["micromamba", "create", *options, package, "openssl=3.6"], check=True
+            ["micromamba", "create", *options, "nginx", "openssl=3.6"], check=True
         )
     return prefix
 
 
 @contextmanager
-def write_configuration(name: str, cluster: Cluster, cpus: list[int]) -> Iterator[Path]:
+def write_configuration(peer: str, cluster: Cluster, cpus: list[int]) -> Iterator[Path]:
     """Writes a peer's configuration into a new directory on tmpfs, which also holds its cache."""
-    template = ConfigurationTemplate(
-        (REPOSITORY / "bench" / "peers" / name).read_text()
-    )
-    with tempfile.TemporaryDirectory(
-        prefix="livetier-peer-", dir="/dev/shm"
-    ) as directory:
-        Path(directory).chmod(0o755)
-        text = template.safe_substitute(
-            directory=directory,
-            core_count=len(cpus),
-            core_mask=f"{sum(1 << cpu for cpu in cpus):b}",
-            upstream=urlsplit(cluster.upstream_url).netloc,
-            https_port=urlsplit(cluster.https_url).port,
-            http_port=urlsplit(cluster.http_url).port,
-            certificate=cluster.directory / "secrets" / "edge-1.https.pem",
-        )
-        Path(directory, name).write_text(text)
-        yield Path(directory, name)
+    with tempfile.TemporaryDirectory(prefix="livetier-peer-", dir="/dev/shm") as name:
+        directory = Path(name)
+        directory.chmod(0o755)
+        certificate = cluster.directory / "secrets" / "edge-1.https.pem"
+        values = {
+            "directory": directory,
+            "core_count": len(cpus),
+            "core_mask": f"{sum(1 << cpu for cpu in cpus):b}",
+            "upstream": urlsplit(cluster.upstream_url).netloc,
+            "https_port": urlsplit(cluster.https_url).port,
+            "http_port": urlsplit(cluster.http_url).port,
+            "certificate": shutil.copyfile(certificate, directory / certificate.name),
+        }
+        for path in (REPOSITORY / "bench" / "peers" / peer).iterdir():
+            text = ConfigurationTemplate(path.read_text()).safe_substitute(values)
+            (directory / path.name).write_text(text)
+        yield directory
 
 
 @contextmanager

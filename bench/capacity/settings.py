@@ -7,11 +7,12 @@ import shlex
 from dataclasses import dataclass
 from pathlib import Path
 
+from .workloads import WORKLOADS
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target")
 LIVETIER = BUILD_DIRECTORY / "release" / "livetier"
 ROOFLINE = BUILD_DIRECTORY / "release" / "livetier-roofline"
-SIZE_SCALES = {"steady": 1.0, "thin": 0.02}
 MAX_CONNECTIONS = resource.getrlimit(resource.RLIMIT_NOFILE)[1] - 1000
 
 
@@ -26,8 +27,11 @@ class Settings:
     duration: float
     search_duration: float
     viewers: int | None
+    initial_viewers: int | None
     fleet_arguments: list[str]
     publish_arguments: list[str]
+    fleet_prefix: list[str]
+    install_only: bool
     base_port: int
     output: Path | None
 
@@ -54,7 +58,7 @@ def parse_settings() -> Settings:
         default=["livetier", "nginx", "roofline"],
         help="servers to measure in turn; NAME=PATH adds another build of livetier",
     )
-    add("--workloads", nargs="+", choices=SIZE_SCALES, default=list(SIZE_SCALES))
+    add("--workloads", nargs="+", choices=WORKLOADS, default=["steady", "thin"])
     add("--server-cpus", type=parse_cpus, default=cpus[2:4], help="the measured cores")
     add(
         "--cluster-cpus",
@@ -77,6 +81,7 @@ def parse_settings() -> Settings:
         help="seconds of each trial that brackets the capacity",
     )
     add("--viewers", type=int, help="measure this load instead of searching")
+    add("--initial-viewers", type=int, help="the load at which each search starts")
     add(
         "--fleet-arguments",
         type=shlex.split,
@@ -86,9 +91,16 @@ def parse_settings() -> Settings:
     add(
         "--publish-arguments",
         type=shlex.split,
-        default=["--prefill", "40", "--window", "60"],
+        default=[],
         help="appended to `livetier publish`",
     )
+    add(
+        "--fleet-prefix",
+        type=shlex.split,
+        default=[],
+        help="a command through which the fleet runs; see bench/veth",
+    )
+    add("--install-only", action="store_true", help="install the peers and exit")
     add("--base-port", type=int, default=9400, help="the first loopback port")
     add("--output", type=Path, help="a file to which each trial is appended as JSON")
     settings = Settings(**vars(parser.parse_args()))

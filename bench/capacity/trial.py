@@ -2,25 +2,16 @@
 
 import json
 import subprocess
-import time
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-from .cluster import STREAM, Cluster, start_cluster
-from .processes import read_usage, start_process
-from .servers import PEERS, start_edge
-from .settings import (
-    LIVETIER,
-    MAX_CONNECTIONS,
-    ROOFLINE,
-    SIZE_SCALES,
-    Settings,
-    format_cpus,
-)
+from .audience import run_fleet, run_scenario
+from .cluster import start_cluster
+from .servers import PEERS, start_server
+from .settings import LIVETIER, MAX_CONNECTIONS, ROOFLINE, Settings, format_cpus
+from .workloads import WORKLOADS
 
 PART_INTERVAL_US = 333_333
-ARRIVALS_PER_CORE_SECOND = 300
-MIN_RAMP_S = 4
 ROOFLINE_VIEWERS_PER_CORE = 3000
 
 
@@ -60,23 +51,34 @@ class Trial:
 def run_trial(
     settings: Settings, server: str, workload: str, viewers: int, duration_s: float
 ) -> Trial:
+    """`server` is a peer, `livetier` or NAME=PATH, followed by any number of `,VARIABLE=VALUE`."""
+    server, *assignments = server.split(",")
+    environment = dict(assignment.split("=", 1) for assignment in assignments)
     name, _, other_program = server.partition("=")
     program = Path(other_program).resolve() if other_program else LIVETIER
-    start_server = start_edge if other_program or name == "livetier" else PEERS[name]
-    with (
-        start_cluster(settings, program, workload) as cluster,
-        start_server(cluster, settings.server_cpus) as pid,
-    ):
-        cpu_cores, memory_kib = run_fleet(settings, cluster, pid, viewers, duration_s)
-        report = json.loads((cluster.directory / "fleet.out").read_text())
+    load = WORKLOADS[workload]
+    if load.scenario:
+        if name in PEERS:
+            raise ValueError(f"{name} cannot run the {workload} workload")
+        outcome = run_scenario(settings, load.scenario, program, environment, viewers)
+    else:
+        with start_cluster(settings, program, load) as cluster:
+            if other_program or name == "livetier":
+                running = start_server(
+                    cluster.edge_command, cluster, settings.server_cpus, environment
+                )
+            else:
+                running = PEERS[name](cluster, settings.server_cpus)
+            with running as pid:
+                outcome = run_fleet(settings, cluster, load, pid, viewers, duration_s)
     trial = Trial(
         server=name,
         workload=workload,
         viewers_per_core=viewers / len(settings.server_cpus),
-        cpu_us=cpu_cores * PART_INTERVAL_US / viewers,
-        failures=tuple(report["failures"]),
-        memory_kib=memory_kib / viewers,
-        measurements=report["measurements"],
+        cpu_us=outcome.cpu_cores * PART_INTERVAL_US / viewers,
+        failures=outcome.failures,
+        memory_kib=outcome.memory_kib / viewers,
+        measurements=outcome.measurements,
     )
     return record_trial(settings, trial)
 
@@ -88,7 +90,7 @@ def run_roofline(settings: Settings, workload: str) -> Trial:
     options = [
         f"--server-cpus={format_cpus(settings.server_cpus)}",
         f"--client-cpus={format_cpus(settings.fleet_cpus)}",
-        f"--size-scale={SIZE_SCALES[workload]}",
+        f"--size-scale={WORKLOADS[workload].size_scale}",
         f"--viewers={viewers}",
     ]
     result = json.loads(subprocess.check_output([str(ROOFLINE), *options]))
@@ -101,46 +103,6 @@ def run_roofline(settings: Settings, workload: str) -> Trial:
             result["cpu_us_per_viewer_interval"],
         ),
     )
-
-
-def run_fleet(
-    settings: Settings,
-    cluster: Cluster,
-    server_pid: int,
-    viewers: int,
-    duration_s: float,
-) -> tuple[float, int]:
-    """Plays the stream. Returns the server's busy cores after the ramp and its memory growth."""
-    ramp_s = max(
-        MIN_RAMP_S,
-        round(viewers / len(settings.server_cpus) / ARRIVALS_PER_CORE_SECOND),
-    )
-    options = [
-        f"{cluster.https_url}/live/{STREAM}/master.m3u8",
-        f"--ca-certificate={cluster.ca_certificate}",
-        f"--viewers={viewers}",
-        f"--ramp={ramp_s}",
-        f"--duration={ramp_s + duration_s}",
-        f"--threads={len(settings.fleet_cpus)}",
-        "--json",
-        *settings.fleet_arguments,
-    ]
-    log_path = cluster.directory / "fleet.log"
-    idle = read_usage(server_pid)
-    # A whole number of segments, which ends before the viewers leave.
-    sample_s = (duration_s - 2) // 2 * 2
-    with start_process(
-        [LIVETIER, "fleet", *options], settings.fleet_cpus, log_path
-    ) as fleet:
-        time.sleep(ramp_s + 1)
-        first = read_usage(server_pid)
-        time.sleep(sample_s)
-        last = read_usage(server_pid)
-        if fleet.wait() not in (0, 1):
-            raise RuntimeError(f"the fleet failed:\n{log_path.read_text()}")
-    return (
-        last.cpu_seconds - first.cpu_seconds
-    ) / sample_s, last.memory_kib - idle.memory_kib
 
 
 def record_trial(settings: Settings, trial: Trial) -> Trial:

@@ -1,0 +1,57 @@
+"""The loads that the benchmark can apply."""
+
+import dataclasses
+from dataclasses import dataclass, field
+
+THIN_SIZE_SCALE = 0.02
+
+
+@dataclass(frozen=True)
+class Workload:
+    size_scale: float = 1.0
+    audience: dict[str, object] = field(default_factory=dict)
+    """Keys of the fleet's audience group."""
+    publish_arguments: tuple[str, ...] = ("--prefill=40", "--window=60")
+    stream_count: int = 1
+    """Stream k of several gets a share of the viewers in proportion to 1/k."""
+    is_cleartext: bool = False
+    connections_per_viewer: float = 1
+    scenario: str | None = None
+    """A file in scenarios/ that replaces all of the above. Peers cannot run it."""
+
+
+HTTP1 = Workload(audience={"http": "http1"}, connections_per_viewer=4)
+
+WORKLOADS = {
+    "steady": Workload(),
+    "thin": Workload(THIN_SIZE_SCALE),
+    "match": Workload(scenario="match.toml", connections_per_viewer=1.3),
+    "multiplexed": Workload(
+        THIN_SIZE_SCALE, {"players_per_connection": 25}, connections_per_viewer=1 / 25
+    ),
+    "http1": HTTP1,
+    "cleartext": dataclasses.replace(HTTP1, is_cleartext=True),
+    "segments": Workload(audience={"whole_segment_share": 1}, connections_per_viewer=4),
+    "rewind": Workload(
+        audience={"dvr_share": 1, "rewind_share": 1},
+        publish_arguments=("--prefill=90", "--window=120"),
+    ),
+    "window": Workload(
+        audience={"dvr_share": 0.3},
+        publish_arguments=(
+            "--prefill=7200",
+            "--prefill-size-scale=0.001",
+            "--window=7200",
+        ),
+    ),
+    "streams": Workload(
+        THIN_SIZE_SCALE,
+        publish_arguments=("--prefill=14", "--window=60"),
+        stream_count=50,
+    ),
+    "churn": Workload(audience={"churn_per_s": 0.4}),
+    "slow": Workload(
+        audience={"limited_share": 1, "limited_rate_factor": 3, "link_delay_ms": 20}
+    ),
+    "small-window": Workload(audience={"window_bytes": 65_535}),
+}
