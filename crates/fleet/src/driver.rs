@@ -82,11 +82,19 @@ impl Driver {
 
     /// Returns the time of the next timer.
     pub fn get_deadline_us(&self) -> u64 {
-        self.timers.peek().map_or(u64::MAX, |timer| timer.0.0)
+        self.timers
+            .peek()
+            .map_or(u64::MAX, |timer| timer.0.0)
+            .min(self.network.get_deadline_us())
     }
 
     /// Serves the next timer.
     pub fn fire_timer(&mut self) {
+        if self.network.get_deadline_us() == self.get_deadline_us() {
+            return self
+                .network
+                .fire_timer(self.exchanges.now_us, &mut self.exchanges);
+        }
         match self.timers.pop() {
             Some(Reverse((time_us, Timer::Slot(index))))
                 if self.slots[index as usize].timer_us == time_us =>

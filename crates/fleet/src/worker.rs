@@ -19,6 +19,8 @@ use crate::run::Run;
 
 /// The interval of the timer whose lateness is the scheduling lag.
 const PROBE_INTERVAL_US: u64 = 5_000;
+/// Every player's responses arrive together, and reading them may take this long.
+const MAX_READ_BACKLOG_US: u64 = 200_000;
 const COMPACTION_INTERVAL_S: u64 = 10;
 /// A single process keeps this much freshness evidence even where it can show no violation.
 const UNSHARDED_RETENTION_US: u64 = 120 * SECOND_US;
@@ -80,12 +82,10 @@ struct EventLoop<'a> {
 }
 
 impl EventLoop<'_> {
-    /// Each iteration serves every ready socket before any timer. So the probe's lateness includes
-    /// the backlog of sockets, and no player times out on a response that is waiting to be read.
     fn run_until_end(&mut self) -> anyhow::Result<()> {
         let mut events = Events::with_capacity(1024);
-        loop {
-            let now_us = self.update_time();
+        let mut now_us = self.update_time();
+        while now_us < self.record.end_us && !self.run.is_stopping.load(Ordering::Relaxed) {
             let deadline_us = self
                 .probe_us
                 .min(self.driver.get_deadline_us())
@@ -94,26 +94,19 @@ impl EventLoop<'_> {
                 .network
                 .wait_for_events(&mut events, now_us, deadline_us)?;
             let polled_us = self.update_time().min(deadline_us.max(now_us));
+            let read_deadline_us = polled_us + MAX_READ_BACKLOG_US;
             for event in &events {
-                let now_us = self.update_time();
-                self.driver
-                    .network
-                    .handle_event(event, now_us, &mut self.driver.exchanges);
-                self.serve_network_timers();
-            }
-            while self.driver.get_deadline_us() <= polled_us {
-                self.update_time();
-                self.driver.fire_timer();
+                let Driver {
+                    network, exchanges, ..
+                } = &mut self.driver;
+                network.handle_event(event, exchanges.now_us, exchanges);
                 self.driver.deliver_responses();
+                self.serve_timers(read_deadline_us);
             }
-            self.update_time();
-            self.serve_network_timers();
+            now_us = self.serve_timers(read_deadline_us);
             self.handle_notices()?;
-            self.serve_probes();
-            if polled_us >= self.record.end_us || self.run.is_stopping.load(Ordering::Relaxed) {
-                return Ok(());
-            }
         }
+        Ok(())
     }
 
     fn update_time(&mut self) -> u64 {
@@ -121,12 +114,19 @@ impl EventLoop<'_> {
         self.driver.exchanges.now_us
     }
 
-    fn serve_network_timers(&mut self) {
-        let Driver {
-            network, exchanges, ..
-        } = &mut self.driver;
-        network.handle_timers(exchanges.now_us, exchanges);
-        self.driver.deliver_responses();
+    /// Serves the timers that are due, and returns the time. Those due after `read_deadline_us`
+    /// wait for the next poll, so no player times out on a response that is waiting to be read,
+    /// and a longer backlog of sockets shows as scheduling lag.
+    fn serve_timers(&mut self, read_deadline_us: u64) -> u64 {
+        let mut now_us = self.update_time();
+        let due_us = now_us.min(read_deadline_us);
+        while self.driver.get_deadline_us() <= due_us {
+            self.driver.fire_timer();
+            self.driver.deliver_responses();
+            now_us = self.update_time();
+        }
+        self.serve_probes(due_us, now_us);
+        now_us
     }
 
     fn handle_notices(&mut self) -> anyhow::Result<()> {
@@ -174,9 +174,8 @@ impl EventLoop<'_> {
     }
 
     /// Records the lateness of every probe that is due, and does the work of each new second.
-    fn serve_probes(&mut self) {
-        let now_us = self.update_time();
-        while self.probe_us <= now_us {
+    fn serve_probes(&mut self, due_us: u64, now_us: u64) {
+        while self.probe_us <= due_us {
             if self.probe_us >= self.record.measure_from_us {
                 self.record.scheduling_lag_us.record(now_us - self.probe_us);
                 self.initial_cpu_us.get_or_insert_with(get_thread_cpu_us);

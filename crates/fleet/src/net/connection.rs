@@ -27,6 +27,7 @@ pub struct Connection {
     pub write_deadline_us: Option<u64>,
     /// Whether a timer will resume reading.
     pub is_throttled: bool,
+    pub last_read_us: u64,
     /// Whether the server has closed its side, so that a short read is not the last.
     pub is_read_closed: bool,
     tls: Option<TlsSession>,
@@ -94,6 +95,7 @@ impl Connection {
             is_dirty: false,
             write_deadline_us: None,
             is_throttled: false,
+            last_read_us: 0,
             is_read_closed: false,
             tls,
             window_bytes: options.window_bytes,

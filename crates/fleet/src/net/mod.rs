@@ -72,7 +72,8 @@ pub struct Network {
     dirty: Vec<ConnectionId>,
     /// Deadlines of deferred writes, in ascending order.
     deferred_writes: VecDeque<(u64, ConnectionId)>,
-    throttled_reads: BinaryHeap<Reverse<(u64, ConnectionId)>>,
+    /// Ordered by due time, then by latest read, so that connections take turns on their link.
+    throttled_reads: BinaryHeap<Reverse<(u64, u64, ConnectionId)>>,
 }
 
 /// The connections to one site of one player, or of several that share them: one for HTTP/2, or
@@ -160,25 +161,14 @@ impl Network {
         }
     }
 
-    /// Waits for sockets until `deadline_us`, or until the network's own next timer.
+    /// Waits for sockets until `deadline_us`.
     pub fn wait_for_events(
         &mut self,
         events: &mut Events,
         now_us: u64,
         deadline_us: u64,
     ) -> io::Result<()> {
-        let write_us = self
-            .deferred_writes
-            .front()
-            .map_or(u64::MAX, |entry| entry.0);
-        let read_us = self
-            .throttled_reads
-            .peek()
-            .map_or(u64::MAX, |entry| entry.0.0);
-        let timeout_us = deadline_us
-            .min(write_us)
-            .min(read_us)
-            .saturating_sub(now_us);
+        let timeout_us = deadline_us.saturating_sub(now_us);
         // Every ready socket must fit, or a backlog would be hidden from the scheduling lag.
         if events.capacity() < self.connections.len() {
             *events = Events::with_capacity(2 * self.connections.len());
@@ -207,34 +197,39 @@ impl Network {
         }
     }
 
-    /// Resumes the throttled reads and deferred writes that are due.
-    pub fn handle_timers(&mut self, now_us: u64, handler: &mut impl ExchangeHandler) {
-        while let Some(&Reverse((due_us, id))) = self.throttled_reads.peek()
-            && due_us <= now_us
-        {
-            self.throttled_reads.pop();
-            if let Some(connection) = self
-                .connections
-                .get_mut(id)
-                .filter(|connection| connection.is_throttled)
-            {
-                connection.is_throttled = false;
-                self.mark_dirty(id);
-                self.read_connection(id, now_us, handler);
-            }
-        }
-        while let Some(&(due_us, id)) = self.deferred_writes.front() {
+    /// Returns the time of the next deferred write or throttled read.
+    pub fn get_deadline_us(&self) -> u64 {
+        let write_us = self
+            .deferred_writes
+            .front()
+            .map_or(u64::MAX, |entry| entry.0);
+        write_us.min(
+            self.throttled_reads
+                .peek()
+                .map_or(u64::MAX, |entry| entry.0.0),
+        )
+    }
+
+    /// Serves the next deferred write or throttled read.
+    pub fn fire_timer(&mut self, now_us: u64, handler: &mut impl ExchangeHandler) {
+        let due_us = self.get_deadline_us();
+        if let Some((_, id)) = self.deferred_writes.pop_front_if(|entry| entry.0 == due_us) {
             if self
                 .connections
                 .get(id)
                 .is_some_and(|connection| connection.write_deadline_us == Some(due_us))
             {
-                if due_us > now_us {
-                    break;
-                }
                 self.write_connection(id, handler);
             }
-            self.deferred_writes.pop_front();
+        } else if let Some(Reverse((_, _, id))) = self.throttled_reads.pop()
+            && let Some(connection) = self
+                .connections
+                .get_mut(id)
+                .filter(|connection| connection.is_throttled)
+        {
+            connection.is_throttled = false;
+            self.mark_dirty(id);
+            self.read_connection(id, now_us, handler);
         }
     }
 
@@ -269,7 +264,11 @@ impl Network {
         while pool.read_rate != Some(0) {
             if pool.next_read_us > now_us {
                 connection.is_throttled = true;
-                self.throttled_reads.push(Reverse((pool.next_read_us, id)));
+                self.throttled_reads.push(Reverse((
+                    pool.next_read_us,
+                    connection.last_read_us,
+                    id,
+                )));
                 break;
             }
             let limit = pool.read_rate.map_or(usize::MAX, |rate| {
@@ -278,6 +277,7 @@ impl Network {
             match connection.read_input(&mut self.read_buffer, limit, handler) {
                 Ok(ReadOutcome::Data { length, is_drained }) => {
                     pool.charge_link(length, now_us);
+                    connection.last_read_us = now_us;
                     if is_drained {
                         break;
                     }
