@@ -1,0 +1,166 @@
+"""Runs one host's share of the event on a fixed schedule. Hosts do not talk to each other."""
+
+import asyncio
+import json
+import signal
+import time
+import urllib.request
+from asyncio.subprocess import Process
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from . import plan
+from .plan import Fault, Member
+from .prepare import read_nodes
+
+THIN_SIZE_SCALE = 0.0005
+WINDOW_S = 7200
+
+
+@dataclass
+class Host:
+    program: Path
+    directory: Path
+    output_directory: Path
+    start_at: float
+    members: list[Member]
+    processes: list[Process] = field(default_factory=list)
+
+    async def run_members(self, host: str) -> None:
+        """Runs until the players have left; nodes stay up for the audit, until SIGTERM."""
+        members = [member for member in self.members if member.host == host]
+        if not members:
+            raise SystemExit(f"host {host!r} is not in the host list")
+        tasks = asyncio.gather(*map(self.run_member, members))
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, tasks.cancel)
+        try:
+            await tasks
+        except asyncio.CancelledError:
+            pass
+        finally:
+            for process in self.processes:
+                if process.returncode is None:
+                    process.terminate()
+            await asyncio.gather(*(process.wait() for process in self.processes))
+
+    async def run_member(self, member: Member) -> None:
+        match member.role:
+            case "fleet":
+                await self.run_fleet(member)
+            case "publisher":
+                await self.run_publisher()
+            case _:
+                await self.run_node(member)
+
+    async def run_fleet(self, shard: Member) -> None:
+        shards = plan.select_role(self.members, "fleet")
+        process = await self.start_process(
+            shard.name,
+            "fleet",
+            f"--audience={self.directory}/audience-{shard.region}.json",
+            f"--ca-certificate={self.directory}/ca.pem",
+            f"--shard={shards.index(shard)}/{len(shards)}",
+            f"--start-at={self.start_at}",
+            f"--output-dir={self.output_directory}",
+            f"--threads={shard.options.get('threads', 0)}",
+        )
+        await process.wait()
+
+    async def run_publisher(self) -> None:
+        streams = {
+            plan.THIN_STREAM: [
+                f"--size-scale={THIN_SIZE_SCALE}",
+                f"--prefill={WINDOW_S}",
+            ],
+            plan.FULL_STREAM: [],
+        }
+        processes = [
+            await self.start_process(
+                stream,
+                "publish",
+                self.config_option,
+                f"--stream={stream}",
+                f"--output-dir={self.output_directory}",
+                *options,
+            )
+            for stream, options in streams.items()
+        ]
+        await self.sleep_until(plan.DURATION_S + 5)
+        for process in processes:
+            process.terminate()
+            await process.wait()
+
+    async def run_node(self, node: Member) -> None:
+        if listener := read_nodes(self.directory)[node.name].get("internal"):
+            address = f"{listener['bind'].rpartition(':')[0]}:{listener['advertise'].rpartition(':')[2]}"
+            options = [
+                f"--name={node.name}",
+                f"--listen={address}",
+                f"--output-dir={self.output_directory}",
+            ]
+            await self.start_process(
+                f"tap-{node.name}", "tap", self.config_option, *options
+            )
+        process = await self.start_node(node)
+        for fault in plan.list_faults(node, self.members):
+            process = await self.apply_fault(fault, node, process)
+        raise SystemExit(f"{node.name} exited with status {await process.wait()}")
+
+    async def apply_fault(
+        self, fault: Fault, node: Member, process: Process
+    ) -> Process:
+        """Applies, undoes and records `fault`. Returns the node's process afterwards."""
+        await self.sleep_until(fault.start_s)
+        start = time.time()
+        match fault.kind:
+            case "evict":
+                await asyncio.to_thread(self.evict_cache, node)
+            case "pause":
+                process.send_signal(signal.SIGSTOP)
+                await self.sleep_until(fault.end_s)
+                process.send_signal(signal.SIGCONT)
+            case "kill":
+                process.kill()
+                await self.sleep_until(fault.end_s)
+                process = await self.start_node(node)
+        record = {
+            "kind": fault.kind,
+            "target": node.name,
+            "start": start,
+            "end": time.time(),
+        }
+        with (self.output_directory / "faults.jsonl").open("a") as output:
+            print(json.dumps(record), file=output)
+        return process
+
+    def evict_cache(self, node: Member) -> None:
+        address = read_nodes(self.directory)[node.name]["admin"]["advertise"]
+        token = (self.directory / "secrets" / "admin.token").read_text().strip()
+        request = urllib.request.Request(
+            f"http://{address}/v1/cache/evict",
+            method="POST",
+            headers={"Authorization": f"Bearer {token}"},
+        )
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            request, timeout=10
+        ).close()
+
+    async def start_node(self, node: Member) -> Process:
+        return await self.start_process(
+            node.name, "node", self.config_option, f"--name={node.name}"
+        )
+
+    async def start_process(self, name: str, *arguments: str) -> Process:
+        with (self.output_directory / f"{name}.log").open("ab") as log:
+            process = await asyncio.create_subprocess_exec(
+                self.program, *arguments, stdout=log, stderr=log
+            )
+        self.processes.append(process)
+        return process
+
+    async def sleep_until(self, offset_s: float) -> None:
+        await asyncio.sleep(self.start_at + offset_s - time.time())
+
+    @property
+    def config_option(self) -> str:
+        return f"--config={self.directory}/livetier.toml"

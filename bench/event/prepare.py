@@ -1,0 +1,149 @@
+"""Writes the directory that every host of the event needs."""
+
+import json
+import re
+import shutil
+import subprocess
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from . import plan
+from .plan import Member
+
+# A tap listens this far above the `internal` port of its node.
+TAP_PORT_OFFSET = 5
+FULL_BITRATE_PLAYERS_PER_EDGE = 3
+
+
+def create_cluster(
+    program: Path, hosts: Path, directory: Path, data_directory: str
+) -> None:
+    members = plan.read_members(hosts)
+    directory.mkdir(parents=True)
+    shutil.copy(hosts, directory / "members.txt")
+    nodes = [member for member in members if member.is_node]
+    (directory / "nodes.txt").write_text("".join(map(format_node, nodes)))
+    subprocess.run(
+        [
+            program,
+            "init",
+            directory / "nodes.txt",
+            "--output-dir",
+            directory,
+            "--data-dir",
+            data_directory,
+        ],
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
+    # Taps need the keys of the tier below, so every host gets the whole directory.
+    shutil.rmtree(directory / "hosts")
+    advertise_taps(directory / "livetier.toml")
+
+
+def write_audiences(
+    directory: Path, player_count: int, players_per_connection: int
+) -> None:
+    members = plan.read_members(directory / "members.txt")
+    for region in {shard.region for shard in plan.select_role(members, "fleet")}:
+        audience = {
+            "duration_s": plan.DURATION_S,
+            "warm_up_s": plan.BASE_RAMP_S,
+            "endpoints": build_endpoints(directory, region),
+            "groups": build_groups(
+                members, region, player_count, players_per_connection
+            ),
+        }
+        (directory / f"audience-{region}.json").write_text(
+            json.dumps(audience, indent=2)
+        )
+
+
+def read_nodes(directory: Path) -> dict[str, dict[str, Any]]:
+    config = tomllib.loads((directory / "livetier.toml").read_text())
+    return {node["name"]: node for node in config["nodes"]}
+
+
+def format_node(node: Member) -> str:
+    options = [f"{key}={value}" for key, value in node.options.items()]
+    return " ".join([node.name, node.role, node.host, *options]) + "\n"
+
+
+def advertise_taps(config_path: Path) -> None:
+    pattern = re.compile(r'^(internal = .*advertise = ".*:)(\d+)', re.MULTILINE)
+    config_path.write_text(
+        pattern.sub(
+            lambda match: f"{match[1]}{int(match[2]) + TAP_PORT_OFFSET}",
+            config_path.read_text(),
+        )
+    )
+
+
+def build_endpoints(directory: Path, region: str) -> list[dict[str, str]]:
+    return [
+        {
+            "url": f"https://{node['https']['advertise']}/live/{plan.THIN_STREAM}/master.m3u8"
+        }
+        | {key: node[key] for key in ("name", "provider", "region")}
+        for node in read_nodes(directory).values()
+        if node["role"] == "edge" and node["region"] == region
+    ]
+
+
+def build_groups(
+    members: list[Member], region: str, player_count: int, players_per_connection: int
+) -> list[dict[str, object]]:
+    """Gives each edge of `region` an equal share of `player_count`."""
+    edges, shards = (
+        plan.select_role(members, "edge"),
+        plan.select_role(members, "fleet"),
+    )
+    cold_edges = [
+        edge.name for edge in plan.select_cold_edges(members) if edge.region == region
+    ]
+    warm_edges = [
+        edge.name
+        for edge in edges
+        if edge.region == region and edge.name not in cold_edges
+    ]
+    # A group is divided between all shards, but only those of this region play it.
+    shard_factor = len(shards) / sum(shard.region == region for shard in shards)
+
+    def build_group(
+        name: str, names: list[str], players_per_edge: float, **settings: object
+    ) -> dict[str, object]:
+        viewers = round(players_per_edge * len(names) * shard_factor)
+        return {
+            "name": name,
+            "viewers": viewers,
+            "edges": names,
+            "steering": True,
+            "no_hints_share": 0.4,
+            "ramp_s": plan.BASE_RAMP_S,
+        } | settings
+
+    thin = {
+        "players_per_connection": players_per_connection,
+        "dvr_share": 0.3,
+        "rewind_share": 0.2,
+        "rewind_at_s": plan.REWIND_SURGE_S,
+    }
+    groups = [
+        build_group("early", warm_edges, player_count / len(edges), **thin),
+        build_group(
+            "join-wave",
+            cold_edges,
+            player_count / len(edges),
+            **thin,
+            start_s=plan.COLD_START_S + 0.5,
+            ramp_s=plan.JOIN_WAVE_S,
+        ),
+        build_group(
+            "full-bitrate",
+            warm_edges,
+            FULL_BITRATE_PLAYERS_PER_EDGE,
+            stream=plan.FULL_STREAM,
+        ),
+    ]
+    return [group for group in groups if group["viewers"]]
