@@ -35,7 +35,7 @@ impl Replica {
             Role::Idle | Role::Follower(_) | Role::Voter { .. } => {
                 // The owner of the next term goes first, so that elections rarely overlap.
                 let rank = (self.get_next_term() - self.term - 1) as u32;
-                if silence > timeout + rank * HEARTBEAT_INTERVAL {
+                if silence > timeout + rank * HEARTBEAT_INTERVAL + self.get_sync_allowance() {
                     self.begin_pre_vote();
                 }
             }
@@ -140,6 +140,15 @@ impl Replica {
             }
             Role::Candidate { has_quorum: true } if is_durable => self.begin_leadership(),
             _ => {}
+        }
+    }
+
+    /// A candidate may be waiting for its disk. Only a replica with a faster disk should replace
+    /// it: two slow ones would take turns for ever.
+    fn get_sync_allowance(&self) -> Duration {
+        match self.role {
+            Role::Follower(_) => Duration::ZERO,
+            _ => 2 * self.persistence.estimate_sync_time(self.now),
         }
     }
 

@@ -4,6 +4,8 @@ mod election;
 mod reads;
 mod recovery;
 mod replication;
+#[cfg(test)]
+mod tests;
 
 use std::{mem, time::Duration};
 

@@ -5,7 +5,7 @@ use std::{
     hash::{DefaultHasher, Hash, Hasher},
 };
 
-use livetier_consensus::{LogId, ReplicaId};
+use livetier_consensus::{LogId, ReplicaId, ReplicaStatus};
 
 #[derive(Debug, PartialEq)]
 pub enum Violation {
@@ -20,7 +20,7 @@ pub enum Violation {
     TwoLeaders {
         term: u64,
     },
-    NoProgress(&'static str),
+    NoProgress(&'static str, Vec<ReplicaStatus>),
     Panic,
 }
 

@@ -96,7 +96,11 @@ impl Cluster {
         let deadline_ms = self.now_ms + PROGRESS_TIMEOUT_MS;
         while !condition(self) {
             if self.now_ms > deadline_ms {
-                return Err(Violation::NoProgress(description));
+                let processes = self.machines.iter().flat_map(|machine| &machine.process);
+                let statuses = processes
+                    .map(|process| process.replica.get_status())
+                    .collect();
+                return Err(Violation::NoProgress(description, statuses));
             }
             self.run_step()?;
         }

@@ -1,0 +1,88 @@
+//! Rules whose violation needs a message order that random schedules almost never produce.
+
+use super::*;
+use crate::{
+    Entry,
+    ReplicaId::{First, Second, Third},
+    message::{Acceptance, Append},
+};
+
+const INCARNATION: u64 = 7;
+
+/// Delivers `message`, and completes all writes.
+fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: Message) {
+    replica.handle_message(Envelope {
+        from,
+        to: First,
+        term,
+        message,
+    });
+    while replica.take_write().is_some() {
+        replica.finish_write(true);
+    }
+    replica.take_messages();
+}
+
+fn create_recovered_replica(reported_terms: [u64; 2]) -> Replica {
+    let mut replica = Replica::new(First, INCARNATION, &[], LogId::default());
+    for (from, term) in First.peers().into_iter().zip(reported_terms) {
+        let report = Message::RecoveryResponse {
+            incarnation: INCARNATION,
+            last: LogId::default(),
+        };
+        exchange_message(&mut replica, from, term, report);
+    }
+    replica
+}
+
+fn create_first_append(term: u64) -> Message {
+    Message::Append(Append {
+        attempt: 0,
+        base: LogId::default(),
+        previous: LogId::default(),
+        entries: vec![Entry {
+            term,
+            payload: "entry".into(),
+        }],
+        commit_index: 0,
+        read_id: 0,
+    })
+}
+
+#[test]
+fn forgotten_vote_still_excludes_the_earlier_leader() {
+    let mut replica = create_recovered_replica([1, 5]);
+    exchange_message(&mut replica, Second, 1, create_first_append(1));
+    assert_eq!(replica.log.last(), LogId::default());
+    exchange_message(&mut replica, Third, 5, create_first_append(5));
+    assert_eq!(replica.log.last(), LogId { term: 5, index: 1 });
+}
+
+/// Figure 8 of the Raft paper.
+#[test]
+fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
+    let mut replica = create_recovered_replica([1, 1]);
+    for (term, message) in [
+        (1, create_first_append(1)),
+        (1, Message::Resignation),
+        (1, Message::PreVoteGranted),
+        (
+            3,
+            Message::VoteResponse {
+                incarnation: INCARNATION,
+                is_granted: true,
+            },
+        ),
+    ] {
+        exchange_message(&mut replica, Second, term, message);
+    }
+    for (index, expected_commit_index) in [(1, 0), (2, 2)] {
+        let acceptance = Acceptance {
+            received_index: index,
+            durable_index: index,
+            read_id: 0,
+        };
+        exchange_message(&mut replica, Second, 3, Message::AppendAccepted(acceptance));
+        assert_eq!(replica.commit_index, expected_commit_index);
+    }
+}
