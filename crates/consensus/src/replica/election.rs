@@ -27,7 +27,7 @@ impl Replica {
         let silence = self.now - self.last_contact_at;
         let timeout = self.get_election_timeout();
         match self.role {
-            Role::Leader(_) | Role::Candidate { .. } => {
+            Role::Leader(_) | Role::Candidate { has_quorum: false } => {
                 if silence > timeout || self.is_disk_bottleneck() {
                     self.step_down();
                 }
@@ -39,7 +39,7 @@ impl Replica {
                     self.begin_pre_vote();
                 }
             }
-            Role::PreCandidate => {}
+            Role::PreCandidate | Role::Candidate { has_quorum: true } => {}
         }
     }
 

@@ -150,3 +150,17 @@ fn slow_links_cost_time_but_not_liveness() {
         assert_all_faults(2, round_trip_ms, 250 + 12 * round_trip_ms);
     }
 }
+
+#[test]
+fn only_electable_replica_wins_although_its_disk_is_the_slowest() {
+    let mut cluster = Cluster::start(1, 2..=2, 1..=1);
+    cluster.run_until_healthy().unwrap();
+    let leader = cluster.find_leader().unwrap();
+    let [slow, lagging] = leader.peers();
+    cluster.machines[slow.index()].sync_ms = 500..=500;
+    cluster.network.cut_replica(lagging, true, true);
+    cluster.measure_requests(&[leader]).unwrap();
+    cluster.machines[leader.index()].cut_power(&mut cluster.random);
+    cluster.network.is_cut = Default::default();
+    cluster.measure_requests(&[slow, lagging]).unwrap();
+}

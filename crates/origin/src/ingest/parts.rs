@@ -8,7 +8,7 @@ use http::header::LOCATION;
 use jiff::Timestamp;
 use livetier_manifest::format_part_path;
 use livetier_sequencer::{Command, Outcome, PartUpload, Rejection};
-use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, Part, Position};
+use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, Part, Position, validate_name};
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::time::Instant;
 
@@ -46,7 +46,7 @@ pub(super) struct PartQuery {
     independent: bool,
     #[serde(default, deserialize_with = "deserialize_flag")]
     last: bool,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_writer")]
     writer: String,
     #[serde(default, deserialize_with = "deserialize_date")]
     date: Option<Timestamp>,
@@ -181,6 +181,15 @@ fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Result<bool, D:
     }
 }
 
+/// Checking the name before the proposal bounds the size of a batch's log entry.
+fn deserialize_writer<'a, D: Deserializer<'a>>(deserializer: D) -> Result<String, D::Error> {
+    let writer = String::deserialize(deserializer)?;
+    if !writer.is_empty() {
+        validate_name("writer", &writer).map_err(D::Error::custom)?;
+    }
+    Ok(writer)
+}
+
 fn deserialize_date<'a, D: Deserializer<'a>>(
     deserializer: D,
 ) -> Result<Option<Timestamp>, D::Error> {
@@ -212,6 +221,7 @@ mod tests {
             ("duration_us=-1", "duration_us"),
             ("duration_us=1&last=maybe", "last"),
             ("duration_us=1&date=today", "date"),
+            ("duration_us=1&writer=a%2Fb", "writer"),
             ("duration_us=1&independant=true", "independant"),
         ] {
             let error = parse_query(text).unwrap_err();
