@@ -1,7 +1,5 @@
 //! The `livetier` program.
 
-#![allow(dead_code)]
-
 mod commands;
 mod location;
 mod output;

@@ -2,17 +2,23 @@
 
 use std::{
     collections::BTreeSet,
+    path::PathBuf,
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result};
-use livetier_node::{Config, NodeConfig, read_text_file};
+use anyhow::{Context, Result, ensure};
+use livetier_node::{
+    Config, NodeConfig, read_text_file,
+    tls::{read_certificates, read_certified_key},
+};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PublicKeyData,
 };
+use rustls::{client::verify_server_name, pki_types::CertificateDer};
+use x509_parser::parse_x509_certificate;
 
-use crate::write_private_file;
+use crate::{files::write_derived_file, write_private_file};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const AUTHORITY_LIFETIME_DAYS: u32 = 3650;
@@ -20,7 +26,10 @@ const AUTHORITY_LIFETIME_DAYS: u32 = 3650;
 const NODE_LIFETIME_DAYS: u32 = 730;
 
 /// Issues the certificates of nodes.
-pub struct Authority(Issuer<'static, KeyPair>);
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate: CertificateDer<'static>,
+}
 
 impl Authority {
     /// Loads the authority of `config`, and first creates it if `ca_certificate` does not exist.
@@ -37,48 +46,88 @@ impl Authority {
         }
         let key = KeyPair::from_pem(&read_text_file(&key_path)?)
             .with_context(|| key_path.display().to_string())?;
-        Issuer::from_ca_cert_pem(&read_text_file(&config.ca_certificate)?, key)
-            .map(Self)
-            .with_context(|| config.ca_certificate.display().to_string())
+        let certificate = read_certificates(&config.ca_certificate)?.swap_remove(0);
+        ensure!(
+            parse_x509_certificate(&certificate)
+                .is_ok_and(|(_, parsed)| parsed.public_key().raw == key.subject_public_key_info()),
+            "{} is not the key of the first certificate in {}",
+            key_path.display(),
+            config.ca_certificate.display()
+        );
+        Ok(Self {
+            issuer: Issuer::from_ca_cert_der(&certificate, key)?,
+            certificate,
+        })
     }
 
-    /// Writes new keys and certificates for `node` in `secrets_dir`.
-    pub fn issue_certificates(&self, config: &Config, node: &NodeConfig) -> Result<()> {
-        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-        let identity = self.issue_pem(
-            node,
-            vec![node.identity().to_dns_name()],
-            vec![ServerAuth, ClientAuth],
-        )?;
-        write_private_file(&config.identity_path(&node.name), identity)?;
-        let Some(listener) = &node.https else {
-            return Ok(());
-        };
-        let hosts = BTreeSet::from([
+    /// Issues each certificate of `node` that is missing, is for other hosts, is from another
+    /// authority or expires within a year.
+    pub fn update_certificates(&self, config: &Config, node: &NodeConfig) -> Result<()> {
+        let mut outdated =
+            list_certificates(config, node).filter(|spec| self.check_certificate(spec).is_err());
+        outdated.try_for_each(|spec| self.issue_certificate(node, spec))
+    }
+
+    /// Replaces all keys and certificates of `node`.
+    pub fn renew_certificates(&self, config: &Config, node: &NodeConfig) -> Result<()> {
+        list_certificates(config, node).try_for_each(|spec| self.issue_certificate(node, spec))
+    }
+
+    /// The certificate and its key share a file, so that one rename rotates both.
+    fn issue_certificate(&self, node: &NodeConfig, spec: CertificateSpec) -> Result<()> {
+        let key = KeyPair::generate()?;
+        let mut parameters = build_parameters(&node.name, spec.hosts, NODE_LIFETIME_DAYS)?;
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = spec.usages;
+        write_derived_file(
+            &spec.path,
+            parameters.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem(),
+        )
+    }
+
+    fn check_certificate(&self, spec: &CertificateSpec) -> Result<()> {
+        let key = read_certified_key(&spec.path, &spec.path)?;
+        let certificate = key.end_entity_cert()?;
+        for host in &spec.hosts {
+            verify_server_name(&certificate.try_into()?, &host.as_str().try_into()?)?;
+        }
+        let (_, certificate) = parse_x509_certificate(certificate)?;
+        let (_, authority) = parse_x509_certificate(&self.certificate)?;
+        ensure!(certificate.issuer() == authority.subject());
+        ensure!(
+            certificate.validity().not_after.to_datetime()
+                > SystemTime::now() + NODE_LIFETIME_DAYS / 2 * DAY
+        );
+        Ok(())
+    }
+}
+
+struct CertificateSpec {
+    path: PathBuf,
+    hosts: Vec<String>,
+    usages: Vec<ExtendedKeyUsagePurpose>,
+}
+
+fn list_certificates(config: &Config, node: &NodeConfig) -> impl Iterator<Item = CertificateSpec> {
+    use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+    let identity = CertificateSpec {
+        path: config.identity_path(&node.name),
+        hosts: vec![node.identity().to_dns_name()],
+        usages: vec![ServerAuth, ClientAuth],
+    };
+    let https = node.https.as_ref().map(|listener| CertificateSpec {
+        path: config.https_certificate_path(&node.name),
+        hosts: Vec::from_iter(BTreeSet::from([
             listener.advertised_host(),
             "127.0.0.1".to_owned(),
             "localhost".to_owned(),
             format!("{}.localhost", node.name),
-        ]);
-        let https = self.issue_pem(node, hosts.into_iter().collect(), vec![ServerAuth])?;
-        write_private_file(&config.https_certificate_path(&node.name), https)
-    }
-
-    /// The certificate and its key share a file, so that one rename rotates both.
-    fn issue_pem(
-        &self,
-        node: &NodeConfig,
-        hosts: Vec<String>,
-        usages: Vec<ExtendedKeyUsagePurpose>,
-    ) -> Result<String> {
-        let key = KeyPair::generate()?;
-        let mut parameters = build_parameters(&node.name, hosts, NODE_LIFETIME_DAYS)?;
-        parameters.is_ca = IsCa::ExplicitNoCa;
-        parameters.use_authority_key_identifier_extension = true;
-        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        parameters.extended_key_usages = usages;
-        Ok(parameters.signed_by(&key, &self.0)?.pem() + &key.serialize_pem())
-    }
+        ])),
+        usages: vec![ServerAuth],
+    });
+    [identity].into_iter().chain(https)
 }
 
 fn build_parameters(

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use livetier_node::{CONFIG_FILE_NAME, Config, NodeConfig, Role, TokenScope};
 
-use crate::write_private_file;
+use crate::files::write_derived_file;
 
 /// The subdirectory with one directory per host.
 pub const HOSTS_DIRECTORY_NAME: &str = "hosts";
@@ -73,7 +73,7 @@ fn list_secrets(config: &Config, node: &NodeConfig) -> Vec<PathBuf> {
 
 fn copy_files(paths: &BTreeSet<PathBuf>, source: &Path, destination: &Path) -> Result<()> {
     paths.iter().try_for_each(|path| {
-        write_private_file(&destination.join(path), fs::read(source.join(path))?)
+        write_derived_file(&destination.join(path), fs::read(source.join(path))?)
     })
 }
 

@@ -1,22 +1,21 @@
 //! Writes a cluster's configuration, certificates and tokens in one directory.
 
-use std::{fs::DirBuilder, io::Write, os::unix::fs::DirBuilderExt, path::Path};
+use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use livetier_node::{CONFIG_FILE_NAME, Config, Role, TokenEntry, TokenScope};
-use tempfile::NamedTempFile;
 
-use crate::{Authority, write_config};
+use crate::{Authority, write_config, write_private_file};
 
-/// Writes `config` and new node certificates in `directory`, and returns the configuration with
-/// absolute paths. An existing authority and existing tokens are kept.
+/// Writes `config` and its secrets in `directory`, and returns the configuration with
+/// absolute paths. Existing secrets are kept while they are valid.
 pub fn provision_directory(directory: &Path, mut config: Config) -> Result<Config> {
     config.validate()?;
     let mut resolved = config.clone();
     resolved.resolve_paths(&std::path::absolute(directory)?);
     let authority = Authority::load_or_create(&resolved)?;
     for node in &resolved.nodes {
-        authority.issue_certificates(&resolved, node)?;
+        authority.update_certificates(&resolved, node)?;
         let ticket_key_path = node
             .provider
             .as_ref()
@@ -76,21 +75,4 @@ pub fn inherit_settings(directory: &Path, config: Config) -> Result<Config> {
 /// Returns 192 random bits in hexadecimal, which needs no escaping in a URL or a shell.
 pub fn generate_token() -> String {
     hex::encode(rand::random::<[u8; 24]>())
-}
-
-/// Atomically replaces the file at `path` with one of mode 0600. Missing directories get mode 0700.
-pub fn write_private_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    let write_file = || {
-        let mut directory = std::path::absolute(path)?;
-        directory.pop();
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&directory)?;
-        let mut file = NamedTempFile::new_in(directory)?;
-        file.write_all(contents.as_ref())?;
-        file.persist(path)?;
-        std::io::Result::Ok(())
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
 }

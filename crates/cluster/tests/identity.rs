@@ -87,7 +87,7 @@ async fn two_authorities_can_overlap_during_a_rotation() {
     append_authority(&new, &old);
     Authority::load_or_create(new.config())
         .unwrap()
-        .issue_certificates(new.config(), new.node("edge-1"))
+        .renew_certificates(new.config(), new.node("edge-1"))
         .unwrap();
     for (client, server) in [(&old, &new), (&new, &old)] {
         connect_to_shield(

@@ -293,7 +293,8 @@ fn read_https_key(config: &Config, node: &NodeConfig) -> Result<Arc<CertifiedKey
     )
 }
 
-fn read_certified_key(chain_path: &Path, key_path: &Path) -> Result<Arc<CertifiedKey>> {
+/// Reads a certificate chain and its private key from PEM files, which may be the same file.
+pub fn read_certified_key(chain_path: &Path, key_path: &Path) -> Result<Arc<CertifiedKey>> {
     let chain = read_certificates(chain_path)?;
     let key = PrivateKeyDer::from_pem_slice(read_text_file(key_path)?.as_bytes())
         .with_context(|| format!("{} contains no private key", key_path.display()))?;

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use livetier_cluster::{
-    HOSTS_DIRECTORY_NAME, build_config, export_host_directories, inherit_settings, parse_host_list,
-    provision_directory,
+    Authority, HOSTS_DIRECTORY_NAME, build_config, export_host_directories, inherit_settings,
+    parse_host_list, provision_directory,
 };
 use livetier_node::{CONFIG_FILE_NAME, Config, read_text_file};
 use serde_json::json;
@@ -37,7 +37,7 @@ Keys:
   certificate=FILE   Your certificate chain for https, as a path on the host
   private_key=FILE   Its key
 
-A later run keeps the authority, tokens and settings, and renews the node certificates.";
+A later run keeps the secrets and settings, and renews certificates that expire within a year.";
 
 /// Write the configuration, certificates and tokens for a list of hosts
 #[derive(clap::Args)]
@@ -52,6 +52,9 @@ pub struct Arguments {
     /// The parent of the data directories on each host, absolute or relative to the configuration
     #[arg(long, value_name = "DIRECTORY", default_value = "data")]
     data_dir: PathBuf,
+    /// Replace the keys and certificates of all nodes
+    #[arg(long)]
+    renew: bool,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -62,6 +65,12 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
         .with_context(|| arguments.hosts.display().to_string())?;
     let directory = &arguments.output_dir;
     let config = provision_directory(directory, inherit_settings(directory, config)?)?;
+    if arguments.renew {
+        let authority = Authority::load_or_create(&config)?;
+        for node in &config.nodes {
+            authority.renew_certificates(&config, node)?;
+        }
+    }
     let hosts = export_host_directories(directory)?;
     let (config_path, hosts_directory) = (
         directory.join(CONFIG_FILE_NAME),

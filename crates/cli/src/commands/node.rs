@@ -19,29 +19,18 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<Outcome> {
-    livetier_node::run_process(&arguments.config, &arguments.name, async |context| {
-        if context.node().role == Role::Origin {
-            livetier_control::add_dashboard(&context)?;
-        }
-        run_role(context).await
-    })?;
+    livetier_node::run_process(&arguments.config, &arguments.name, run_role)?;
     Ok(Outcome::Success)
 }
 
 async fn run_role(context: NodeContext) -> Result<()> {
     match context.node().role {
-        Role::Origin => livetier_origin::run(context).await,
-
+        Role::Origin => {
+            livetier_control::add_dashboard(&context)?;
+            livetier_origin::run(context).await
+        }
         Role::Shield => livetier_shield::run(context).await,
-
         Role::Edge => livetier_edge::run(context).await,
-
         Role::Gateway => livetier_gateway::run(context).await,
     }
-}
-
-async fn wait_for_shutdown(context: NodeContext) -> Result<()> {
-    context.set_ready(true);
-    context.shutdown_token().cancelled().await;
-    Ok(())
 }
