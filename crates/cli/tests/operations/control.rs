@@ -1,0 +1,114 @@
+//! `status`, `steer` and `drain`.
+
+use livetier_cluster::{
+    Signal, Topology,
+    testing::{TestCluster, wait_until},
+};
+use livetier_control::{ClusterReport, Health};
+use serde_json::json;
+
+use crate::{PROGRAM, assert_usage_error, parse_output};
+
+#[tokio::test]
+async fn steering_and_draining_work_with_one_origin_paused() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(1, 2)).await;
+    cluster.signal_node("origin-1", Signal::STOP).unwrap();
+    let output = parse_output(
+        cluster
+            .run_command(&["steer", "--weights", "A=0, b=100", "--json"])
+            .await,
+    );
+    assert_eq!(output["weights"], json!({"a": 0, "b": 100}));
+    let output = parse_output(
+        cluster
+            .run_command(&["drain", "edge-1", "--wait=60", "--json"])
+            .await,
+    );
+    assert_eq!(
+        output,
+        json!({"name": "edge-1", "drained": true, "viewers": 0})
+    );
+
+    cluster.kill_node("origin-1").await.unwrap();
+    wait_for_report(&cluster, |report| {
+        get_share(report) == Some(0) && get_health(report, "edge-1") == Health::Drained
+    })
+    .await;
+    let output = cluster.run_command(&["status", "--check"]).await;
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(
+        text.contains("Provider b: share 100%")
+            && text.contains("Problem on origin-1: unreachable"),
+        "{text}"
+    );
+
+    parse_output(
+        cluster
+            .run_command(&["drain", "edge-1", "--undo", "--json"])
+            .await,
+    );
+    parse_output(
+        cluster
+            .run_command(&["steer", "--weights=a=1", "--duration=600", "--json"])
+            .await,
+    );
+    wait_for_report(&cluster, |report| {
+        matches!(get_share(report), Some(1..5000)) && get_health(report, "edge-1") == Health::Ready
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn mistakes_are_usage_errors_that_name_the_cause() {
+    let cluster = TestCluster::create(PROGRAM, Topology::new(1, 2), |_| {});
+    for (command, expected) in [
+        ("steer --weights=c=1", "no edge of provider \"c\""),
+        ("steer --weights=a=0,b=0", "at least one weight above 0"),
+        ("steer --weights=a=1,a=2", "names a provider twice"),
+        ("steer --weights=a=-1", "must be an integer"),
+        ("steer --weights=a=1", "no origin confirmed the update"),
+        ("drain shield-1", "only an edge can be drained"),
+        ("drain edge-9", "no node named \"edge-9\""),
+        ("node --name=edge-9", "no node named \"edge-9\""),
+        (
+            "token create --scope=admin --stream=final",
+            "only an ingest token",
+        ),
+        ("token revoke 0123", "no token with the identifier"),
+        ("status", "is reachable"),
+    ] {
+        assert_usage_error(
+            cluster
+                .run_command(&Vec::from_iter(command.split(' ')))
+                .await,
+            expected,
+        );
+    }
+}
+
+async fn wait_for_report(cluster: &TestCluster, condition: impl Fn(&ClusterReport) -> bool) {
+    wait_until("`status` reports the change", async || {
+        condition(
+            &serde_json::from_value(parse_output(
+                cluster.run_command(&["status", "--json"]).await,
+            ))
+            .unwrap(),
+        )
+    })
+    .await;
+}
+
+fn get_health(report: &ClusterReport, name: &str) -> Health {
+    report
+        .nodes
+        .iter()
+        .find(|node| node.name == name)
+        .unwrap()
+        .health
+}
+
+/// The share of provider `a`.
+fn get_share(report: &ClusterReport) -> Option<u32> {
+    report.steering.as_ref()?.shares.get("a").copied()
+}
