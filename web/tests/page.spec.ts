@@ -1,0 +1,34 @@
+// The player page that edges serve.
+
+import { join } from "node:path";
+import { expect } from "@playwright/test";
+import packageFile from "../package.json" with { type: "json" };
+import { WEB_DIRECTORY } from "./support/cluster";
+import { test } from "./support/fixtures";
+
+const LIBRARY_URL = `https://cdn.jsdelivr.net/npm/hls.js@${packageFile.devDependencies["hls.js"]}/dist/hls.min.js`;
+const LIBRARY_PATH = join(WEB_DIRECTORY, "node_modules/hls.js/dist/hls.min.js");
+
+test("the page plays the demo from the pinned or a local hls.js", async ({
+  cluster,
+  processes,
+  page,
+}) => {
+  const url = `${cluster.getNode("edge-1").http_url}/player?stream=demo`;
+  const headers = { "access-control-allow-origin": "*" };
+  await page.route(LIBRARY_URL, (route) => route.fulfill({ body: "// altered", headers }));
+  await page.goto(url);
+  await expect(page.getByRole("status")).toContainText("Cannot load");
+
+  await page.route(LIBRARY_URL, (route) => route.fulfill({ path: LIBRARY_PATH, headers }));
+  await page.goto(url);
+  await expect(page.getByRole("status")).toContainText("does not exist");
+  cluster.startCommand(processes, "publish --stream demo --demo");
+  await expect(page.locator("#latency")).toHaveText(/^\d+\.\d\d s$/);
+  await expect(page.getByRole("status")).toBeEmpty();
+
+  await cluster.configureEdges("hls_js_path", LIBRARY_PATH);
+  await page.route(LIBRARY_URL, (route) => route.abort());
+  await page.goto(`${url}&steering`);
+  await expect(page.locator("#pathway")).toHaveText(/^[ab]$/);
+});

@@ -1,0 +1,158 @@
+// Runs in the page: starts a player library, and observes the video element independently of it.
+
+import { createPathwayLoader } from "../../pathway-loader.js";
+
+/** @typedef {"hls.js" | "hls.js with loader" | "Shaka" | "Shaka with config" | "dash.js"} PlayerKind */
+
+const SAMPLE_INTERVAL_MS = 25;
+/** A playback position that stands still for longer than this is a stall. */
+const STALL_THRESHOLD_MS = 100;
+
+export class PlaybackProbe {
+  #video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+  #state = createState();
+  /** @type {() => number | undefined} Seconds from the date of the displayed frame to now. */
+  #getLatency = () => undefined;
+  /** @param {number} seconds */
+  seekBy = (seconds) => {
+    this.#video.currentTime += seconds;
+  };
+  #position = 0;
+  #advancedAt = 0;
+
+  /**
+   * @param {PlayerKind} kind
+   * @param {string} url
+   * @param {object} shakaConfig
+   */
+  async startPlayer(kind, url, shakaConfig) {
+    const observer = new PerformanceObserver((list) =>
+      this.#state.urls.push(...list.getEntries().map(({ name }) => name)),
+    );
+    observer.observe({ type: "resource" });
+    this.#video.addEventListener("error", () =>
+      this.#state.errors.push(`${this.#video.error?.message}`),
+    );
+    this.#video.addEventListener("waiting", () => this.#state.waitingCount++);
+    setInterval(() => this.#samplePosition(), SAMPLE_INTERVAL_MS);
+    if (kind === "dash.js") return this.#startDashJs(url);
+    if (kind === "Shaka") return this.#startShaka(url, { streaming: { lowLatencyMode: true } });
+    if (kind === "Shaka with config") return this.#startShaka(url, shakaConfig);
+    return this.#startHlsJs(url, kind === "hls.js" ? {} : { loader: createPathwayLoader() });
+  }
+
+  getState() {
+    return {
+      ...this.#state,
+      ongoingStallMs: this.#getStallMs(),
+      videoHeight: this.#video.videoHeight,
+      videoFrames: this.#video.getVideoPlaybackQuality().totalVideoFrames,
+      audioBytes: Number(Reflect.get(this.#video, "webkitAudioDecodedByteCount")),
+    };
+  }
+
+  resetState() {
+    this.#state = createState();
+  }
+
+  /**
+   * @param {string} url
+   * @param {Partial<import("hls.js").HlsConfig>} config
+   */
+  async #startHlsJs(url, config) {
+    /** @type {typeof import("hls.js").default} */
+    const Hls = await loadLibrary("hls.js/dist/hls.min.js", "Hls");
+    const hls = new Hls(config);
+    hls.on(Hls.Events.ERROR, (_event, { fatal, details, error }) => {
+      if (fatal) this.#state.errors.push(`${details}: ${error.message}`);
+    });
+    this.#getLatency = () => computeAge(hls.playingDate);
+    hls.loadSource(url);
+    hls.attachMedia(this.#video);
+  }
+
+  /**
+   * @param {string} url
+   * @param {object} config
+   */
+  async #startShaka(url, config) {
+    const shaka = await loadLibrary("shaka-player/dist/shaka-player.compiled.js", "shaka");
+    const player = new shaka.Player();
+    player.configure(config);
+    player.addEventListener("error", (/** @type {CustomEvent} */ { detail }) => {
+      const isFatal = detail.severity === shaka.util.Error.Severity.CRITICAL;
+      if (isFatal) this.#state.errors.push(`Shaka error ${detail.code}: ${detail.data}`);
+    });
+    await player.attach(this.#video);
+    await player
+      .load(url)
+      .catch((/** @type {object} */ error) => this.#state.errors.push(JSON.stringify(error)));
+    this.#getLatency = () => computeAge(player.getPlayheadTimeAsDate());
+  }
+
+  /** @param {string} url */
+  async #startDashJs(url) {
+    const dashjs = await loadLibrary("dashjs/dist/modern/umd/dash.all.min.js", "dashjs");
+    const player = dashjs.MediaPlayer().create();
+    player.on("error", (/** @type {{ error: Error }} */ { error }) =>
+      this.#state.errors.push(error.message),
+    );
+    player.initialize(this.#video, url, true);
+    this.#getLatency = () => player.getCurrentLiveLatency();
+    // dash.js undoes a seek on the element, to keep its latency target.
+    this.seekBy = (seconds) => player.seekToPresentationTime(this.#video.currentTime + seconds);
+  }
+
+  #samplePosition() {
+    const stepSeconds = this.#video.currentTime - this.#position;
+    if (stepSeconds === 0) return;
+    const elapsedSeconds = (performance.now() - this.#advancedAt) / 1000;
+    if (stepSeconds > 0 && stepSeconds < 1.5 * elapsedSeconds + 0.1 && !this.#video.seeking) {
+      this.#state.playedSeconds += stepSeconds;
+      this.#state.stallMs += this.#getStallMs(1000 * stepSeconds);
+    } else {
+      this.#state.skippedSeconds += Math.abs(stepSeconds);
+      this.#state.stallMs += this.#getStallMs();
+    }
+    const latency = this.#getLatency();
+    if (latency) this.#state.latencies.push(latency);
+    this.#position += stepSeconds;
+    this.#advancedAt = performance.now();
+  }
+
+  #getStallMs(playedMs = 0) {
+    const durationMs = performance.now() - this.#advancedAt - playedMs;
+    return durationMs > STALL_THRESHOLD_MS ? Math.round(durationMs) : 0;
+  }
+}
+
+function createState() {
+  return {
+    playedSeconds: 0,
+    skippedSeconds: 0,
+    stallMs: 0,
+    waitingCount: 0,
+    latencies: /** @type {number[]} */ ([]),
+    urls: /** @type {string[]} */ ([]),
+    errors: /** @type {string[]} */ ([]),
+  };
+}
+
+/** @param {Date | null} date */
+function computeAge(date) {
+  return date ? (Date.now() - date.getTime()) / 1000 : undefined;
+}
+
+/**
+ * @param {string} path
+ * @param {string} globalName
+ */
+async function loadLibrary(path, globalName) {
+  await new Promise((onload, onerror) => {
+    const script = document.createElement("script");
+    document.head.append(Object.assign(script, { src: `/node_modules/${path}`, onload, onerror }));
+  });
+  return Reflect.get(window, globalName);
+}
+
+Reflect.set(window, "probe", new PlaybackProbe());
