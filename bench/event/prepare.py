@@ -71,12 +71,15 @@ def format_node(node: Member) -> str:
 
 
 def advertise_taps(config_path: Path) -> None:
+    """Gives every listener an advertised address, and points the internal ones at the taps."""
+    text = re.sub(
+        r'{ bind = ("[^"]+") }',
+        r"{ bind = \1, advertise = \1 }",
+        config_path.read_text(),
+    )
     pattern = re.compile(r'^(internal = .*advertise = ".*:)(\d+)', re.MULTILINE)
     config_path.write_text(
-        pattern.sub(
-            lambda match: f"{match[1]}{int(match[2]) + TAP_PORT_OFFSET}",
-            config_path.read_text(),
-        )
+        pattern.sub(lambda match: f"{match[1]}{int(match[2]) + TAP_PORT_OFFSET}", text)
     )
 
 

@@ -19,7 +19,7 @@ def write_run_file(
 ) -> Path:
     text = f'name = "cup final"\nclock_error_ms = {clock_error_ms}\n'
     for node in read_nodes(directory).values():
-        entry = {
+        entry: dict[str, object] = {
             key: node[key]
             for key in ("name", "role", "region", "provider")
             if key in node
