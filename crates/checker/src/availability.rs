@@ -40,6 +40,7 @@ pub struct PathHistory {
 }
 
 /// The faults in force between two consecutive changes.
+#[derive(Clone)]
 struct Snapshot<'a> {
     run: &'a Run,
     active: Vec<&'a ResolvedFault<'a>>,
@@ -70,12 +71,7 @@ impl<'a> Availability<'a> {
         for (&start_us, &end_us) in change_times.iter().zip(change_times.iter().skip(1)) {
             let interval = Interval::new(start_us, end_us);
             let snapshot = Snapshot::new(run, &faults, start_us);
-            no_quorum.extend(
-                snapshot
-                    .find_quorum(|_| true)
-                    .is_empty()
-                    .then_some(interval),
-            );
+            no_quorum.extend(snapshot.certainly_lacks_quorum().then_some(interval));
             no_ingest.extend((!snapshot.can_ingest()).then_some(interval));
             let (media_delays, live_delays) = snapshot.find_paths();
             for node in run.nodes.iter().filter(|node| node.role != Role::Origin) {
@@ -252,6 +248,15 @@ impl<'a> Snapshot<'a> {
                 .any(|peer| peer != origin && self.is_connected(origin, peer))
         };
         origins.iter().copied().filter(has_peer).collect()
+    }
+
+    /// Origins may keep working during a planned stop or a measured stall.
+    fn certainly_lacks_quorum(&self) -> bool {
+        let mut certain = self.clone();
+        certain
+            .active
+            .retain(|fault| !matches!(fault.fault.kind, FaultKind::Stop | FaultKind::HostStall));
+        certain.find_quorum(|_| true).is_empty()
     }
 
     fn can_ingest(&self) -> bool {

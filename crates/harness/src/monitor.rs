@@ -2,6 +2,8 @@
 
 use std::{
     collections::HashMap,
+    fs::File,
+    io::Write,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -22,9 +24,11 @@ use crate::{
 const CRASH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer run is sampled less often than once a second.
 const MAX_SAMPLE_COUNT: f64 = 900.0;
-const STALL_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const SCHEDULER_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 /// A thread that only sleeps is woken this late only if the machine, not the product, stood still.
-const STALL_THRESHOLD: Duration = Duration::from_millis(100);
+const SCHEDULER_STALL_THRESHOLD: Duration = Duration::from_millis(100);
+const DISK_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const DISK_STALL_THRESHOLD: Duration = Duration::from_millis(750);
 
 /// The CPU time of one node across restarts.
 #[derive(Default)]
@@ -51,19 +55,52 @@ pub fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) {
     }
 }
 
-/// Records each stall of the machine as a pause of all nodes. Blocks its thread.
-pub fn detect_host_stalls(testbed: &Testbed, finished: &CancellationToken) {
+/// Records each stall of the machine's scheduler as a pause of all nodes. Blocks its thread.
+pub fn detect_scheduler_stalls(testbed: &Testbed, finished: &CancellationToken) {
+    let probe = || sleep(SCHEDULER_PROBE_INTERVAL);
+    detect_stalls(
+        testbed,
+        finished,
+        SCHEDULER_STALL_THRESHOLD,
+        "waking an idle thread",
+        probe,
+    );
+}
+
+/// The same for the disk that holds the nodes' data, which other programs may share.
+pub fn detect_disk_stalls(testbed: &Testbed, finished: &CancellationToken) {
+    let path = testbed.cluster.directory().join("disk-probe");
+    let probe = || {
+        sleep(DISK_PROBE_INTERVAL);
+        // If the disk fails, the nodes report it.
+        let _ = File::create(&path)
+            .and_then(|mut file| file.write_all(b"probe").and_then(|()| file.sync_all()));
+    };
+    detect_stalls(
+        testbed,
+        finished,
+        DISK_STALL_THRESHOLD,
+        "syncing five bytes",
+        probe,
+    );
+}
+
+fn detect_stalls(
+    testbed: &Testbed,
+    finished: &CancellationToken,
+    threshold: Duration,
+    description: &str,
+    probe: impl Fn(),
+) {
     let mut previous = Instant::now();
     while !finished.is_cancelled() {
-        sleep(STALL_PROBE_INTERVAL);
+        probe();
         let elapsed = std::mem::replace(&mut previous, Instant::now()).elapsed();
-        if elapsed > STALL_THRESHOLD {
+        if elapsed > threshold {
             let end = read_clock();
             testbed.record_fault(Fault {
                 end: Some(end),
-                detail: format!(
-                    "measured: the machine did not schedule an idle thread for {elapsed:.0?}"
-                ),
+                detail: format!("measured: {description} took {elapsed:.0?}"),
                 ..Fault::new(
                     FaultKind::HostStall,
                     Selector::new("nodes"),

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     AuditOptions, audit_publication,
     faults::{resolve_selector, run_schedule},
-    monitor::{detect_host_stalls, monitor_processes},
+    monitor::{detect_disk_stalls, detect_scheduler_stalls, monitor_processes},
     network::NamedLink,
     scenario::Scenario,
     testbed::{Testbed, read_clock},
@@ -171,7 +171,12 @@ async fn play_under_faults(
         let (testbed, finished) = (testbed.clone(), finished.clone());
         spawn_blocking(move || monitor(&testbed, &finished))
     };
-    let monitors = [monitor_processes, detect_host_stalls].map(spawn_monitor);
+    let monitors = [
+        monitor_processes,
+        detect_scheduler_stalls,
+        detect_disk_stalls,
+    ]
+    .map(spawn_monitor);
     let wait_for_fleet = async {
         let _guard = finished.drop_guard_ref();
         if interrupt

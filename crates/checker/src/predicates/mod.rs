@@ -1,6 +1,7 @@
 //! The predicates that need more than one player's view: the publisher's record, faults or taps.
 
 mod audience;
+mod cohorts;
 mod content;
 mod durability;
 mod freshness;
@@ -10,7 +11,7 @@ mod upstream;
 
 use std::collections::{BTreeMap, HashMap};
 
-use livetier_history::{Cohort, Merge, Predicate, RequestRecord, Violation, Violations};
+use livetier_history::{Predicate, RequestRecord, Violation, Violations};
 
 pub(crate) use self::{
     audience::find_worst_window, freshness::measure_largest_trail, upstream::group_origin_fetches,
@@ -144,6 +145,11 @@ impl<'a> Context<'a> {
         transfers.filter(move |transfer| self.has_role(&transfer.server, role))
     }
 
+    /// Whether time limits apply. Before the run, history is written as fast as the tiers can take it.
+    fn is_timed(&self, transfer: &Transfer) -> bool {
+        transfer.end_us >= self.span.start_us
+    }
+
     /// Iterates over the requests that a shield refused although their parts existed.
     pub fn list_shed_transfers(&self) -> impl Iterator<Item = &'a Transfer> {
         self.list_transfers_to(Role::Shield).filter(|transfer| {
@@ -189,32 +195,6 @@ impl<'a> Context<'a> {
         })
     }
 
-    /// Returns the judged viewers by group, and apart from them those whose own edge was faulty.
-    pub fn split_cohorts(&self) -> (BTreeMap<&'a str, Cohort>, Cohort) {
-        let (mut groups, mut displaced) = (BTreeMap::<_, Cohort>::new(), Cohort::default());
-        for (key, cohort) in self
-            .evidence
-            .history
-            .cohorts
-            .iter()
-            .filter(|(key, _)| key.judged)
-        {
-            if key
-                .failed_edge
-                .as_deref()
-                .is_some_and(|edge| self.has_edge_fault(edge))
-            {
-                displaced.merge_from(cohort.clone());
-            } else {
-                groups
-                    .entry(key.group.as_str())
-                    .or_default()
-                    .merge_from(cohort.clone());
-            }
-        }
-        (groups, displaced)
-    }
-
     /// Describes a transfer on one line of a proof.
     fn describe_transfer(&self, transfer: &Transfer) -> String {
         let Transfer {
@@ -242,18 +222,6 @@ impl<'a> Context<'a> {
             first_byte.unwrap_or_default(),
             to_ms(transfer.end_us),
         )
-    }
-
-    fn has_edge_fault(&self, edge: &str) -> bool {
-        let no_path = self
-            .availability
-            .get_paths(self.resolve_name(edge))
-            .no_live_path;
-        let unreachable = self.find_unreachable_times(edge);
-        no_path
-            .into_iter()
-            .chain(unreachable.iter())
-            .any(|interval| interval.overlaps(self.span))
     }
 }
 

@@ -146,7 +146,13 @@ fn judge_failure(
             return Some((Predicate::P2d, "reset a request instead of answering 503"));
         }
         _ if !is_named || is_excused_by(&excuses.no_path) => return None,
-        FailureKind::Refused if !is_excused_by(&excuses.overload) => {
+        // A reset is the only way to shed a segment whose first parts were already sent.
+        FailureKind::Refused | FailureKind::ResetAfterHeaders
+            if is_excused_by(&excuses.overload) =>
+        {
+            return None;
+        }
+        FailureKind::Refused => {
             "refused media that it had named, with a path and no scheduled overload"
         }
         FailureKind::ResetAfterHeaders | FailureKind::Connection => {
@@ -161,7 +167,7 @@ fn judge_failure(
         FailureKind::SlowStart | FailureKind::Timeout => {
             "took over 1 s to start media that it had named"
         }
-        FailureKind::Refused | FailureKind::Status(_) | FailureKind::ForbiddenStatus(_) => {
+        FailureKind::Status(_) | FailureKind::ForbiddenStatus(_) => {
             return None;
         }
     };

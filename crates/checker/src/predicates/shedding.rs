@@ -27,7 +27,10 @@ struct Excuses {
 
 pub fn check_shedding(context: &Context, findings: &mut Findings) {
     let mut excuses_by_link = HashMap::new();
-    for transfer in context.list_transfers_to(Role::Shield) {
+    for transfer in context
+        .list_transfers_to(Role::Shield)
+        .filter(|transfer| context.is_timed(transfer))
+    {
         let Some(part) = context.find_part(&transfer.part) else {
             continue;
         };

@@ -32,7 +32,7 @@ pub fn check_upstream_load(context: &Context, findings: &mut Findings) {
         .evidence
         .transfers
         .iter()
-        .filter(|transfer| transfer.byte_count > 0)
+        .filter(|transfer| transfer.byte_count > 0 && context.is_timed(transfer))
     {
         inbound
             .entry((&transfer.client, &transfer.part))

@@ -30,7 +30,7 @@ pub fn render_page(report: &Report) -> String {
                 div.columns { (render_promises(report)) (render_gates(report)) }
                 (render_violations(report))
                 h2 { "Over time" }
-                p.muted { "Shaded bands and numbers mark the faults listed below." }
+                p.muted { "Orange marks are the faults listed below. Hover over one for its name." }
                 div.columns { @for chart in &report.charts { (render_chart(report, chart)) } }
                 (render_faults(report))
                 (render_groups(report))

@@ -78,7 +78,9 @@ fn render_fault_marks(report: &Report) -> Markup {
                 line.fault x1=(left) x2=(left) y1=(TOP - 3.0) y2=(BOTTOM) {}
                 text.fault x=(left) y=(TOP - 6.0) text-anchor="middle" { (index + 1) }
             } @else {
-                line.fault x1=(left) x2=(left) y1=(TOP - 10.0) y2=(TOP - 3.0) {}
+                rect.fault.brief x=(left) y=(TOP - 14.0 + 4.0 * (index % 3) as f64) width=(round_coordinate(right - left).max(1.5)) height="3" {
+                    title { (fault.kind) " " (fault.target) }
+                }
             }
         }
     }

@@ -23,7 +23,7 @@ pub fn format_number(value: f64) -> String {
     let decimals = match value.abs() {
         1000.0.. => 0,
         100.0.. => 1,
-        99.0.. => 4,
+        99.4.. => 4,
         1.0.. => 2,
         _ => 3,
     };

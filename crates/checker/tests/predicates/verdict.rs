@@ -69,7 +69,14 @@ fn slow_fleet_voids_time_limits_but_not_wrong_answers() {
 fn viewers_are_judged_apart_only_if_a_fault_explains_their_edge_failure() {
     let mut fixture = Fixture::new();
     add_cohort(&mut fixture, "all", None, 100);
-    add_cohort(&mut fixture, "all", Some("edge-1"), 0).stalled_viewers = 10;
+    let displaced = add_cohort(&mut fixture, "all", Some("edge-1"), 0);
+    displaced.stalled_viewers = 10;
+    displaced
+        .seconds
+        .entry(to_time_us(3500) / 1_000_000)
+        .or_default()
+        .stalls = 10;
+    fixture.add_fault(FaultKind::Pause, "edge-1", [15_000, 16_000]);
     assert_eq!(
         fixture.build_report().measurements[&Metric::StallFreePercent],
         90.0

@@ -1,0 +1,85 @@
+//! Separates the viewers whose own edge was faulty, who are judged by how fast they resume.
+
+use std::collections::BTreeMap;
+
+use livetier_history::{Cohort, Merge};
+
+use super::Context;
+use crate::{
+    run::FaultKind,
+    time::{IntervalSet, SECOND},
+};
+
+/// Parts count in the second of their scheduled send, which can precede the fault that delays them.
+const BEFORE_FAULT_US: u64 = 2 * SECOND;
+/// A player stays in the cohort of its failed edge until 3 s after it resumes, which may take 2 s.
+const AFTER_FAULT_US: u64 = 5 * SECOND;
+
+impl<'a> Context<'a> {
+    /// Returns the judged viewers by group, and apart from them those whose own edge was faulty.
+    pub fn split_cohorts(&self) -> (BTreeMap<&'a str, Cohort>, Cohort) {
+        let (mut groups, mut displaced) = (BTreeMap::<_, Cohort>::new(), Cohort::default());
+        for (key, cohort) in self
+            .evidence
+            .history
+            .cohorts
+            .iter()
+            .filter(|(key, _)| key.judged)
+        {
+            let (group, mut cohort) = (
+                groups.entry(key.group.as_str()).or_default(),
+                cohort.clone(),
+            );
+            let fault_times = key
+                .failed_edge
+                .as_deref()
+                .map(|edge| self.find_edge_fault_times(edge));
+            match fault_times.filter(|times| times.overlaps(self.span)) {
+                Some(times) => {
+                    group.merge_from(extract_unexplained(&mut cohort, &times));
+                    displaced.merge_from(cohort);
+                }
+                None => group.merge_from(cohort),
+            }
+        }
+        (groups, displaced)
+    }
+
+    fn find_edge_fault_times(&self, edge: &str) -> IntervalSet {
+        let no_path = self
+            .availability
+            .get_paths(self.resolve_name(edge))
+            .no_live_path;
+        let unreachable = self.find_unreachable_times(edge);
+        // A measured stall excuses no gate.
+        let stalls = self
+            .availability
+            .collect_intervals(|fault| fault.fault.kind == FaultKind::HostStall);
+        let outages = no_path
+            .into_iter()
+            .chain(unreachable.iter())
+            .flat_map(|outage| stalls.find_gaps(outage));
+        let outages = outages.map(|outage| outage.widen(BEFORE_FAULT_US, 0));
+        self.widen_intervals(outages, AFTER_FAULT_US)
+    }
+}
+
+/// Removes from `cohort` the parts and stalls outside `fault_times`, and returns them.
+fn extract_unexplained(cohort: &mut Cohort, fault_times: &IntervalSet) -> Cohort {
+    let is_unexplained = |second: u64| !fault_times.contains(second * SECOND);
+    let seconds: BTreeMap<_, _> = cohort
+        .seconds
+        .extract_if(.., |&second, _| is_unexplained(second))
+        .collect();
+    let stall_count: u64 = seconds.values().map(|counts| counts.stalls).sum();
+    let late_parts = cohort.late_parts.iter_mut().map(|(track, parts)| {
+        let parts = parts.extract_if(.., |_, part| is_unexplained(part.scheduled_us / SECOND));
+        (track.clone(), parts.collect())
+    });
+    Cohort {
+        late_parts: late_parts.collect(),
+        stalled_viewers: stall_count.min(cohort.stalled_viewers),
+        seconds,
+        ..Cohort::default()
+    }
+}
