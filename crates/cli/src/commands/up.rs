@@ -6,10 +6,10 @@ use std::{
     num::{NonZeroU16, NonZeroUsize},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use livetier_cluster::{
     DESCRIPTOR_FILE_NAME, LocalCluster, Process, ProcessSpec, Topology, check_listeners,
@@ -21,9 +21,10 @@ use tokio_util::sync::CancellationToken;
 use super::Outcome;
 use crate::{location::DEFAULT_STATE_DIRECTORY, output::print_line};
 
+const PORT_TIMEOUT: Duration = Duration::from_secs(1);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
 const DEMO_TIMEOUT: Duration = Duration::from_secs(10);
-const DEMO_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Viewers have no other edge to move to, so nodes get only a short time to drain.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const DEMO_STREAM: &str = "demo";
@@ -66,8 +67,7 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let directory = arguments.state_dir.canonicalize()?;
     remove_descriptor(&directory)?;
     let config = build_config(&arguments)?;
-    check_listeners(&config)
-        .map_err(|error| anyhow!("{error:#}; select other ports with --base-port"))?;
+    wait_for_ports(&config).await?;
     let cluster = LocalCluster::create(&std::env::current_exe()?, &directory, config)?;
 
     let result = shutdown
@@ -119,6 +119,19 @@ fn build_config(arguments: &Arguments) -> Result<Config> {
         .div_ceil(arguments.edges.into());
     config.edge.threads = arguments.edge_threads.or(NonZeroUsize::new(cores_per_edge));
     Ok(config)
+}
+
+/// The nodes of a killed `up` may still be exiting.
+async fn wait_for_ports(config: &Config) -> Result<()> {
+    let deadline = Instant::now() + PORT_TIMEOUT;
+    while let Err(error) = check_listeners(config) {
+        ensure!(
+            Instant::now() < deadline,
+            "{error:#}; select other ports with --base-port"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Returns only on an error.
@@ -196,7 +209,7 @@ async fn wait_for_demo(cluster: &LocalCluster) {
         .await
         .is_ok_and(|reply| reply.status().is_success())
     {
-        tokio::time::sleep(DEMO_POLL_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
