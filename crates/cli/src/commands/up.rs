@@ -27,6 +27,7 @@ const DEMO_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Viewers have no other edge to move to, so nodes get only a short time to drain.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const DEMO_PREFILL_S: u32 = 8;
 const DEMO_STREAM: &str = "demo";
 
 /// Start a local cluster and a demo stream, and run until SIGINT or SIGTERM
@@ -152,18 +153,8 @@ async fn run_cluster(cluster: &LocalCluster, has_demo: bool) -> Result<()> {
         ));
     }
     if has_demo {
-        let spec = build_demo_spec(cluster)?;
-        monitors.push(report_exit(
-            "the demo publisher",
-            Arc::new(spec.spawn()?),
-            spec,
-        ));
-        if tokio::time::timeout(DEMO_TIMEOUT, wait_for_demo(cluster))
-            .await
-            .is_err()
-        {
-            tracing::warn!("the demo stream is not playable after {DEMO_TIMEOUT:?}");
-        }
+        let (process, spec) = start_demo(cluster).await?;
+        monitors.push(report_exit("the demo publisher", Arc::new(process), spec));
     }
     let descriptor = serde_json::to_string_pretty(&cluster.build_descriptor()?)?;
     write_private_file(
@@ -175,42 +166,47 @@ async fn run_cluster(cluster: &LocalCluster, has_demo: bool) -> Result<()> {
     std::future::pending().await
 }
 
-fn build_demo_spec(cluster: &LocalCluster) -> Result<ProcessSpec> {
-    let words = [
-        "publish",
-        "--stream",
-        DEMO_STREAM,
-        "--demo",
-        "--window",
-        "600",
-        "--config",
-    ];
-    Ok(ProcessSpec {
+/// Starts the demo's publisher, and waits until the stream is playable.
+async fn start_demo(cluster: &LocalCluster) -> Result<(Process, ProcessSpec)> {
+    // Players without low-latency support need complete segments before they can start.
+    let prefill_s = if is_demo_served(cluster).await {
+        0
+    } else {
+        DEMO_PREFILL_S
+    };
+    let command = format!(
+        "publish --demo --stream {DEMO_STREAM} --window 600 --prefill {prefill_s} --config"
+    );
+    let spec = ProcessSpec {
         program: std::env::current_exe()?,
-        arguments: words
-            .iter()
+        arguments: command
+            .split(' ')
             .map(Into::into)
             .chain([cluster.config_path().into()])
             .collect(),
         log_path: cluster.directory().join("logs/demo.log"),
         ..ProcessSpec::default()
-    })
+    };
+    fs::write(&spec.log_path, "")?;
+    let process = spec.spawn()?;
+    let wait_until_live = async {
+        while !spec.read_log_tail().contains("live: ") || !is_demo_served(cluster).await {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    if tokio::time::timeout(DEMO_TIMEOUT, wait_until_live)
+        .await
+        .is_err()
+    {
+        tracing::warn!("the demo stream is not playable after {DEMO_TIMEOUT:?}");
+    }
+    Ok((process, spec))
 }
 
-async fn wait_for_demo(cluster: &LocalCluster) {
-    let url = format!(
-        "{}/live/{DEMO_STREAM}/master.m3u8",
-        find_http_url(cluster, Role::Edge)
-    );
-    while !cluster
-        .client()
-        .get(&url)
-        .send()
-        .await
-        .is_ok_and(|reply| reply.status().is_success())
-    {
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+async fn is_demo_served(cluster: &LocalCluster) -> bool {
+    let url = find_http_url(cluster, Role::Edge) + &format!("/live/{DEMO_STREAM}/master.m3u8");
+    let reply = cluster.client().get(url).timeout(DEMO_TIMEOUT).send().await;
+    reply.is_ok_and(|reply| reply.status().is_success())
 }
 
 async fn report_exit(name: &str, process: Arc<Process>, spec: ProcessSpec) -> Result<()> {
