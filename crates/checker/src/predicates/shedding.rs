@@ -19,7 +19,7 @@ const RELEASE_MARGIN_US: u64 = 100 * MILLISECOND;
 
 /// When the failures on one link to a shield are excused.
 struct Excuses {
-    /// The shield was not running, its client was not reading, or the link was cut.
+    /// The shield was not running, its client was not reading, or the link did not work.
     interrupted: IntervalSet,
     no_path: IntervalSet,
     overload: IntervalSet,
@@ -57,7 +57,7 @@ pub fn check_shedding(context: &Context, findings: &mut Findings) {
 impl Excuses {
     fn new(context: &Context, client: &str, shield: &str) -> Self {
         let interrupted = context.availability.collect_intervals(|fault| {
-            fault.halts(shield) || fault.halts(client) || fault.cuts_link(client, shield)
+            fault.halts(shield) || fault.halts(client) || fault.blocks_link(client, shield)
         });
         let no_path = context.availability.get_paths(shield).no_media_path;
         Self {
