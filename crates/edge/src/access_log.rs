@@ -83,7 +83,11 @@ impl Sampler {
         let _ = self.sender.try_send(Entry {
             client,
             path: truncate(&request.path[token_prefix_length..]),
-            cmcd: truncate(&cmcd),
+            cmcd: truncate(if cmcd.is_empty() {
+                request.cmcd_headers
+            } else {
+                &cmcd
+            }),
             request_count: std::mem::take(&mut self.request_count),
         });
     }

@@ -1,13 +1,31 @@
 //! Decides whether one worker thread takes another viewer. It performs no I/O and reads no clock.
+//!
+//! A thread serves all its viewers after each publication, so the longest wait for the thread is
+//! proportional to their number. That predicts how many viewers fit into the delay that players
+//! tolerate, whatever the bitrate and the hardware. See `journal/edge-admission.md`.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use livetier_http::Load;
 
 /// A connection counts as a viewer for one to two of these periods after its last request.
 const ACTIVITY_PERIOD: Duration = Duration::from_secs(3);
-const MAX_UTILIZATION: f64 = 0.92;
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// The time over which the server measures [`Load`].
+const LOAD_WINDOW: Duration = Duration::from_secs(1);
+/// A less busy thread admits everyone, so that it absorbs a provider's failure without a refusal.
+const BUSY_UTILIZATION: f64 = 0.8;
+/// The tolerated queue delay, in media intervals. A player stalls at a variation of 2.
+const DELAY_BUDGET: f64 = 1.4;
+/// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
+/// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
+const OVERLOAD_DELAY_BUDGET: f64 = 0.9;
+const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
+/// With so few viewers a delay has another cause, such as a stall of the host.
+const MIN_VIEWER_LIMIT: u32 = 100;
 
 /// The admission state of one thread.
 pub struct Admission {
@@ -15,7 +33,15 @@ pub struct Admission {
     period_started_at: Instant,
     /// The viewers whose last request was in the current period, and in the previous one.
     viewer_counts: [u32; 2],
-    is_full: bool,
+    viewer_limit: u32,
+    /// Whether a viewer was refused since the last sample.
+    has_refused: bool,
+    /// The times of the first and the last refusal of the current overload.
+    overload: Option<Range<Instant>>,
+    /// The shortest duration of the media that was requested since the last sample.
+    media_interval: Duration,
+    /// The samples of the last [`LOAD_WINDOW`].
+    samples: VecDeque<Sample>,
 }
 
 /// The admission state of one connection.
@@ -25,13 +51,25 @@ pub struct Ticket {
     period: Option<u32>,
 }
 
+struct Sample {
+    taken_at: Instant,
+    viewer_count: u32,
+    queue_delay: Duration,
+    media_interval: Duration,
+    was_full: bool,
+}
+
 impl Admission {
     pub fn new(now: Instant) -> Self {
         Self {
             period: 0,
             period_started_at: now,
             viewer_counts: [0; 2],
-            is_full: false,
+            viewer_limit: u32::MAX,
+            has_refused: false,
+            overload: None,
+            media_interval: Duration::MAX,
+            samples: VecDeque::new(),
         }
     }
 
@@ -39,8 +77,9 @@ impl Admission {
         self.viewer_counts.iter().sum()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.is_full
+    /// Whether the thread was at its limit within the last second.
+    pub fn was_full_recently(&self) -> bool {
+        self.samples.iter().any(|sample| sample.was_full)
     }
 
     /// Whether the connection with `ticket` may request a playlist or media.
@@ -49,13 +88,20 @@ impl Admission {
         if ticket.period == Some(self.period) {
             return true;
         }
-        if ticket.period.is_none() && self.is_full {
+        if ticket.period.is_none() && self.is_full() {
+            self.has_refused = true;
             return false;
         }
         self.release_ticket(*ticket);
         self.viewer_counts[0] += 1;
         ticket.period = Some(self.period);
         true
+    }
+
+    /// Records a request from a player that needs new media once per `interval`.
+    #[inline]
+    pub fn record_media_interval(&mut self, interval: Duration) {
+        self.media_interval = self.media_interval.min(interval);
     }
 
     pub fn release_ticket(&mut self, ticket: Ticket) {
@@ -65,12 +111,171 @@ impl Admission {
         }
     }
 
-    pub fn handle_load(&mut self, load: Load, now: Instant) {
+    /// Recomputes the limit. A `load` that covers time before `running_since` is ignored.
+    pub fn handle_load(&mut self, load: Load, running_since: Instant, now: Instant) {
         if now >= self.period_started_at + ACTIVITY_PERIOD {
             self.period += 1;
             self.period_started_at = now;
             self.viewer_counts = [0, self.viewer_counts[0]];
         }
-        self.is_full = load.utilization > MAX_UTILIZATION && load.queue_delay > MAX_QUEUE_DELAY;
+        if std::mem::take(&mut self.has_refused) {
+            self.overload.get_or_insert(now..now).end = now;
+        }
+        self.overload
+            .take_if(|overload| now > overload.end + LOAD_WINDOW);
+        let load = if now > running_since + LOAD_WINDOW {
+            load
+        } else {
+            Load::default()
+        };
+        self.samples
+            .retain(|sample| now < sample.taken_at + LOAD_WINDOW);
+        let media_interval = std::mem::replace(&mut self.media_interval, Duration::MAX);
+        self.samples.push_back(Sample {
+            taken_at: now,
+            viewer_count: self.viewer_count(),
+            queue_delay: load.queue_delay,
+            media_interval,
+            was_full: self.is_full(),
+        });
+        self.viewer_limit = if load.utilization > BUSY_UTILIZATION {
+            self.predict_capacity()
+        } else {
+            u32::MAX
+        };
+        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, load.utilization, ?load.queue_delay);
+    }
+
+    fn is_full(&self) -> bool {
+        self.viewer_count() >= self.viewer_limit
+    }
+
+    /// Each sample's delay is itself a maximum over one window, so together they include a key frame.
+    fn predict_capacity(&self) -> u32 {
+        let samples = || self.samples.iter();
+        let mean_viewer_count = samples()
+            .map(|sample| f64::from(sample.viewer_count))
+            .sum::<f64>()
+            / self.samples.len() as f64;
+        let delay = samples()
+            .map(|sample| sample.queue_delay)
+            .fold(Duration::from_micros(1), Duration::max);
+        let interval = samples()
+            .map(|sample| sample.media_interval)
+            .fold(Duration::MAX, Duration::min);
+        let is_sustained = self
+            .overload
+            .as_ref()
+            .is_some_and(|overload| overload.end > overload.start + SUSTAINED_OVERLOAD);
+        let budget = if is_sustained {
+            OVERLOAD_DELAY_BUDGET
+        } else {
+            DELAY_BUDGET
+        };
+        let capacity = mean_viewer_count * budget * interval.div_duration_f64(delay);
+        (capacity as u32).max(MIN_VIEWER_LIMIT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PART_TARGET: Duration = Duration::from_millis(334);
+    /// With this cost, 2,338 viewers fit into the delay budget.
+    const DELAY_PER_VIEWER: Duration = Duration::from_micros(200);
+
+    struct Thread {
+        admission: Admission,
+        tickets: Vec<Ticket>,
+        started_at: Instant,
+        now: Instant,
+    }
+
+    impl Thread {
+        fn new() -> Self {
+            let now = Instant::now();
+            Self {
+                admission: Admission::new(now),
+                tickets: Vec::new(),
+                started_at: now,
+                now,
+            }
+        }
+
+        /// Simulates `seconds` in which `arrival_rate` viewers arrive each second and every viewer
+        /// keeps requesting. Returns the number of refusals.
+        fn simulate(
+            &mut self,
+            seconds: u32,
+            arrival_rate: usize,
+            delay_per_viewer: Duration,
+        ) -> usize {
+            let mut refusal_count = 0;
+            for _ in 0..20 * seconds {
+                self.tickets
+                    .extend(vec![Ticket::default(); arrival_rate / 20]);
+                for ticket in &mut self.tickets {
+                    refusal_count += usize::from(!self.admission.admit_request(ticket));
+                }
+                self.admission.record_media_interval(PART_TARGET);
+                self.now += Duration::from_millis(50);
+                let queue_delay = delay_per_viewer * self.admission.viewer_count();
+                let utilization = queue_delay.div_duration_f64(PART_TARGET).min(1.0);
+                self.admission.handle_load(
+                    Load {
+                        utilization,
+                        queue_delay,
+                        ..Load::default()
+                    },
+                    self.started_at,
+                    self.now,
+                );
+            }
+            refusal_count
+        }
+    }
+
+    #[test]
+    fn audience_within_capacity_is_never_refused() {
+        let mut thread = Thread::new();
+        assert_eq!(
+            thread.simulate(10, 100, DELAY_PER_VIEWER) + thread.simulate(1, 800, DELAY_PER_VIEWER),
+            0
+        );
+        assert!(!thread.admission.was_full_recently());
+    }
+
+    #[test]
+    fn surge_stops_at_capacity_and_a_fast_period_does_not_raise_it() {
+        let mut thread = Thread::new();
+        thread.simulate(20, 400, DELAY_PER_VIEWER);
+        let admitted_count = thread.admission.viewer_count();
+        assert!(
+            (2100..=2338).contains(&admitted_count),
+            "{admitted_count} viewers were admitted"
+        );
+        thread.simulate(5, 0, DELAY_PER_VIEWER.mul_f64(0.7));
+        assert_eq!(thread.admission.viewer_count(), admitted_count);
+        assert!(thread.admission.was_full_recently());
+
+        thread
+            .tickets
+            .drain(500..)
+            .for_each(|ticket| thread.admission.release_ticket(ticket));
+        assert_eq!(thread.simulate(2, 100, DELAY_PER_VIEWER), 0);
+    }
+
+    #[test]
+    fn idle_connections_are_not_viewers() {
+        let mut thread = Thread::new();
+        thread.simulate(1, 100, DELAY_PER_VIEWER);
+        let idle_tickets = thread.tickets.split_off(40);
+        thread.simulate(7, 0, DELAY_PER_VIEWER);
+        assert_eq!(thread.admission.viewer_count(), 40);
+        idle_tickets
+            .into_iter()
+            .for_each(|ticket| thread.admission.release_ticket(ticket));
+        assert_eq!(thread.admission.viewer_count(), 40);
     }
 }

@@ -13,6 +13,8 @@ use crate::refusal::Refusal;
 const STALE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Even a stale edge holds a request for this long, in case its path has just returned.
 const MIN_HOLD: Duration = Duration::from_millis(100);
+/// A request for existing media starts or is refused within this time and one timer interval: 1 s.
+pub const MEDIA_START_TIMEOUT: Duration = Duration::from_millis(900);
 /// A part this many indices beyond the preload hint is still held.
 const MAX_PARTS_BEYOND_HINT: u64 = 3;
 
@@ -71,6 +73,8 @@ pub struct StreamLimits {
     pub hold_timeout: Duration,
     /// The Advance Part Limit (section 6.2.5.2).
     pub advance_part_limit: u32,
+    part_target: Duration,
+    target_duration: Duration,
 }
 
 /// Everything on which the decision about one request depends.
@@ -118,6 +122,18 @@ impl From<&StreamDefinition> for StreamLimits {
             ),
             hold_timeout: Duration::from_micros(3 * definition.target_duration_us()),
             advance_part_limit: 3_000_000u64.div_ceil(part_target_us).max(3) as u32,
+            part_target: Duration::from_micros(part_target_us),
+            target_duration: Duration::from_micros(definition.target_duration_us()),
+        }
+    }
+}
+
+impl StreamLimits {
+    /// Returns how often a player that requests `file` needs the next one.
+    pub fn get_media_interval(&self, file: MediaFile) -> Duration {
+        match file {
+            MediaFile::Part(_) => self.part_target,
+            MediaFile::Segment(_) | MediaFile::Init(_) => self.target_duration,
         }
     }
 }

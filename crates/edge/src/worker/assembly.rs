@@ -12,7 +12,7 @@ use livetier_http::{Chunk, RequestId, Responder, ResponseHead};
 use livetier_relay::{FillError, FillReader};
 
 use super::refusals::Refusals;
-use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal};
+use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal, rules::MEDIA_START_TIMEOUT};
 
 /// How long a thread keeps its references to a complete file.
 const RETENTION: Duration = Duration::from_secs(1);
@@ -35,6 +35,8 @@ pub struct Assembly {
     readers: Vec<Reader>,
     hold_timeout: Duration,
     progress_at: Instant,
+    /// The file is at the live edge, so its readers may have waited for it to exist.
+    pub is_live: bool,
 }
 
 struct Reader {
@@ -61,6 +63,7 @@ impl Assembly {
             readers: Vec::new(),
             hold_timeout,
             progress_at: now,
+            is_live: false,
         }
     }
 
@@ -176,9 +179,13 @@ impl Assembly {
             };
             self.abort_readers(refusal, refusals, responder);
         }
+        let (start_timeout, refusal) = match self.is_live || self.fills.is_empty() {
+            true => (self.hold_timeout, Refusal::HoldTimeout),
+            false => (MEDIA_START_TIMEOUT, Refusal::UpstreamUnavailable),
+        };
         self.readers.retain(|reader| {
-            if reader.unsent.is_none() && now >= reader.arrived_at + self.hold_timeout {
-                refusals.send(Refusal::HoldTimeout, reader.id, responder);
+            if reader.unsent.is_none() && now >= reader.arrived_at + start_timeout {
+                refusals.send(refusal, reader.id, responder);
             }
             responder.is_open(reader.id)
         });

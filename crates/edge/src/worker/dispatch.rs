@@ -118,7 +118,13 @@ impl Worker {
                     Err(Refusal::NotFound)
                 }
                 Some(stream) => parse_track_request(stream, track_name, file, request, context)
-                    .map(|request| self.tracks.handle_request(stream, request, now, responder))
+                    .map(|request| {
+                        if let TrackFile::Media(file) = file {
+                            self.admission
+                                .record_media_interval(stream.limits.get_media_interval(file));
+                        }
+                        self.tracks.handle_request(stream, request, now, responder);
+                    })
                     .map(Poll::Ready),
                 None => self.refuse_after_barrier(context, now),
             },

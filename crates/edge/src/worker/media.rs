@@ -294,6 +294,7 @@ fn apply_layout(assembly: &mut Assembly, layout: Layout, key: MediaKey, relay: &
                 .skip(assembly.part_count())
                 .map(|index| open_fill(index).create_reader());
             assembly.append_parts(fills, length);
+            assembly.is_live = priority == Priority::Live;
         }
     }
 }

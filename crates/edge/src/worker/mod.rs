@@ -281,10 +281,14 @@ impl Handler for Worker {
         self.update_environment();
         self.tracks.handle_timeouts(&mut self.view, now, responder);
         self.retry_deferred(now, responder);
-        self.admission.handle_load(responder.get_load(), now);
+        self.admission.handle_load(
+            responder.get_load(),
+            self.tracks.confirmation.running_since,
+            now,
+        );
         *self.shared.reports[self.index].lock() = WorkerReport {
             viewer_count: self.admission.viewer_count(),
-            is_full: self.admission.is_full(),
+            is_full: self.admission.was_full_recently(),
         };
     }
 }

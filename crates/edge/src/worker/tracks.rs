@@ -1,6 +1,6 @@
 //! Answers, holds and releases the requests for playlists and media: the hot path.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use livetier_http::{RequestId, Responder};
 use livetier_manifest::{Encoding, MediaFile, PlaylistVariant};
@@ -15,11 +15,8 @@ use super::{
 use crate::{
     range::ByteRange,
     refusal::Refusal,
-    rules::{Confirmation, Decision, Directive},
+    rules::{Confirmation, Decision, Directive, MEDIA_START_TIMEOUT},
 };
-
-/// The longest time for which a request for old media waits for memory or for history.
-const REWIND_QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A parsed request for a file of a track.
 #[derive(Clone, Copy, Debug)]
@@ -196,7 +193,7 @@ impl TrackService {
                 Ok(()) => Decision::Serve,
                 Err(MediaError::Gone) => Decision::Refuse(Refusal::NotFound),
                 Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
-                Err(MediaError::Busy) if now < arrived_at + REWIND_QUEUE_TIMEOUT => {
+                Err(MediaError::Busy) if now < arrived_at + MEDIA_START_TIMEOUT => {
                     Decision::WaitForProbe
                 }
                 Err(MediaError::Busy) => Decision::Refuse(Refusal::UpstreamUnavailable),
