@@ -309,3 +309,53 @@ fn choose_share<T, const N: usize>(mut fraction: f64, options: [(f64, T); N]) ->
         (fraction < 0.0).then_some(option)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_slice_of_slots_has_the_configured_mix_and_arrival_curve() {
+        let group = Group {
+            viewers: 3_000_000,
+            ramp_s: 10.0,
+            arrival_curve: vec![1.0, 3.0],
+            ..Group::create_match()
+        };
+        let endpoint = Endpoint {
+            url: "http://a.localhost:1/live/s/master.m3u8".into(),
+            ..Endpoint::default()
+        };
+        let config = FleetConfig {
+            endpoints: vec![endpoint],
+            groups: vec![group],
+            ..FleetConfig::default()
+        };
+        let plan =
+            Rc::new(GroupPlan::new(&config, 0, Arc::default(), 0, &mut Sites::default()).unwrap());
+        let viewers: Vec<_> = split_range(0..3_000_000, 1234, 1500)
+            .map(|slot| plan.create_viewer(slot, 0))
+            .collect();
+        let assert_share = |expected: f64, filter: &dyn Fn(&Viewer) -> bool| {
+            let share = viewers.iter().filter(|viewer| filter(viewer)).count() as f64 / 2000.0;
+            assert!(
+                (share - expected).abs() < 0.005,
+                "expected a share of {expected}, not {share}"
+            );
+        };
+        for (index, expected) in [0.05, 0.1, 0.15, 0.3, 0.25, 0.15].into_iter().enumerate() {
+            assert_share(expected, &|viewer| {
+                (viewer.ceiling_fraction * 6.0) as usize == index
+            });
+        }
+        assert_share(0.4, &|viewer| viewer.profile == Profile::NoHints);
+        assert_share(0.01, &|viewer| {
+            viewer.profile == Profile::WholeSegments && viewer.is_rate_limited
+        });
+        assert_share(0.3, &|viewer| {
+            &*viewer.get_entry_resource().target == "/live/s/dvr.m3u8"
+        });
+        assert_share(0.03, &|viewer| viewer.seeking.is_some());
+        assert_share(0.25, &|viewer| plan.get_arrival_us(viewer.slot) < 5_000_000);
+    }
+}

@@ -16,7 +16,7 @@ pub struct FleetConfig {
     pub groups: Vec<Group>,
     /// The length of the run, warm-up included.
     pub duration_s: f64,
-    /// The initial period that rates, lag percentiles and voiding leave out.
+    /// The initial period that rates and lag percentiles leave out.
     pub warm_up_s: f64,
     /// The Unix time at which the run starts. The default is now.
     pub start_at: Option<f64>,

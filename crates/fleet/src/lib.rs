@@ -19,3 +19,12 @@ mod worker;
 
 pub use config::{Endpoint, FleetConfig, Group, HttpVersion};
 pub use run::{Progress, run_fleet};
+
+#[cfg(test)]
+fn create_proptest_config() -> proptest::test_runner::Config {
+    proptest::test_runner::Config {
+        cases: 2000,
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..Default::default()
+    }
+}

@@ -8,6 +8,7 @@ use std::{fmt, fs, thread};
 use anyhow::{Context, bail, ensure};
 use livetier_history::{CohortSecond, EdgeSecond, History, Merge};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 
 use crate::clock::{Clock, SECOND_US, to_microseconds};
 use crate::judge::Judge;
@@ -128,6 +129,7 @@ impl<'a> Run<'a> {
                 .min(viewer_count.div_ceil(DEFAULT_VIEWERS_PER_THREAD) as usize),
             count => count,
         };
+        check_file_limit(config)?;
         let tls = TlsConfigs::load(config.ca_certificate.as_deref())?;
         let tokens = config
             .groups
@@ -228,6 +230,21 @@ impl fmt::Display for Progress {
              {errors} errors/s, lag p50 {median_ms} ms p99 {p99_ms} ms, {stalled_viewers} stalled, {violations} violations"
         )
     }
+}
+
+/// Fails if one group alone is certain to exhaust this process's file descriptors.
+fn check_file_limit(config: &FleetConfig) -> anyhow::Result<()> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    for group in &config.groups {
+        let connection_count =
+            group.viewers / u64::from(config.shard_count) / u64::from(group.players_per_connection);
+        ensure!(
+            connection_count < limit,
+            "{connection_count} connections exceed the limit of {limit} open files: \
+             run several shards, or raise players_per_connection"
+        );
+    }
+    Ok(())
 }
 
 fn read_tokens(group: &Group) -> anyhow::Result<Arc<[String]>> {

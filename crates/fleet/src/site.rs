@@ -220,3 +220,11 @@ impl<'a> Resolver<'a> {
         ))
     }
 }
+
+/// Returns a site that is never connected to.
+#[cfg(test)]
+pub fn create_test_site(sites: &mut Sites) -> Rc<Site> {
+    sites
+        .intern_site(&Url::parse("http://a.localhost:1").unwrap())
+        .unwrap()
+}

@@ -176,8 +176,8 @@ impl EventLoop<'_> {
     /// Records the lateness of every probe that is due, and does the work of each new second.
     fn serve_probes(&mut self, due_us: u64, now_us: u64) {
         while self.probe_us <= due_us {
+            self.record.scheduling_lag_us.record(now_us - self.probe_us);
             if self.probe_us >= self.record.measure_from_us {
-                self.record.scheduling_lag_us.record(now_us - self.probe_us);
                 self.initial_cpu_us.get_or_insert_with(get_thread_cpu_us);
             }
             self.probe_us += PROBE_INTERVAL_US;

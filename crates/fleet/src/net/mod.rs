@@ -5,6 +5,8 @@ mod hpack;
 mod http1;
 mod http2;
 mod message;
+#[cfg(test)]
+mod tests;
 mod tls;
 
 use std::cmp::Reverse;

@@ -139,3 +139,64 @@ pub fn choose_seek_target(playlist: &MediaPlaylist, moment: u64) -> u64 {
         .min_by_key(|msn| hash_pair(moment, *msn))
         .unwrap_or(playlist.first_msn)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::playlist::tests::parse_media;
+
+    /// Returns a playlist from segment 10 on, with `part_count` parts in segments of 6.
+    fn create_playlist(part_count: u32) -> MediaPlaylist {
+        let mut text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:10\n".to_owned();
+        for index in 1..=part_count {
+            text += "#EXT-X-PART:DURATION=0.333333,URI=\"part\"\n";
+            text += if index % 6 == 0 {
+                "#EXTINF:1.999998,\nsegment\n"
+            } else {
+                ""
+            };
+        }
+        parse_media(&text).unwrap()
+    }
+
+    #[test]
+    fn loading_starts_at_the_independent_part_before_the_hold_back() {
+        let cases = [
+            (27, true, 1_002_000, 14, 0),
+            (26, true, 1_002_000, 13, 1_664_664),
+            (29, true, 1_002_000, 14, 664_665),
+            (1, true, 1_002_000, 10, 0),
+            (29, false, 6_000_000, 11, 0),
+        ];
+        for (part_count, uses_parts, hold_back_us, expected_msn, expected_lead_in_us) in cases {
+            let start =
+                Cursor::find_live_start(&create_playlist(part_count), uses_parts, hold_back_us);
+            assert_eq!(
+                start,
+                Some((Cursor::new(expected_msn), expected_lead_in_us))
+            );
+        }
+    }
+
+    #[test]
+    fn rest_of_a_segment_whose_parts_are_gone_comes_from_the_whole_segment() {
+        let mut playlist = create_playlist(7);
+        playlist.segments[0].parts.clear();
+        let mut cursor = Cursor {
+            position: Position::new(10, 3),
+            offset_us: 999_999,
+        };
+        let Lookup::Entry(key, entry, _) = cursor.find_entry(&playlist, true, |_| None) else {
+            panic!("expected an entry")
+        };
+        assert_eq!(
+            (key, cursor.pass_entry(key, entry.duration_us)),
+            (ObjectKey::Segment(10), 999_999)
+        );
+        assert!(matches!(
+            cursor.find_entry(&playlist, true, |_| None),
+            Lookup::Entry(ObjectKey::Part(_), ..)
+        ));
+        assert_eq!(cursor, Cursor::new(11));
+    }
+}

@@ -114,7 +114,7 @@ impl Player {
     pub fn new(viewer: Rc<Viewer>, arrival_us: u64, judge: &mut Judge) -> Self {
         let mut session = Session::new(viewer, arrival_us, judge);
         Self {
-            router: Router::new(session.site.clone()),
+            router: Router::new(session.site.clone(), &session.viewer),
             schedule: Schedule::new(&mut session, arrival_us),
             entry: EntryRequest::default(),
             presentation: None,

@@ -17,6 +17,10 @@ use crate::site::{EdgeId, Resource, Site};
 
 /// For this long after an edge fails a viewer, every other edge is preferred to it.
 const PENALTY_US: u64 = 30 * SECOND_US;
+/// Players that share connections poll on a grid of this period, so that their polls share writes.
+const SHARED_POLL_PERIOD_US: u64 = 500_000;
+/// This many neighbouring slots have the same phase on that grid.
+const SLOTS_PER_POLL_PHASE: u64 = 4096;
 const STEERING_TIMEOUT_US: u64 = 2 * SECOND_US;
 
 /// One viewer's routes.
@@ -26,6 +30,7 @@ pub struct Router {
     /// The routes that the server offers, best first. If empty, the endpoints are the routes.
     pathways: Vec<Route>,
     penalties: Vec<Penalty>,
+    poll_phase_us: Option<u64>,
 }
 
 /// The polling of a steering manifest.
@@ -46,7 +51,9 @@ struct Penalty {
 }
 
 impl Router {
-    pub fn new(site: Rc<Site>) -> Self {
+    pub fn new(site: Rc<Site>, viewer: &Viewer) -> Self {
+        let poll_phase_us =
+            hash_pair(0, viewer.slot / SLOTS_PER_POLL_PHASE) % SHARED_POLL_PERIOD_US;
         Self {
             current: Route {
                 id: Rc::default(),
@@ -56,6 +63,7 @@ impl Router {
             steering: None,
             pathways: Vec::new(),
             penalties: Vec::new(),
+            poll_phase_us: (viewer.plan.config.players_per_connection > 1).then_some(poll_phase_us),
         }
     }
 
@@ -183,6 +191,11 @@ impl Router {
             poller.site = route.site.clone();
         }
         (poller.exchange, poller.deadline_us) = (None, now_us + poller.ttl_us);
+        if let Some(phase_us) = self.poll_phase_us {
+            let earliest_us = (poller.deadline_us - SHARED_POLL_PERIOD_US / 2).max(now_us + 1);
+            poller.deadline_us =
+                (earliest_us - phase_us).next_multiple_of(SHARED_POLL_PERIOD_US) + phase_us;
+        }
     }
 
     /// Whether the viewer plays from `site` or polls it.

@@ -3,6 +3,8 @@
 mod media;
 mod multivariant;
 mod steering;
+#[cfg(test)]
+pub mod tests;
 
 use std::str::FromStr;
 
