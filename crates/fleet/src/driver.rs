@@ -190,7 +190,8 @@ impl Driver {
 
     fn deliver_response(&mut self, id: ExchangeId) {
         let exchange = &mut self.exchanges.table[id];
-        let is_repeatable = exchange.ending == Some(Ending::Unprocessed) && exchange.head.is_none();
+        let is_repeatable =
+            exchange.ending == Some(Ending::Unprocessed) && exchange.get_head().is_none();
         if is_repeatable && exchange.attempt_count < MAX_ATTEMPT_COUNT {
             exchange.ending = None;
             return self.transmit_request(id);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt::Write;
 use std::rc::Rc;
+use std::sync::LazyLock;
 
 use livetier_history::{Fingerprint, Position, RequestClass};
 use livetier_synthetic::{PayloadError, PayloadHeader, Verifier, is_synthetic};
@@ -66,10 +67,15 @@ pub struct Exchange {
     pub progress_us: u64,
     pub end_us: u64,
     pub ending: Option<Ending>,
-    pub head: Option<ResponseHead>,
+    /// Most exchanges are held by the server, so this is allocated only when the response begins.
+    response: Option<Box<Response>>,
+}
+
+struct Response {
+    head: ResponseHead,
     /// The body of a playlist or steering manifest.
-    pub document: Vec<u8>,
-    pub media: MediaBody,
+    document: Vec<u8>,
+    media: MediaBody,
 }
 
 /// Checks a media body as it arrives, without keeping it.
@@ -171,9 +177,29 @@ pub fn append_parameter(target: &mut String, name: &str, value: &str) {
 }
 
 impl Exchange {
+    /// Returns the response headers, once they have arrived.
+    pub fn get_head(&self) -> Option<&ResponseHead> {
+        self.response.as_ref().map(|response| &response.head)
+    }
+
+    /// Returns the body so far of a playlist or steering manifest.
+    pub fn get_document(&self) -> &[u8] {
+        self.response
+            .as_ref()
+            .map_or(&[], |response| &response.document)
+    }
+
+    /// Returns what is known of the body so far of media.
+    pub fn get_media(&self) -> &MediaBody {
+        static EMPTY: LazyLock<MediaBody> = LazyLock::new(MediaBody::default);
+        self.response
+            .as_ref()
+            .map_or_else(|| &*EMPTY, |response| &response.media)
+    }
+
     /// Returns the response's status, once it has begun.
     pub fn get_status(&self) -> Option<u16> {
-        self.head.as_ref().map(|head| head.status)
+        self.get_head().map(|head| head.status)
     }
 
     /// Whether a 2xx response has begun.
@@ -246,9 +272,7 @@ impl Exchanges {
             progress_us: 0,
             end_us: 0,
             ending: None,
-            head: None,
-            document: Vec::new(),
-            media: MediaBody::default(),
+            response: None,
         }))
     }
 }
@@ -269,24 +293,33 @@ impl ExchangeHandler for Exchanges {
 
     fn handle_head(&mut self, id: ExchangeId, head: ResponseHead) {
         let exchange = &mut self.table[id];
-        (exchange.head, exchange.progress_us) = (Some(head), self.now_us);
+        exchange.progress_us = self.now_us;
+        exchange.response = Some(Box::new(Response {
+            head,
+            document: Vec::new(),
+            media: MediaBody::default(),
+        }));
     }
 
     fn handle_data(&mut self, id: ExchangeId, bytes: &[u8]) {
         let exchange = &mut self.table[id];
         exchange.progress_us = self.now_us;
         exchange.first_byte_us.get_or_insert(self.now_us);
+        let Some(response) = &mut exchange.response else {
+            return;
+        };
         if exchange.request.is_media() {
             if let Some(truncated) = &exchange.request.truncated {
-                let missing = truncated.media.fingerprint.length - exchange.media.prefix.length;
-                exchange
+                let missing =
+                    truncated.get_media().fingerprint.length - response.media.prefix.length;
+                response
                     .media
                     .prefix
                     .append_bytes(&bytes[..bytes.len().min(missing as usize)]);
             }
-            exchange.media.append_bytes(bytes);
-        } else if exchange.document.len() <= MAX_DOCUMENT_BYTES {
-            exchange.document.extend_from_slice(bytes);
+            response.media.append_bytes(bytes);
+        } else if response.document.len() <= MAX_DOCUMENT_BYTES {
+            response.document.extend_from_slice(bytes);
         }
     }
 

@@ -261,6 +261,8 @@ mod tests {
     use super::*;
 
     proptest! {
+        #![proptest_config(crate::create_proptest_config())]
+
         #[test]
         fn appending_and_concatenating_equal_one_pass(left: Vec<u8>, right: Vec<u8>) {
             let expected = Fingerprint::from_bytes(&[&left[..], &right[..]].concat());

@@ -79,6 +79,8 @@ mod tests {
     use super::*;
 
     proptest! {
+        #![proptest_config(crate::create_proptest_config())]
+
         #[test]
         fn merged_median_is_at_most_one_bucket_above_the_exact_one(
             values in prop::collection::vec((any::<u64>(), 0..64u32), 1..200),

@@ -53,6 +53,8 @@ mod tests {
     use super::*;
 
     proptest! {
+        #![proptest_config(crate::create_proptest_config())]
+
         #[test]
         fn set_is_the_exact_union(intervals in prop::collection::vec((0..100u64, 0..10u64), 0..20)) {
             let mut set = IntervalSet::default();

@@ -135,3 +135,11 @@ impl<K: Ord, V: Merge> Merge for BTreeMap<K, V> {
         }
     }
 }
+
+#[cfg(test)]
+fn create_proptest_config() -> proptest::test_runner::Config {
+    proptest::test_runner::Config {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..Default::default()
+    }
+}

@@ -36,7 +36,7 @@ impl Judge {
 
     /// Judges an exchange that did not end in a complete 2xx response.
     pub(super) fn judge_failure(&mut self, exchange: &Exchange) -> Outcome {
-        let kind = match (&exchange.head, exchange.ending) {
+        let kind = match (exchange.get_head(), exchange.ending) {
             (Some(head), _) if !exchange.is_successful() => {
                 return match (&head.location, head.status, exchange.request.class) {
                     (Some(location), 300..400, RequestClass::Multivariant) => {

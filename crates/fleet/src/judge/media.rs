@@ -39,7 +39,7 @@ impl Judge {
     pub(super) fn check_body(&mut self, exchange: &Exchange, is_complete: bool) -> bool {
         if let Some(truncated) = &exchange.request.truncated
             && is_complete
-            && truncated.media.fingerprint != exchange.media.prefix
+            && truncated.get_media().fingerprint != exchange.get_media().prefix
         {
             let message = "an incomplete response is not a prefix of the complete one".to_owned();
             self.report_proof(
@@ -48,7 +48,7 @@ impl Judge {
                 vec![self.build_record(truncated), self.build_record(exchange)],
             );
         }
-        let problem = match exchange.media.find_error(is_complete) {
+        let problem = match exchange.get_media().find_error(is_complete) {
             Some(error @ PayloadError::Truncated { .. }) => Some((
                 Predicate::P1b,
                 format!("the response is complete, but {error}"),
@@ -70,8 +70,11 @@ impl Judge {
     /// Returns `None` if it is not.
     pub fn accept_media(&mut self, media: &AcceptedMedia) -> Option<Publication> {
         let (exchange, key) = (media.exchange, media.key);
-        let (body, track) = (exchange.media.fingerprint, &mut self.tracks[media.track]);
-        let header = exchange.media.payloads.as_ref().map(|run| &run.last);
+        let (body, track) = (
+            exchange.get_media().fingerprint,
+            &mut self.tracks[media.track],
+        );
+        let header = exchange.get_media().payloads.as_ref().map(|run| &run.last);
         let object = track.evidence.objects.entry(key).or_default();
         if let Some(delivery) = object
             .deliveries
@@ -132,8 +135,8 @@ impl Judge {
 
 /// Compares a complete body with its headers and its request.
 fn find_framing_problem(exchange: &Exchange) -> Option<(Predicate, String)> {
-    let (head, range) = (exchange.head.as_ref()?, exchange.request.resource.range);
-    let length = exchange.media.fingerprint.length + exchange.document.len() as u64;
+    let (head, range) = (exchange.get_head()?, exchange.request.resource.range);
+    let length = exchange.get_media().fingerprint.length + exchange.get_document().len() as u64;
     if let Some(range) = range.filter(|range| head.range_start.unwrap_or(0) != range.offset) {
         return Some((
             Predicate::P1a,
@@ -171,7 +174,7 @@ fn find_framing_problem(exchange: &Exchange) -> Option<(Predicate, String)> {
 /// Compares synthetic payloads with the playlist's entry, and with the viewer's previous part.
 fn find_payload_problem(media: &AcceptedMedia) -> Option<(Predicate, String)> {
     let key = media.key;
-    let Some(run @ PayloadRun { last, count, .. }) = &media.exchange.media.payloads else {
+    let Some(run @ PayloadRun { last, count, .. }) = &media.exchange.get_media().payloads else {
         return media.init.map(|_| {
             (
                 Predicate::P1a,

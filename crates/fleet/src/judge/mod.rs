@@ -104,7 +104,8 @@ impl Judge {
         match outcome {
             _ if is_complete => {
                 second.responses += 1;
-                second.bytes += exchange.media.fingerprint.length + exchange.document.len() as u64;
+                second.bytes +=
+                    exchange.get_media().fingerprint.length + exchange.get_document().len() as u64;
             }
             Outcome::Refused(_) => second.refusals += 1,
             Outcome::Failed if exchange.ending != Some(Ending::Cancelled) => second.errors += 1,
@@ -234,7 +235,7 @@ impl Judge {
     }
 
     fn build_record(&self, exchange: &Exchange) -> RequestRecord {
-        let (request, head) = (&exchange.request, exchange.head.as_ref());
+        let (request, head) = (&exchange.request, exchange.get_head());
         let mut url = request.resource.get_path().to_owned();
         request.append_directives(&mut url);
         url.extend(request.resource.range.map(|range| format!(" {range}")));
@@ -250,9 +251,9 @@ impl Judge {
             content_length: head.and_then(|head| head.content_length),
             retry_after_s: head.and_then(|head| head.retry_after_s),
             body: if request.is_media() {
-                exchange.media.fingerprint
+                exchange.get_media().fingerprint
             } else {
-                Fingerprint::from_bytes(&exchange.document)
+                Fingerprint::from_bytes(exchange.get_document())
             },
             complete: exchange.ending == Some(Ending::Complete),
             last: None,
@@ -285,8 +286,8 @@ impl Judge {
 /// Decodes a document, and replaces the viewer's token in it by the placeholder.
 fn decode_document(exchange: &Exchange) -> anyhow::Result<String> {
     let mut text = String::new();
-    let (mut bytes, limit) = (&exchange.document[..], MAX_DOCUMENT_BYTES as u64 + 1);
-    match exchange.head.as_ref().is_some_and(|head| head.is_gzip) {
+    let (mut bytes, limit) = (exchange.get_document(), MAX_DOCUMENT_BYTES as u64 + 1);
+    match exchange.get_head().is_some_and(|head| head.is_gzip) {
         true => flate2::bufread::MultiGzDecoder::new(bytes)
             .take(limit)
             .read_to_string(&mut text),

@@ -60,7 +60,7 @@ impl Judge {
         let mut cache = source.cache.borrow_mut();
         if let Some(cached) = cache
             .iter()
-            .find(|cached| cached.bytes == exchange.document)
+            .find(|cached| cached.bytes == exchange.get_document())
         {
             return Ok((cached.playlist.clone(), cached.fingerprint));
         }
@@ -72,11 +72,11 @@ impl Judge {
         self.merge_playlist(source.track, &mut playlist, exchange);
         let (playlist, fingerprint) = (
             Rc::new(playlist),
-            Fingerprint::from_bytes(&exchange.document),
+            Fingerprint::from_bytes(exchange.get_document()),
         );
         cache.truncate(CACHED_VERSION_COUNT - 1);
         cache.push_front(CachedPlaylist {
-            bytes: exchange.document.clone(),
+            bytes: exchange.get_document().to_vec(),
             fingerprint,
             playlist: playlist.clone(),
         });

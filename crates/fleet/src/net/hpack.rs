@@ -226,8 +226,21 @@ fn encode_integer(value: usize, flag: u8, mask: u8, output: &mut Vec<u8>) {
     output.push(rest as u8);
 }
 
+/// Emits four bytes at a time. The library's bytewise encoder took 8% of a thin player's CPU time.
 fn encode_huffman(text: &str, output: &mut Vec<u8>) {
-    httlib_huffman::encode(text.as_bytes(), output).expect("every byte has a Huffman code");
+    let (mut bits, mut bit_count) = (0u64, 0);
+    for byte in text.bytes() {
+        let (length, code) = ENCODE_TABLE[usize::from(byte)];
+        bits = bits << length | u64::from(code);
+        bit_count += usize::from(length);
+        if bit_count >= 32 {
+            bit_count -= 32;
+            output.extend_from_slice(&((bits >> bit_count) as u32).to_be_bytes());
+        }
+    }
+    // The last byte is padded with ones.
+    let padded = !(!bits << (32 - bit_count)) as u32;
+    output.extend_from_slice(&padded.to_be_bytes()[..bit_count.div_ceil(8)]);
 }
 
 #[cfg(test)]
@@ -239,6 +252,18 @@ mod tests {
             .step_by(2)
             .map(|index| u8::from_str_radix(&hex[index..index + 2], 16).unwrap());
         decoder.decode_response(&bytes.collect::<Vec<_>>()).unwrap()
+    }
+
+    proptest::proptest! {
+        #![proptest_config(crate::create_proptest_config())]
+
+        #[test]
+        fn huffman_code_equals_that_of_the_library(text: String) {
+            let (mut encoded, mut expected) = (Vec::new(), Vec::new());
+            encode_huffman(&text, &mut encoded);
+            httlib_huffman::encode(text.as_bytes(), &mut expected).unwrap();
+            proptest::prop_assert_eq!(encoded, expected);
+        }
     }
 
     /// RFC 7541, appendix C.6: Huffman coding, with evictions from the dynamic table.

@@ -228,7 +228,7 @@ impl Loader {
             init: None,
             previous: None,
         });
-        self.init = Some((init, exchange.media.payloads.map(|run| run.last)));
+        self.init = Some((init, exchange.get_media().payloads.map(|run| run.last)));
         Step::Continue
     }
 
@@ -295,7 +295,7 @@ impl Loader {
             init: self.init.as_ref().and_then(|(_, header)| header.as_ref()),
             previous: self.previous.as_ref(),
         });
-        self.previous = exchange.media.payloads.map(|run| run.last);
+        self.previous = exchange.get_media().payloads.map(|run| run.last);
         let new_us = self.pass_entry(key, entry.duration_us);
         if bandwidth > 0 {
             self.throughput.add_response(exchange, entry.duration_us);

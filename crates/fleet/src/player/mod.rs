@@ -398,7 +398,7 @@ impl Player {
             _ => {
                 // A synthetic prefix has already been judged by itself.
                 let is_unjudged =
-                    exchange.is_successful() && exchange.media.find_error(false).is_none();
+                    exchange.is_successful() && exchange.get_media().find_error(false).is_none();
                 (loader.truncated, loader.is_retrying) = (is_unjudged.then_some(exchange), true);
                 self.loaders[index].request_at_us = self.handle_failure(outcome.into(), context);
             }
