@@ -14,6 +14,8 @@ use livetier_wire::Priority;
 
 /// The longest wait in the queue. The remainder of the promised 1.5 s is for the first byte.
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(700);
+/// Shorter, so that an edge can try a second shield within the 1 s that a viewer is promised.
+const MAX_REWIND_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The backlog that admitted requests may build at the bottleneck, ahead of live parts.
 pub const TARGET_DELAY: Duration = Duration::from_millis(60);
 
@@ -66,7 +68,7 @@ pub enum Decision {
 struct Queue<T> {
     /// Each with its deadline and its cost.
     requests: VecDeque<(T, Instant, u64)>,
-    byte_count: u64,
+    byte_count: u64, is_refusing: bool,
 }
 
 struct Permit {
@@ -126,19 +128,21 @@ impl<T> Admission<T> {
         now: Instant,
     ) {
         let key = (priority, caller.clone());
-        if self.is_saturated
-            && self.count_bytes_ahead(&key) as f64 > self.drain_rate * MAX_QUEUE_DELAY.as_secs_f64()
-        {
-            return self.refused.push_back(request);
-        }
+        let max_delay = if priority == Priority::Rewind { MAX_REWIND_QUEUE_DELAY } else { MAX_QUEUE_DELAY };
+let occupancy = self.count_bytes_ahead(&key) as f64 / self.drain_rate / max_delay.as_secs_f64();
+if let Some(queue) = self.queues.get_mut(&key) {
+// With hysteresis, the parts of one segment are mostly admitted or refused together.
+queue.is_refusing = self.is_saturated && occupancy > if queue.is_refusing { 0.5 } else { 0.9 };
+if queue.is_refusing { return self.refused.push_back(request); }
+}
         let queue = self.queues.entry(key).or_insert_with(|| Queue {
             requests: VecDeque::new(),
-            byte_count: 0,
+            byte_count: 0, is_refusing: false,
         });
         let cost = u64::from(length) + REQUEST_COST_BYTES;
         queue
             .requests
-            .push_back((request, now + MAX_QUEUE_DELAY, cost));
+            .push_back((request, now + max_delay, cost));
         queue.byte_count += cost;
     }
 

@@ -17,14 +17,15 @@ use super::{
     job::{Attempt, Checkpoint, IMPAIRED_IDLE_TIMEOUT, Job},
     upstreams::Upstreams,
 };
-use crate::{
+use crate::{admission::MAX_QUEUE_DELAY, 
     Fill, FillError, Requester,
     cache::{TrackKey, build_key_range},
 };
 
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(120);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// Leaves a second upstream time to start within the 1 s that a viewer is promised.
+/// Longer than a shield queues a rewind, or a hedge would cancel bytes that are already in transit.
+/// It leaves a second upstream time to start within the 1 s that a viewer is promised.
 const BULK_HEDGE_DELAY: Duration = Duration::from_millis(600);
 /// A fill of a committed part is aborted after this long without a new byte.
 const FILL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -527,7 +528,8 @@ impl Transfers {
                 .get_upper_bound(MIN_HEDGE_DELAY)
                 .unwrap_or(MAX_HEDGE_DELAY)
                 .min(MAX_HEDGE_DELAY),
-            Priority::Join | Priority::Rewind => BULK_HEDGE_DELAY,
+            Priority::Join => MAX_QUEUE_DELAY + MIN_HEDGE_DELAY,
+Priority::Rewind => BULK_HEDGE_DELAY,
         };
         delay * job.hedge_count.saturating_sub(1).clamp(1, 4)
             + get_request_delay(job, attempt, upstreams)
