@@ -13,8 +13,8 @@ use std::{
 use livetier_wire::Priority;
 
 /// The longest wait in the queue. The remainder of the promised 1.5 s is for the first byte.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(700);
-/// Shorter, so that an edge can try a second shield within the 1 s that a viewer is promised.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(950);
+/// The same for a rewind during an overload. An edge can then try a second shield within 1 s.
 const MAX_REWIND_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The backlog that admitted requests may build at the bottleneck, ahead of live parts.
 pub const TARGET_DELAY: Duration = Duration::from_millis(60);
@@ -22,6 +22,8 @@ pub const TARGET_DELAY: Duration = Duration::from_millis(60);
 /// The window also covers this multiple of the requests' fixed latency. The excess over 1 keeps a
 /// long path busy although its requests complete in bursts.
 const LATENCY_GAIN: f64 = 1.35;
+/// A queue is a burst until it has lasted this long, and then an overload for as long again.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 /// After this long, a request no longer counts as in service.
 const PERMIT_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,7 +32,7 @@ const INITIAL_WINDOW_BYTES: f64 = 2e6;
 const MAX_GROWTH_FACTOR: f64 = 8.0;
 const SAMPLE_WEIGHT: f64 = 0.3;
 /// The fixed cost of a request, as the bytes that take as long to send.
-const REQUEST_COST_BYTES: u64 = 16 << 10;
+const REQUEST_COST_BYTES: u64 = 8 << 10;
 const MIN_CONCURRENCY: usize = 2;
 
 /// The queue and the window. `T` identifies a request.
@@ -48,6 +50,8 @@ pub struct Admission<T> {
     drain_rate: f64,
     /// `drain_rate` is the capacity, not only a lower bound of it.
     is_saturated: bool,
+    queue_empty_at: Instant,
+    overloaded_until: Instant,
     mean_latency: Duration,
     measurement: Measurement,
 }
@@ -66,9 +70,10 @@ pub enum Decision {
 }
 
 struct Queue<T> {
-    /// Each with its deadline and its cost.
+    /// Each with its arrival time and its cost.
     requests: VecDeque<(T, Instant, u64)>,
-    byte_count: u64, is_refusing: bool,
+    byte_count: u64,
+    is_refusing: bool,
 }
 
 struct Permit {
@@ -102,6 +107,8 @@ impl<T> Admission<T> {
             permit_count: 0,
             drain_rate: INITIAL_WINDOW_BYTES / TARGET_DELAY.as_secs_f64(),
             is_saturated: false,
+            queue_empty_at: now,
+            overloaded_until: now,
             mean_latency: Duration::ZERO,
             measurement: Measurement::new(false, now),
         }
@@ -117,8 +124,8 @@ impl<T> Admission<T> {
         self.queues.values().map(|queue| queue.byte_count).sum()
     }
 
-    /// Adds a request of `caller` for `length` bytes. It is refused at once if, at the measured
-    /// drain rate, it could not start within [`MAX_QUEUE_DELAY`].
+    /// Adds a request of `caller` for `length` bytes. During an overload it is refused at once if,
+    /// at the measured drain rate, it could not start in time.
     pub fn submit_request(
         &mut self,
         request: T,
@@ -128,21 +135,35 @@ impl<T> Admission<T> {
         now: Instant,
     ) {
         let key = (priority, caller.clone());
-        let max_delay = if priority == Priority::Rewind { MAX_REWIND_QUEUE_DELAY } else { MAX_QUEUE_DELAY };
-let occupancy = self.count_bytes_ahead(&key) as f64 / self.drain_rate / max_delay.as_secs_f64();
-if let Some(queue) = self.queues.get_mut(&key) {
-// With hysteresis, the parts of one segment are mostly admitted or refused together.
-queue.is_refusing = self.is_saturated && occupancy > if queue.is_refusing { 0.5 } else { 0.9 };
-if queue.is_refusing { return self.refused.push_back(request); }
-}
+        if self.queues.is_empty() {
+            self.queue_empty_at = now;
+        } else if self.is_saturated && now >= self.queue_empty_at + OVERLOAD_DELAY {
+            self.overloaded_until = now + OVERLOAD_DELAY;
+        }
+        if self.permits.is_empty() && now >= self.measurement.started_at + PERMIT_LIFETIME {
+            // Idle time is no evidence of a low drain rate, and an old estimate is none either.
+            self.measurement = Measurement::new(false, now);
+            self.drain_rate = self.get_initial_rate();
+        }
+        let max_delay = self.get_max_delay(priority, now);
+        let occupancy =
+            self.count_bytes_ahead(&key) as f64 / self.drain_rate / max_delay.as_secs_f64();
+        if let Some(queue) = self.queues.get_mut(&key) {
+            // With hysteresis, the parts of one segment are mostly admitted or refused together.
+            queue.is_refusing = now < self.overloaded_until
+                && occupancy > if queue.is_refusing { 0.5 } else { 0.9 };
+            if queue.is_refusing {
+                self.overloaded_until = now + OVERLOAD_DELAY;
+                return self.refused.push_back(request);
+            }
+        }
         let queue = self.queues.entry(key).or_insert_with(|| Queue {
             requests: VecDeque::new(),
-            byte_count: 0, is_refusing: false,
+            byte_count: 0,
+            is_refusing: false,
         });
         let cost = u64::from(length) + REQUEST_COST_BYTES;
-        queue
-            .requests
-            .push_back((request, now + max_delay, cost));
+        queue.requests.push_back((request, now, cost));
         queue.byte_count += cost;
     }
 
@@ -191,11 +212,9 @@ if queue.is_refusing { return self.refused.push_back(request); }
         if let Some(request) = self.refused.pop_front() {
             return Some((request, Decision::Refuse));
         }
-        if let Some((key, _)) = self
-            .queues
-            .iter()
-            .find(|(_, queue)| now >= queue.requests[0].1)
-        {
+        if let Some((key, _)) = self.queues.iter().find(|((priority, _), queue)| {
+            now >= queue.requests[0].1 + self.get_max_delay(*priority, now)
+        }) {
             return Some((self.pop_request(&key.clone())?.0, Decision::Refuse));
         }
 
@@ -240,6 +259,18 @@ if queue.is_refusing { return self.refused.push_back(request); }
         TARGET_DELAY + self.mean_latency.mul_f64(LATENCY_GAIN)
     }
 
+    fn get_initial_rate(&self) -> f64 {
+        INITIAL_WINDOW_BYTES / self.get_window_duration().as_secs_f64()
+    }
+
+    fn get_max_delay(&self, priority: Priority, now: Instant) -> Duration {
+        if priority == Priority::Rewind && now < self.overloaded_until {
+            MAX_REWIND_QUEUE_DELAY
+        } else {
+            MAX_QUEUE_DELAY
+        }
+    }
+
     fn is_window_full(&self) -> bool {
         self.permits.len() >= MIN_CONCURRENCY && self.in_service_bytes >= self.get_window_bytes()
     }
@@ -282,7 +313,7 @@ if queue.is_refusing { return self.refused.push_back(request); }
         self.is_saturated = has_queue && headroom < 1.0;
         let sample = match has_queue || measurement.began_with_queue {
             true => rate * headroom.sqrt().clamp(1.0, MAX_GROWTH_FACTOR),
-            false => rate.max(INITIAL_WINDOW_BYTES / self.get_window_duration().as_secs_f64()),
+            false => rate.max(self.get_initial_rate()),
         };
         // Behind a backlog, requests complete in bursts, so one high sample is no evidence of capacity.
         let weight = if sample > self.drain_rate && !self.is_saturated {

@@ -59,7 +59,7 @@ fn requester_that_never_reads_releases_the_window_after_one_second() {
             Some((_, Decision::Admit(_)))
         ));
     }
-    let later = start + Duration::from_millis(500);
+    let later = start + Duration::from_millis(700);
     admission.submit_request(2, &"edge".into(), Priority::Rewind, 1, later);
     assert_eq!(admission.poll_decision(later), None);
     assert!(matches!(

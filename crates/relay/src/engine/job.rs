@@ -5,10 +5,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use livetier_wire::{PartHeader, Priority};
+use livetier_wire::{FetchRequest, PartHeader, Priority};
 
 use super::{
-    Environment, UpstreamId,
+    Action, AttemptId, Environment, UpstreamId,
     upstream::{Health, Upstream},
     upstreams::Upstreams,
 };
@@ -115,7 +115,110 @@ impl Job {
         }
     }
 
-    pub(super) fn mark_tried(&mut self, upstream: UpstreamId) {
+    pub(super) fn start_best_attempt(
+        &mut self,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        if let Some(target) = self.choose_upstream(upstreams, environment) {
+            self.start_attempt(target, upstreams, environment);
+        }
+    }
+
+    pub(super) fn start_attempt(
+        &mut self,
+        upstream: UpstreamId,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        environment.attempt_count += 1;
+        let (key, serial, offset, priority) = (
+            self.fill.key(),
+            environment.attempt_count,
+            self.received_bytes,
+            self.priority,
+        );
+        let checkpoint = Checkpoint::new(offset, upstreams.get(upstream), environment.now);
+        self.attempts.push(Attempt {
+            serial,
+            upstream,
+            priority,
+            started_at: environment.now,
+            offset,
+            checkpoint,
+        });
+        self.check_at = None;
+        environment.shared.metrics.fetches.inc();
+        environment.push_action(Action::StartFetch(
+            AttemptId { key, serial },
+            upstream,
+            FetchRequest {
+                key,
+                offset,
+                priority,
+            },
+        ));
+    }
+
+    /// A peer must not wait for a fill that waits only for peers, since they may be the same node.
+    pub(super) fn add_parent_attempt(
+        &mut self,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        if !self.is_reading_disk {
+            let may_use_peers = std::mem::take(&mut self.may_use_peers);
+            self.start_best_attempt(upstreams, environment);
+            self.may_use_peers = may_use_peers;
+        }
+    }
+
+    pub(super) fn start_hedge(&mut self, upstreams: &Upstreams, environment: &mut Environment) {
+        let Some(target) = self.choose_upstream(upstreams, environment) else {
+            return;
+        };
+        let is_peer = upstreams
+            .get(target)
+            .is_some_and(|upstream| upstream.spec.is_peer);
+        if self.is_reading_disk && self.has_used_origin && !is_peer {
+            return;
+        }
+        self.slow_upstreams
+            .extend(self.attempts.last().map(|attempt| attempt.upstream));
+        if let Some(index) = self.choose_replaced_attempt(upstreams, environment) {
+            self.close_attempt(index, environment);
+        }
+        self.hedge_count += 1;
+        environment.shared.metrics.hedges.inc();
+        self.start_attempt(target, upstreams, environment);
+    }
+
+    pub(super) fn close_attempt(
+        &mut self,
+        index: usize,
+        environment: &mut Environment,
+    ) -> UpstreamId {
+        let Attempt {
+            serial, upstream, ..
+        } = self.attempts.remove(index);
+        environment.push_action(Action::CloseFetch(AttemptId {
+            key: self.fill.key(),
+            serial,
+        }));
+        self.mark_tried(upstream);
+        upstream
+    }
+
+    pub(super) fn close_attempts(&mut self, environment: &mut Environment) {
+        let key = self.fill.key();
+        environment.actions.extend(
+            self.attempts
+                .drain(..)
+                .map(|Attempt { serial, .. }| Action::CloseFetch(AttemptId { key, serial })),
+        );
+    }
+
+    fn mark_tried(&mut self, upstream: UpstreamId) {
         self.tried_upstreams.retain(|id| *id != upstream);
         self.tried_upstreams.push(upstream);
     }
@@ -150,6 +253,16 @@ impl Job {
             progress >= remaining
                 || link_bytes > BUSY_LINK_BYTES_PER_S * (now - checkpoint.instant).as_secs_f64()
         })
+    }
+
+    /// Whether an edge refuses this rewind itself, because even its best shield has just refused one.
+    pub(super) fn is_throttled(&self, upstreams: &Upstreams, environment: &Environment) -> bool {
+        self.priority == Priority::Rewind
+            && !environment.is_shield()
+            && self
+                .choose_upstream(upstreams, environment)
+                .and_then(|id| upstreams.get(id))
+                .is_some_and(|upstream| environment.now < upstream.throttled_until)
     }
 
     /// Chooses the upstream of a further attempt.
@@ -187,9 +300,8 @@ impl Job {
                 self.tried_upstreams.contains(id) || upstream.health >= Health::Failing,
                 self.tried_upstreams.iter().position(|tried| tried == id),
                 prefers_peers && !upstream.spec.is_peer,
-                self.priority != Priority::Live
-                    && !environment.is_shield()
-                    && now < upstream.refuses_until,
+                (self.priority != Priority::Live && !environment.is_shield())
+                    .then(|| upstream.refuses_until.max(now)),
             )
         });
         best.map(|(id, _)| id)
@@ -200,7 +312,7 @@ impl Job {
     /// An edge's first hedge replaces the slow fetch and resumes from its offset, so a mistaken
     /// hedge transfers nothing twice. Later hedges run beside it.
     /// A shield never gives up a fetch from an origin, which it may not repeat.
-    pub(super) fn choose_replaced_attempt(
+    fn choose_replaced_attempt(
         &self,
         upstreams: &Upstreams,
         environment: &Environment,

@@ -5,8 +5,10 @@
 
 mod estimator;
 mod follower;
+mod hedging;
 mod history;
 mod job;
+mod job_table;
 mod messages;
 mod prefetch;
 mod transfers;
@@ -63,6 +65,7 @@ struct Environment {
     now: Instant,
     shared: Arc<Shared>,
     actions: VecDeque<Action>,
+    attempt_count: u64,
 }
 
 impl Engine {
@@ -73,6 +76,7 @@ impl Engine {
                 now,
                 shared,
                 actions: VecDeque::new(),
+                attempt_count: 0,
             },
             upstreams: Upstreams::new(now),
             follower: Follower::default(),
@@ -171,7 +175,7 @@ impl Engine {
         self.is_warm = self.is_warm || (is_fresh && self.prefetcher.is_tail_held());
         let timeouts = [
             self.upstreams.get_next_deadline(now),
-            self.transfers.get_next_deadline(),
+            self.transfers.jobs().get_next_timer().map(|timer| timer.0),
         ];
         let next_timeout = timeouts
             .into_iter()

@@ -160,6 +160,7 @@ impl Prefetcher {
                 let missing_start =
                     state.advance_held_end(key, track, stream.ended, transfers, environment);
                 if transfers
+                    .jobs()
                     .iter_live_keys(build_key_range(key, 0..state.indices.start))
                     .count()
                     < MAX_OUTDATED_FETCHES
@@ -203,8 +204,9 @@ impl TrackState {
         let start = self.indices.start.max(previous.unwrap_or(0));
         let first_missing = find_first_missing(&mut cache, key, track, start..end);
         let held_end = if has_ended {
-            let mut arriving_keys =
-                transfers.iter_live_keys(build_key_range(key, previous.unwrap_or(end)..end));
+            let mut arriving_keys = transfers
+                .jobs()
+                .iter_live_keys(build_key_range(key, previous.unwrap_or(end)..end));
             Some(arriving_keys.next().map_or(end, |key| key.index))
         } else {
             let min_end = *self.first_live_index.get_or_insert(end.saturating_sub(1)) + 1;

@@ -1,39 +1,31 @@
 //! Runs the fills: starts, hedges, resumes and ends their fetches.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::{Range, RangeBounds},
+    collections::BTreeMap,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
 use livetier_timeline::{PartKey, PartLookup, Track};
-use livetier_wire::{FetchError, FetchRequest, PartHeader, Priority};
+use livetier_wire::{FetchError, PartHeader, Priority};
 
 use super::{
-    Action, AttemptId, Environment, UpstreamId,
-    estimator::Estimator,
-    job::{Attempt, Checkpoint, IMPAIRED_IDLE_TIMEOUT, Job},
+    Action, AttemptId, Environment,
+    hedging::HedgePolicy,
+    job::{IMPAIRED_IDLE_TIMEOUT, Job},
+    job_table::JobTable,
     upstreams::Upstreams,
 };
-use crate::{admission::MAX_QUEUE_DELAY, 
+use crate::{
     Fill, FillError, Requester,
     cache::{TrackKey, build_key_range},
 };
 
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(120);
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// Longer than a shield queues a rewind, or a hedge would cancel bytes that are already in transit.
-/// It leaves a second upstream time to start within the 1 s that a viewer is promised.
-const BULK_HEDGE_DELAY: Duration = Duration::from_millis(600);
 /// A fill of a committed part is aborted after this long without a new byte.
 const FILL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The pause after every upstream has failed once.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Requests below live priority are refused while this many fills of committed parts run.
-const MAX_DUE_JOBS: usize = 4096;
-/// They are also refused while those fills exceed half of the cache's size, or this if it is more.
+/// Requests below live priority are refused while fills exceed half of the cache, and also this.
 const MIN_DUE_BYTES_LIMIT: u64 = 64 << 20;
 /// The retry budget: a retry after a refusal costs this many completed fills.
 const RETRY_COST: u32 = 5;
@@ -41,34 +33,22 @@ const MAX_RETRY_DEBT: u32 = 100 * RETRY_COST;
 
 #[derive(Default)]
 pub(super) struct Transfers {
-    jobs: BTreeMap<PartKey, Job>,
-    /// The `check_at` of every job.
-    timers: BTreeSet<(Instant, PartKey)>,
-    /// The total length of the jobs whose length is known.
-    due_bytes: u64,
+    jobs: JobTable,
     /// The parts in the window that this shield has had, and so must not fetch from an origin.
     obtained_parts: BTreeMap<PartKey, PartHeader>,
     /// The keys of ended jobs, each with whether its fill is complete.
     finished_keys: Vec<(PartKey, bool)>,
-    live_fetch_duration: Estimator,
+    hedge_policy: HedgePolicy,
     retry_debt: u32,
-    attempt_count: u64,
 }
 
 impl Transfers {
-    pub(super) fn get_next_deadline(&self) -> Option<Instant> {
-        self.timers.first().map(|timer| timer.0)
+    pub(super) fn jobs(&self) -> &JobTable {
+        &self.jobs
     }
 
     pub(super) fn take_finished_keys(&mut self) -> Vec<(PartKey, bool)> {
         std::mem::take(&mut self.finished_keys)
-    }
-
-    pub(super) fn iter_live_keys(&self, range: Range<PartKey>) -> impl Iterator<Item = PartKey> {
-        self.jobs
-            .range(range)
-            .filter(|(_, job)| job.priority == Priority::Live)
-            .map(|(key, _)| *key)
     }
 
     pub(super) fn start_prefetch(
@@ -78,9 +58,9 @@ impl Transfers {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        if let Some(job) = self.jobs.get_mut(&key) {
+        if let Some(mut job) = self.jobs.take_job(key) {
             job.may_use_peers = true;
-            return;
+            return self.jobs.insert_job(job);
         }
         let fill = environment.shared.cache.lock().open_prefetch(key);
         if let Some(fill) = fill {
@@ -91,9 +71,12 @@ impl Transfers {
             );
         }
         if let Some(standby) = upstreams.find_remote_standby(environment)
-            && let Some(mut job) = self.take_jobs(key..=key, |job| job.due_at.is_none()).pop()
+            && let Some(mut job) = self
+                .jobs
+                .take_jobs(key..=key, |job| job.due_at.is_none())
+                .pop()
         {
-            self.start_attempt(&mut job, standby, upstreams, environment);
+            job.start_attempt(standby, upstreams, environment);
             self.store_job(job, upstreams, environment.now);
         }
     }
@@ -110,20 +93,19 @@ impl Transfers {
             return;
         }
         let may_use_peers = requester == Requester::Downstream;
-        if let Some(mut job) = self.take_job(fill.key()) {
+        if let Some(mut job) = self.jobs.take_job(fill.key()) {
             job.priority = job.priority.min(priority);
             job.may_use_peers |= may_use_peers;
             if requester == Requester::Peer {
-                self.add_parent_attempt(&mut job, upstreams, environment);
+                job.add_parent_attempt(upstreams, environment);
             }
             return self.store_job(job, upstreams, environment.now);
         }
         let job = Job::new(fill, priority, may_use_peers, environment.now);
         let byte_limit =
             MIN_DUE_BYTES_LIMIT.max(environment.shared.cache.lock().capacity_bytes / 2);
-        if priority != Priority::Live
-            && (self.timers.len() >= MAX_DUE_JOBS || self.due_bytes >= byte_limit)
-        {
+        let is_full = self.jobs.is_full(byte_limit);
+        if (priority != Priority::Live && is_full) || job.is_throttled(upstreams, environment) {
             return self.abort_job(job, FillError::Unavailable, environment);
         }
         self.start_job(job, upstreams, environment);
@@ -143,9 +125,12 @@ impl Transfers {
         if has_ended {
             self.remove_parts(track_key, indices.end..u64::MAX, environment);
         }
-        for mut job in self.take_jobs(build_key_range(track_key, indices), |job| {
-            job.due_at.is_none()
-        }) {
+        for mut job in self
+            .jobs
+            .take_jobs(build_key_range(track_key, indices), |job| {
+                job.due_at.is_none()
+            })
+        {
             if let PartLookup::Found { part, .. } = track.find_part(job.fill.key().index) {
                 job.header = Some(part.into());
             }
@@ -161,7 +146,7 @@ impl Transfers {
         environment: &mut Environment,
     ) {
         let range = build_key_range(track, indices.clone());
-        for job in self.take_jobs(range.clone(), |_| true) {
+        for job in self.jobs.take_jobs(range.clone(), |_| true) {
             self.abort_job(job, FillError::Gone, environment);
         }
         self.obtained_parts
@@ -178,7 +163,7 @@ impl Transfers {
         environment: &mut Environment,
     ) {
         self.retry_debt = self.retry_debt.saturating_sub(RETRY_COST);
-        let jobs = self.take_jobs(.., |job| {
+        let jobs = self.jobs.take_jobs(.., |job| {
             let may_be_committed =
                 job.due_at.is_some() || environment.now < job.last_progress_at + FILL_IDLE_TIMEOUT;
             let is_started =
@@ -192,7 +177,7 @@ impl Transfers {
                     .remove_unread_fill(&job.fill)
         });
         for mut job in jobs {
-            close_attempts(&mut job, environment);
+            job.close_attempts(environment);
             self.finished_keys.push((job.fill.key(), false));
         }
     }
@@ -206,6 +191,7 @@ impl Transfers {
         environment: &mut Environment,
     ) {
         let Some(mut job) = self
+            .jobs
             .take_jobs(key..=key, |job| {
                 job.is_reading_disk && job.header == Some(header)
             })
@@ -220,7 +206,7 @@ impl Transfers {
         job.is_reading_disk = false;
         if job.attempts.is_empty() {
             job.last_progress_at = environment.now;
-            self.start_best_attempt(&mut job, upstreams, environment);
+            job.start_best_attempt(upstreams, environment);
         }
         self.store_job(job, upstreams, environment.now);
     }
@@ -233,7 +219,7 @@ impl Transfers {
         upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
-        let Some((mut job, index)) = self.take_attempt(id) else {
+        let Some((mut job, index)) = self.jobs.take_attempt(id) else {
             return;
         };
         let now = environment.now;
@@ -264,7 +250,9 @@ impl Transfers {
         match job.fill.get_result() {
             None => self.store_job(job, upstreams, now),
             Some(Ok(bytes)) => {
-                self.record_success(&job, index, upstreams, now);
+                self.retry_debt = self.retry_debt.saturating_sub(1);
+                self.hedge_policy
+                    .record_success(&job, index, upstreams, now);
                 if environment.is_shield() {
                     environment.push_action(Action::WriteDisk(header, bytes));
                 }
@@ -287,7 +275,7 @@ impl Transfers {
         upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
-        if let Some((job, index)) = self.take_attempt(id) {
+        if let Some((job, index)) = self.jobs.take_attempt(id) {
             self.fail_attempt(job, index, error, upstreams, environment);
         }
     }
@@ -299,15 +287,15 @@ impl Transfers {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        for mut job in self.take_jobs(.., |job| job.is_impaired(upstreams)) {
+        for mut job in self.jobs.take_jobs(.., |job| job.is_impaired(upstreams)) {
             let target = job
                 .choose_upstream(upstreams, environment)
                 .filter(|id| !upstreams.is_impaired(*id));
             let is_movable =
                 job.due_at.is_none() && job.find_origin_attempt(upstreams, environment).is_none();
             if let Some(target) = target.filter(|_| is_movable || job.attempts.is_empty()) {
-                close_attempts(&mut job, environment);
-                self.start_attempt(&mut job, target, upstreams, environment);
+                job.close_attempts(environment);
+                job.start_attempt(target, upstreams, environment);
             }
             self.store_job(job, upstreams, environment.now);
         }
@@ -319,8 +307,8 @@ impl Transfers {
         environment: &mut Environment,
     ) {
         let now = environment.now;
-        while let Some(&(_, key)) = self.timers.first().filter(|timer| timer.0 <= now)
-            && let Some(mut job) = self.take_job(key)
+        while let Some((_, key)) = self.jobs.get_next_timer().filter(|timer| timer.0 <= now)
+            && let Some(mut job) = self.jobs.take_job(key)
         {
             job.check_at = None;
             if job.is_progressing(upstreams, now) {
@@ -329,9 +317,9 @@ impl Transfers {
                 self.abort_job(job, FillError::Unavailable, environment);
                 continue;
             } else if job.attempts.is_empty() && !job.is_reading_disk {
-                self.start_best_attempt(&mut job, upstreams, environment);
+                job.start_best_attempt(upstreams, environment);
             } else {
-                self.start_hedge(&mut job, upstreams, environment);
+                job.start_hedge(upstreams, environment);
             }
             job.reset_checkpoints(upstreams, now);
             self.store_job(job, upstreams, now);
@@ -366,90 +354,9 @@ impl Transfers {
                 job.is_reading_disk = true;
                 environment.push_action(Action::ReadDisk(key, header));
             }
-            None => self.start_best_attempt(&mut job, upstreams, environment),
+            None => job.start_best_attempt(upstreams, environment),
         }
         self.store_job(job, upstreams, now);
-    }
-
-    fn start_best_attempt(
-        &mut self,
-        job: &mut Job,
-        upstreams: &Upstreams,
-        environment: &mut Environment,
-    ) {
-        if let Some(target) = job.choose_upstream(upstreams, environment) {
-            self.start_attempt(job, target, upstreams, environment);
-        }
-    }
-
-    fn start_attempt(
-        &mut self,
-        job: &mut Job,
-        upstream: UpstreamId,
-        upstreams: &Upstreams,
-        environment: &mut Environment,
-    ) {
-        self.attempt_count += 1;
-        let (key, serial, offset, priority) = (
-            job.fill.key(),
-            self.attempt_count,
-            job.received_bytes,
-            job.priority,
-        );
-        let checkpoint = Checkpoint::new(offset, upstreams.get(upstream), environment.now);
-        job.attempts.push(Attempt {
-            serial,
-            upstream,
-            priority,
-            started_at: environment.now,
-            offset,
-            checkpoint,
-        });
-        job.check_at = None;
-        environment.shared.metrics.fetches.inc();
-        environment.push_action(Action::StartFetch(
-            AttemptId { key, serial },
-            upstream,
-            FetchRequest {
-                key,
-                offset,
-                priority,
-            },
-        ));
-    }
-
-    /// A peer must not wait for a fill that waits only for peers, since they may be the same node.
-    fn add_parent_attempt(
-        &mut self,
-        job: &mut Job,
-        upstreams: &Upstreams,
-        environment: &mut Environment,
-    ) {
-        if !job.is_reading_disk {
-            let may_use_peers = std::mem::take(&mut job.may_use_peers);
-            self.start_best_attempt(job, upstreams, environment);
-            job.may_use_peers = may_use_peers;
-        }
-    }
-
-    fn start_hedge(&mut self, job: &mut Job, upstreams: &Upstreams, environment: &mut Environment) {
-        let Some(target) = job.choose_upstream(upstreams, environment) else {
-            return;
-        };
-        let is_peer = upstreams
-            .get(target)
-            .is_some_and(|upstream| upstream.spec.is_peer);
-        if job.is_reading_disk && job.has_used_origin && !is_peer {
-            return;
-        }
-        job.slow_upstreams
-            .extend(job.attempts.last().map(|attempt| attempt.upstream));
-        if let Some(index) = job.choose_replaced_attempt(upstreams, environment) {
-            close_attempt(job, index, environment);
-        }
-        job.hedge_count += 1;
-        environment.shared.metrics.hedges.inc();
-        self.start_attempt(job, target, upstreams, environment);
     }
 
     fn fail_attempt(
@@ -460,13 +367,13 @@ impl Transfers {
         upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
-        let upstream = upstreams.get_mut(close_attempt(&mut job, index, environment));
+        let upstream = upstreams.get_mut(job.close_attempt(index, environment));
         match (error, upstream) {
             (Some(FetchError::Gone), _) => {
                 return self.abort_job(job, FillError::Gone, environment);
             }
             (Some(FetchError::Unavailable { retry_after }), Some(upstream)) => {
-                upstream.refuses_until = environment.now + retry_after
+                upstream.record_refusal(job.priority, retry_after, environment.now)
             }
             (None, Some(upstream)) => {
                 job.has_used_origin |=
@@ -486,53 +393,10 @@ impl Transfers {
             }
             if let Some(target) = target {
                 environment.shared.metrics.retries.inc();
-                self.start_attempt(&mut job, target, upstreams, environment);
+                job.start_attempt(target, upstreams, environment);
             }
         }
         self.store_job(job, upstreams, environment.now);
-    }
-
-    /// Learns from the attempt that completed `job`, and penalizes the upstreams that it overtook.
-    fn record_success(&mut self, job: &Job, index: usize, upstreams: &mut Upstreams, now: Instant) {
-        self.retry_debt = self.retry_debt.saturating_sub(1);
-        let attempt = &job.attempts[index];
-        let Some(due_at) = job.due_at.filter(|_| attempt.priority == Priority::Live) else {
-            return;
-        };
-        let duration = now - due_at.max(attempt.started_at);
-        let hedge_delay = self.get_hedge_delay(job, attempt, upstreams);
-        if duration < hedge_delay {
-            for &id in job
-                .slow_upstreams
-                .iter()
-                .filter(|id| **id != attempt.upstream)
-            {
-                upstreams
-                    .get_mut(id)
-                    .into_iter()
-                    .for_each(|upstream| upstream.apply_penalty(now));
-            }
-        }
-        self.live_fetch_duration.add_sample(
-            duration
-                .saturating_sub(get_request_delay(job, attempt, upstreams))
-                .min(MAX_HEDGE_DELAY),
-        );
-    }
-
-    /// The time after which `attempt` is judged by its progress.
-    fn get_hedge_delay(&self, job: &Job, attempt: &Attempt, upstreams: &Upstreams) -> Duration {
-        let delay = match attempt.priority {
-            Priority::Live => self
-                .live_fetch_duration
-                .get_upper_bound(MIN_HEDGE_DELAY)
-                .unwrap_or(MAX_HEDGE_DELAY)
-                .min(MAX_HEDGE_DELAY),
-            Priority::Join => MAX_QUEUE_DELAY + MIN_HEDGE_DELAY,
-Priority::Rewind => BULK_HEDGE_DELAY,
-        };
-        delay * job.hedge_count.saturating_sub(1).clamp(1, 4)
-            + get_request_delay(job, attempt, upstreams)
     }
 
     fn abort_job(&mut self, job: Job, error: FillError, environment: &mut Environment) {
@@ -550,7 +414,7 @@ Priority::Rewind => BULK_HEDGE_DELAY,
 
     fn finish_job(&mut self, mut job: Job, is_complete: bool, environment: &mut Environment) {
         let (key, header) = (job.fill.key(), job.header.filter(|_| is_complete));
-        close_attempts(&mut job, environment);
+        job.close_attempts(environment);
         environment.shared.cache.lock().finish_fill(key, header);
         self.obtained_parts.extend(
             header
@@ -560,101 +424,13 @@ Priority::Rewind => BULK_HEDGE_DELAY,
         self.finished_keys.push((key, is_complete));
     }
 
-    /// Stores `job` with the time of its next check. A job is changed only between
-    /// [`Self::take_job`] and this call, which keeps `timers` and `due_bytes` consistent.
+    /// Stores `job` with the time of its next check.
     fn store_job(&mut self, mut job: Job, upstreams: &Upstreams, now: Instant) {
-        let has_alternative = upstreams
-            .iter_ranked()
-            .next()
-            .is_some_and(|(_, best)| !best.is_impaired());
-        let delay = match job.attempts.last() {
-            None if job.is_reading_disk && job.priority == Priority::Live => Some(MIN_HEDGE_DELAY),
-            None if job.is_reading_disk => Some(BULK_HEDGE_DELAY),
-            None => Some(RETRY_DELAY),
-            Some(_) if job.due_at.is_none() => None,
-            Some(attempt) if has_alternative && job.is_impaired(upstreams) => {
-                Some(IMPAIRED_IDLE_TIMEOUT + get_request_delay(&job, attempt, upstreams))
-            }
-            Some(attempt) => Some(self.get_hedge_delay(&job, attempt, upstreams)),
-        };
-        let key = job.fill.key();
-        job.check_at = delay.map(|delay| {
-            job.check_at
-                .map_or(now + delay, |instant| instant.min(now + delay))
-        });
-        self.timers
-            .extend(job.check_at.map(|instant| (instant, key)));
-        self.due_bytes += job.header.map_or(0, |header| u64::from(header.length));
-        self.jobs.insert(key, job);
+        let latest_check_at = self
+            .hedge_policy
+            .get_check_delay(&job, upstreams)
+            .map(|delay| now + delay);
+        job.check_at = latest_check_at.map(|latest| job.check_at.unwrap_or(latest).min(latest));
+        self.jobs.insert_job(job);
     }
-
-    fn take_job(&mut self, key: PartKey) -> Option<Job> {
-        let job = self.jobs.remove(&key)?;
-        if let Some(instant) = job.check_at {
-            self.timers.remove(&(instant, key));
-        }
-        self.due_bytes -= job.header.map_or(0, |header| u64::from(header.length));
-        Some(job)
-    }
-
-    fn take_jobs(
-        &mut self,
-        range: impl RangeBounds<PartKey>,
-        predicate: impl Fn(&Job) -> bool,
-    ) -> Vec<Job> {
-        let keys: Vec<_> = self
-            .jobs
-            .range(range)
-            .filter(|(_, job)| predicate(job))
-            .map(|(key, _)| *key)
-            .collect();
-        keys.into_iter()
-            .filter_map(|key| self.take_job(key))
-            .collect()
-    }
-
-    /// Takes the job of an open attempt, with the attempt's index.
-    fn take_attempt(&mut self, id: AttemptId) -> Option<(Job, usize)> {
-        let index = self
-            .jobs
-            .get(&id.key)?
-            .attempts
-            .iter()
-            .position(|attempt| attempt.serial == id.serial)?;
-        Some((self.take_job(id.key)?, index))
-    }
-}
-
-/// The round trip that a fetch needs before its first byte, unless it was held upstream already.
-fn get_request_delay(job: &Job, attempt: &Attempt, upstreams: &Upstreams) -> Duration {
-    let round_trip = upstreams
-        .get(attempt.upstream)
-        .map(|upstream| upstream.get_link_round_trip());
-    let held = job
-        .due_at
-        .map(|due_at| due_at.saturating_duration_since(attempt.started_at));
-    round_trip
-        .unwrap_or_default()
-        .saturating_sub(held.unwrap_or_default())
-}
-
-fn close_attempt(job: &mut Job, index: usize, environment: &mut Environment) -> UpstreamId {
-    let Attempt {
-        serial, upstream, ..
-    } = job.attempts.remove(index);
-    environment.push_action(Action::CloseFetch(AttemptId {
-        key: job.fill.key(),
-        serial,
-    }));
-    job.mark_tried(upstream);
-    upstream
-}
-
-fn close_attempts(job: &mut Job, environment: &mut Environment) {
-    let key = job.fill.key();
-    environment.actions.extend(
-        job.attempts
-            .drain(..)
-            .map(|Attempt { serial, .. }| Action::CloseFetch(AttemptId { key, serial })),
-    );
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use livetier_node::status::UpstreamStatus;
+use livetier_wire::Priority;
 
 use super::{UpstreamSpec, estimator::Estimator};
 use crate::PathState;
@@ -20,6 +21,9 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// "No leader" counts as healthy for this long, so that an election changes no upstream.
 const ELECTION_GRACE: Duration = Duration::from_millis(320);
 const MAX_PENDING_PROBES: usize = 256;
+/// After a refused rewind, no new one is sent for this long. The whole `Retry-After` would let the
+/// shield's queue run empty.
+const THROTTLE_DURATION: Duration = Duration::from_millis(100);
 const MIN_PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(64);
 
@@ -47,6 +51,7 @@ pub(super) struct Upstream {
     pub(super) is_reconnecting: bool,
     /// The end of its last `Retry-After`.
     pub(super) refuses_until: Instant,
+    pub(super) throttled_until: Instant,
     pub(super) next_report_at: Instant,
     /// All live bytes received from it.
     pub(super) live_byte_count: u64,
@@ -73,6 +78,7 @@ impl Upstream {
             is_followed: false,
             is_reconnecting: false,
             refuses_until: now,
+            throttled_until: now,
             next_report_at: now,
             live_byte_count: 0,
             answered_health: (Health::Disconnected, now),
@@ -210,6 +216,18 @@ impl Upstream {
     pub(super) fn is_down(&self, now: Instant) -> bool {
         let (health, since) = self.answered_health;
         self.needs_reconnect(now) || (health >= Health::Failing && now >= since + RECONNECT_AFTER)
+    }
+
+    pub(super) fn record_refusal(
+        &mut self,
+        priority: Priority,
+        retry_after: Duration,
+        now: Instant,
+    ) {
+        self.refuses_until = now + retry_after;
+        if priority == Priority::Rewind {
+            self.throttled_until = now + THROTTLE_DURATION;
+        }
     }
 
     /// Ranks the upstream lower for a time, which doubles while the slowness recurs.

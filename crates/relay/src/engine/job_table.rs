@@ -1,0 +1,86 @@
+//! The running jobs and their timers. A job is changed only while it is taken out of the table,
+//! which keeps the timers and the totals consistent.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeBounds},
+    time::Instant,
+};
+
+use livetier_timeline::PartKey;
+use livetier_wire::Priority;
+
+use super::{AttemptId, job::Job};
+
+const MAX_DUE_JOBS: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct JobTable {
+    jobs: BTreeMap<PartKey, Job>,
+    /// The `check_at` of every job.
+    timers: BTreeSet<(Instant, PartKey)>,
+    /// The total length of the jobs whose length is known.
+    due_bytes: u64,
+}
+
+impl JobTable {
+    pub(super) fn get_next_timer(&self) -> Option<(Instant, PartKey)> {
+        self.timers.first().copied()
+    }
+
+    /// Whether the fills of committed parts have reached `max_bytes` or their maximum count.
+    pub(super) fn is_full(&self, max_bytes: u64) -> bool {
+        self.timers.len() >= MAX_DUE_JOBS || self.due_bytes >= max_bytes
+    }
+
+    pub(super) fn iter_live_keys(&self, range: Range<PartKey>) -> impl Iterator<Item = PartKey> {
+        self.jobs
+            .range(range)
+            .filter(|(_, job)| job.priority == Priority::Live)
+            .map(|(key, _)| *key)
+    }
+
+    pub(super) fn insert_job(&mut self, job: Job) {
+        let key = job.fill.key();
+        self.timers
+            .extend(job.check_at.map(|instant| (instant, key)));
+        self.due_bytes += job.header.map_or(0, |header| u64::from(header.length));
+        self.jobs.insert(key, job);
+    }
+
+    pub(super) fn take_job(&mut self, key: PartKey) -> Option<Job> {
+        let job = self.jobs.remove(&key)?;
+        if let Some(instant) = job.check_at {
+            self.timers.remove(&(instant, key));
+        }
+        self.due_bytes -= job.header.map_or(0, |header| u64::from(header.length));
+        Some(job)
+    }
+
+    pub(super) fn take_jobs(
+        &mut self,
+        range: impl RangeBounds<PartKey>,
+        predicate: impl Fn(&Job) -> bool,
+    ) -> Vec<Job> {
+        let keys: Vec<_> = self
+            .jobs
+            .range(range)
+            .filter(|(_, job)| predicate(job))
+            .map(|(key, _)| *key)
+            .collect();
+        keys.into_iter()
+            .filter_map(|key| self.take_job(key))
+            .collect()
+    }
+
+    /// Takes the job of an open attempt, with the attempt's index.
+    pub(super) fn take_attempt(&mut self, id: AttemptId) -> Option<(Job, usize)> {
+        let index = self
+            .jobs
+            .get(&id.key)?
+            .attempts
+            .iter()
+            .position(|attempt| attempt.serial == id.serial)?;
+        Some((self.take_job(id.key)?, index))
+    }
+}
