@@ -29,6 +29,11 @@ export class Player {
     return this.page.evaluate(() => probe.resetState());
   }
 
+  /** Switches to the rendition with the `index`-th lowest bitrate. */
+  selectRendition(index: number) {
+    return this.page.evaluate((argument) => probe.selectRendition(argument), index);
+  }
+
   seekBy(seconds: number) {
     return this.page.evaluate((offset) => probe.seekBy(offset), seconds);
   }

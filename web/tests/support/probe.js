@@ -17,6 +17,8 @@ export class PlaybackProbe {
   seekBy = (seconds) => {
     this.#video.currentTime += seconds;
   };
+  /** @type {(index: number) => void} Leaves the buffer intact, as adaptive switching does. */
+  selectRendition = () => {};
   #position = 0;
   #advancedAt = 0;
 
@@ -67,6 +69,9 @@ export class PlaybackProbe {
       if (fatal) this.#state.errors.push(`${details}: ${error.message}`);
     });
     this.#getLatency = () => computeAge(hls.playingDate);
+    this.selectRendition = (index) => {
+      hls.loadLevel = index;
+    };
     hls.loadSource(url);
     hls.attachMedia(this.#video);
   }
@@ -83,6 +88,12 @@ export class PlaybackProbe {
       const isFatal = detail.severity === shaka.util.Error.Severity.CRITICAL;
       if (isFatal) this.#state.errors.push(`Shaka error ${detail.code}: ${detail.data}`);
     });
+    this.selectRendition = (index) => {
+      player.configure("abr.enabled", false);
+      /** @type {{ bandwidth: number }[]} */
+      const tracks = player.getVariantTracks();
+      player.selectVariantTrack(tracks.sort((first, second) => first.bandwidth - second.bandwidth)[index]);
+    };
     await player.attach(this.#video);
     await player
       .load(url)
@@ -99,6 +110,10 @@ export class PlaybackProbe {
     );
     player.initialize(this.#video, url, true);
     this.#getLatency = () => player.getCurrentLiveLatency();
+    this.selectRendition = (index) => {
+      player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: false } } } });
+      player.setRepresentationForTypeByIndex("video", index);
+    };
     // dash.js undoes a seek on the element, to keep its latency target.
     this.seekBy = (seconds) => player.seekToPresentationTime(this.#video.currentTime + seconds);
   }
