@@ -8,8 +8,7 @@ use livetier_publisher::{
 };
 
 use crate::{
-    segmenter::PartInfo,
-    session::SegmentDurations,
+    segmenter::{PartInfo, SegmentDurations},
     stream::{StreamState, get_time_us},
 };
 

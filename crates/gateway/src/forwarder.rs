@@ -228,7 +228,7 @@ impl<'a> PeriodForwarder<'a> {
             writer: Some(self.mapping.writer.clone()),
             date_us: starts_period.then_some(self.mapping.date_us),
             decode_time_us: Some(info.start_us.max(0) as u64),
-            last: false,
+            last: info.last,
             bytes: prefix.unwrap_or_default(),
         };
         Some(async move {

@@ -13,7 +13,6 @@ mod paths;
 mod registry;
 mod routes;
 mod segmenter;
-mod session;
 mod spool;
 mod stream;
 

@@ -190,6 +190,29 @@ fn segment_is_cut_before_it_exceeds_the_target_duration() {
     assert_eq!(encoder.parts.iter().map(|part| part.part).max(), Some(3));
 }
 
+#[test]
+fn segments_are_closed_early_only_while_key_frames_are_regular() {
+    for (key_frame_interval_s, expected) in [(2, vec![2, 3, 4, 5]), (3, vec![])] {
+        let mut encoder = Encoder::new(key_frame_interval_s * SECOND_US);
+        encoder.segmenter.set_durations(Some(SegmentDurations {
+            nominal_us: 2 * SECOND_US,
+            target_us: 3 * SECOND_US,
+        }));
+        encoder.send_media(&["v0"], 0..12);
+        let closed = encoder.parts.iter().filter(|part| part.last);
+        assert_eq!(
+            closed.map(|part| part.segment).collect::<Vec<_>>(),
+            expected
+        );
+        assert!(
+            encoder
+                .parts
+                .iter()
+                .all(|part| part.independent == (part.part == 0))
+        );
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 1000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
@@ -211,6 +234,7 @@ proptest! {
                 if next.part == 0 {
                     prop_assert!((next.period, next.segment) > (previous.period, previous.segment));
                 } else {
+prop_assert!(!previous.last);
                     prop_assert_eq!((next.period, next.segment, next.part), (previous.period, previous.segment, previous.part + 1));
                     prop_assert_eq!(next.start_us, previous.start_us + previous.duration_us);
                 }

@@ -1,23 +1,23 @@
-//! Assigns each fragment a period, a segment number and a part number. No I/O.
-//!
-//! Numbers come from timestamps, never from URLs. Video tracks set the segment boundaries, and
-//! audio tracks cut at the nearest fragment, so one number means one media time in all tracks. A
-//! period is media without a hole or a restart; periods are separated by one discontinuity.
+//! Decides whether a track's next fragment continues a segment, starts one, or follows a break.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
 use livetier_publisher::derive::compute_target_duration_s;
 use livetier_synthetic::compute_hash;
-use serde::{Deserialize, Serialize};
 
-use crate::session::{Anchor, DEFAULT_SEGMENT_DURATION_US, SegmentDurations, Session, Timing};
+use super::{
+    PartInfo,
+    session::{Anchor, DEFAULT_SEGMENT_DURATION_US, SegmentDurations, Session, Timing},
+};
 
 const MIN_SEGMENT_DURATION_US: i64 = 400_000;
 const MAX_TARGET_DURATION_US: i64 = 30_000_000;
 /// A smaller jump of the timestamps is absorbed into the next part's duration.
-const TIMESTAMP_TOLERANCE_US: i64 = 50_000;
+pub(super) const TIMESTAMP_TOLERANCE_US: i64 = 50_000;
+/// Covers timestamps that were rounded to milliseconds before the encoder.
+const ROUNDING_TOLERANCE_US: i64 = 2000;
 /// Tracks that start within this time of each other belong to the same encoder run.
 const JOIN_WINDOW_US: i64 = 5_000_000;
 const RECENT_FRAGMENT_COUNT: usize = 128;
@@ -25,43 +25,18 @@ const RECENT_FRAGMENT_COUNT: usize = 128;
 const MAX_HELD_FRAGMENTS: usize = 100;
 const MAX_HELD_BYTES: usize = 1 << 20;
 
-/// The position and properties of one part.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PartInfo {
-    pub track: String,
-    pub period: u64,
-    /// Comparable only within the period.
-    pub segment: i64,
-    pub part: u32,
-    pub start_us: i64,
-    pub duration_us: i64,
-    pub sample_count: u64,
-    pub independent: bool,
-    /// Microseconds since the Unix epoch.
-    pub received_at_us: i64,
-    /// The initialization section, in part 0 only.
-    pub init: Option<Bytes>,
-}
-
-/// The state of one stream's tracks.
-#[derive(Debug, Default)]
-pub(crate) struct Segmenter {
-    tracks: BTreeMap<String, Track>,
-    timing: Timing,
-}
-
 #[derive(Debug)]
-struct Track {
-    name: String,
-    init: InitSection,
+pub(super) struct Track {
+    pub name: String,
+    pub init: InitSection,
     init_state: InitState,
     cursor: Option<Cursor>,
     /// The encoder starts each segment with an `styp` box.
     has_segment_marks: bool,
     /// The time range and hash of the latest fragments, oldest first.
     recent_fragments: VecDeque<(std::ops::Range<i64>, u64)>,
-    held_fragments: Vec<(Fragment, i64)>,
-    updated_at_us: i64,
+    pub held_fragments: Vec<(Fragment, i64)>,
+    pub updated_at_us: i64,
 }
 
 /// What has happened to the initialization section since the track's last part.
@@ -79,105 +54,44 @@ struct Cursor {
     period: u64,
     segment: i64,
     part: u32,
+    last: bool,
     session_start_us: i64,
     segment_start_us: i64,
     end_us: i64,
 }
 
-impl Segmenter {
-    pub fn new(next_period: u64) -> Self {
+impl Track {
+    pub fn new(name: &str, init: InitSection) -> Self {
         Self {
-            tracks: BTreeMap::new(),
-            timing: Timing::new(next_period),
-        }
-    }
-
-    /// Sets the durations of the stream on the origins. `None` if it does not exist there.
-    pub fn set_durations(&mut self, durations: Option<SegmentDurations>) {
-        self.timing.set_durations(durations);
-    }
-
-    pub fn get_init(&self, track: &str) -> Option<&InitSection> {
-        Some(&self.tracks.get(track)?.init)
-    }
-
-    /// Yields each track's name and the time of its latest usable input.
-    pub fn list_tracks(&self) -> impl Iterator<Item = (&str, i64)> {
-        self.tracks
-            .values()
-            .map(|track| (&*track.name, track.updated_at_us))
-    }
-
-    pub fn remove_track(&mut self, track: &str) {
-        self.tracks.remove(track);
-    }
-
-    pub fn handle_init(&mut self, name: &str, init: InitSection, now_us: i64) {
-        let track = self.tracks.entry(name.into()).or_insert_with(|| Track {
             name: name.into(),
-            init: init.clone(),
+            init,
             init_state: InitState::Unchanged,
             cursor: None,
             has_segment_marks: false,
             recent_fragments: VecDeque::new(),
             held_fragments: Vec::new(),
-            updated_at_us: now_us,
-        });
-        let state = if track.init == init {
+            updated_at_us: 0,
+        }
+    }
+
+    pub fn handle_init(&mut self, init: InitSection, now_us: i64) {
+        let state = if self.init == init {
             InitState::Resent
         } else {
             InitState::Changed
         };
-        track.init_state = track.init_state.max(state);
-        track.init = init;
-        track.updated_at_us = now_us;
+        self.init_state = self.init_state.max(state);
+        self.init = init;
+        self.updated_at_us = now_us;
     }
 
-    /// Whether a fragment at `start_us` continues the track, or is the first of an encoder run.
-    pub fn is_next_fragment(&self, track: &str, start_us: i64) -> bool {
-        let cursor = self.tracks.get(track).and_then(|track| track.cursor);
-        [Some(0), cursor.map(|cursor| cursor.end_us)]
-            .into_iter()
-            .flatten()
-            .any(|expected_us| (start_us - expected_us).abs() <= TIMESTAMP_TOLERANCE_US)
+    /// The end of the track's last part.
+    pub fn end_us(&self) -> Option<i64> {
+        self.cursor.map(|cursor| cursor.end_us)
     }
 
-    /// Returns the parts that `fragment` makes ready. A fragment yields none if it is a repetition,
-    /// or if it follows a hole and cannot start a segment.
-    pub fn handle_fragment(
-        &mut self,
-        name: &str,
-        fragment: Fragment,
-        now_us: i64,
-    ) -> Vec<(PartInfo, Bytes)> {
-        let has_video = self.tracks.values().any(|track| track.init.is_video());
-        let Some(track) = self.tracks.get_mut(name) else {
-            return Vec::new();
-        };
-        track.held_fragments.push((fragment, now_us));
-        if has_video && self.timing.get_durations().is_none() && track.needs_video_boundary() {
-            track.updated_at_us = now_us;
-            return Vec::new();
-        }
-        let mut parts = self.release_fragments(name);
-        if self.timing.get_durations().is_some() {
-            let tracks = self.tracks.values_mut();
-            parts.extend(tracks.flat_map(|track| track.release_fragments(&mut self.timing)));
-        }
-        parts
-    }
-
-    /// Stops waiting for the video's segment duration, and returns the track's held parts.
-    pub fn release_fragments(&mut self, track: &str) -> Vec<(PartInfo, Bytes)> {
-        self.tracks.get_mut(track).map_or(Vec::new(), |track| {
-            track.release_fragments(&mut self.timing)
-        })
-    }
-}
-
-impl Track {
     /// Audio cannot be aligned with the video before the segment duration is known.
-    fn needs_video_boundary(&self) -> bool {
+    pub fn needs_video_boundary(&self) -> bool {
         let fragments = self.held_fragments.iter().map(|(fragment, _)| fragment);
         !self.init.is_video()
             && fragments.len() < MAX_HELD_FRAGMENTS
@@ -187,7 +101,7 @@ impl Track {
                 < MAX_HELD_BYTES
     }
 
-    fn release_fragments(&mut self, timing: &mut Timing) -> Vec<(PartInfo, Bytes)> {
+    pub fn release_fragments(&mut self, timing: &mut Timing) -> Vec<(PartInfo, Bytes)> {
         let fragments = std::mem::take(&mut self.held_fragments).into_iter();
         fragments
             .filter_map(|(fragment, now_us)| {
@@ -209,7 +123,7 @@ impl Track {
         let previous = self
             .cursor
             .filter(|cursor| timing.find_session(cursor.session).is_some());
-        let (cursor, start_us) = match previous {
+        let (mut cursor, start_us) = match previous {
             Some(previous) if self.is_continuous(previous, fragment) => (
                 self.advance_cursor(timing, previous, fragment)?,
                 previous.end_us,
@@ -220,7 +134,11 @@ impl Track {
                 fragment.start_us,
             ),
         };
+        let durations = timing.get_durations();
         let session = timing.find_session(cursor.session)?;
+        cursor.last = durations.is_some_and(|durations| {
+            self.predict_last(session, durations.nominal_us, cursor, fragment)
+        });
         (session.updated_at_us, self.updated_at_us) = (now_us, now_us);
         session.newest_end_us = session.newest_end_us.max(cursor.end_us);
         session.highest_segment = session.highest_segment.max(cursor.segment);
@@ -244,6 +162,7 @@ impl Track {
             duration_us: fragment.end_us - start_us,
             sample_count: fragment.sample_count,
             independent: fragment.independent,
+            last: cursor.last,
             received_at_us: now_us,
             init: (cursor.part == 0).then(|| self.init.bytes.clone()),
         })
@@ -325,7 +244,7 @@ impl Track {
         let target_us = durations.map_or(MAX_TARGET_DURATION_US, |durations| durations.target_us);
         let elapsed_us = previous.end_us - previous.segment_start_us;
         // The origin refuses a segment that would not round to the target duration.
-        if fragment.end_us - previous.segment_start_us >= target_us + 500_000 {
+        if previous.last || fragment.end_us - previous.segment_start_us >= target_us + 500_000 {
             true
         } else if self.init.is_video() {
             fragment.independent && (fragment.starts_segment || elapsed_us >= nominal_us * 19 / 20)
@@ -335,6 +254,29 @@ impl Track {
             fragment.start_us.midpoint(fragment.end_us)
                 >= anchor.predict_start(previous.segment + 1, nominal_us)
         }
+    }
+
+    /// Closes a segment at its expected end, without waiting for the next one. Shaka takes the
+    /// preload hint of an open segment for one more part of it, and so loads that part twice.
+    fn predict_last(
+        &self,
+        session: &mut Session,
+        nominal_us: i64,
+        cursor: Cursor,
+        fragment: &Fragment,
+    ) -> bool {
+        if !self.init.is_video() {
+            let boundary_us = session.anchor.predict_start(cursor.segment + 1, nominal_us);
+            return fragment.end_us + fragment.duration_us() / 2 >= boundary_us;
+        }
+        let excess_us = cursor.end_us - cursor.segment_start_us - nominal_us;
+        if excess_us > ROUNDING_TOLERANCE_US || (cursor.part == 0 && !fragment.independent) {
+            session.regular_until_us = session.regular_until_us.min(fragment.start_us);
+        }
+        // The first two segments show whether the key frames come at the expected interval.
+        cursor.segment >= 2
+            && cursor.end_us <= session.regular_until_us
+            && excess_us.abs() <= ROUNDING_TOLERANCE_US
     }
 
     /// Positions the first fragment after a start, a restart, a hole or a changed initialization
@@ -375,6 +317,7 @@ impl Track {
             period: session.find_period(segment),
             segment,
             part: 0,
+            last: false,
             session_start_us: previous
                 .map_or(fragment.start_us, |previous| previous.session_start_us),
             segment_start_us: fragment.start_us,
@@ -443,6 +386,3 @@ impl Track {
         (self.init.is_video() && !has_live_video).then_some(session.highest_segment + 1)
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -35,6 +35,8 @@ pub(crate) struct Session {
     pub newest_end_us: i64,
     pub highest_segment: i64,
     pub anchor: Anchor,
+    /// Up to this media time, every video segment has ended within the nominal duration.
+    pub regular_until_us: i64,
     /// The first segment and the identifier of each period after the first.
     later_periods: Vec<(i64, u64)>,
 }
@@ -106,6 +108,7 @@ impl Session {
             newest_end_us: anchor.start_us,
             highest_segment: anchor.segment,
             anchor,
+            regular_until_us: i64::MAX,
             later_periods: Vec::new(),
         }
     }
