@@ -27,7 +27,7 @@ pub struct Monitor {
     keys: Arc<PlaybackKeys>,
     keys_loaded_at: Instant,
     health: Health,
-    health_changed_at: Instant,
+
     started_at: Instant,
 }
 
@@ -41,7 +41,7 @@ impl Monitor {
             relay,
             keys_loaded_at: now,
             health: Health::SILENT,
-            health_changed_at: now,
+
             started_at: now,
         })
     }
@@ -53,27 +53,24 @@ impl Monitor {
     pub fn update(&mut self, shared: &Shared, threads: &[Statistics]) {
         let now = Instant::now();
         let reports: Vec<_> = shared.reports.iter().map(|report| *report.lock()).collect();
-        shared.metrics.record_statistics(
-            threads,
-            reports.iter().map(|report| report.viewer_count).sum(),
-        );
+        let viewer_count = reports.iter().map(|report| report.viewer_count).sum();
+        shared.metrics.record_statistics(threads, viewer_count);
 
         let availability =
             self.compute_availability(reports.iter().any(|report| report.is_full), now);
         if availability != self.health.availability {
             tracing::info!(?availability, "availability changed");
-            self.health_changed_at = now;
         }
         let idle_cores: f64 = threads
             .iter()
             .map(|thread| 1.0 - thread.load.utilization)
             .sum();
         // Steps of 10% keep small changes of load from reassigning standby pathways.
-        let idle_percent = (10.0 * (10.0 * idle_cores).ceil()) as u16;
+        let idle_percent = (10.0 * (10.0 * idle_cores).ceil()) as u32;
         self.health = Health {
             availability,
-            age: now - self.health_changed_at,
             idle_percent,
+            viewer_count,
         };
         self.relay.set_load_report(&self.health.encode());
         self.context.set_ready(availability != Availability::Down);

@@ -23,6 +23,8 @@ pub struct Provider {
     pub name: String,
     /// The provider's relative share of the viewers.
     pub share: u32,
+    /// The combined health of `hosts`.
+    pub health: Health,
     /// Never empty.
     pub hosts: Vec<Host>,
 }
@@ -66,14 +68,24 @@ impl Directory {
                 // A provider without an edge in this region is only a standby.
                 share = 0;
             }
-            let hosts = edges.iter().map(|edge| create_host(edge, policy, reports));
+            let hosts: Vec<_> = edges
+                .iter()
+                .map(|edge| create_host(edge, policy, reports))
+                .collect();
+            let health = Health::merge(hosts.iter().map(|host| host.health));
             let hosts = match config.edge.provider_urls.get(name) {
-                Some(url) => vec![merge_hosts(name, url, hosts)],
-                None => hosts.collect(),
+                Some(url) => vec![Host {
+                    name: name.to_owned(),
+                    https_origin: url.trim_end_matches('/').to_owned(),
+                    http_origin: None,
+                    health,
+                }],
+                None => hosts,
             };
             Provider {
                 name: name.to_owned(),
                 share,
+                health,
                 hosts,
             }
         });
@@ -135,18 +147,5 @@ fn create_host(edge: &NodeConfig, policy: &SteeringPolicy, reports: &HealthRepor
         https_origin: edge.https_url().map(replace_loopback).unwrap_or_default(),
         http_origin: edge.http_url().map(replace_loopback),
         health,
-    }
-}
-
-/// A provider's public address is as healthy as its best edge.
-fn merge_hosts(provider_name: &str, url: &str, hosts: impl Iterator<Item = Host>) -> Host {
-    let best = hosts
-        .map(|host| host.health)
-        .min_by_key(|health| (health.availability, std::cmp::Reverse(health.age)));
-    Host {
-        name: provider_name.to_owned(),
-        https_origin: url.trim_end_matches('/').to_owned(),
-        http_origin: None,
-        health: best.unwrap_or(Health::UNKNOWN),
     }
 }

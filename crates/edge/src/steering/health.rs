@@ -1,9 +1,8 @@
 //! The report that each edge sends to the shields, which return the reports of the whole region.
 
-use std::time::Duration;
+use bytes::Buf;
 
 const FORMAT_VERSION: u8 = 1;
-const AGE_UNIT_MS: u64 = 100;
 
 /// Whether an edge can take viewers, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
@@ -22,18 +21,17 @@ pub enum Availability {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Health {
     pub availability: Availability,
-    /// The time since `availability` changed. A report saturates at 25.5 s.
-    pub age: Duration,
     /// Unused worker time, in percent of one core.
-    pub idle_percent: u16,
+    pub idle_percent: u32,
+    pub viewer_count: u32,
 }
 
 impl Health {
     /// The assumption about an edge while the shields supply no reports.
     pub const UNKNOWN: Self = Self {
         availability: Availability::Accepting,
-        age: Duration::MAX,
         idle_percent: 100,
+        viewer_count: 0,
     };
     /// An edge that has stopped reporting.
     pub const SILENT: Self = Self {
@@ -41,23 +39,41 @@ impl Health {
         ..Self::UNKNOWN
     };
 
-    pub fn encode(self) -> [u8; 5] {
-        let age = (self.age.as_millis() / u128::from(AGE_UNIT_MS))
-            .try_into()
-            .unwrap_or(u8::MAX);
-        let [low, high] = self.idle_percent.to_le_bytes();
-        [FORMAT_VERSION, self.availability as u8, age, low, high]
+    /// Combines the reports of a group of edges, which is as available as its best member.
+    pub fn merge(reports: impl Iterator<Item = Self> + Clone) -> Self {
+        let accepting = reports
+            .clone()
+            .filter(|health| health.availability == Availability::Accepting);
+        Self {
+            availability: reports
+                .clone()
+                .map(|health| health.availability)
+                .fold(Availability::Down, Ord::min),
+            idle_percent: accepting
+                .map(|health| health.idle_percent)
+                .fold(0, u32::saturating_add),
+            viewer_count: reports
+                .map(|health| health.viewer_count)
+                .fold(0, u32::saturating_add),
+        }
+    }
+
+    pub fn encode(self) -> Vec<u8> {
+        let numbers = [self.idle_percent, self.viewer_count].map(u32::to_le_bytes);
+        [
+            &[FORMAT_VERSION, self.availability as u8],
+            numbers.as_flattened(),
+        ]
+        .concat()
     }
 
     /// Ignores trailing bytes, so that a later release can add fields.
     pub fn decode(payload: &[u8]) -> Option<Self> {
-        let &[FORMAT_VERSION, availability, age, low, high, ..] = payload else {
-            return None;
-        };
+        let mut fields = payload.strip_prefix(&[FORMAT_VERSION])?;
         Some(Self {
-            availability: Availability::from_repr(availability)?,
-            age: Duration::from_millis(u64::from(age) * AGE_UNIT_MS),
-            idle_percent: u16::from_le_bytes([low, high]),
+            availability: Availability::from_repr(fields.try_get_u8().ok()?)?,
+            idle_percent: fields.try_get_u32_le().ok()?,
+            viewer_count: fields.try_get_u32_le().ok()?,
         })
     }
 }

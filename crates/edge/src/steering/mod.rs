@@ -4,8 +4,6 @@
 mod directory;
 mod health;
 
-use std::time::Duration;
-
 use livetier_manifest::{
     Delivery, Pathway, PathwayClone, Span, SteeringManifest, parse_identifier,
 };
@@ -22,8 +20,9 @@ const TTL_S: u32 = 1;
 /// Players serialize the query again with `URLSearchParams`, which escapes all punctuation except
 /// `*`, `-`, `.` and `_`.
 const HOST_SEPARATOR: &str = "*";
-/// Viewers return to a recovered edge over this time, so that their handshakes are spread out.
-const RETURN_DURATION: Duration = Duration::from_secs(5);
+/// The viewers per second that may move to a provider for each of its idle cores, while their
+/// present edges still serve them. A move costs up to 1.3 ms. See `journal/edge-steering.md`.
+const MOVE_RATE_PER_IDLE_CORE: f64 = 400.0;
 
 /// The parts of a request from which pathway URLs are built.
 #[derive(Clone, Copy, Debug)]
@@ -47,8 +46,8 @@ struct Choice<'a> {
     /// The host in the viewer's multivariant playlist. Any other host needs a pathway clone.
     base_host_name: &'a str,
     host: &'a Host,
-    /// The viewer plays from `host` now.
-    is_active: bool,
+    /// The host from which the viewer plays now, if it belongs to `provider`.
+    active_host: Option<&'a Host>,
 }
 
 impl<'a> Assignment<'a> {
@@ -60,14 +59,15 @@ impl<'a> Assignment<'a> {
                 provider,
                 base_host_name: &host.name,
                 host,
-                is_active: false,
+                active_host: None,
             }
         });
         Self::from_choices(viewer, choices.collect())
     }
 
-    /// Revises the assignment in the `query` of a steering request.
-    pub fn revise(directory: &'a Directory, query: &'a str) -> Option<Self> {
+    /// Revises the assignment in the `query` of a steering request. `random_fraction`, from 0 to 1,
+    /// decides whether a move that is due happens at this request or at a later one.
+    pub fn revise(directory: &'a Directory, query: &'a str, random_fraction: f64) -> Option<Self> {
         let viewer = parse_identifier(find_parameter(query, "viewer")?.as_bytes())?;
         let active_id = ["_HLS_pathway", "_DASH_pathway", "active"]
             .iter()
@@ -89,8 +89,11 @@ impl<'a> Assignment<'a> {
                 active_host_name,
             ))
         });
-        Some(Self::from_choices(viewer, choices.collect()))
-            .filter(|assignment| !assignment.choices.is_empty())
+        let mut assignment = Self::from_choices(viewer, choices.collect());
+        if random_fraction >= assignment.compute_move_probability()? {
+            assignment.postpone_move();
+        }
+        Some(assignment)
     }
 
     /// Returns the pathways of a multivariant playlist or a DASH manifest.
@@ -135,6 +138,34 @@ impl<'a> Assignment<'a> {
     fn from_choices(viewer: u64, mut choices: Vec<Choice<'a>>) -> Self {
         choices.sort_by_cached_key(|choice| choice.compute_rank(viewer));
         Self { viewer, choices }
+    }
+
+    /// Returns `None` if the viewer has no pathway.
+    fn compute_move_probability(&self) -> Option<f64> {
+        let target = self.choices.first()?;
+        let source = self
+            .choices
+            .iter()
+            .find_map(|choice| Some((choice.provider, choice.active_host?)));
+        let candidate_count = match source {
+            Some((provider, host)) if host.health.availability <= Availability::Full => {
+                provider.health.viewer_count
+            }
+            Some((_, host)) if host.health.availability == Availability::Draining => {
+                host.health.viewer_count
+            }
+            _ => 0,
+        };
+        let move_rate =
+            MOVE_RATE_PER_IDLE_CORE * f64::from(target.provider.health.idle_percent.max(1)) / 100.0;
+        Some(move_rate * f64::from(TTL_S) / f64::from(candidate_count))
+    }
+
+    fn postpone_move(&mut self) {
+        self.choices
+            .sort_by_key(|choice| choice.active_host.is_none());
+        let first = &mut self.choices[0];
+        first.host = first.active_host.unwrap_or(first.host);
     }
 
     fn format_query(&self, span: Span, get_host_name: impl Fn(&Choice<'a>) -> &'a str) -> String {
@@ -189,8 +220,8 @@ impl<'a> Choice<'a> {
         let find_host = |name: &str| provider.hosts.iter().find(|host| host.name == name);
         let best = select_host(provider, viewer);
         let best_availability = best.health.availability;
-        let active = active_host_name
-            .and_then(find_host)
+        let active_host = active_host_name.and_then(find_host);
+        let active = active_host
             .filter(|host| host.health.availability <= best_availability.max(Availability::Full));
         let base =
             find_host(base_host_name).filter(|host| host.health.availability <= best_availability);
@@ -198,26 +229,25 @@ impl<'a> Choice<'a> {
             provider,
             base_host_name,
             host: active.or(base).unwrap_or(best),
-            is_active: active.is_some(),
+            active_host,
         }
     }
 
     /// The lowest rank is the best.
     fn compute_rank(&self, viewer: u64) -> impl Ord + use<> {
-        let Health {
-            availability, age, ..
-        } = self.host.health;
-        let availability = match availability {
-            Availability::Full if self.is_active => Availability::Accepting,
+        let is_active = self
+            .active_host
+            .is_some_and(|host| host.name == self.host.name);
+        let availability = match self.host.health.availability {
+            Availability::Full if is_active => Availability::Accepting,
             other => other,
         };
-        let is_recovering = age < RETURN_DURATION.mul_f64(hash_to_fraction("return", viewer));
+
         (
             availability,
             self.provider.share == 0,
             // Not every player can follow a clone.
-            self.is_clone() && !self.is_active,
-            is_recovering && !self.is_active,
+            self.is_clone() && !is_active,
             compute_score(&self.provider.name, self.provider.share, viewer),
         )
     }

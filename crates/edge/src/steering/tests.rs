@@ -56,9 +56,9 @@ fn steer_viewers(before: &Directory, after: &Directory) -> Vec<(String, String)>
     let steer_viewer = |viewer| {
         let initial = Assignment::create(before, viewer);
         let query = initial.to_query(Span::Live);
-        let revised = Assignment::revise(after, &query).unwrap();
+        let revised = Assignment::revise(after, &query, 0.0).unwrap();
         let next_query = revised.to_query(Span::Live);
-        let repeated = Assignment::revise(after, &next_query).unwrap();
+        let repeated = Assignment::revise(after, &next_query, 0.0).unwrap();
         assert_eq!(
             repeated.to_manifest(CONTEXT),
             revised.to_manifest(CONTEXT),
@@ -140,7 +140,7 @@ fn provider_without_a_share_takes_over_from_one_that_is_down() {
 fn manifest_replaces_a_failed_standby_by_a_clone_and_polls_it() {
     let directory = build_directory([50, 50], &[("edge-2", Availability::Down)]);
     let query = "viewer=0000000000000001&hosts=a.edge-1*b.edge-2&active=b&_DASH_pathway=%22a%22";
-    let manifest = Assignment::revise(&directory, query)
+    let manifest = Assignment::revise(&directory, query, 0.0)
         .unwrap()
         .to_manifest(CONTEXT);
     assert_eq!(manifest.priority, ["a", "b.edge-4"]);
@@ -183,5 +183,28 @@ fn pathway_is_an_edge_in_the_region_or_the_public_address_of_its_provider() {
     assert_eq!(
         origins,
         ["https://edge-1.localhost:8443", "https://b.example.com"]
+    );
+}
+
+#[test]
+fn large_audience_moves_at_the_rate_of_the_idle_capacity_unless_its_edge_is_down() {
+    let count_moves = |impaired: &[_]| {
+        let mut directory = build_directory([0, 100], impaired);
+        directory.providers[0].health.viewer_count = 8000;
+        let query = "viewer=0000000000000001&hosts=a.edge-1*b.edge-2&active=a";
+        let assignments = (0..100).map(|percent| {
+            Assignment::revise(&directory, query, f64::from(percent) / 100.0).unwrap()
+        });
+        assignments
+            .filter(|assignment| assignment.to_manifest(CONTEXT).priority == ["b", "a"])
+            .count()
+    };
+    assert_eq!(count_moves(&[]), 10);
+    assert_eq!(
+        count_moves(&[
+            ("edge-1", Availability::Down),
+            ("edge-3", Availability::Down)
+        ]),
+        100
     );
 }

@@ -3,19 +3,23 @@
 use std::{
     collections::VecDeque,
     ops::Range,
+    sync::Arc,
     task::{Poll, Waker},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use livetier_http::{Chunk, RequestId, Responder, ResponseHead};
-use livetier_relay::{FillError, FillReader};
+use livetier_relay::{Fill, FillError, FillReader};
 
 use super::refusals::Refusals;
 use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal, rules::MEDIA_START_TIMEOUT};
 
 /// How long a thread keeps its references to a complete file.
 const RETENTION: Duration = Duration::from_secs(1);
+/// The head of an old segment waits this long for all its parts to start, so that a part that a
+/// shield sheds causes a 503 rather than a reset.
+const PART_START_TIMEOUT: Duration = Duration::from_millis(600);
 /// A last byte position from this value on asks for the rest of a growing segment (RFC 8673).
 const OPEN_ENDED_POSITION: u64 = u32::MAX as u64;
 
@@ -30,11 +34,14 @@ pub struct Assembly {
     verified_length: u64,
     part_count: usize,
     /// The fills of the parts that are not verified yet, in order.
-    fills: VecDeque<FillReader>,
+    fills: VecDeque<(Arc<Fill>, FillReader)>,
     waker: Waker,
     readers: Vec<Reader>,
     hold_timeout: Duration,
+    created_at: Instant,
     progress_at: Instant,
+    /// See [`PART_START_TIMEOUT`].
+    is_waiting_for_parts: bool,
     /// The file is at the live edge, so its readers may have waited for it to exist.
     pub is_live: bool,
 }
@@ -62,7 +69,9 @@ impl Assembly {
             waker,
             readers: Vec::new(),
             hold_timeout,
+            created_at: now,
             progress_at: now,
+            is_waiting_for_parts: false,
             is_live: false,
         }
     }
@@ -89,11 +98,14 @@ impl Assembly {
     /// `length` is the length of the whole file, if these are its last parts.
     pub fn append_parts(
         &mut self,
-        fills: impl IntoIterator<Item = FillReader>,
+        fills: impl IntoIterator<Item = Arc<Fill>>,
         length: Option<u64>,
     ) {
-        self.fills
-            .extend(fills.into_iter().inspect(|_| self.part_count += 1));
+        for fill in fills {
+            let reader = fill.create_reader();
+            self.fills.push_back((fill, reader));
+            self.part_count += 1;
+        }
         if length.is_some() {
             self.length = length;
             self.full_head = self.headers.create_full_head(length);
@@ -128,7 +140,7 @@ impl Assembly {
         while let Some(Poll::Ready(result)) = self
             .fills
             .front_mut()
-            .map(|fill| fill.poll_chunk(&self.waker))
+            .map(|(_, reader)| reader.poll_chunk(&self.waker))
         {
             match result? {
                 Some(bytes) => self.append_chunk(bytes),
@@ -139,6 +151,12 @@ impl Assembly {
             }
             self.progress_at = responder.now();
         }
+        self.is_waiting_for_parts = !self.is_live
+            && self
+                .fills
+                .iter()
+                .any(|(fill, _)| fill.get_header().is_none())
+            && responder.now() < self.created_at + PART_START_TIMEOUT;
         let mut readers = std::mem::take(&mut self.readers);
         readers.retain_mut(|reader| self.advance_reader(reader, responder));
         self.readers = readers;
@@ -170,6 +188,9 @@ impl Assembly {
     ) -> bool {
         if self.is_complete() {
             return now < self.progress_at + RETENTION;
+        }
+        if self.is_waiting_for_parts {
+            self.waker.wake_by_ref();
         }
         if self.fills.is_empty() && (is_stale || now >= self.progress_at + self.hold_timeout) {
             let refusal = if is_stale {
@@ -208,6 +229,7 @@ impl Assembly {
         };
         let unsent = match &mut reader.unsent {
             Some(unsent) => unsent,
+            None if self.is_waiting_for_parts => return true,
             None => {
                 let Some((head, unsent)) = self.select_response(reader.range, available) else {
                     return true;

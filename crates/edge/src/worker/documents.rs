@@ -67,7 +67,7 @@ impl DocumentRequest<'_> {
     }
 
     fn restore_assignment(&self) -> Assignment<'_> {
-        Assignment::revise(self.directory, self.request.query)
+        Assignment::revise(self.directory, self.request.query, rand::random())
             .unwrap_or_else(|| Assignment::create(self.directory, rand::random()))
     }
 

@@ -290,9 +290,7 @@ fn apply_layout(assembly: &mut Assembly, layout: Layout, key: MediaKey, relay: &
                     priority,
                 )
             };
-            let fills = indices
-                .skip(assembly.part_count())
-                .map(|index| open_fill(index).create_reader());
+            let fills = indices.skip(assembly.part_count()).map(open_fill);
             assembly.append_parts(fills, length);
             assembly.is_live = priority == Priority::Live;
         }
