@@ -213,11 +213,13 @@ impl Track {
     }
 
     /// Returns the times at which the encoder worked off a backlog: from the acknowledgement of a
-    /// part whose successor was already due, to that of the successor.
+    /// part whose successor was already due, to that of the successor if it came faster than real time.
     pub fn list_bursts(&self) -> impl Iterator<Item = Interval> {
         self.parts.windows(2).filter_map(|pair| {
             let burst = Interval::new(pair[0].live_edge_us?, pair[1].live_edge_us?);
-            (pair[1].is_prefill || burst.start_us > pair[1].scheduled_us).then_some(burst)
+            let is_catching_up =
+                burst.start_us > pair[1].scheduled_us && burst.length_us() < pair[1].duration_us;
+            (pair[1].is_prefill || is_catching_up).then_some(burst)
         })
     }
 
