@@ -87,6 +87,7 @@ fn describe_error(text: &str, offset: usize, key: &str, message: &str) -> anyhow
         .nth(line_index)
         .unwrap_or("")
         .chars()
+        .take_while(|&character| character != '\r')
         .take(200)
         .collect();
     let key = if key == "." {
