@@ -156,6 +156,7 @@ impl MediaHeaders {
             TrackKind::Audio => "audio/mp4",
         };
         let mut headers = create_headers(content_type, self.caching);
+        headers.push((header::ACCEPT_RANGES, HeaderValue::from_static("bytes")));
         if let Some(value) = content_range.and_then(|text| text.try_into().ok()) {
             headers.push((header::CONTENT_RANGE, value));
             headers.push((

@@ -259,8 +259,7 @@ impl StreamState {
     /// Whether something other than a new part changes the playlists.
     fn has_other_change(&self, stream: &Stream) -> bool {
         let is_outdated = |(track, state): (&Track, &TrackState)| {
-            let has_all_parts = state.listing.part_end() == track.part_indices().end;
-            (has_all_parts && !state.listing.has_reached(track))
+            state.listing.can_extend_without_parts(track)
                 || state.listing.needs_rebuild(track, &stream.definition)
         };
         self.listing

@@ -232,3 +232,60 @@ impl Situation<'_> {
                 || position.part - existing_part_count >= self.limits.advance_part_limit)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use livetier_relay::testing::build_definition;
+
+    use super::*;
+
+    /// Decides about a request for a listed part. The arguments are times before now, in ms.
+    fn decide_reload(
+        needs_barrier: bool,
+        arrival_ms: u64,
+        probe_ms: u64,
+        resume_ms: u64,
+    ) -> Decision {
+        let now = Instant::now() + Duration::from_secs(60);
+        let [arrived_at, probe_sent_at, running_since] =
+            [arrival_ms, probe_ms, resume_ms].map(|age_ms| now - Duration::from_millis(age_ms));
+        let confirmation = Confirmation {
+            probe_sent_at: Some(probe_sent_at),
+            running_since,
+        };
+        let situation = Situation {
+            limits: &StreamLimits::from(&build_definition(1)),
+            progress: &TrackProgress {
+                last_listed: Some(Position::default()),
+                ..TrackProgress::default()
+            },
+            has_ended: false,
+            timeline: confirmation,
+            listing: confirmation,
+            arrived_at,
+            now,
+        };
+        situation.decide_playlist(Some(Directive::Part(Position::default())), needs_barrier)
+    }
+
+    #[test]
+    fn reload_needs_a_probe_from_the_last_700_ms() {
+        assert_eq!(decide_reload(false, 0, 700, 9000), Decision::Serve);
+        assert_eq!(decide_reload(false, 0, 701, 9000), Decision::WaitForProbe);
+        assert_eq!(
+            decide_reload(false, 100, 1201, 9000),
+            Decision::Refuse(Refusal::Stale)
+        );
+    }
+
+    #[test]
+    fn barrier_needs_a_probe_sent_after_the_arrival() {
+        assert_eq!(decide_reload(true, 10, 10, 9000), Decision::WaitForProbe);
+        assert_eq!(decide_reload(true, 10, 9, 9000), Decision::Serve);
+    }
+
+    #[test]
+    fn reload_from_before_a_pause_is_neither_served_nor_refused_until_the_next_probe() {
+        assert_eq!(decide_reload(true, 3000, 2990, 0), Decision::WaitForProbe);
+    }
+}

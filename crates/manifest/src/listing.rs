@@ -124,9 +124,16 @@ impl TrackListing {
         }
     }
 
-    /// Whether this listing shows everything that `track` has at its live edge.
-    pub fn has_reached(&self, track: &Track) -> bool {
-        self.next_position() == track.next_position()
+    /// Whether `track` continues this listing with a gap, or only closes its last segment.
+    pub fn can_extend_without_parts(&self, track: &Track) -> bool {
+        if self.part_end == track.part_indices().end {
+            return self.next_position() != track.next_position();
+        }
+        let next_segment = self
+            .last_position()
+            .and_then(|last| track.get_segment(last.msn + 1));
+        next_segment
+            .is_some_and(|segment| segment.is_gap() && segment.first_part_index == self.part_end)
     }
 
     /// Whether `track` has gained history that this listing lacks, or has lost listed segments.

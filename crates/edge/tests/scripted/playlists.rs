@@ -13,6 +13,7 @@ test_both_versions!(
     edge_without_a_path_refuses_playlists_and_serves_held_media,
     idle_stream_stays_fresh_and_holds_for_three_target_durations,
     cold_edge_lists_the_whole_rewind_window,
+    gap_releases_a_blocking_reload_and_keeps_the_hint_valid,
 );
 
 async fn blocking_reload_waits_for_its_part_or_segment(version: Version) {
@@ -172,4 +173,38 @@ async fn cold_edge_lists_the_whole_rewind_window(version: Version) {
     .await;
     assert_eq!(response.headers()["content-encoding"], "gzip");
     assert_eq!(response.headers()["cache-control"], "no-store");
+}
+
+async fn gap_releases_a_blocking_reload_and_keeps_the_hint_valid(version: Version) {
+    let edge = TestEdge::start(version, 2).await;
+    for index in 0..8 {
+        edge.upstream
+            .publish_next_part(STREAM, "v1", create_part(index));
+    }
+    let reload = edge.hold_request("live.m3u8?_HLS_msn=0&_HLS_part=2").await;
+    let hint = edge.hold_request("p2.m4s").await;
+    edge.upstream
+        .apply_command(Command::Discontinuity {
+            stream: STREAM.into(),
+            request_id: None,
+            writer: None,
+        })
+        .unwrap();
+    assert!(
+        reload
+            .await
+            .unwrap()
+            .text()
+            .await
+            .unwrap()
+            .contains("#EXT-X-GAP\n")
+    );
+    assert_eq!(edge.fetch_status("s1.m4s").await, 404);
+    edge.publish_parts(2..3);
+    assert_eq!(hint.await.unwrap().bytes().await.unwrap(), create_part(2));
+    assert!(
+        edge.fetch_text("live.m3u8")
+            .await
+            .contains("#EXT-X-DISCONTINUITY\n")
+    );
 }
