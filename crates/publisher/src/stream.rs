@@ -29,8 +29,8 @@ const DEFAULT_WINDOW_S: u32 = 7200;
 /// With `--duration`, the publisher fails if parts are unacknowledged this long after the end.
 const DRAIN_TIMEOUT_S: f64 = 60.0;
 /// Batches of history stay small, so that they do not delay the live parts of other streams.
-const MAX_BATCH_PARTS: usize = 32;
-const MAX_BATCH_BYTES: usize = 2 << 20;
+const MAX_BATCH_PARTS: usize = 256;
+const MAX_BATCH_BYTES: usize = 4 << 20;
 
 pub(crate) struct StreamPublisher {
     pub name: String,
@@ -80,7 +80,8 @@ impl StreamPublisher {
             date_us,
             live_start_us: None,
         };
-        let live_start_us = self.write_history(period, &mut cursors).await?;
+        let step_us = compute_history_step_us(&definition, self.options.get_size_scale(None));
+        let live_start_us = self.write_history(period, &mut cursors, step_us).await?;
         period.live_start_us = Some(live_start_us);
 
         let end_us = self.options.duration.map_or(u64::MAX, |duration_s| {
@@ -226,9 +227,12 @@ impl StreamPublisher {
     }
 
     /// Publishes parts until none is overdue, and returns the date from which the media is live.
-    /// Tracks advance in steps, so that none is far ahead of another.
-    async fn write_history(&self, period: Period, cursors: &mut [TrackCursor]) -> Result<u64> {
-        const STEP_US: u64 = 10_000_000;
+    async fn write_history(
+        &self,
+        period: Period,
+        cursors: &mut [TrackCursor],
+        step_us: u64,
+    ) -> Result<u64> {
         let (start_time, mut written_until_us) = (Instant::now(), period.date_us);
         loop {
             let next = cursors
@@ -239,7 +243,7 @@ impl StreamPublisher {
             if self.options.prefill == 0.0 || period.date_us + next.end_us > now_us {
                 return Ok(period.date_us + next.start_us);
             }
-            written_until_us = now_us.min(written_until_us + STEP_US);
+            written_until_us = now_us.min(written_until_us + step_us);
             self.publish_until(period, cursors, written_until_us)
                 .await?;
             self.uploader.record_prefill_duration(start_time.elapsed());
@@ -372,4 +376,22 @@ impl StreamPublisher {
     fn describe_next_part(&self, cursor: &TrackCursor) -> PartLayout {
         self.source.describe_part(cursor.track, cursor.ordinal)
     }
+}
+
+/// Returns the media time that fits into one batch of every track. Tracks advance together in such
+/// steps, because the origin pads a track that is silent while the others advance.
+fn compute_history_step_us(definition: &StreamDefinition, size_scale: f64) -> u64 {
+    let bandwidth = definition
+        .tracks
+        .iter()
+        .map(|track| track.bandwidth)
+        .max()
+        .unwrap_or(0);
+    let bytes_per_us = bandwidth as f64 * size_scale / 8e6;
+    let part_target_us = definition.part_target_us() as u64;
+    let step_us = (MAX_BATCH_BYTES as f64 / 2.0 / bytes_per_us) as u64;
+    step_us.clamp(
+        part_target_us,
+        part_target_us * MAX_BATCH_PARTS as u64 * 9 / 10,
+    )
 }
