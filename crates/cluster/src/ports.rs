@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use livetier_node::Config;
 use socket2::{Domain, Socket, Type};
 
-/// Below Linux's ephemeral ports, so an outgoing connection never takes a stopped node's port.
+/// Below Linux's default range of ephemeral ports.
 const PORT_RANGE: Range<u16> = 20_000..32_736;
 const BLOCK_SIZE: u16 = 64;
 
@@ -21,6 +21,9 @@ const BLOCK_SIZE: u16 = 64;
 pub struct PortAllocator {
     block_locks: Vec<UdpSocket>,
     unused_ports: Range<u16>,
+    /// Bound but not listening. A node can still listen on each port, but the kernel never picks it
+    /// as an ephemeral port, whatever `ip_local_port_range` is.
+    reservations: Vec<Socket>,
 }
 
 impl PortAllocator {
@@ -37,8 +40,10 @@ impl PortAllocator {
                 self.reserve_block()?;
             }
             let start = self.unused_ports.start;
-            let is_free = |port| probe_address((Ipv4Addr::LOCALHOST, port).into()).is_ok();
-            if self.unused_ports.by_ref().take(count.into()).all(is_free) {
+            let bind_port = |port| probe_address((Ipv4Addr::LOCALHOST, port).into()).ok();
+            let ports = self.unused_ports.by_ref().take(count.into());
+            if let Some(sockets) = ports.map(bind_port).collect::<Option<Vec<_>>>() {
+                self.reservations.extend(sockets);
                 return Ok(start);
             }
         }
@@ -77,10 +82,11 @@ pub fn check_listeners(config: &Config) -> Result<()> {
 
 /// Binds without listening. A listening probe could outlive this call in a child that another
 /// thread has just forked, and block the real listener.
-fn probe_address(address: SocketAddr) -> std::io::Result<()> {
+fn probe_address(address: SocketAddr) -> std::io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
-    socket.bind(&address.into())
+    socket.bind(&address.into())?;
+    Ok(socket)
 }
 
 #[cfg(test)]
