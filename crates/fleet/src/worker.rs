@@ -144,6 +144,7 @@ impl EventLoop<'_> {
                         .connections += 1
                 }
                 Notice::Failed(site, error) => {
+                    tracing::debug!("the connection to {} failed: {error}", site.authority);
                     let local_errors = [
                         Errno::MFILE,
                         Errno::NFILE,

@@ -122,6 +122,8 @@ impl TlsSession {
             let UnbufferedStatus { mut discard, state } =
                 self.connection.process_tls_records(&mut input[consumed..]);
             match state.map_err(io::Error::other)? {
+                // In TLS 1.2 the server's last handshake message and its first data may arrive together.
+                ConnectionState::ReadTraffic(_) if was_handshaking => is_done = true,
                 ConnectionState::ReadTraffic(mut traffic) => {
                     while let Some(record) = traffic.next_record() {
                         let record = record.map_err(io::Error::other)?;
@@ -167,4 +169,54 @@ fn append_bytes(
     let length = fill(&mut output[start..])?;
     output.truncate(start + length);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use rustls::version::{TLS12, TLS13};
+    use rustls::{ServerConfig, ServerConnection};
+
+    use super::*;
+
+    #[test]
+    fn plaintext_is_delivered_only_after_the_http_version_is_known() {
+        let key = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        let ca_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&ca_file, key.cert.pem()).unwrap();
+        let configs = TlsConfigs::load(Some(ca_file.path())).unwrap();
+        for version in [&TLS12, &TLS13] {
+            let server_config =
+                ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+                    .with_protocol_versions(&[version])
+                    .unwrap()
+                    .with_no_client_auth()
+                    .with_single_cert(
+                        vec![key.cert.der().clone()],
+                        key.signing_key.serialize_der().try_into().unwrap(),
+                    );
+            let mut server = ServerConnection::new(server_config.unwrap().into()).unwrap();
+            server.writer().write_all(b"settings").unwrap();
+            let mut client = configs
+                .create_session("localhost", HttpVersion::Auto)
+                .unwrap();
+            let (mut input, mut received) = (Vec::new(), Vec::new());
+            for _ in 0..8 {
+                let (mut output, is_established) =
+                    (Vec::new(), client.get_http_version().is_some());
+                let consumed = client.process_records(&mut input, &[], &mut output, |bytes| {
+                    received.write_all(bytes)
+                });
+                input.drain(..consumed.unwrap());
+                assert!(is_established || received.is_empty());
+                if !output.is_empty() {
+                    server.read_tls(&mut &output[..]).unwrap();
+                    server.process_new_packets().unwrap();
+                    server.write_tls(&mut input).unwrap();
+                }
+            }
+            assert_eq!(received, b"settings");
+        }
+    }
 }

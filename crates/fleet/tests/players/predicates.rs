@@ -1,5 +1,6 @@
 //! Each predicate that players judge online is reported against a server that breaks it.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -241,22 +242,19 @@ fn parts_left_out_of_the_timeline_break_p2a() {
 
 #[test]
 fn playlist_that_jumps_past_the_viewer_breaks_p2a() {
-    let stream = Stream::new();
-    assert_reported(
-        create_group(1),
-        stream,
-        (Predicate::P2a, "playlist starts at"),
-        move |call, reply| {
-            // Later jumps cover a viewer that was still joining at the first.
-            if let Kind::Playlist(Some(index)) = call.kind
-                && index.is_multiple_of(8)
-            {
-                reply.body = stream
-                    .render_playlist(call.track, index + 1000, false)
-                    .into();
-            }
-        },
-    );
+    let (stream, jump) = (Stream::new(), Arc::new(AtomicU64::new(0)));
+    let served_jump = jump.clone();
+    let server = Server::start("faulty", stream, move |call, reply| {
+        if let Kind::Playlist(Some(_)) = call.kind {
+            let part_count = stream.count_parts() + served_jump.load(Ordering::Relaxed);
+            reply.body = stream.render_playlist(call.track, part_count, false).into();
+        }
+    });
+    let history = play_until(&create_config(&[&server], create_group(1)), |progress| {
+        jump.fetch_max(1000 * progress.traffic.viewers, Ordering::Relaxed);
+        progress.violations > 0
+    });
+    assert_proof(&history, Predicate::P2a, "playlist starts at");
 }
 
 #[test]
