@@ -429,6 +429,7 @@ impl Player {
             }
             Some(route) => {
                 self.session.get_cohort(context).edge_moves += 1;
+                self.detect_silence_before_move(context);
                 self.move_to(route, Ending::Cancelled, context);
             }
             None => {}

@@ -119,23 +119,22 @@ impl Player {
 
     /// Fails over if the edge has been silent for too long, and schedules the next check.
     pub(super) fn check_silence(&mut self, context: &mut Context) {
-        let exchanges = || {
-            self.iter_exchanges()
-                .map(|id| &*context.exchanges.table[id])
-        };
-        let get_progress_us = |exchange: &Exchange| exchange.progress_us.max(exchange.issued_us);
-        let oldest_us = exchanges()
-            .map(get_progress_us)
-            .min()
-            .unwrap_or(context.now_us);
-        let heard_us = exchanges()
-            .map(|exchange| exchange.progress_us)
-            .fold(self.heard_us.max(oldest_us), u64::max);
+        let (heard_us, oldest_us) = self.find_silence_starts(context);
         let (silence_timeout_us, request_timeout_us) = self.get_timeouts();
         self.check_at_us = (heard_us + silence_timeout_us).min(oldest_us + request_timeout_us);
         if self.check_at_us <= context.now_us {
             self.handle_failure(Failure::Silence(heard_us), context);
             self.check_at_us = context.now_us + silence_timeout_us;
+        }
+    }
+
+    /// Starts an outage if the edge has held the viewer's reloads for two part targets. Steering
+    /// can move a viewer off a silent edge before its own timeout, and that edge still failed it.
+    pub(super) fn detect_silence_before_move(&mut self, context: &mut Context) {
+        let (heard_us, _) = self.find_silence_starts(context);
+        let is_reloading = self.session.has_joined() && self.session.is_low_latency;
+        if is_reloading && context.now_us - heard_us > 2 * self.loaders[0].part_duration_us {
+            self.begin_outage(&Failure::Silence(heard_us), context);
         }
     }
 
@@ -163,6 +162,23 @@ impl Player {
     /// Records an outage that the viewer's departure cuts short.
     pub(super) fn abandon_outage(&mut self, context: &mut Context) {
         self.finish_outage(MIN_UNFINISHED_WAIT_US, context);
+    }
+
+    /// Returns since when the edge has sent nothing, and since when its slowest request has got nothing.
+    fn find_silence_starts(&self, context: &Context) -> (u64, u64) {
+        let exchanges = || {
+            self.iter_exchanges()
+                .map(|id| &*context.exchanges.table[id])
+        };
+        let get_progress_us = |exchange: &Exchange| exchange.progress_us.max(exchange.issued_us);
+        let oldest_us = exchanges()
+            .map(get_progress_us)
+            .min()
+            .unwrap_or(context.now_us);
+        let heard_us = exchanges()
+            .map(|exchange| exchange.progress_us)
+            .fold(self.heard_us.max(oldest_us), u64::max);
+        (heard_us, oldest_us)
     }
 
     fn finish_outage(&mut self, min_duration_us: u64, context: &mut Context) {

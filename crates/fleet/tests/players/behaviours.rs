@@ -1,7 +1,7 @@
 //! Players behave as configured, and the history accounts for what they experienced.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -256,12 +256,16 @@ fn viewers_fail_over_and_are_judged_apart() {
 }
 
 #[test]
-fn steering_moves_viewers_to_a_cloned_pathway() {
+fn steering_moves_viewers_from_a_silent_edge_to_a_cloned_pathway() {
     let stream = Stream::new();
     let clone = Server::start("clone", stream, |_, _| {});
     let manifest = Arc::new(OnceLock::<String>::new());
-    let served_manifest = manifest.clone();
+    let silent_s = Arc::new(AtomicU64::new(0));
+    let (served_manifest, served_silent_s) = (manifest.clone(), silent_s.clone());
     let first = Server::start("first", stream, move |call, reply| match call.kind {
+        Kind::Playlist(_) | Kind::Part(_) if served_silent_s.load(Ordering::Relaxed) > 0 => {
+            reply.delay = Duration::from_secs(1000)
+        }
         Kind::Multivariant => reply
             .body
             .extend(b"#EXT-X-CONTENT-STEERING:SERVER-URI=\"steering.json\"\n"),
@@ -280,13 +284,14 @@ fn steering_moves_viewers_to_a_cloned_pathway() {
         ..create_group(3)
     };
     let (_, audience) = play_without_violations(&create_config(&[&first], group), |progress| {
-        if progress.traffic.viewers == 3 {
+        if silent_s.fetch_add(u64::from(progress.traffic.viewers == 3), Ordering::Relaxed) > 1 {
             manifest.get_or_init(|| moved.to_string());
         }
         clone.count_parts() > 30
             && first.count_calls(|call| call.query.contains("_HLS_pathway=b")) >= 6
     });
     assert_eq!(audience.edge_moves, 3);
+    assert!(audience.resume_after_silence_us.get_count() > 0);
     assert_eq!(first.get_calls()[0].query, "steering=true");
 }
 
