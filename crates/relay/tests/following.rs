@@ -58,15 +58,18 @@ async fn next_parts_of_60_streams_are_held_and_fetched_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn burst_skips_to_the_live_tail() {
+async fn prefill_is_not_prefetched_except_for_its_live_tail() {
     let upstream = create_upstream(1, 1);
     let relay = start_warm_edge(&[&upstream]).await;
-    let key = publish_parts(&upstream, 3000);
-    wait_until("the burst is held", || {
-        relay.get_held_end(key.epoch, key.track) == Some(3001)
-    })
-    .await;
-    assert!(upstream.get_fetches().len() < 100);
+    for _ in 1..3000 {
+        publish_parts(&upstream, 1);
+        sleep(Duration::from_millis(2)).await;
+    }
+    let key = publish_parts(&upstream, 1);
+    wait_until("the live tail is held", || relay.contains_part(key)).await;
+    assert_eq!(relay.get_held_end(key.epoch, key.track), Some(3001));
+    // 60 s of media, 180 parts, pass before the prefill is recognized.
+    assert!(upstream.get_fetches().len() < 220);
     assert!(
         relay
             .get_part(PartKey { index: 700, ..key }, Priority::Rewind)

@@ -3,6 +3,7 @@
 //! A driver passes a batch of inputs to [`Engine::handle_input`], calls [`Engine::advance_to`],
 //! performs every [`Engine::poll_action`], and waits for more input or [`Engine::next_deadline`].
 
+mod burst;
 mod estimator;
 mod follower;
 mod hedging;
@@ -226,7 +227,7 @@ impl Engine {
             let prefetcher = &self.prefetcher;
             self.transfers
                 .cancel_unread_jobs(|key| prefetcher.contains_key(key), &mut self.environment);
-            self.prefetcher.retry_failed_tracks();
+            self.prefetcher.retry_deferred_tracks();
             self.history.schedule_scan();
         }
     }

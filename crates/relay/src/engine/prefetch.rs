@@ -3,13 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use livetier_timeline::{PartKey, PartLookup, Record, Stream, StreamDefinition, Track, TrackId};
 use livetier_wire::{PartHeader, Priority};
 
-use super::{Environment, transfers::Transfers, upstreams::Upstreams};
+use super::{Environment, burst::BurstDetector, transfers::Transfers, upstreams::Upstreams};
 use crate::{
     Event,
     cache::{Cache, TrackKey, build_key, build_key_range},
@@ -19,15 +19,15 @@ const MIN_HELD_FETCHES: u64 = 2;
 const MAX_HELD_FETCHES: u64 = 16;
 const MAX_TAIL_PARTS: usize = 128;
 /// A track starts no prefetch while this many of its live fetches are already older than the live
-/// tail. In a burst, the parts in between are therefore skipped, and fetched only on request.
+/// tail. A node that falls behind therefore skips parts, and fetches them only on request.
 const MAX_OUTDATED_FETCHES: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
     tracks: BTreeMap<TrackKey, TrackState>,
     changed_tracks: BTreeSet<TrackKey>,
-    /// Tracks with a failed fill. They are updated at the next sweep, which limits the retry rate.
-    failed_tracks: BTreeSet<TrackKey>,
+    /// Tracks in a burst or with a failed fill. They are updated at the next sweep.
+    deferred_tracks: BTreeSet<TrackKey>,
 }
 
 #[derive(Default)]
@@ -38,6 +38,7 @@ struct TrackState {
     is_backfilled: bool,
     /// The index of the newest part when the backfill began.
     first_live_index: Option<u64>,
+    burst: BurstDetector,
 }
 
 /// The order is the order of fetching: the newest parts of all tracks come first.
@@ -84,8 +85,8 @@ impl Prefetcher {
         });
     }
 
-    pub(super) fn retry_failed_tracks(&mut self) {
-        self.changed_tracks.append(&mut self.failed_tracks);
+    pub(super) fn retry_deferred_tracks(&mut self) {
+        self.changed_tracks.append(&mut self.deferred_tracks);
     }
 
     pub(super) fn restart_backfill(&mut self, environment: &Environment) {
@@ -128,7 +129,7 @@ impl Prefetcher {
             let tracks = if is_complete {
                 &mut self.changed_tracks
             } else {
-                &mut self.failed_tracks
+                &mut self.deferred_tracks
             };
             tracks.extend(
                 self.tracks
@@ -156,7 +157,10 @@ impl Prefetcher {
                 };
                 transfers.apply_track(key, track, stream.ended, upstreams, environment);
                 let state = self.tracks.entry(key).or_default();
-                state.indices = compute_indices(stream, track, round_trip);
+                state.update_indices(stream, track, round_trip, environment.now);
+                if state.burst.is_bursting() {
+                    self.deferred_tracks.insert(key);
+                }
                 let missing_start =
                     state.advance_held_end(key, track, stream.ended, transfers, environment);
                 if transfers
@@ -188,6 +192,31 @@ impl Prefetcher {
 }
 
 impl TrackState {
+    /// Selects the live tail, and enough further indices that a fetch is always upstream before its
+    /// part is committed. Nothing is prefetched in a burst, which would crowd out other streams.
+    fn update_indices(
+        &mut self,
+        stream: &Stream,
+        track: &Track,
+        round_trip: Duration,
+        now: Instant,
+    ) {
+        let (end, was_bursting) = (track.part_indices().end, self.burst.is_bursting());
+        self.burst.record_track_end(track.end_us(), now);
+        if stream.ended || self.burst.is_bursting() {
+            self.indices = end..end;
+            return;
+        }
+        if was_bursting {
+            (self.is_backfilled, self.first_live_index) = (false, Some(self.indices.end));
+        }
+        let definition = &stream.definition;
+        let held_count =
+            MIN_HELD_FETCHES + round_trip.as_micros() as u64 / definition.part_target_us().max(1);
+        self.indices =
+            end - count_tail_parts(definition, track)..end + held_count.min(MAX_HELD_FETCHES);
+    }
+
     /// Publishes the track's held end. Returns the first index that may need a fetch.
     fn advance_held_end(
         &mut self,
@@ -203,7 +232,7 @@ impl TrackState {
         let previous = cache.get_held_end(key);
         let start = self.indices.start.max(previous.unwrap_or(0));
         let first_missing = find_first_missing(&mut cache, key, track, start..end);
-        let held_end = if has_ended {
+        let held_end = if has_ended || self.burst.is_bursting() {
             let mut arriving_keys = transfers
                 .jobs()
                 .iter_live_keys(build_key_range(key, previous.unwrap_or(end)..end));
@@ -266,18 +295,6 @@ fn find_first_missing(cache: &mut Cache, key: TrackKey, track: &Track, indices: 
         }
     }
     end
-}
-
-/// Returns the live tail and enough further indices that the next held fetch is always upstream
-/// before its part is committed.
-fn compute_indices(stream: &Stream, track: &Track, round_trip: Duration) -> Range<u64> {
-    let end = track.part_indices().end;
-    if stream.ended {
-        return end..end;
-    }
-    let held_count = MIN_HELD_FETCHES
-        + round_trip.as_micros() as u64 / stream.definition.part_target_us().max(1);
-    end - count_tail_parts(&stream.definition, track)..end + held_count.min(MAX_HELD_FETCHES)
 }
 
 /// The live tail is what a joining player loads: back to an independent part that is not the
