@@ -6,15 +6,18 @@
 #[path = "../../crates/cli/tests/origin/fixture.rs"]
 mod fixture;
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use clap::Parser;
 use fixture::{FAULTS, Fault, NAMES, Origins, PART_BYTES, list_peers};
-use futures::future::join_all;
+
 use livetier_cluster::Process;
 use livetier_node::settings::OriginSettings;
 use reqwest::StatusCode;
-use tokio::time::sleep;
+use tokio::{task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 const UPLOAD_INTERVAL: Duration = Duration::from_millis(5);
@@ -107,9 +110,11 @@ async fn measure_gap(client: &mut Client<'_>, fault: Fault, hits_leader: bool) -
 }
 
 async fn measure_window(seconds: u32) {
-    let origins = Origins::create(OriginSettings::default())
-        .start_nodes()
-        .await;
+    let origins = Arc::new(
+        Origins::create(OriginSettings::default())
+            .start_nodes()
+            .await,
+    );
     let window = seconds.to_string();
     let arguments = [
         "publish",
@@ -182,9 +187,9 @@ fn start_publisher(origins: &Origins, window_s: u32) -> Process {
     ])
 }
 
-async fn read_old_parts(origins: &Origins, part_count: u64) {
+async fn read_old_parts(origins: &Arc<Origins>, part_count: u64) {
     let start = Instant::now();
-    let read_parts = async |reader: u64| {
+    let read_parts = |origins: Arc<Origins>, reader: u64| async move {
         let connection = origins
             .connect_as_shield(NAMES[reader as usize % NAMES.len()])
             .await;
@@ -198,7 +203,9 @@ async fn read_old_parts(origins: &Origins, part_count: u64) {
         }
         read_bytes
     };
-    let read_bytes = join_all((0..REWIND_READER_COUNT).map(read_parts))
+    let readers = (0..REWIND_READER_COUNT).map(|reader| read_parts(origins.clone(), reader));
+    let read_bytes = JoinSet::from_iter(readers)
+        .join_all()
         .await
         .into_iter()
         .sum();

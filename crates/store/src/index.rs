@@ -52,14 +52,14 @@ struct FileState {
 }
 
 impl Index {
-    pub fn add_file(&mut self, file: FileId, disk_bytes: u64) {
+    /// Makes new files take identifiers after `file`.
+    pub fn skip_file_ids(&mut self, file: FileId) {
         self.next_file = self.next_file.max(FileId(file.0 + 1));
-        self.grow_file(file, disk_bytes);
     }
 
     pub fn allocate_file(&mut self) -> (FileId, WriteLease) {
         let (file, lease) = (self.next_file, WriteLease::default());
-        self.add_file(file, 0);
+        self.skip_file_ids(file);
         self.files.entry(file).or_default().lease = Arc::downgrade(&lease);
         (file, lease)
     }

@@ -72,9 +72,13 @@ impl Store {
         fs::create_dir_all(directory)?;
         let mut index = Index::default();
         for file in format::list_files(directory)? {
-            index.add_file(file, fs::metadata(file.to_data_path(directory))?.len());
+            index.skip_file_ids(file);
             match format::load_entries(directory, file) {
-                Ok(entries) => index.insert_entries(&entries),
+                Ok(entries) => {
+                    index.grow_file(file, fs::metadata(file.to_data_path(directory))?.len());
+                    index.insert_entries(&entries);
+                }
+                // The file stays out of the index, so that a transient error never deletes it.
                 Err(error) => tracing::warn!(%file, %error, "skipping an unreadable part file"),
             }
         }

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use livetier_cluster::testing::wait_until;
-use livetier_harness::{disk::DiskFault, link::Impairment};
+use livetier_harness::{
+    disk::DiskFault,
+    link::{Impairment, RateLimiter},
+};
 use reqwest::{Method, StatusCode};
 
-use crate::fixture::{FAULTS, Fault, NAMES, Origins, STREAM_PATH, list_peers};
+use crate::fixture::{FAULTS, Fault, NAMES, Origins, STREAM_PATH, list_peers, send_with_retries};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn ingest_and_reads_continue_through_each_fault_of_the_leader() {
@@ -85,4 +88,15 @@ async fn failover_succeeds_with_slow_disks_and_slow_links() {
     origins.publish_parts(&list_peers(leader), 2..4).await;
     origins.heal_fault(leader, Fault::Kill).await;
     origins.assert_parts_served(&NAMES, 0..4).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn part_that_needs_seconds_to_reach_a_peer_is_acknowledged() {
+    let origins = Origins::start_with_fault_controls().await;
+    for peer in &NAMES[1..] {
+        let impairment = Impairment::RateCap(RateLimiter::new(8.0));
+        origins.impair_links(&impairment, |from, to| from == NAMES[0] && to == *peer);
+    }
+    let upload = origins.build_upload(NAMES[0], 0).body(vec![1; 4_000_000]);
+    assert!(send_with_retries(upload).await.status().is_success());
 }

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -13,7 +14,7 @@ use livetier_timeline::Checksum;
 use tokio::time::timeout;
 
 use super::{StagedPart, is_disk_full};
-use crate::{Origin, peers::Urgency};
+use crate::{Origin, log::MAX_QUORUM_TIMEOUT, peers::Urgency};
 
 const QUORUM_SIZE: usize = 2;
 const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -37,7 +38,7 @@ impl Origin {
                 }
             }
         };
-        self.log.run_with_quorum_timeout(collect_results).await;
+        self.wait_for_copies(collect_results).await;
         if synced_count >= QUORUM_SIZE {
             return Ok(());
         }
@@ -76,6 +77,19 @@ impl Origin {
             }
         }
         Err(cause)
+    }
+
+    /// A large part on a slow link or disk can take much longer than a log entry. So the quorum
+    /// timeout is extended while there is a leader.
+    async fn wait_for_copies(&self, copies: impl Future<Output = ()>) {
+        let mut copies = pin!(timeout(MAX_QUORUM_TIMEOUT, copies));
+        while self
+            .log
+            .run_with_quorum_timeout(&mut copies)
+            .await
+            .is_none()
+            && self.log.get_status().leader.is_some()
+        {}
     }
 
     /// A copy that has begun outlives the request. One that has not is left to repair.

@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
+use super::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, limit_unsent_bytes};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -88,6 +88,7 @@ impl Connection {
             .context("the peer has no replication listener")?;
         let connect = async {
             let socket = TcpStream::connect(listener.advertised_address()).await?;
+            limit_unsent_bytes(&socket)?;
             context.tls().connect_peer(socket, &node.identity()).await
         };
         let (sender, connection) = Builder::new(TokioExecutor::new())

@@ -4,13 +4,14 @@ mod client;
 mod connection;
 mod server;
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use client::{Peer, Urgency};
 use livetier_consensus::ReplicaId;
 use livetier_node::{NodeContext, Role};
 pub(crate) use server::serve_peers;
+use tokio::net::TcpStream;
 
 use crate::Origin;
 
@@ -19,6 +20,7 @@ const SNAPSHOT_PATH: &str = "/v1/snapshot";
 const PARTS_PATH: &str = "/v1/parts";
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 const MAX_FRAME_BYTES: u32 = 64 << 10;
 
 /// The three origins, ordered by name. The entry of this origin never connects.
@@ -65,4 +67,9 @@ pub(crate) async fn maintain_connections(origin: Arc<Origin>) {
             .maintain_connections(&origin.context)
     };
     futures::future::join_all(origin.peers.local_id.peers().map(maintain)).await;
+}
+
+/// On a slow link, a keep-alive ping would time out behind megabytes of parts in the socket.
+fn limit_unsent_bytes(socket: &TcpStream) -> io::Result<()> {
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)
 }

@@ -26,7 +26,7 @@ use tokio_util::{
 
 use super::{
     CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH,
-    STREAM_WINDOW_BYTES, Urgency,
+    STREAM_WINDOW_BYTES, Urgency, limit_unsent_bytes,
 };
 use crate::{Origin, parts::is_disk_full};
 
@@ -80,6 +80,7 @@ async fn serve_connection(
     socket: TcpStream,
     router: Router,
 ) -> anyhow::Result<()> {
+    limit_unsent_bytes(&socket)?;
     let (stream, _) = origin
         .context
         .tls()
