@@ -74,6 +74,11 @@ impl Evidence {
         }
     }
 
+    /// Whether the fleet or the harness fell behind, so that times prove nothing.
+    pub(crate) fn is_void(&self) -> bool {
+        self.history.is_void() || !self.run.void_reasons.is_empty()
+    }
+
     /// Returns the time for which players ran, or else for which the publisher was live.
     pub(crate) fn compute_span(&self) -> Interval {
         let workers = self.history.workers.iter();

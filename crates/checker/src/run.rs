@@ -36,6 +36,8 @@ pub struct Run {
     pub promises_only: bool,
     /// Events that fail the run by themselves, such as a node's crash.
     pub failures: Vec<String>,
+    /// Why the test machine, not the product, may have caused missed time limits.
+    pub void_reasons: Vec<String>,
     /// The limits of the gates.
     pub gates: Gates,
     /// Every origin, shield and edge.

@@ -3,30 +3,34 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io::Write,
+    io::{self, Read, Write},
+    net::{TcpListener, TcpStream},
     thread::sleep,
     time::{Duration, Instant},
 };
 
+use anyhow::{Context, Result};
 use livetier_checker::{
     observation::{Observation, ResourceSample},
     run::{Fault, FaultKind, Node},
     selector::Selector,
 };
+use livetier_history::{Histogram, Worker};
 use livetier_synthetic::get_unix_time_us;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     disk::measure_disk_usage,
+    link::Link,
+    network::ANY_LOOPBACK_PORT,
     testbed::{Hold, Testbed, read_clock},
 };
 
 const CRASH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer run is sampled less often than once a second.
 const MAX_SAMPLE_COUNT: f64 = 900.0;
-const SCHEDULER_PROBE_INTERVAL: Duration = Duration::from_millis(10);
-/// A thread that only sleeps is woken this late only if the machine, not the product, stood still.
-const SCHEDULER_STALL_THRESHOLD: Duration = Duration::from_millis(100);
+const PROXY_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const PROXY_STALL_THRESHOLD: Duration = Duration::from_millis(100);
 const DISK_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const DISK_STALL_THRESHOLD: Duration = Duration::from_millis(750);
 
@@ -39,7 +43,7 @@ struct CpuAccount {
 }
 
 /// Reports crashes and samples resources until `finished` is cancelled. Blocks its thread.
-pub fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) {
+pub fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
     let interval = Duration::from_secs_f64((testbed.duration_s / MAX_SAMPLE_COUNT).max(1.0));
     let (mut accounts, mut next_sample) = (HashMap::new(), Instant::now());
     while !finished.is_cancelled() {
@@ -53,36 +57,60 @@ pub fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) {
         }
         sleep(CRASH_POLL_INTERVAL);
     }
+    Ok(())
 }
 
-/// Records each stall of the machine's scheduler as a pause of all nodes. Blocks its thread.
-pub fn detect_scheduler_stalls(testbed: &Testbed, finished: &CancellationToken) {
-    let probe = || sleep(SCHEDULER_PROBE_INTERVAL);
+/// Sends bytes through an idle proxy. Records each long delay as a stall of the machine, and voids
+/// the run if short ones are frequent. Blocks its thread.
+pub fn detect_proxy_stalls(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
+    let listener = TcpListener::bind(ANY_LOOPBACK_PORT)?;
+    let link = Link::start(
+        ANY_LOOPBACK_PORT,
+        listener.local_addr()?,
+        Duration::ZERO,
+        None,
+    )?;
+    let (mut sender, mut receiver) = (TcpStream::connect(link.address())?, listener.accept()?.0);
+    sender.set_nodelay(true)?;
+    let mut lag_us = Histogram::default();
     detect_stalls(
         testbed,
         finished,
-        SCHEDULER_STALL_THRESHOLD,
-        "waking an idle thread",
-        probe,
-    );
+        PROXY_STALL_THRESHOLD,
+        "passing an idle proxy",
+        || {
+            sleep(PROXY_PROBE_INTERVAL);
+            let start = Instant::now();
+            sender.write_all(&[0])?;
+            receiver.read_exact(&mut [0])?;
+            lag_us.record(start.elapsed().as_micros() as u64);
+            Ok(())
+        },
+    )?;
+    let p99_us = lag_us.get_quantile(0.99);
+    if p99_us > Worker::MAX_SCHEDULING_LAG_US {
+        let reason = format!(
+            "The harness's proxies fell behind, by {} ms at p99.",
+            p99_us / 1000
+        );
+        testbed.run.lock().void_reasons.push(reason);
+    }
+    Ok(())
 }
 
-/// The same for the disk that holds the nodes' data, which other programs may share.
-pub fn detect_disk_stalls(testbed: &Testbed, finished: &CancellationToken) {
-    let path = testbed.cluster.directory().join("disk-probe");
-    let probe = || {
-        sleep(DISK_PROBE_INTERVAL);
-        // If the disk fails, the nodes report it.
-        let _ = File::create(&path)
-            .and_then(|mut file| file.write_all(b"probe").and_then(|()| file.sync_all()));
-    };
+/// Records each stall of the disk that holds the nodes' data, which other programs may share.
+pub fn detect_disk_stalls(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
+    let mut file = File::create(testbed.cluster.directory().join("disk-probe"))?;
     detect_stalls(
         testbed,
         finished,
         DISK_STALL_THRESHOLD,
-        "syncing five bytes",
-        probe,
-    );
+        "syncing one byte",
+        || {
+            sleep(DISK_PROBE_INTERVAL);
+            file.write_all(&[0]).and_then(|()| file.sync_all())
+        },
+    )
 }
 
 fn detect_stalls(
@@ -90,11 +118,11 @@ fn detect_stalls(
     finished: &CancellationToken,
     threshold: Duration,
     description: &str,
-    probe: impl Fn(),
-) {
+    mut probe: impl FnMut() -> io::Result<()>,
+) -> Result<()> {
     let mut previous = Instant::now();
     while !finished.is_cancelled() {
-        probe();
+        probe().with_context(|| format!("{description} failed"))?;
         let elapsed = std::mem::replace(&mut previous, Instant::now()).elapsed();
         if elapsed > threshold {
             let end = read_clock();
@@ -109,6 +137,7 @@ fn detect_stalls(
             });
         }
     }
+    Ok(())
 }
 
 fn detect_crash(testbed: &Testbed, Node { name, .. }: &Node) {

@@ -1,7 +1,8 @@
 //! Puts a proxy on every directed link, by giving each node its own advertised addresses.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -12,12 +13,26 @@ use livetier_checker::{
 };
 use livetier_cluster::LocalCluster;
 use livetier_node::{Config, Listener};
+use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     Recorder,
     link::{Keyring, Link, Tap},
     scenario::{FaultSpec, Scenario},
 };
+
+/// Binding this address lets the kernel choose the port.
+pub const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// Runs the proxies of ingest and replication, so that heartbeats never queue behind the links of
+/// hundreds of edges.
+static ORIGIN_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(2)
+        .enable_all()
+        .build();
+    runtime.expect("the process can start two threads")
+});
 
 /// The proxies of a cluster.
 pub struct Network {
@@ -116,9 +131,10 @@ fn proxy_listener(
     let Some(listener) = listener else {
         return Ok(None);
     };
-    let any_port = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+
+    let _runtime = (tap.is_none() && client != VIEWERS).then(|| ORIGIN_RUNTIME.enter());
     let link = Link::start(
-        any_port,
+        ANY_LOOPBACK_PORT,
         listener.bind,
         Duration::from_secs_f64(delay_ms / 1e3),
         tap,

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     AuditOptions, audit_publication,
     faults::{resolve_selector, run_schedule},
-    monitor::{detect_disk_stalls, detect_scheduler_stalls, monitor_processes},
+    monitor::{detect_disk_stalls, detect_proxy_stalls, monitor_processes},
     network::NamedLink,
     scenario::Scenario,
     testbed::{Testbed, read_clock},
@@ -167,16 +167,11 @@ async fn play_under_faults(
         options.build_log_path("fleet").display()
     );
     let finished = CancellationToken::new();
-    let spawn_monitor = |monitor: fn(&Testbed, &CancellationToken)| {
+    let spawn_monitor = |monitor: fn(&Testbed, &CancellationToken) -> Result<()>| {
         let (testbed, finished) = (testbed.clone(), finished.clone());
         spawn_blocking(move || monitor(&testbed, &finished))
     };
-    let monitors = [
-        monitor_processes,
-        detect_scheduler_stalls,
-        detect_disk_stalls,
-    ]
-    .map(spawn_monitor);
+    let monitors = [monitor_processes, detect_proxy_stalls, detect_disk_stalls].map(spawn_monitor);
     let wait_for_fleet = async {
         let _guard = finished.drop_guard_ref();
         if interrupt
@@ -190,7 +185,10 @@ async fn play_under_faults(
     };
     let faults = interrupt.run_until_cancelled(run_schedule(testbed, scenario, start, &finished));
     let (status, _) = tokio::join!(wait_for_fleet, faults);
-    try_join_all(monitors).await?;
+    try_join_all(monitors)
+        .await?
+        .into_iter()
+        .collect::<Result<()>>()?;
     // Status 1 is the fleet's own verdict, which knows nothing of the faults.
     match status?.code() {
         Some(0 | 1) => Ok(()),

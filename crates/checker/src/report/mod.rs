@@ -80,7 +80,7 @@ pub struct Report {
 pub enum Status {
     Passed,
     Failed,
-    /// The fleet itself fell behind, so times prove nothing.
+    /// The fleet or the harness fell behind, so times prove nothing.
     Void,
     /// The run holds no evidence either way.
     NotChecked,
@@ -160,7 +160,7 @@ impl Report {
             faults: run.faults.clone(),
             charts: charts::build_charts(&context),
         };
-        report.verdict = report.decide_verdict(evidence.history.is_void() && !run.promises_only);
+        report.verdict = report.decide_verdict(evidence.is_void() && !run.promises_only);
         report
     }
 
@@ -213,7 +213,7 @@ fn judge_promise(
     let status = match (certain_count, timing_count, check_count) {
         (0, 0, 0) => Status::NotChecked,
         (0, 0, _) => Status::Passed,
-        (0, ..) if context.evidence.history.is_void() => Status::Void,
+        (0, ..) if context.evidence.is_void() => Status::Void,
         _ => Status::Failed,
     };
     let violations = sources
@@ -345,5 +345,6 @@ fn list_notes(context: &Context) -> Vec<String> {
         .into_iter()
         .filter(|(applies, _)| *applies)
         .map(|(_, note)| note.to_owned())
+        .chain(run.void_reasons.clone())
         .collect()
 }
