@@ -14,7 +14,7 @@ from pathlib import Path
 from capacity.processes import read_usage, start_process, wait_until
 from capacity.settings import LIVETIER, parse_cpus
 
-RAMP_S = 4
+RAMP_S = 10
 STREAM_SIZE_SCALES = {"full": 1.0, "thin": 0.02}
 
 
@@ -136,6 +136,11 @@ def measure_load(
         f" {values['edge_requests_per_s']:.0f} requests/s, p99 of part lag {values['lag_p99_ms']:.0f} ms"
         f" and of scheduling lag {values['fleet_lag_p99_ms']:.1f} ms",
         *report["failures"],
+        *(
+            f"MISSED {gate['metric']}={gate['value']:.1f}"
+            for gate in report["gates"]
+            if gate["status"] == "failed"
+        ),
         flush=True,
     )
     return has_passed

@@ -185,7 +185,6 @@ impl Player {
         outcome: Outcome,
         context: &mut Context,
     ) {
-        self.detect_stall(context);
         if matches!(outcome, Outcome::Refused(_)) {
             self.session
                 .get_cohort(context)
@@ -195,6 +194,7 @@ impl Player {
         if exchange.request.class != RequestClass::Steering {
             self.heard_us = self.heard_us.max(exchange.progress_us);
         }
+        self.detect_stall(context);
         let index = self
             .loaders
             .iter()
@@ -429,7 +429,7 @@ impl Player {
             }
             Some(route) => {
                 self.session.get_cohort(context).edge_moves += 1;
-                self.detect_silence_before_move(context);
+                self.detect_silent_edge(context);
                 self.move_to(route, Ending::Cancelled, context);
             }
             None => {}
@@ -458,6 +458,13 @@ impl Player {
     }
 
     fn detect_stall(&mut self, context: &mut Context) {
+        if self
+            .session
+            .playout
+            .has_underrun(context.now_us, self.get_loaded_us())
+        {
+            self.detect_silent_edge(context);
+        }
         let has_stalled = self.session.detect_stall(self.get_loaded_us(), context);
         if has_stalled
             && self.session.uses_parts()

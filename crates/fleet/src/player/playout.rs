@@ -39,10 +39,15 @@ impl Playout {
         }
     }
 
+    /// Whether the playhead is moving and has passed `loaded_us`.
+    pub fn has_underrun(self, now_us: u64, loaded_us: i64) -> bool {
+        matches!(self, Self::Playing { .. }) && self.get_position_us(now_us) > loaded_us
+    }
+
     /// Starts a stall, from the moment at which the playhead reached `loaded_us`, if it has.
     pub fn detect_stall(&mut self, now_us: u64, loaded_us: i64) -> bool {
         match *self {
-            Self::Playing { origin_us } if self.get_position_us(now_us) > loaded_us => {
+            Self::Playing { origin_us } if self.has_underrun(now_us, loaded_us) => {
                 let since_us = origin_us.saturating_add_signed(loaded_us);
                 *self = Self::Waiting {
                     reason: WaitReason::Stall,

@@ -55,8 +55,10 @@ impl Player {
     pub(super) fn handle_failure(&mut self, failure: Failure, context: &mut Context) -> u64 {
         let (now_us, viewer) = (context.now_us, self.session.viewer.clone());
         let is_silence = matches!(failure, Failure::Silence(_));
-        let since_us = self.begin_outage(&failure, context);
-        let mut delay_us = ((now_us - since_us) / 2).clamp(MIN_RETRY_DELAY_US, MAX_RETRY_DELAY_US);
+        let outage = self.begin_outage(&failure, context);
+        outage.timeout_count += u32::from(is_silence);
+        let mut delay_us =
+            ((now_us - outage.since_us) / 2).clamp(MIN_RETRY_DELAY_US, MAX_RETRY_DELAY_US);
         delay_us = self.session.rng.u64(delay_us / 2..=delay_us);
         if let (Failure::Refusal(Some(seconds)), true) = (&failure, viewer.obeys_retry_after) {
             delay_us = delay_us.max(u64::from(*seconds) * SECOND_US);
@@ -128,9 +130,9 @@ impl Player {
         }
     }
 
-    /// Starts an outage if the edge has held the viewer's reloads for two part targets. Steering
-    /// can move a viewer off a silent edge before its own timeout, and that edge still failed it.
-    pub(super) fn detect_silence_before_move(&mut self, context: &mut Context) {
+    /// Starts an outage if the edge has held the viewer's reloads for two part targets. A viewer
+    /// can stall, or be steered away, before its own timeout, and its edge has still failed it.
+    pub(super) fn detect_silent_edge(&mut self, context: &mut Context) {
         let (heard_us, _) = self.find_silence_starts(context);
         let is_reloading = self.session.has_joined() && self.session.is_low_latency;
         if is_reloading && context.now_us - heard_us > 2 * self.loaders[0].part_duration_us {
@@ -168,7 +170,7 @@ impl Player {
     fn find_silence_starts(&self, context: &Context) -> (u64, u64) {
         let exchanges = || {
             self.iter_exchanges()
-                .map(|id| &*context.exchanges.table[id])
+                .filter_map(|id| context.exchanges.table.get(id).map(Box::as_ref))
         };
         let get_progress_us = |exchange: &Exchange| exchange.progress_us.max(exchange.issued_us);
         let oldest_us = exchanges()
@@ -194,8 +196,8 @@ impl Player {
         }
     }
 
-    /// Starts an outage unless one is in progress, and returns its start.
-    fn begin_outage(&mut self, failure: &Failure, context: &mut Context) -> u64 {
+    /// Starts an outage unless one is in progress, and returns it.
+    fn begin_outage(&mut self, failure: &Failure, context: &mut Context) -> &mut Outage {
         let had_joined = self.session.has_joined();
         let is_refused_join = !had_joined && matches!(failure, Failure::Refusal(_));
         self.session.was_refused |= is_refused_join;
@@ -215,15 +217,13 @@ impl Player {
                 .map_or(0, |loader| loader.loaded_us)
         };
         let loaded_us = std::array::from_fn(get_loaded_us);
-        let outage = self.outage.get_or_insert(Outage {
+        self.outage.get_or_insert(Outage {
             since_us,
             is_silence,
             had_joined,
             timeout_count: 0,
             loaded_us,
-        });
-        outage.timeout_count += u32::from(is_silence);
-        outage.since_us
+        })
     }
 
     /// Returns the timeouts for the whole edge and for a single request.

@@ -248,6 +248,7 @@ fn viewers_fail_over_and_are_judged_apart() {
                     && standby.count_parts() > 60
             });
         let displaced = history.merge_cohorts(|key| key.failed_edge.as_deref() == Some("failing"));
+        assert!(!is_silence || displaced.stalled_viewers > 0);
         match is_silence {
             true => assert!(displaced.resume_after_silence_us.get_quantile(0.0) >= 3_000_000),
             false => assert!(displaced.resume_after_error_us.get_count() > 0),
