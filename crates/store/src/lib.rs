@@ -93,11 +93,18 @@ impl Store {
 
     /// Stores `bytes`, whose checksum must be `checksum`, unless an intact copy is stored already.
     pub fn put(&self, checksum: Checksum, bytes: &[u8]) -> io::Result<()> {
-        let is_indexed = self.index.lock().renew_entry(checksum);
-        if is_indexed && matches!(self.get(checksum), Ok(Some(_))) {
-            return Ok(());
-        }
-        self.live_writer.append_parts(self, &[(checksum, bytes)])
+        self.put_all(&[(checksum, bytes)])
+    }
+
+    /// Does the same as [`Self::put`] for each of `parts`, with one fsync.
+    pub fn put_all(&self, parts: &[(Checksum, impl AsRef<[u8]>)]) -> io::Result<()> {
+        let is_stored = |checksum| {
+            let is_indexed = self.index.lock().renew_entry(checksum);
+            is_indexed && matches!(self.get(checksum), Ok(Some(_)))
+        };
+        let absent = parts.iter().filter(|(checksum, _)| !is_stored(*checksum));
+        let absent: Vec<_> = absent.map(|(checksum, bytes)| (*checksum, bytes)).collect();
+        self.live_writer.append_parts(self, &absent)
     }
 
     /// Stores `parts` with one fsync, apart from the writes of [`Self::put`].

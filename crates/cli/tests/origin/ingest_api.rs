@@ -12,7 +12,8 @@ use tokio::{
 };
 
 use crate::fixture::{
-    NAMES, Origins, STREAM_PATH, create_definition, create_part_bytes, send_with_retries,
+    NAMES, Origins, PART_BYTES, STREAM_PATH, create_definition, create_part_bytes,
+    send_with_retries,
 };
 
 async fn start_origins() -> Origins {
@@ -118,6 +119,34 @@ async fn stream_is_created_continued_ended_and_deleted() {
     origins.assert_parts_served(&NAMES, 0..3).await;
     send_with_retries(build(Method::DELETE, "")).await;
     assert_status(build(Method::GET, ""), 404).await;
+}
+
+#[tokio::test]
+async fn batch_commits_in_order_and_can_be_repeated() {
+    let origins = start_origins().await;
+    let encode_entry = |index| {
+        [
+            format!("{index}/0?duration_us=1000000&last=true {PART_BYTES}\n").into(),
+            create_part_bytes(index),
+        ]
+        .concat()
+    };
+    for (name, part_count) in NAMES.into_iter().zip([3, 3, 5]) {
+        let request = origins.build_request(
+            name,
+            Method::POST,
+            &format!("{STREAM_PATH}/tracks/v0/parts"),
+        );
+        let body: Vec<u8> = (0..part_count).flat_map(encode_entry).collect();
+        let reply = assert_status(request.body(body), 200).await;
+        assert!(
+            reply["locations"][2]
+                .as_str()
+                .unwrap()
+                .ends_with("/v0/p2.m4s")
+        );
+    }
+    origins.assert_parts_served(&NAMES, 0..5).await;
 }
 
 #[tokio::test]

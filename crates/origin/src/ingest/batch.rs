@@ -4,17 +4,15 @@
 
 use axum::{Json, extract::Query, response::IntoResponse};
 use bytes::Bytes;
-use futures::future::try_join_all;
 use http::Uri;
 use livetier_manifest::format_part_path;
 use livetier_timeline::{MAX_PART_BYTES, Timeline};
 
 use super::{
     error::IngestError,
-    parts::{PartPath, PartQuery, require_track, store_part},
+    parts::{PartEntry, PartPath, commit_parts},
     request::{IngestRequest, IngestResult},
 };
-use crate::log::{Operation, Proposal};
 
 const MAX_BATCH_PARTS: usize = 256;
 
@@ -22,32 +20,14 @@ pub(super) async fn post_parts(mut request: IngestRequest) -> IngestResult {
     request.authorize_publisher().await?;
     let (stream, track): (String, String) = request.parse_path().await?;
     let body = request.read_body(MAX_PART_BYTES as usize).await?;
-    let (paths, contents): (Vec<_>, Vec<_>) = parse_batch(&stream, &track, body)
-        .map_err(IngestError::from_invalid_input)?
-        .into_iter()
-        .unzip();
-    let origin = &request.origin;
-    require_track(origin, &paths[0]).await?;
-    let id = origin
-        .require_quorum(origin.log.create_proposal_id())
-        .await?;
-    let parts = paths.iter().zip(contents);
-    let commands = try_join_all(
-        parts.map(|(path, (query, bytes))| store_part(origin, id, path, query, bytes)),
-    )
-    .await?;
-    let proposal = Proposal {
-        id,
-        operation: Operation::Batch(commands),
-    };
-    origin
-        .require_quorum(origin.log.commit_proposal(proposal))
-        .await??;
-    let state = origin.log.read_state();
-    let locations: Vec<_> = paths
+    let entries = parse_batch(&stream, &track, body).map_err(IngestError::from_invalid_input)?;
+    commit_parts(&request.origin, &entries).await?;
+    let state = request.origin.log.read_state();
+    let locations: Vec<_> = entries
         .iter()
-        .map(|path| find_location(state.sequencer.timeline(), path))
+        .map(|entry| find_location(state.sequencer.timeline(), &entry.path))
         .collect();
+    drop(state);
     Ok(Json(serde_json::json!({ "locations": locations })).into_response())
 }
 
@@ -67,10 +47,8 @@ fn find_location(timeline: &Timeline, path: &PartPath) -> Option<String> {
     ))
 }
 
-type BatchEntry = (PartPath, (PartQuery, Bytes));
-
 /// Returns at least one entry.
-fn parse_batch(stream: &str, track: &str, mut body: Bytes) -> Result<Vec<BatchEntry>, String> {
+fn parse_batch(stream: &str, track: &str, mut body: Bytes) -> Result<Vec<PartEntry>, String> {
     let mut entries = Vec::new();
     while entries.len() < MAX_BATCH_PARTS {
         let entry = parse_entry(stream, track, &mut body).ok_or_else(|| {
@@ -84,7 +62,7 @@ fn parse_batch(stream: &str, track: &str, mut body: Bytes) -> Result<Vec<BatchEn
     Err(format!("a batch can have at most {MAX_BATCH_PARTS} parts"))
 }
 
-fn parse_entry(stream: &str, track: &str, body: &mut Bytes) -> Option<BatchEntry> {
+fn parse_entry(stream: &str, track: &str, body: &mut Bytes) -> Option<PartEntry> {
     let line = body.split_to(body.iter().position(|&byte| byte == b'\n')? + 1);
     let (target, length) = str::from_utf8(&line).ok()?.trim_end().split_once(' ')?;
     let length = length
@@ -99,10 +77,11 @@ fn parse_entry(stream: &str, track: &str, body: &mut Bytes) -> Option<BatchEntry
         msn: msn.parse().ok()?,
         part: part.parse().ok()?,
     };
-    Some((
+    Some(PartEntry {
         path,
-        (Query::try_from_uri(&uri).ok()?.0, body.split_to(length)),
-    ))
+        query: Query::try_from_uri(&uri).ok()?.0,
+        bytes: body.split_to(length),
+    })
 }
 
 #[cfg(test)]
@@ -129,7 +108,7 @@ mod tests {
         #[test]
         fn entry_is_parsed_only_when_it_is_complete(msn: u64, part: u32, payload in "(?s).{1,20}", index: prop::sample::Index) {
             let body = Bytes::from(format!("{msn}/{part}?duration_us=5 {}\n{payload}", payload.len()));
-            let (path, (_, bytes)) = parse_batch("s", "t", body.clone()).unwrap().remove(0);
+            let PartEntry { path, bytes, .. } = parse_batch("s", "t", body.clone()).unwrap().remove(0);
             prop_assert_eq!((path.msn, path.part, bytes), (msn, part, payload.into()));
             prop_assert!(parse_batch("s", "t", body.slice(..index.index(body.len()))).is_err());
         }

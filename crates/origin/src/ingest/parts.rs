@@ -8,7 +8,7 @@ use http::header::LOCATION;
 use jiff::Timestamp;
 use livetier_manifest::format_part_path;
 use livetier_sequencer::{Command, Outcome, PartUpload, Rejection};
-use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, Part, Position, validate_name};
+use livetier_timeline::{Checksum, MAX_INIT_BYTES, MAX_PART_BYTES, Part, Position, validate_name};
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Origin,
-    log::{Operation, Proposal, ProposalId},
+    log::{Operation, Proposal},
 };
 
 #[derive(Deserialize)]
@@ -53,6 +53,13 @@ pub(super) struct PartQuery {
     decode_time_us: Option<u64>,
 }
 
+/// One part of a request.
+pub(super) struct PartEntry {
+    pub path: PartPath,
+    pub query: PartQuery,
+    pub bytes: Bytes,
+}
+
 pub(super) async fn put_init(mut request: IngestRequest) -> IngestResult {
     request.authorize_publisher().await?;
     let (stream, track) = request.parse_path().await?;
@@ -76,13 +83,13 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
     let query = request.parse_query()?;
     let bytes = request.read_body(MAX_PART_BYTES as usize).await?;
     let (origin, start) = (&request.origin, Instant::now());
-    require_track(origin, &path).await?;
     if bytes.is_empty() {
         return Err(IngestError::from_invalid_input(
             "the body of a part must not be empty",
         ));
     }
-    let outcome = commit_part(origin, &path, query, bytes).await?;
+    let entries = [PartEntry { path, query, bytes }];
+    let (outcome, path) = (commit_parts(origin, &entries).await?, &entries[0].path);
     let (Outcome::PartCommitted(key) | Outcome::PartDuplicate(key)) = outcome else {
         unreachable!("an accepted PutPart command has the key of its part");
     };
@@ -94,62 +101,62 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
     Ok(([(LOCATION, location)], build_creation_response(outcome)).into_response())
 }
 
-/// A repeated upload takes the same steps, so a 200 promises as much as a 201.
-async fn commit_part(
+/// Syncs the bytes of `entries` on a quorum, and then commits them in one log entry. All belong to
+/// one track, and there is at least one. A repetition takes the same steps, so a 200 promises as
+/// much as a 201.
+pub(super) async fn commit_parts(
     origin: &Arc<Origin>,
-    path: &PartPath,
-    query: PartQuery,
-    bytes: Bytes,
+    entries: &[PartEntry],
 ) -> IngestResult<Outcome> {
+    require_track(origin, &entries[0].path).await?;
     let id = origin
         .require_quorum(origin.log.create_proposal_id())
         .await?;
-    let operation = Operation::Command(store_part(origin, id, path, query, bytes).await?);
-    Ok(origin
-        .require_quorum(origin.log.commit_proposal(Proposal { id, operation }))
-        .await??)
-}
-
-/// Syncs the bytes on a quorum, and returns the command that the proposal `id` may commit.
-pub(super) async fn store_part(
-    origin: &Arc<Origin>,
-    id: ProposalId,
-    path: &PartPath,
-    query: PartQuery,
-    bytes: Bytes,
-) -> IngestResult<Command> {
-    let received_at_us = Timestamp::now().as_microsecond();
-    let staged = origin.stage_part(bytes, id.expires_at_ms).await;
+    let bodies = entries.iter().map(|entry| entry.bytes.clone()).collect();
+    let staged = origin.stage_parts(bodies, id.expires_at_ms).await;
+    let parts = entries.iter().zip(staged.parts.iter());
+    let commands = parts
+        .map(|(entry, (checksum, _))| entry.to_command(*checksum))
+        .collect();
     origin
         .write_to_quorum(&staged)
         .await
         .map_err(IngestError::NotStored)?;
-    let upload = PartUpload {
-        position: Position {
-            msn: path.msn,
-            part: path.part,
-        },
-        part: Part {
-            duration_us: query.duration_us,
-            length: staged.bytes.len() as u32,
-            checksum: staged.checksum,
-            independent: query.independent,
-            last: query.last,
-        },
-        writer: query.writer,
-        date_us: query.date.map(Timestamp::as_microsecond),
-        decode_time_us: query.decode_time_us,
-        received_at_us,
-    };
-    Ok(Command::PutPart {
-        stream: path.stream.clone(),
-        track: path.track.clone(),
-        upload,
-    })
+    let operation = Operation::Batch(commands);
+    let commit = origin.log.commit_proposal(Proposal { id, operation });
+    Ok(origin.require_quorum(commit).await??)
+}
+
+impl PartEntry {
+    fn to_command(&self, checksum: Checksum) -> Command {
+        let Self { path, query, bytes } = self;
+        let upload = PartUpload {
+            position: Position {
+                msn: path.msn,
+                part: path.part,
+            },
+            part: Part {
+                duration_us: query.duration_us,
+                length: bytes.len() as u32,
+                checksum,
+                independent: query.independent,
+                last: query.last,
+            },
+            writer: query.writer.clone(),
+            date_us: query.date.map(Timestamp::as_microsecond),
+            decode_time_us: query.decode_time_us,
+            received_at_us: Timestamp::now().as_microsecond(),
+        };
+        Command::PutPart {
+            stream: path.stream.clone(),
+            track: path.track.clone(),
+            upload,
+        }
+    }
 }
 
 /// Keeps uploads to unknown tracks off the disks.
-pub(super) async fn require_track(origin: &Arc<Origin>, path: &PartPath) -> IngestResult<()> {
+async fn require_track(origin: &Origin, path: &PartPath) -> IngestResult<()> {
     if check_track(origin, path).is_err() {
         origin.require_current_state().await?;
         check_track(origin, path)?;

@@ -18,7 +18,7 @@ const CACHE_BYTES: usize = 32 << 20;
 const MAX_CACHED_PARTS: usize = 4096;
 /// The parts that may be on their way to one disk.
 const WRITE_BUDGET_BYTES: usize = 32 << 20;
-/// Smaller parts count as this size, which limits the number of writes and so of blocked threads.
+/// Smaller writes count as this size, which limits the number of blocked threads.
 const MIN_WRITE_BYTES: usize = 128 << 10;
 const MAX_LIVE_READS: usize = 32;
 /// Few, so that repair and rewind never fill the disk's queue ahead of a live fsync.
@@ -26,12 +26,11 @@ const MAX_BULK_READS: usize = 4;
 /// Hashing this much takes about as long as a switch to another thread.
 const INLINE_HASH_BYTES: usize = 64 << 10;
 
-/// The bytes of an upload whose command is not committed yet.
+/// The parts of one upload, whose proposal is not committed yet.
 #[derive(Clone)]
-pub(crate) struct StagedPart {
-    pub checksum: Checksum,
-    pub bytes: Bytes,
-    /// When the command's proposal expires, by the replicated clock.
+pub(crate) struct StagedParts {
+    pub parts: Arc<[(Checksum, Bytes)]>,
+    /// When the proposal expires, by the replicated clock.
     pub pinned_until_ms: u64,
 }
 
@@ -46,7 +45,7 @@ pub(crate) struct LocalParts {
     /// The error of the latest write, if it failed.
     pub write_error: Mutex<Option<String>>,
     cache: Mutex<Cache>,
-    /// Parts that a proposal can still commit, each with [`StagedPart::pinned_until_ms`].
+    /// Parts that a proposal can still commit, each with [`StagedParts::pinned_until_ms`].
     pins: Mutex<HashMap<Checksum, u64>>,
     live_reads: Arc<Semaphore>,
     bulk_reads: Arc<Semaphore>,
@@ -67,33 +66,40 @@ pub(crate) fn is_disk_full(error: &io::Error) -> bool {
 }
 
 impl Origin {
-    /// Computes the checksum of `bytes`, and caches them for the fetches that follow their commit.
-    pub async fn stage_part(self: &Arc<Self>, bytes: Bytes, pinned_until_ms: u64) -> StagedPart {
-        let (checksum, bytes) = if bytes.len() <= INLINE_HASH_BYTES {
-            // A slice of a connection's read buffer would keep that whole buffer in the cache.
-            (Checksum::compute(&bytes), Bytes::copy_from_slice(&bytes))
+    /// Computes the checksums of `bodies`, and caches them for the fetches after their commit.
+    pub async fn stage_parts(
+        self: &Arc<Self>,
+        bodies: Vec<Bytes>,
+        pinned_until_ms: u64,
+    ) -> StagedParts {
+        let is_small = bodies.iter().map(Bytes::len).sum::<usize>() <= INLINE_HASH_BYTES;
+        let parts = bodies
+            .into_iter()
+            .map(|bytes| (Checksum::compute(&bytes), bytes));
+        let parts: Arc<[_]> = if is_small {
+            parts.collect()
         } else {
-            self.run_blocking(|_| (Checksum::compute(&bytes), bytes))
-                .await
+            self.run_blocking(|_| parts.collect()).await
         };
-        self.parts.cache.lock().insert_part(checksum, &bytes);
-        StagedPart {
-            checksum,
-            bytes,
+        for (checksum, bytes) in parts.iter() {
+            self.parts.cache.lock().insert_part(*checksum, bytes);
+        }
+        StagedParts {
+            parts,
             pinned_until_ms,
         }
     }
 
-    /// Returns when `part` is synced on this origin.
-    pub async fn write_local_part(
+    /// Returns when `staged` is synced on this origin.
+    pub async fn write_local_parts(
         self: &Arc<Self>,
-        part: StagedPart,
+        staged: StagedParts,
         permit: WritePermit,
     ) -> io::Result<()> {
         self.run_blocking(move |origin| {
             let _permit = permit;
-            origin.parts.pin_part(&part);
-            origin.record_write(origin.parts.store.put(part.checksum, &part.bytes))
+            origin.parts.pin_parts(&staged);
+            origin.record_write(origin.parts.store.put_all(&staged.parts))
         })
         .await
     }
@@ -147,8 +153,9 @@ impl Default for WriteBudget {
 }
 
 impl WriteBudget {
-    pub async fn reserve_write(&self, part: &StagedPart) -> WritePermit {
-        let size = part.bytes.len().clamp(MIN_WRITE_BYTES, WRITE_BUDGET_BYTES);
+    pub async fn reserve_write(&self, staged: &StagedParts) -> WritePermit {
+        let size: usize = staged.parts.iter().map(|(_, bytes)| bytes.len()).sum();
+        let size = size.clamp(MIN_WRITE_BYTES, WRITE_BUDGET_BYTES);
         let permit = self.0.clone().acquire_many_owned(size as u32).await;
         permit.expect("the semaphore is never closed")
     }
@@ -174,10 +181,12 @@ impl LocalParts {
         pins.keys().copied().collect()
     }
 
-    fn pin_part(&self, part: &StagedPart) {
+    fn pin_parts(&self, staged: &StagedParts) {
         let mut pins = self.pins.lock();
-        let until_ms = pins.entry(part.checksum).or_default();
-        *until_ms = part.pinned_until_ms.max(*until_ms);
+        for (checksum, _) in staged.parts.iter() {
+            let until_ms = pins.entry(*checksum).or_default();
+            *until_ms = staged.pinned_until_ms.max(*until_ms);
+        }
     }
 }
 

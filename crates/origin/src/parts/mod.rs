@@ -5,6 +5,6 @@ mod maintenance;
 mod quorum;
 mod repair;
 
-pub(crate) use local::{LocalParts, StagedPart, WriteBudget, WritePermit, is_disk_full};
+pub(crate) use local::{LocalParts, StagedParts, WriteBudget, WritePermit, is_disk_full};
 pub(crate) use maintenance::{collect_garbage, scrub_parts};
 pub(crate) use repair::{RepairQueue, repair_parts};

@@ -1,4 +1,4 @@
-//! Writes a part to two of the three origins, and reads one from whichever peer has it.
+//! Writes parts to two of the three origins, and reads one from whichever peer has it.
 
 use std::{
     io::{self, ErrorKind},
@@ -13,18 +13,18 @@ use livetier_consensus::ReplicaId;
 use livetier_timeline::Checksum;
 use tokio::time::timeout;
 
-use super::{StagedPart, is_disk_full};
+use super::{StagedParts, is_disk_full};
 use crate::{Origin, log::MAX_QUORUM_TIMEOUT, peers::Urgency};
 
 const QUORUM_SIZE: usize = 2;
 const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 impl Origin {
-    /// Sends `part` to all three disks, and returns when two have synced it.
-    pub async fn write_to_quorum(self: &Arc<Self>, part: &StagedPart) -> io::Result<()> {
+    /// Sends `staged` to all three disks, and returns when two have synced it.
+    pub async fn write_to_quorum(self: &Arc<Self>, staged: &StagedParts) -> io::Result<()> {
         let mut copies: FuturesUnordered<_> = ReplicaId::ALL
             .into_iter()
-            .map(|id| self.write_copy(id, part.clone()))
+            .map(|id| self.write_copy(id, staged.clone()))
             .collect();
         let (mut synced_count, mut errors) = (0, Vec::new());
         let collect_results = async {
@@ -93,14 +93,14 @@ impl Origin {
     }
 
     /// A copy that has begun outlives the request. One that has not is left to repair.
-    async fn write_copy(self: &Arc<Self>, id: ReplicaId, part: StagedPart) -> io::Result<()> {
+    async fn write_copy(self: &Arc<Self>, id: ReplicaId, staged: StagedParts) -> io::Result<()> {
         let origin = self.clone();
         let task = if id == self.peers.local_id {
-            let permit = self.parts.write_budget.reserve_write(&part).await;
-            tokio::spawn(async move { origin.write_local_part(part, permit).await })
+            let permit = self.parts.write_budget.reserve_write(&staged).await;
+            tokio::spawn(async move { origin.write_local_parts(staged, permit).await })
         } else {
-            let permit = self.peers.get_peer(id).reserve_write(&part).await;
-            tokio::spawn(async move { origin.peers.get_peer(id).write_part(part, permit).await })
+            let permit = self.peers.get_peer(id).reserve_write(&staged).await;
+            tokio::spawn(async move { origin.peers.get_peer(id).write_parts(staged, permit).await })
         };
         task.await?.map_err(|error| {
             io::Error::new(

@@ -16,7 +16,7 @@ use tokio::{
 use super::{MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH, connection::Connection};
 use crate::{
     log::MAX_QUORUM_TIMEOUT,
-    parts::{StagedPart, WriteBudget, WritePermit},
+    parts::{StagedParts, WriteBudget, WritePermit},
 };
 
 /// Beyond this, the oldest unsent messages are dropped.
@@ -60,21 +60,18 @@ impl Peer {
         let _ = self.messages.send([&length, &encoded[..]].concat().into());
     }
 
-    /// Waits until the peer is connected and has room for `part`.
-    pub async fn reserve_write(&self, part: &StagedPart) -> WritePermit {
+    /// Waits until the peer is connected and has room for `staged`.
+    pub async fn reserve_write(&self, staged: &StagedParts) -> WritePermit {
         self.live.wait_until_open().await;
-        self.write_budget.reserve_write(part).await
+        self.write_budget.reserve_write(staged).await
     }
 
-    /// Returns when the peer has synced `part`.
-    pub async fn write_part(&self, part: StagedPart, _permit: WritePermit) -> io::Result<()> {
-        let path = format!(
-            "{PARTS_PATH}/{}?pinned_until_ms={}",
-            part.checksum, part.pinned_until_ms
-        );
-        let request = self
-            .live
-            .send_request(Method::PUT, &path, part.bytes.into());
+    /// Returns when the peer has synced `staged`.
+    pub async fn write_parts(&self, staged: StagedParts, _permit: WritePermit) -> io::Result<()> {
+        let path = format!("{PARTS_PATH}?pinned_until_ms={}", staged.pinned_until_ms);
+        let body = postcard::to_vec(&staged.parts).expect("parts can be serialized");
+        drop(staged);
+        let request = self.live.send_request(Method::PUT, &path, body.into());
         timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
     }
 

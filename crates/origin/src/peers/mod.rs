@@ -71,5 +71,7 @@ pub(crate) async fn maintain_connections(origin: Arc<Origin>) {
 
 /// On a slow link, a keep-alive ping would time out behind megabytes of parts in the socket.
 fn limit_unsent_bytes(socket: &TcpStream) -> io::Result<()> {
-    socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    Ok(())
 }

@@ -6,7 +6,7 @@ use axum::{
     Router,
     body::Body,
     extract::{DefaultBodyLimit, Path, Query, State},
-    routing::{get, post},
+    routing::{get, post, put},
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -30,6 +30,8 @@ use super::{
 };
 use crate::{Origin, parts::is_disk_full};
 
+/// The largest upload, with room for the checksums and lengths of a batch.
+const MAX_BODY_BYTES: usize = MAX_PART_BYTES as usize + (64 << 10);
 const MAX_STREAMS: u32 = 4096;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -51,11 +53,9 @@ pub(crate) async fn serve_peers(origin: Arc<Origin>, listener: TcpListener) {
     let router = Router::new()
         .route(MESSAGES_PATH, post(receive_messages))
         .route(SNAPSHOT_PATH, get(get_snapshot))
-        .route(
-            &format!("{PARTS_PATH}/{{checksum}}"),
-            get(get_part).put(put_part),
-        )
-        .layer(DefaultBodyLimit::max(MAX_PART_BYTES as usize))
+        .route(&format!("{PARTS_PATH}/{{checksum}}"), get(get_part))
+        .route(PARTS_PATH, put(put_parts))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(origin.clone());
     loop {
         match listener.accept().await {
@@ -132,22 +132,32 @@ async fn get_part(
     })
 }
 
-async fn put_part(
+async fn put_parts(
     State(origin): State<Arc<Origin>>,
-    Path(checksum): Path<String>,
     Query(query): Query<WriteQuery>,
-    bytes: Bytes,
+    body: Bytes,
 ) -> PeerResult<()> {
-    let part = origin.stage_part(bytes, query.pinned_until_ms).await;
-    if part.checksum != parse_checksum(&checksum)? {
-        return Err((
+    let create_error = || {
+        (
             StatusCode::BAD_REQUEST,
-            format!("the body does not match checksum {checksum}"),
-        ));
+            "the parts in the body are corrupt".into(),
+        )
+    };
+    let parts: Vec<(Checksum, Bytes)> = postcard::from_bytes(&body).map_err(|_| create_error())?;
+    drop(body);
+    let (checksums, bodies): (Vec<_>, _) = parts.into_iter().unzip();
+    let staged = origin.stage_parts(bodies, query.pinned_until_ms).await;
+    if staged
+        .parts
+        .iter()
+        .map(|(checksum, _)| checksum)
+        .ne(&checksums)
+    {
+        return Err(create_error());
     }
-    let permit = origin.parts.write_budget.reserve_write(&part).await;
+    let permit = origin.parts.write_budget.reserve_write(&staged).await;
     origin
-        .write_local_part(part, permit)
+        .write_local_parts(staged, permit)
         .await
         .map_err(|error| {
             let status = if is_disk_full(&error) {
