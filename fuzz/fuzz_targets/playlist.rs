@@ -21,6 +21,5 @@ libfuzzer_sys::fuzz_target!(|lines: &str| {
     if let Ok(playlist) = playlist::MediaPlaylist::parse(&text, &mut resolver) {
         playlist.get_last_position();
         playlist.get_segment(playlist.get_next_position().msn);
-        playlist.has_missing_parts();
     }
 });
