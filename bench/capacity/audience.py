@@ -13,7 +13,9 @@ from .processes import read_usage, start_process
 from .settings import LIVETIER, REPOSITORY, Settings, format_cpus
 from .workloads import Workload
 
-ARRIVALS_PER_CORE_SECOND = 500
+ARRIVALS_PER_CORE_SECOND = 300
+# A join costs as much as ten part intervals, so arrivals slow down as the server fills.
+ARRIVAL_CURVE = [16, 8, 4, 2, 1]
 MIN_RAMP_S = 4
 MAX_RAMP_S = 20
 
@@ -116,6 +118,7 @@ def write_audience(
             "stream": stream,
             "viewers": max(1, round(viewers * weight / sum(weights.values()))),
             "ramp_s": ramp_s,
+            "arrival_curve": ARRIVAL_CURVE,
             **workload.audience,
         }
         for stream, weight in weights.items()

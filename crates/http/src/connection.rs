@@ -106,6 +106,16 @@ impl Connection {
         matches!(self.security, Security::Handshaking(_))
     }
 
+    /// Whether no TLS work has been spent on this connection yet.
+    pub fn awaits_client_hello(&self) -> bool {
+        matches!(&self.security, Security::Handshaking(handshake) if !handshake.has_started())
+    }
+
+    /// Whether part of a response is waiting for the socket or for flow control.
+    pub fn has_unsent_body(&self) -> bool {
+        !self.writer.is_empty() || self.session.has_unsent_body()
+    }
+
     /// Whether output is waiting for space in the socket.
     pub fn is_blocked(&self) -> bool {
         self.writer.is_blocked
@@ -137,7 +147,9 @@ impl Connection {
         configs: &HandshakeConfigs,
         buffers: &mut Buffers,
     ) -> Result<Option<bool>, CloseReason> {
-        if matches!(self.session, Session::Closed) {
+        if self.has_pending_eof && self.awaits_client_hello()
+            || matches!(self.session, Session::Closed)
+        {
             return Err(CloseReason::Ended);
         }
         // Half of the buffer, so that the records after the handshake fit in it later.

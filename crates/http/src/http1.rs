@@ -103,6 +103,12 @@ impl Session {
         self.exchange.is_none()
     }
 
+    pub fn has_unsent_body(&self) -> bool {
+        self.exchange
+            .as_ref()
+            .is_some_and(|exchange| exchange.count_sendable_bytes() > 0)
+    }
+
     pub fn is_finished(&self) -> bool {
         self.is_last_request && self.is_idle()
     }

@@ -2,6 +2,10 @@
 
 use std::collections::VecDeque;
 
+/// A longer queue is served newest first. In arrival order, every client of an overloaded thread
+/// would wait until it had timed out.
+const MAX_FIFO_HANDSHAKES: usize = 1024;
+
 /// Why a connection has work. Each class gets its own time slice in every turn of the event loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
@@ -10,7 +14,7 @@ pub enum Class {
     /// The handler released held requests. A cyclic scan by slot index serves them, so each viewer
     /// has the same position after every publication, and sees a constant delay instead of jitter.
     FanOut,
-    /// TLS handshake messages. First in, first out.
+    /// A ClientHello. First in, first out, up to [`MAX_FIFO_HANDSHAKES`].
     Handshake,
 }
 
@@ -52,8 +56,11 @@ impl Schedule {
 
     pub fn pop(&mut self, class: Class) -> Option<usize> {
         match class {
-            Class::Interactive => self.interactive.pop(),
-            Class::Handshake => self.handshakes.pop(),
+            Class::Interactive => self.interactive.pop_oldest(),
+            Class::Handshake if self.handshakes.order.len() > MAX_FIFO_HANDSHAKES => {
+                self.handshakes.pop_newest()
+            }
+            Class::Handshake => self.handshakes.pop_oldest(),
             Class::FanOut if self.fan_out.count == 0 => None,
             Class::FanOut => {
                 let index = self
@@ -79,7 +86,13 @@ impl Queue {
         }
     }
 
-    fn pop(&mut self) -> Option<usize> {
+    fn pop_newest(&mut self) -> Option<usize> {
+        self.order
+            .pop_back()
+            .inspect(|&index| self.members.remove(index))
+    }
+
+    fn pop_oldest(&mut self) -> Option<usize> {
         self.order
             .pop_front()
             .inspect(|&index| self.members.remove(index))
@@ -151,6 +164,13 @@ mod tests {
             push_and_drain(&mut schedule, Class::FanOut, &[0, 1]),
             [70, 0, 1]
         );
+    }
+
+    #[test]
+    fn long_handshake_queue_is_served_newest_first() {
+        let indexes = Vec::from_iter(0..=MAX_FIFO_HANDSHAKES);
+        let order = push_and_drain(&mut Schedule::default(), Class::Handshake, &indexes);
+        assert_eq!(order[..3], [MAX_FIFO_HANDSHAKES, 0, 1]);
     }
 
     #[test]

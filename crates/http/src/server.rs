@@ -54,8 +54,9 @@ pub struct Mailbox<M> {
 pub struct Statistics {
     pub load: Load,
     pub accepted_connections: u64,
-    /// Connections closed at once, by [`Responder::set_accepting`](crate::Responder::set_accepting)
-    /// or at the open-file limit.
+    /// Connections closed before any TLS work: by
+    /// [`Responder::set_accepting`](crate::Responder::set_accepting), at
+    /// [`Limits::max_connections`], or after too long in the handshake queue.
     pub refused_connections: u64,
     pub full_handshakes: u64,
     pub resumed_handshakes: u64,

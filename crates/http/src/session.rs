@@ -108,6 +108,14 @@ impl Session {
         }
     }
 
+    pub fn has_unsent_body(&self) -> bool {
+        match self {
+            Self::Undetected | Self::Closed => false,
+            Self::Http1(session) => session.has_unsent_body(),
+            Self::Http2(session) => session.has_unsent_body(),
+        }
+    }
+
     /// Ends the session once its current requests are answered.
     pub fn start_drain(&mut self) {
         match self {

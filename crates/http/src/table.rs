@@ -14,7 +14,7 @@ use crate::{Chunk, ConnectionInfo, Load, RequestId, Responder, ResponseHead, Sen
 
 /// A joining player needs several round trips before it can play, so the responses to a
 /// connection's first requests do not wait for the fan-out scan.
-const JOIN_REQUEST_COUNT: usize = 8;
+const JOIN_REQUEST_COUNT: usize = 24;
 
 pub struct ConnectionTable {
     pub slots: Slab<Slot>,
@@ -35,6 +35,8 @@ pub struct Slot {
     pub request_count: usize,
     /// When the connection was scheduled, if it is waiting to be served.
     pub ready_time: Option<Instant>,
+    /// The last write completed a large response, so the client has media to play.
+    pub has_received_large_body: bool,
 }
 
 const INDEX_BITS: u32 = 24;
@@ -64,6 +66,7 @@ impl ConnectionTable {
             info,
             request_count: 0,
             ready_time: None,
+            has_received_large_body: false,
         })
     }
 
@@ -74,6 +77,7 @@ impl ConnectionTable {
             .slots
             .get_mut(index)
             .filter(|slot| slot.id == id.connection)?;
+        let is_joining = slot.is_joining();
         let exchange = slot
             .connection
             .session
@@ -81,7 +85,7 @@ impl ConnectionTable {
             .filter(|exchange| exchange.is_open())?;
         if slot.ready_time.is_none() {
             slot.ready_time = Some(self.step_time);
-            let is_joining = slot.request_count <= JOIN_REQUEST_COUNT;
+
             self.schedule.push(
                 if is_joining {
                     Class::Interactive
@@ -92,6 +96,25 @@ impl ConnectionTable {
             );
         }
         Some(exchange)
+    }
+}
+
+impl Slot {
+    /// The class in which to serve this connection after an event on its socket.
+    pub fn classify_event(&self) -> Class {
+        if self.connection.awaits_client_hello() {
+            Class::Handshake
+        } else if self.has_received_large_body && !self.is_joining() {
+            // Its next requests must not overtake viewers that still wait for the current part.
+            // They are read at its next position in the scan, all at once.
+            Class::FanOut
+        } else {
+            Class::Interactive
+        }
+    }
+
+    fn is_joining(&self) -> bool {
+        self.request_count <= JOIN_REQUEST_COUNT
     }
 }
 

@@ -23,6 +23,10 @@ const TIME_SLICES: [(Class, Duration); 3] = [
     (Class::FanOut, Duration::from_micros(2000)),
     (Class::Handshake, Duration::from_micros(500)),
 ];
+/// A ClientHello that has waited this long is dropped, so that its client tries another server.
+const MAX_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(3);
+/// More than the playlists and the audio of one part interval.
+const LARGE_WRITE_BYTES: u64 = 16 * 1024;
 const MAX_EVENTS_PER_TURN: usize = 1024;
 const MAX_COMMANDS_PER_TURN: usize = 1024;
 
@@ -116,13 +120,8 @@ impl<H: Handler> Worker<H> {
             if let Some(slot) = self.table.slots.get_mut(index)
                 && slot.connection.handle_event(event)
             {
-                let class = if slot.connection.is_handshaking() {
-                    Class::Handshake
-                } else {
-                    slot.ready_time.get_or_insert(self.table.step_time);
-                    Class::Interactive
-                };
-                self.table.schedule.push(class, index);
+                slot.ready_time.get_or_insert(self.table.step_time);
+                self.table.schedule.push(slot.classify_event(), index);
             }
         }
         Ok(())
@@ -212,6 +211,19 @@ impl<H: Handler> Worker<H> {
             let Some(slot) = self.table.slots.get_mut(index) else {
                 continue;
             };
+            let queue_delay = slot
+                .ready_time
+                .map(|ready_time| self.table.step_time - ready_time);
+            if slot.connection.awaits_client_hello()
+                && queue_delay > Some(MAX_HANDSHAKE_QUEUE_DELAY)
+            {
+                self.setup
+                    .status
+                    .refused_connections
+                    .fetch_add(1, Ordering::Relaxed);
+                self.close_connection(index, CloseReason::Ended);
+                continue;
+            }
             self.table.load.blocked_connection_count += usize::from(slot.connection.is_blocked());
             let result = slot.connection.advance_time(
                 elapsed,
@@ -255,7 +267,9 @@ impl<H: Handler> Worker<H> {
             .handshake_configs
             .as_ref()
             .ok_or(CloseReason::TlsError)?;
-        let connection = &mut self.table.slots[index].connection;
+        let slot = &mut self.table.slots[index];
+        slot.ready_time = None;
+        let connection = &mut slot.connection;
         match connection.advance_handshake(configs, &mut self.buffers)? {
             Some(true) => self.statistics.resumed_handshakes += 1,
             Some(false) => self.statistics.full_handshakes += 1,
@@ -285,7 +299,11 @@ impl<H: Handler> Worker<H> {
         slot.ready_time = None;
         let connection = &mut slot.connection;
         let had_pipelined_input = connection.has_pipelined_input();
+        let sent_bytes_before = self.buffers.write.sent_bytes;
         let has_more_output = connection.flush(&mut self.buffers)?;
+        slot.has_received_large_body = self.buffers.write.sent_bytes - sent_bytes_before
+            >= LARGE_WRITE_BYTES
+            && !connection.has_unsent_body();
         if has_more_output
             || connection.has_unread_input()
             || (had_pipelined_input && connection.session.is_idle())

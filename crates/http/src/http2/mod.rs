@@ -127,6 +127,12 @@ impl Session {
         self.streams.is_empty()
     }
 
+    pub fn has_unsent_body(&self) -> bool {
+        self.streams
+            .iter()
+            .any(|stream| stream.exchange.count_sendable_bytes() > 0)
+    }
+
     pub fn is_finished(&self) -> bool {
         self.is_closing() && self.is_idle() && !self.has_control_output()
     }

@@ -25,6 +25,11 @@ enum Step {
 }
 
 impl Handshake {
+    /// Whether the first record, which causes the public-key operations, has been processed.
+    pub fn has_started(&self) -> bool {
+        self.connection.is_some()
+    }
+
     /// Consumes handshake records from `input`, and appends the replies, or an alert, to `output`.
     /// When it returns the record layer, `input` holds the records that follow the handshake.
     pub fn advance(
