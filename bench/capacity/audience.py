@@ -15,7 +15,7 @@ from .workloads import Workload
 
 ARRIVALS_PER_CORE_SECOND = 300
 # A join costs as much as ten part intervals, so arrivals slow down as the server fills.
-ARRIVAL_CURVE = [16, 8, 4, 2, 1]
+ARRIVAL_CURVE = [8, 6, 4, 2, 1]
 MIN_RAMP_S = 4
 MAX_RAMP_S = 20
 

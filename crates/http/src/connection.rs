@@ -227,10 +227,11 @@ impl Connection {
     /// Writes ready output. Returns true if it stopped only to yield to other connections.
     pub fn flush(&mut self, buffers: &mut Buffers) -> Result<bool, CloseReason> {
         let sent_bytes_before = buffers.write.sent_bytes;
-        let mut has_more_output = true;
+        let (mut has_more_output, mut sent_bytes) = (true, 0);
         while has_more_output && !self.writer.is_blocked {
-            has_more_output = self.write_batch(buffers)?;
-            let sent_bytes = (buffers.write.sent_bytes - sent_bytes_before) as usize;
+            has_more_output = self.write_batch(buffers, sent_bytes)?;
+            sent_bytes = (buffers.write.sent_bytes - sent_bytes_before) as usize;
+            self.writer.record_burst(sent_bytes);
             if sent_bytes > 0 {
                 self.timers.blocked = Duration::ZERO;
             }
@@ -300,7 +301,11 @@ impl Connection {
     }
 
     /// Returns whether more output may be ready.
-    fn write_batch(&mut self, buffers: &mut Buffers) -> Result<bool, CloseReason> {
+    fn write_batch(
+        &mut self,
+        buffers: &mut Buffers,
+        burst_bytes: usize,
+    ) -> Result<bool, CloseReason> {
         let mut record_layer = match &mut self.security {
             Security::Established(record_layer) => Some(record_layer),
             _ => None,
@@ -314,7 +319,7 @@ impl Connection {
             return Ok(true);
         }
         let batch = &mut buffers.write.batch;
-        let target_length = self.writer.start_batch(batch);
+        let target_length = self.writer.start_batch(batch, burst_bytes);
         if batch.len() < target_length {
             self.session
                 .write_output(batch, target_length, &mut buffers.context);

@@ -28,6 +28,15 @@ impl LoadMeter {
         self.samples[0].queue_delay = self.samples[0].queue_delay.max(delay);
     }
 
+    /// The maximum over the window.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.samples
+            .iter()
+            .map(|sample| sample.queue_delay)
+            .max()
+            .unwrap_or_default()
+    }
+
     /// Ends a sample that lasted for `elapsed`. Returns the window's mean utilization and its
     /// maximum queue delay.
     pub fn finish_sample(&mut self, elapsed: Duration) -> (f64, Duration) {
@@ -39,12 +48,7 @@ impl LoadMeter {
             .map(|sample| sample.utilization)
             .sum::<f64>()
             / SAMPLE_COUNT as f64;
-        let queue_delay = self
-            .samples
-            .iter()
-            .map(|sample| sample.queue_delay)
-            .max()
-            .unwrap_or_default();
+        let queue_delay = self.get_queue_delay();
         self.samples.rotate_right(1);
         self.samples[0] = Sample::default();
         (utilization, queue_delay)

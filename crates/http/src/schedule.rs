@@ -46,6 +46,10 @@ impl Schedule {
             && self.fan_out.count == 0
     }
 
+    pub fn is_scanning(&self) -> bool {
+        self.fan_out.count > 0
+    }
+
     pub fn push(&mut self, class: Class, index: usize) {
         match class {
             Class::Interactive => self.interactive.push(index),

@@ -17,12 +17,16 @@ use crate::tls::HandshakeConfigs;
 use crate::{ConnectionInfo, Handler, Limits, RequestId, Responder, Statistics};
 
 /// The time that each class may use in one turn. A class without work uses none, so these are
-/// shares of a saturated thread: handshakes then get a ninth of it, and never starve.
+/// shares of a saturated thread.
 const TIME_SLICES: [(Class, Duration); 3] = [
     (Class::Interactive, Duration::from_micros(2000)),
     (Class::FanOut, Duration::from_micros(2000)),
     (Class::Handshake, Duration::from_micros(500)),
 ];
+/// Beyond this queue delay, joins would make current viewers stall. Until the fan-out scan ends,
+/// handshakes then get one time slice per [`THROTTLED_HANDSHAKE_INTERVAL`].
+const THROTTLE_QUEUE_DELAY: Duration = Duration::from_millis(200);
+const THROTTLED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(50);
 /// A ClientHello that has waited this long is dropped, so that its client tries another server.
 const MAX_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// More than the playlists and the audio of one part interval.
@@ -60,6 +64,7 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
         statistics: Statistics::default(),
         sample_time: now,
         timeout_check_time: now,
+        handshake_time: now,
         has_queued_commands: false,
         is_stopped: false,
     };
@@ -72,7 +77,9 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
         worker.handle_timers();
         worker.table.step_time = Instant::now();
         for (class, time_slice) in TIME_SLICES {
-            worker.serve_class(class, time_slice);
+            if class != Class::Handshake || worker.claim_handshake_slice() {
+                worker.serve_class(class, time_slice);
+            }
         }
     }
     Ok(())
@@ -89,6 +96,7 @@ struct Worker<H: Handler> {
     statistics: Statistics,
     sample_time: Instant,
     timeout_check_time: Instant,
+    handshake_time: Instant,
     has_queued_commands: bool,
     is_stopped: bool,
 }
@@ -238,6 +246,16 @@ impl<H: Handler> Worker<H> {
                 Err(reason) => self.close_connection(index, reason),
             }
         }
+    }
+
+    fn claim_handshake_slice(&mut self) -> bool {
+        let is_throttled = self.table.schedule.is_scanning()
+            && self.meter.get_queue_delay() > THROTTLE_QUEUE_DELAY
+            && self.table.step_time - self.handshake_time < THROTTLED_HANDSHAKE_INTERVAL;
+        if !is_throttled {
+            self.handshake_time = self.table.step_time;
+        }
+        !is_throttled
     }
 
     fn serve_class(&mut self, class: Class, time_slice: Duration) {

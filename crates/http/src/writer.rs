@@ -8,7 +8,8 @@ use crate::tls::RecordLayer;
 
 /// The most plaintext in one write. Its ciphertext stays in the core's L2 cache until the kernel
 /// has copied it.
-const MAX_WRITE_BYTES: usize = 256 * 1024;
+const MAX_WRITE_BYTES: usize = 704 * 1024;
+const INITIAL_WRITE_BYTES: usize = 128 * 1024;
 const MIN_WRITE_BYTES: usize = 32 * 1024;
 
 /// The output state of one connection. It allocates only while the socket is full.
@@ -18,8 +19,9 @@ pub struct Writer {
     pub encoded: Vec<u8>,
     /// The plaintext of records that the socket did not take, still as references.
     backlog: ChunkQueue,
-    /// Follows what the socket accepts, so that little is encrypted twice for a slow reader.
-    target_length: usize,
+    /// How much the socket is expected to accept at once. Records beyond what it does accept have
+    /// to be encrypted again.
+    capacity_estimate: usize,
     /// The socket was full at the last write, and has not reported space since.
     pub is_blocked: bool,
 }
@@ -39,7 +41,7 @@ impl Default for Writer {
         Self {
             encoded: Vec::new(),
             backlog: ChunkQueue::default(),
-            target_length: MAX_WRITE_BYTES,
+            capacity_estimate: INITIAL_WRITE_BYTES,
             is_blocked: false,
         }
     }
@@ -66,15 +68,30 @@ impl Writer {
 
     /// Starts `batch` with the backlog, and returns the length to which it should be filled. If
     /// `batch` is shorter than that, it holds the whole backlog, and new output may follow.
-    pub fn start_batch(&mut self, batch: &mut Batch) -> usize {
+    /// `burst_bytes` is what the writes just before this one have sent.
+    pub fn start_batch(&mut self, batch: &mut Batch, burst_bytes: usize) -> usize {
+        let expected_space = self.capacity_estimate.saturating_sub(burst_bytes);
+        let target_length = expected_space
+            .max(burst_bytes / 2)
+            .clamp(MIN_WRITE_BYTES, MAX_WRITE_BYTES);
         batch.clear();
         if !self.backlog.is_empty() {
-            batch.push_from_queue(&mut self.backlog, self.target_length);
+            batch.push_from_queue(&mut self.backlog, target_length);
             if self.backlog.is_empty() {
                 self.backlog = ChunkQueue::default();
             }
         }
-        self.target_length
+        target_length
+    }
+
+    /// Learns from consecutive writes that sent `burst_bytes` in total.
+    pub fn record_burst(&mut self, burst_bytes: usize) {
+        // The margin keeps a slightly larger part in one write.
+        self.capacity_estimate = if self.is_blocked {
+            burst_bytes
+        } else {
+            self.capacity_estimate.max(burst_bytes + burst_bytes / 4)
+        };
     }
 
     /// Encrypts `buffers.batch` if there is a `record_layer`, and writes it with one system call.
@@ -90,9 +107,7 @@ impl Writer {
             ciphertext,
             scratch,
         } = buffers;
-        if batch.len() >= self.target_length {
-            self.target_length = (2 * self.target_length).min(MAX_WRITE_BYTES);
-        }
+
         if let Some(record_layer) = record_layer {
             ciphertext.clear();
             record_layer.seal_batch(batch, scratch, ciphertext)?;
@@ -102,7 +117,7 @@ impl Writer {
                     find_record_boundary(batch, record_layer.get_record_overhead(), count);
                 self.encoded = ciphertext[count..end].to_vec();
                 record_layer.discard_unsent_records(batch.iter_records().len() - record_count);
-                self.handle_short_write(batch, record_count, count);
+                self.handle_short_write(batch, record_count);
             }
         } else {
             let slices: Vec<_> = batch
@@ -121,21 +136,16 @@ impl Writer {
                     .unwrap_or_default()
                     .concat();
                 self.encoded = record[record.len() - (end - count)..].to_vec();
-                self.handle_short_write(batch, record_count, count);
+                self.handle_short_write(batch, record_count);
             }
         }
         batch.clear();
         Ok(())
     }
 
-    fn handle_short_write(
-        &mut self,
-        batch: &mut Batch,
-        started_records: usize,
-        written_bytes: usize,
-    ) {
+    fn handle_short_write(&mut self, batch: &mut Batch, started_records: usize) {
         batch.requeue_records(started_records, &mut self.backlog);
-        self.target_length = written_bytes.clamp(MIN_WRITE_BYTES, MAX_WRITE_BYTES);
+
         self.is_blocked = true;
     }
 }
