@@ -31,7 +31,10 @@ pub(crate) fn write_file(path: &Path, value: &impl Serialize, payload: &[u8]) ->
         payload_hash: compute_hash(payload),
         value,
     };
-    fs::create_dir_all(directory)?;
+    if !directory.exists() {
+        fs::create_dir_all(directory)?;
+        File::open(directory.join(".."))?.sync_all()?;
+    }
     let mut file = tempfile::NamedTempFile::with_suffix_in(".tmp", directory)?;
     writeln!(file, "{}", serde_json::to_string(&header)?)?;
     file.write_all(payload)?;

@@ -26,9 +26,11 @@ pub fn derive_definition(
         .map(|track| track.max_part_duration_us)
         .max()
         .unwrap_or(0);
+    let part_target_s = (part_duration_us as f64 / 1000.0).ceil().max(20.0) / 1000.0;
     StreamDefinition {
-        target_duration_s: compute_target_duration_s(segment_duration_us.max(part_duration_us)),
-        part_target_s: (part_duration_us as f64 / 1000.0).ceil().max(20.0) / 1000.0,
+        target_duration_s: compute_target_duration_s(segment_duration_us)
+            .max(part_target_s.ceil() as u32),
+        part_target_s,
         window_s,
         segment_duration_us: Some(segment_duration_us.clamp(100_000, 30_000_000) as u32),
         tracks: tracks.iter().map(TrackSample::derive_definition).collect(),

@@ -99,6 +99,12 @@ async fn dash_muxer_is_published_at_every_frame_rate() {
         ),
         ("60", 120, &*bearer, (60.0, 0.342, 2_000_000)),
         ("30000/1001", 60, &*bearer, (29.97, 0.342, 2_002_000)),
+        (
+            "30",
+            60,
+            "-streaming 0 -ldash 0 -frag_type none",
+            (30.0, 2.006, 2_000_000),
+        ),
         // The key-frame interval differs from -seg_duration, so ffmpeg's audio numbers run ahead.
         ("25", 60, &*bearer, (25.0, 0.36, 2_400_000)),
     ];
