@@ -73,11 +73,7 @@ pub(crate) fn render_playlist(
         let kept_us = SKIP_BOUNDARY * target_duration_us + listing.open_duration_us();
         next_msn = listing.find_window(kept_us).start.max(window.start);
         if next_msn > window.start {
-            append!(
-                text,
-                "#EXT-X-SKIP:SKIPPED-SEGMENTS={}\n",
-                next_msn - window.start
-            );
+            writer.write_skip(&mut text, next_msn);
         }
     } else if let (Span::Dvr, [first, .., last]) = (variant.span, &listing.history.blocks[..]) {
         writer.write_segments(&mut text, window.start..first.msns().end);
@@ -165,6 +161,19 @@ impl SegmentWriter<'_> {
             Fragment::new(text)
         };
         block.fragment.get_or_init(render_text).clone()
+    }
+
+    /// Replaces the segments before `next_msn`. The `EXT-X-MAP` that still applies is repeated:
+    /// Shaka does not take it from its earlier playlist, and then appends media without it.
+    fn write_skip(&self, text: &mut String, next_msn: u64) {
+        let count = next_msn - self.first_msn;
+        append!(text, "#EXT-X-SKIP:SKIPPED-SEGMENTS={count}\n");
+        let find_init = |msn| self.listing.get_entry(msn)?.header.init;
+        if let Some(init) =
+            find_init(next_msn).filter(|&init| find_init(next_msn - 1) == Some(init))
+        {
+            append!(text, "#EXT-X-MAP:URI=\"{}\"\n", MediaFile::Init(init));
+        }
     }
 
     fn write_segments(&self, text: &mut String, msns: Range<u64>) {

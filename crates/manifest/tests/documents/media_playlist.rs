@@ -107,6 +107,14 @@ fn merge_delta(delta: &str, full: &str) -> String {
     let skipped = full[header.len()..]
         .split_inclusive(".m4s\n")
         .take(count.parse().unwrap());
+    assert_eq!(kept.contains("#EXT-X-MAP"), full.contains("#EXT-X-MAP"));
+    let skipped_lines = skipped.clone().flat_map(|text| text.split_inclusive('\n'));
+    let repeated_map = skipped_lines
+        .filter(|line| line.starts_with("#EXT-X-MAP"))
+        .last();
+    let kept = repeated_map
+        .and_then(|map| kept.strip_prefix(map))
+        .unwrap_or(kept);
     [header].into_iter().chain(skipped).chain([kept]).collect()
 }
 
