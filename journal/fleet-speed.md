@@ -1,0 +1,67 @@
+# The fleet's own speed
+
+**Problem.** The fleet must hold 2,000 full-bitrate players per core, and 8,000 thin ones at under
+8 KiB each, on machines that allow about 24,000 writes a second.
+
+**Design.** One event loop per thread, sans-I/O players, and GET-only HTTP clients that read through
+one 256 KiB buffer. A playlist body is compared with the last 8 distinct ones and parsed only if new.
+`loona-hpack` was rejected from its source: it builds a hash map of the Huffman code for every string,
+and nginx Huffman-codes its headers. Our decoder skips all but six headers. A client on hyper was not
+built, so there is no figure for it.
+
+Figures are from `bench/fleet/run` on reserved cores of a machine that was busy elsewhere, builds in
+turn, 6 s after a 4 s ramp. An interval is one part duration.
+
+## What voids a run
+
+At first (8a472d5) the loop read every ready socket before any timer, so the scheduling lag included
+the whole burst of each part. That voids any run in which the server is faster than the fleet's
+core, even at a third of a core with every gate held. Timers are now served between sockets (444db21).
+So that a saturated fleet still voids, they wait once a batch of sockets is 200 ms old.
+
+| Scheduling lag p99, ms | Sockets first | Timers between sockets |
+|---|---|---|
+| 8,000 thin | 72, 77, 91 (all void) | 1.9, 2.5, 3.1 |
+| 2,000 full | 254, 215, 248 | 15, 53, 85 |
+
+## Memory and CPU
+
+| Change | Before | After |
+|---|---|---|
+| Allocate response state when the response begins (e664221), KiB per thin player | 8.1, 8.1, 8.2 | 6.9, 7.0, 6.5 |
+| All changes up to e664221, µs per thin player and interval | 13.5, 14.1, 15.0 | 14.6, 14.1, 15.6 |
+| Steering polls on a 500 ms grid, writes/s for 4,000 players on shared connections, one run | 798 | 336 |
+
+We expected the smaller exchanges to save CPU too, since the thin profile is flat and led by first
+touches of cold state. They did not. The library's Huffman encoder was 8% of the profile with CMCD and
+tokens, and was replaced in the same commit; that workload was not timed again.
+
+## Deferred writes
+
+Requests wait up to 5 ms on a shared connection or while a response is arriving. The alternative is
+`experiments/fleet-immediate-writes.patch`, which ran at e664221.
+
+| | Deferred | Immediate |
+|---|---|---|
+| Full, µs per player and interval | 120, 122, 130 | 125, 122, 95 |
+| Thin, the same | 14.6, 14.1, 15.6 | 14.9, 14.1 |
+| Writes/s, 4,000 thin players on 40 connections, one run | 120 | 122 |
+| Join p50 in that run, ms | 56 | 15 |
+
+On loopback the delay gains nothing and costs 40 ms per join, because the edge's one write per
+connection arrives in one read. It stays for real networks, where a burst arrives in many reads and
+writes are the scarce resource. That gain is not measured.
+
+## Full bitrate is marginal
+
+The profile at 2,000 players: AES-GCM 14%, the kernel's copy 13%, sending on loopback 16%, the
+byte comparison 6%, CRC-64 5%, the copy in rustls 4%, and a long flat tail. Decryption and the copy
+alone are about 30 µs per interval, a limit of 11,000 players per core.
+
+The core was 57 to 78% busy, with the joins of the short ramp still catching up, but no such run
+passed: seven were void and two missed a gate. A key-frame interval has twice the bytes, so its burst
+lasts longer than the 200 ms allowance. The allowance was not raised to fit. The ramp is now 10 s.
+The only runs with it were at a load average of 50 to 220, and were void.
+
+Not tried: dropping one of the two passes over synthetic bytes (at most 6%), and a record layer of our
+own that avoids the copy in rustls (about 7%).
