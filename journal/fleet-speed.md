@@ -44,7 +44,7 @@ Requests wait up to 5 ms on a shared connection or while a response is arriving.
 | | Deferred | Immediate |
 |---|---|---|
 | Full, µs per player and interval | 120, 122, 130 | 125, 122, 95 |
-| Thin, the same | 14.6, 14.1, 15.6 | 14.9, 14.1 |
+| Thin, the same | 14.6, 14.1, 15.6 | 14.9, 14.1, 14.9 |
 | Writes/s, 4,000 thin players on 40 connections, one run | 120 | 122 |
 | Join p50 in that run, ms | 56 | 15 |
 
