@@ -13,11 +13,11 @@ from .processes import read_usage, start_process
 from .settings import LIVETIER, REPOSITORY, Settings, format_cpus
 from .workloads import Workload
 
-ARRIVALS_PER_CORE_SECOND = 300
+ARRIVALS_PER_CORE_SECOND = 150
 # A join costs as much as ten part intervals, so arrivals slow down as the server fills.
-ARRIVAL_CURVE = [8, 6, 4, 2, 1]
+ARRIVAL_CURVE = [7, 6, 4, 2, 1]
 MIN_RAMP_S = 4
-MAX_RAMP_S = 20
+MAX_RAMP_S = 24
 
 
 @dataclass(frozen=True)

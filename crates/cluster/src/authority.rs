@@ -75,7 +75,8 @@ impl Authority {
 
     /// The certificate and its key share a file, so that one rename rotates both.
     fn issue_certificate(&self, node: &NodeConfig, spec: CertificateSpec) -> Result<()> {
-        let key = KeyPair::generate()?;
+        // An edge signs once per handshake, and the default P-384 takes several times as long.
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let mut parameters = build_parameters(&node.name, spec.hosts, NODE_LIFETIME_DAYS)?;
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.use_authority_key_identifier_extension = true;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub use handshake::Handshake;
 pub use record::{PeerState, RecordLayer};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
 use rustls::{ServerConfig, SupportedCipherSuite};
 
@@ -65,6 +65,13 @@ impl HandshakeConfigs {
         let build_config = |suites: [[SupportedCipherSuite; 3]; 3]| {
             let provider = CryptoProvider {
                 cipher_suites: suites.concat(),
+                // rustls prefers P-384 to X25519 if it has both. Clients list P-384 without a key
+                // share, so that would cost a round trip and a slower key exchange.
+                kx_groups: vec![
+                    kx_group::X25519MLKEM768,
+                    kx_group::X25519,
+                    kx_group::SECP256R1,
+                ],
                 ..default_provider()
             };
             let mut config = ServerConfig::builder_with_provider(Arc::new(provider))

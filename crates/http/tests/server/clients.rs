@@ -7,6 +7,7 @@ use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustls::crypto::aws_lc_rs::kx_group;
 use rustls::{ClientConfig, SupportedCipherSuite};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -148,6 +149,8 @@ pub fn build_tls_config(suites: &[SupportedCipherSuite]) -> ClientConfig {
     roots.add(IDENTITY.cert.der().clone()).unwrap();
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     provider.cipher_suites = suites.to_vec();
+    // The groups of a browser without post-quantum key exchange.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     let versions: Vec<_> = suites.iter().map(SupportedCipherSuite::version).collect();
     let builder = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&versions)
