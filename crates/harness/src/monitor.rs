@@ -5,11 +5,13 @@ use std::{
     fs::File,
     io::{self, Read, Write},
     net::{TcpListener, TcpStream},
+    sync::Arc,
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use livetier_checker::{
     observation::{Observation, ResourceSample},
     run::{Fault, FaultKind, Node},
@@ -17,7 +19,8 @@ use livetier_checker::{
 };
 use livetier_history::{Histogram, Worker};
 use livetier_synthetic::get_unix_time_us;
-use tokio_util::sync::CancellationToken;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     disk::measure_disk_usage,
@@ -34,6 +37,12 @@ const PROXY_STALL_THRESHOLD: Duration = Duration::from_millis(100);
 const DISK_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const DISK_STALL_THRESHOLD: Duration = Duration::from_millis(750);
 
+/// The threads that watch a testbed. Dropping this stops them.
+pub struct Monitors {
+    threads: [JoinHandle<Result<()>>; 3],
+    guard: DropGuard,
+}
+
 /// The CPU time of one node across restarts.
 #[derive(Default)]
 struct CpuAccount {
@@ -42,8 +51,31 @@ struct CpuAccount {
     current_us: u64,
 }
 
+impl Monitors {
+    /// Starts watching the nodes of `testbed`, which must be running.
+    pub fn start(testbed: &Arc<Testbed>) -> Self {
+        let finished = CancellationToken::new();
+        let spawn_monitor = |monitor: fn(&Testbed, &CancellationToken) -> Result<()>| {
+            let (testbed, finished) = (testbed.clone(), finished.clone());
+            spawn_blocking(move || monitor(&testbed, &finished))
+        };
+        let threads =
+            [monitor_processes, detect_proxy_stalls, detect_disk_stalls].map(spawn_monitor);
+        Self {
+            threads,
+            guard: finished.drop_guard(),
+        }
+    }
+
+    /// Stops the threads and waits for their last records.
+    pub async fn stop(self) -> Result<()> {
+        drop(self.guard);
+        try_join_all(self.threads).await?.into_iter().collect()
+    }
+}
+
 /// Reports crashes and samples resources until `finished` is cancelled. Blocks its thread.
-pub fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
+fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
     let interval = Duration::from_secs_f64((testbed.duration_s / MAX_SAMPLE_COUNT).max(1.0));
     let (mut accounts, mut next_sample) = (HashMap::new(), Instant::now());
     while !finished.is_cancelled() {
@@ -62,7 +94,7 @@ pub fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) -> Res
 
 /// Sends bytes through an idle proxy. Records each long delay as a stall of the machine, and voids
 /// the run if short ones are frequent. Blocks its thread.
-pub fn detect_proxy_stalls(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
+fn detect_proxy_stalls(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
     let listener = TcpListener::bind(ANY_LOOPBACK_PORT)?;
     let link = Link::start(
         ANY_LOOPBACK_PORT,
@@ -83,7 +115,14 @@ pub fn detect_proxy_stalls(testbed: &Testbed, finished: &CancellationToken) -> R
             let start = Instant::now();
             sender.write_all(&[0])?;
             receiver.read_exact(&mut [0])?;
-            lag_us.record(start.elapsed().as_micros() as u64);
+            // Writing the history saturates the machine by design.
+            if testbed
+                .start
+                .get()
+                .is_some_and(|&start| start <= read_clock())
+            {
+                lag_us.record(start.elapsed().as_micros() as u64);
+            }
             Ok(())
         },
     )?;
@@ -99,7 +138,7 @@ pub fn detect_proxy_stalls(testbed: &Testbed, finished: &CancellationToken) -> R
 }
 
 /// Records each stall of the disk that holds the nodes' data, which other programs may share.
-pub fn detect_disk_stalls(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
+fn detect_disk_stalls(testbed: &Testbed, finished: &CancellationToken) -> Result<()> {
     let mut file = File::create(testbed.cluster.directory().join("disk-probe"))?;
     detect_stalls(
         testbed,

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     AuditOptions, audit_publication,
     faults::{resolve_selector, run_schedule},
-    monitor::{detect_disk_stalls, detect_proxy_stalls, monitor_processes},
+    monitor::Monitors,
     network::NamedLink,
     scenario::Scenario,
     testbed::{Testbed, read_clock},
@@ -102,10 +102,16 @@ async fn run_phases(
     options: &RunOptions,
     interrupt: &CancellationToken,
 ) -> Result<()> {
-    let start = interrupt.run_until_cancelled(start_cluster(testbed, scenario, options));
-    let publisher = start
+    const INTERRUPTED: &str = "interrupted before the players started";
+    interrupt
+        .run_until_cancelled(start_nodes(testbed))
         .await
-        .context("interrupted before the players started")??;
+        .context(INTERRUPTED)??;
+    let monitors = Monitors::start(testbed);
+    let publisher = interrupt
+        .run_until_cancelled(start_stream(testbed, scenario, options))
+        .await
+        .context(INTERRUPTED)??;
     play_under_faults(testbed, scenario, options, interrupt).await?;
     let has_exited = publisher.process.try_wait()?.is_some();
     if !publisher.process.terminate(STOP_TIMEOUT).await?.success() || has_exited {
@@ -121,6 +127,7 @@ async fn run_phases(
         .extract_if(.., is_tapped)
         .collect();
     join_all(links.into_iter().map(|link| link.link.stop())).await;
+    monitors.stop().await?;
     match interrupt
         .run_until_cancelled(run_audit(testbed, scenario, options))
         .await
@@ -132,16 +139,20 @@ async fn run_phases(
     Ok(())
 }
 
-async fn start_cluster(
-    testbed: &Testbed,
-    scenario: &Scenario,
-    options: &RunOptions,
-) -> Result<Client> {
+async fn start_nodes(testbed: &Testbed) -> Result<()> {
     tracing::info!("starting {} nodes", testbed.nodes.len());
     testbed.cluster.start_all(START_TIMEOUT).await?;
     for (name, disk) in &testbed.disks {
         disk.check_loaded(testbed.cluster.process(name)?.pid())?;
     }
+    Ok(())
+}
+
+async fn start_stream(
+    testbed: &Testbed,
+    scenario: &Scenario,
+    options: &RunOptions,
+) -> Result<Client> {
     tracing::info!("publishing {} s of history", scenario.stream.prefill_s);
     let prefill_timeout = START_TIMEOUT + Duration::from_secs_f64(scenario.stream.prefill_s);
     let publisher = timeout(
@@ -154,7 +165,7 @@ async fn start_cluster(
 }
 
 async fn play_under_faults(
-    testbed: &Arc<Testbed>,
+    testbed: &Testbed,
     scenario: &Scenario,
     options: &RunOptions,
     interrupt: &CancellationToken,
@@ -167,11 +178,6 @@ async fn play_under_faults(
         options.build_log_path("fleet").display()
     );
     let finished = CancellationToken::new();
-    let spawn_monitor = |monitor: fn(&Testbed, &CancellationToken) -> Result<()>| {
-        let (testbed, finished) = (testbed.clone(), finished.clone());
-        spawn_blocking(move || monitor(&testbed, &finished))
-    };
-    let monitors = [monitor_processes, detect_proxy_stalls, detect_disk_stalls].map(spawn_monitor);
     let wait_for_fleet = async {
         let _guard = finished.drop_guard_ref();
         if interrupt
@@ -185,10 +191,6 @@ async fn play_under_faults(
     };
     let faults = interrupt.run_until_cancelled(run_schedule(testbed, scenario, start, &finished));
     let (status, _) = tokio::join!(wait_for_fleet, faults);
-    try_join_all(monitors)
-        .await?
-        .into_iter()
-        .collect::<Result<()>>()?;
     // Status 1 is the fleet's own verdict, which knows nothing of the faults.
     match status?.code() {
         Some(0 | 1) => Ok(()),

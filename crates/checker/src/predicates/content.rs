@@ -19,9 +19,16 @@ const DURATION_TOLERANCE_US: u64 = MILLISECOND;
 pub fn check_content(context: &Context, findings: &mut Findings) {
     check_acknowledgements(context, findings);
     check_rendition_alignment(context, findings);
+    // Only synthetic media states its scheduled time, and players verify every byte of it.
+    let mut cohorts = context.evidence.history.cohorts.values();
+    let is_self_verifying =
+        cohorts.any(|cohort| cohort.lag_us.get_count() > cohort.unscheduled_parts);
     for (id, evidence) in &context.evidence.history.tracks {
         for (key, object) in &evidence.objects {
             check_agreement(id, *key, object, findings);
+            if is_self_verifying && !context.evidence.publication.tracks.contains_key(id) {
+                findings.count_checks(Predicate::P1a, count_deliveries(object));
+            }
         }
         let Some(track) = context.evidence.publication.tracks.get(id) else {
             continue;
@@ -44,6 +51,15 @@ pub fn check_content(context: &Context, findings: &mut Findings) {
     }
 }
 
+/// Returns the number of complete responses for `object`.
+pub fn count_deliveries(object: &ObjectEvidence) -> u64 {
+    object
+        .deliveries
+        .iter()
+        .map(|delivery| delivery.count)
+        .sum()
+}
+
 fn check_acknowledgements(context: &Context, findings: &mut Findings) {
     for (track, part) in context.evidence.publication.list_parts() {
         let Some(ack_us) = part.ack_us else { continue };
@@ -62,11 +78,7 @@ fn check_acknowledgements(context: &Context, findings: &mut Findings) {
 
 /// Compares the players of all threads and machines with each other.
 fn check_agreement(id: &TrackId, key: ObjectKey, object: &ObjectEvidence, findings: &mut Findings) {
-    let delivery_count = object
-        .deliveries
-        .iter()
-        .map(|delivery| delivery.count)
-        .sum();
+    let delivery_count = count_deliveries(object);
     findings.count_checks(Predicate::P1b, delivery_count);
     findings.count_checks(Predicate::P1c, delivery_count);
     findings.count_checks(Predicate::P2a, delivery_count);

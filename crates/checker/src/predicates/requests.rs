@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use livetier_history::{FailureKey, FailureKind, Failures, Predicate, RequestClass};
 
-use super::{Context, Findings, GRACE_US, create_violation};
+use super::{Context, Findings, GRACE_US, content::count_deliveries, create_violation};
 use crate::{
     publication::Track,
     time::{Interval, IntervalSet, SECOND},
@@ -29,6 +29,15 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
             second.responses + second.refusals + second.errors,
         );
     }
+    // Without the list of nodes the faults are unknown, so most failures prove nothing either way.
+    let are_faults_known = !context.evidence.run.nodes.is_empty();
+    if are_faults_known || !history.failures.keys().any(is_named_media) {
+        let objects = history
+            .tracks
+            .values()
+            .flat_map(|track| track.objects.values());
+        findings.count_checks(Predicate::P3a, objects.map(count_deliveries).sum());
+    }
     let mut excuses_by_edge = BTreeMap::new();
     for (key, failures) in &history.failures {
         let to_violation = |(predicate, problem): (Predicate, &str)| {
@@ -52,8 +61,7 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
                 .violations
                 .record(to_violation((Predicate::P2d, problem)));
         }
-        // Without the list of nodes the faults are unknown, so no other failure proves anything.
-        if context.evidence.run.nodes.is_empty() {
+        if !are_faults_known {
             continue;
         }
         let excuses = excuses_by_edge
@@ -126,6 +134,10 @@ fn judge_status(
     }
 }
 
+fn is_named_media(key: &FailureKey) -> bool {
+    matches!(key.class, RequestClass::Named | RequestClass::Rewind)
+}
+
 fn judge_failure(
     key: &FailureKey,
     failures: &Failures,
@@ -137,7 +149,7 @@ fn judge_failure(
     if is_excused_by(&excuses.unreachable) {
         return None;
     }
-    let is_named = matches!(key.class, RequestClass::Named | RequestClass::Rewind);
+
     let problem = match key.kind {
         FailureKind::HeldTooLong => {
             return Some((Predicate::P3b, "held a request past three target durations"));
@@ -145,7 +157,7 @@ fn judge_failure(
         FailureKind::ResetBeforeHeaders => {
             return Some((Predicate::P2d, "reset a request instead of answering 503"));
         }
-        _ if !is_named || is_excused_by(&excuses.no_path) => return None,
+        _ if !is_named_media(key) || is_excused_by(&excuses.no_path) => return None,
         // A reset is the only way to shed a segment whose first parts were already sent.
         FailureKind::Refused | FailureKind::ResetAfterHeaders
             if is_excused_by(&excuses.overload) =>
