@@ -13,7 +13,7 @@ use livetier_checker::{
 };
 use livetier_cluster::{Signal, write_config};
 use rand::{SeedableRng, rngs::StdRng};
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
