@@ -429,7 +429,7 @@ impl Player {
             }
             Some(route) => {
                 self.session.get_cohort(context).edge_moves += 1;
-                self.detect_silent_edge(context);
+                self.detect_silent_edge(2, context);
                 self.move_to(route, Ending::Cancelled, context);
             }
             None => {}
@@ -463,7 +463,9 @@ impl Player {
             .playout
             .has_underrun(context.now_us, self.get_loaded_us())
         {
-            self.detect_silent_edge(context);
+            // A player without hints may have heard of a part that it never received, and then
+            // its buffer ends less than two parts after the last byte.
+            self.detect_silent_edge(1, context);
         }
         let has_stalled = self.session.detect_stall(self.get_loaded_us(), context);
         if has_stalled

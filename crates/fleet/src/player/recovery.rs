@@ -130,12 +130,14 @@ impl Player {
         }
     }
 
-    /// Starts an outage if the edge has held the viewer's reloads for two part targets. A viewer
-    /// can stall, or be steered away, before its own timeout, and its edge has still failed it.
-    pub(super) fn detect_silent_edge(&mut self, context: &mut Context) {
+    /// Starts an outage if the edge has held the viewer's reloads for `part_count` part targets. A
+    /// viewer can stall, or be steered away, before its own timeout, and its edge has still
+    /// failed it.
+    pub(super) fn detect_silent_edge(&mut self, part_count: u64, context: &mut Context) {
         let (heard_us, _) = self.find_silence_starts(context);
         let is_reloading = self.session.has_joined() && self.session.is_low_latency;
-        if is_reloading && context.now_us - heard_us > 2 * self.loaders[0].part_duration_us {
+        if is_reloading && context.now_us - heard_us > part_count * self.loaders[0].part_duration_us
+        {
             self.begin_outage(&Failure::Silence(heard_us), context);
         }
     }
