@@ -160,6 +160,13 @@ impl Document for Run {
                 message,
             )?;
         }
+        let count_role = |role| self.nodes.iter().filter(|node| node.role == role).count();
+        let has_tiers = count_role(Role::Origin) >= 3 && count_role(Role::Shield) > 0;
+        require(
+            has_tiers || self.faults.is_empty(),
+            "node",
+            "must list the three origins and the shields, or the paths are unknown",
+        )?;
         for (index, fault) in self.faults.iter().enumerate() {
             let key = |name: &str| format!("fault[{index}].{name}");
             let message = format!("{} is not a time in Unix seconds", fault.start);

@@ -319,7 +319,15 @@ fn list_notes(context: &Context) -> Vec<String> {
         ..
     } = context.evidence;
     let is_short = find_measured_period(context).length_us() < 60 * SECOND;
+    let has_unlisted_edge = history
+        .edges
+        .keys()
+        .any(|edge| context.find_node(edge).is_none());
     let notes = [
+        (
+            has_unlisted_edge && !run.nodes.is_empty(),
+            "Players used an edge whose name or address is not in the run file, so no fault excuses it.",
+        ),
         (
             history.is_void(),
             "The fleet fell behind its own schedule or ran out of sockets, so missed time limits prove nothing.",
