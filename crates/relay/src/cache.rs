@@ -14,7 +14,7 @@ use bytes::Bytes;
 use livetier_timeline::{Epoch, PartKey, TrackId};
 use livetier_wire::{PartHeader, Priority};
 
-use crate::{Fill, Requester, metrics::Metrics};
+use crate::{Fill, FillError, Requester, metrics::Metrics};
 
 /// The bookkeeping memory that is charged to each part.
 const ENTRY_OVERHEAD_BYTES: u64 = 320;
@@ -37,6 +37,8 @@ pub(crate) fn build_key_range(track: TrackKey, indices: Range<u64>) -> Range<Par
 
 pub(crate) struct Cache {
     pub(crate) capacity_bytes: u64,
+    /// While set, a rewind miss fails on the requester's thread and costs the engine nothing.
+    pub(crate) refuses_rewinds: bool,
     pending: HashMap<PartKey, PendingFill>,
     entries: BTreeMap<PartKey, Entry>,
     /// Indexed by [`Class`].
@@ -82,6 +84,7 @@ impl Cache {
     pub(crate) fn new(capacity_bytes: u64, metrics: Metrics) -> Self {
         Self {
             capacity_bytes,
+            refuses_rewinds: false,
             pending: HashMap::new(),
             entries: BTreeMap::new(),
             queues: Default::default(),
@@ -103,6 +106,12 @@ impl Cache {
         }
         match self.pending.contains_key(&key) {
             true => self.metrics.collapsed_lookups.inc(),
+            false if priority == Priority::Rewind && self.refuses_rewinds => {
+                self.metrics.failed_fills.inc();
+                let fill = Fill::new(key);
+                fill.set_result(Err(FillError::Unavailable));
+                return (fill, false);
+            }
             false => self.metrics.missed_lookups.inc(),
         };
         let pending = self.get_or_insert_pending(key);
@@ -120,6 +129,13 @@ impl Cache {
 
     pub(crate) fn get_complete_part(&mut self, key: PartKey) -> Option<Bytes> {
         self.record_hit(key)?.get_result()?.ok()
+    }
+
+    pub(crate) fn find_fill(&self, key: PartKey) -> Option<Arc<Fill>> {
+        let pending = self.pending.get(&key).map(|pending| &pending.fill);
+        pending
+            .or_else(|| Some(&self.entries.get(&key)?.fill))
+            .cloned()
     }
 
     pub(crate) fn get_header(&self, key: PartKey) -> Option<PartHeader> {

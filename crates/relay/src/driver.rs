@@ -158,10 +158,16 @@ impl Driver {
 
     fn perform_action(&mut self, action: Action) {
         match action {
-            Action::AddUpstream(id, name) => {
+            Action::AddUpstream(id, name, delay) => {
                 self.links.insert(
                     id,
-                    Link::start(id, name, self.connector.clone(), self.channels.clone()),
+                    Link::start(
+                        id,
+                        name,
+                        delay,
+                        self.connector.clone(),
+                        self.channels.clone(),
+                    ),
                 );
             }
             Action::RemoveUpstream(id) => drop(self.links.remove(&id)),

@@ -5,13 +5,13 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{FutureExt, future::BoxFuture};
 use livetier_wire::{Cursor, Priority, Probe, WireError, client::Connection};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{mpsc, watch},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,9 +24,9 @@ use crate::{
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// The pause after an upstream has refused the protocol version or the role of this node.
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(3);
-/// While a dial has no outcome, a further one starts at this interval.
-const DIAL_OVERLAP_INTERVAL: Duration = Duration::from_millis(600);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// It doubles after each timeout: abandoned handshakes would keep an overloaded upstream overloaded.
+const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_DIAL_TIMEOUT: Duration = Duration::from_secs(16);
 /// Transfers may finish for this long after the upstream has closed its probe stream.
 const LINGER_DURATION: Duration = Duration::from_secs(1);
 
@@ -80,6 +80,7 @@ impl Link {
     pub(crate) fn start(
         id: UpstreamId,
         name: Arc<str>,
+        delay: Duration,
         connector: Connector,
         channels: Arc<Channels>,
     ) -> Self {
@@ -94,7 +95,7 @@ impl Link {
         Self {
             commands,
             media: task.media.subscribe(),
-            _task: AbortOnDropHandle::new(tokio::spawn(task.run(receiver))),
+            _task: AbortOnDropHandle::new(tokio::spawn(sleep(delay).then(|()| task.run(receiver)))),
         }
     }
 
@@ -193,54 +194,41 @@ impl LinkTask {
         }
     }
 
-    /// Opens the control connection first, so that a stopped upstream accumulates few sockets.
     async fn dial_until_connected(&self) -> Connections {
+        let (mut failure_count, mut dial_timeout) = (0u32, MIN_DIAL_TIMEOUT);
         loop {
-            let control = self.dial_control().await;
-            match tokio::try_join!(self.dial_connection(), self.dial_connection()) {
-                Ok((live, bulk)) => {
-                    let media = MediaConnections {
-                        live: live.0,
-                        bulk: bulk.0,
-                    };
-                    return Connections {
-                        control: control.0,
-                        media,
-                        tasks: JoinSet::from_iter([control.1, live.1, bulk.1]),
-                    };
+            let error = match timeout(dial_timeout, self.dial_connections()).await {
+                Ok(Ok(connections)) => return connections,
+                Ok(Err(error)) => error,
+                Err(elapsed) => {
+                    dial_timeout = MAX_DIAL_TIMEOUT.min(dial_timeout * 2);
+                    io::Error::from(elapsed).into()
                 }
-                Err(_) => sleep(REDIAL_DELAY).await,
-            }
-        }
-    }
-
-    async fn dial_control(&self) -> (Connection, ConnectionFuture) {
-        let (mut dials, mut next_dial_at, mut failure_count) =
-            (FuturesUnordered::new(), Instant::now(), 0u32);
-        loop {
-            if Instant::now() >= next_dial_at {
-                dials.push(self.dial_connection());
-                next_dial_at = Instant::now() + DIAL_OVERLAP_INTERVAL;
-            }
-            let error = tokio::select! {
-                () = sleep_until(next_dial_at) => continue,
-                Some(result) = dials.next() => match result {
-                    Ok(connection) => return connection,
-                    Err(error) => error,
-                },
             };
             failure_count = failure_count.saturating_add(1);
             if failure_count >= 16 && failure_count.is_power_of_two() {
                 tracing::warn!(upstream = &*self.name, %error, failure_count, "cannot connect to an upstream");
             }
-            next_dial_at = next_dial_at.min(Instant::now() + REDIAL_DELAY * failure_count.min(3));
+            sleep(REDIAL_DELAY * failure_count.min(2)).await;
         }
     }
 
+    /// Opens the control connection first, so that a stopped upstream accumulates few sockets.
+    async fn dial_connections(&self) -> Result<Connections, WireError> {
+        let control = self.dial_connection().await?;
+        let (live, bulk) = tokio::try_join!(self.dial_connection(), self.dial_connection())?;
+        Ok(Connections {
+            control: control.0,
+            media: MediaConnections {
+                live: live.0,
+                bulk: bulk.0,
+            },
+            tasks: JoinSet::from_iter([control.1, live.1, bulk.1]),
+        })
+    }
+
     async fn dial_connection(&self) -> Result<(Connection, ConnectionFuture), WireError> {
-        let transport = timeout(DIAL_TIMEOUT, (self.connector)(self.name.clone()))
-            .await
-            .map_err(io::Error::from)??;
+        let transport = (self.connector)(self.name.clone()).await?;
         let (connection, future) = Connection::perform_handshake(transport).await?;
         Ok((
             connection,

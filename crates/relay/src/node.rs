@@ -1,19 +1,26 @@
 //! Connects a relay to its node: the configuration, mutual TLS and the admin listener.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use axum::{Router, http::StatusCode, routing::post};
+use futures::future::select_ok;
 use livetier_node::{
     Config, NodeConfig, NodeContext, Role,
     status::{CacheStatus, NodeStatus},
 };
-use tokio::net::TcpStream;
+use tokio::{
+    net::{TcpStream, lookup_host},
+    time::timeout,
+};
 
 use crate::{
     Relay, RelayOptions, Transport,
     engine::{Input, RelayRole, UpstreamSpec},
     link::REFUSAL_DELAY,
 };
+
+/// A new attempt finds a restored path sooner than the retransmission of a SYN does.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(600);
 
 impl RelayOptions {
     /// Returns the options of the shield or edge of `context`, without a disk.
@@ -107,7 +114,11 @@ async fn connect_to_node(context: NodeContext, name: Arc<str>) -> io::Result<Box
         .internal
         .as_ref()
         .ok_or_else(|| io::Error::other(format!("{name} has no internal listener")))?;
-    let socket = TcpStream::connect(listener.advertised_address()).await?;
+    let addresses = Vec::from_iter(lookup_host(listener.advertised_address()).await?);
+    let attempts = addresses
+        .into_iter()
+        .map(|address| Box::pin(TcpStream::connect(address)));
+    let (socket, _) = timeout(CONNECT_TIMEOUT, select_ok(attempts)).await??;
     Ok(Box::new(
         context
             .tls()

@@ -61,6 +61,11 @@ impl Shared {
         self.cache.lock().get_complete_part(key)
     }
 
+    /// Returns the part's fill if it is complete or in progress. Starts no fill.
+    pub fn find_fill(&self, key: PartKey) -> Option<Arc<Fill>> {
+        self.cache.lock().find_fill(key)
+    }
+
     /// Whether the part is complete in memory. It does not count as a use of the part.
     pub fn contains_part(&self, key: PartKey) -> bool {
         self.cache.lock().get_header(key).is_some()

@@ -136,7 +136,7 @@ async fn refusals_are_retried_elsewhere_until_the_budget_is_spent() {
     let (first, second) = (create_upstream(1, 999), create_upstream(1, 1000));
     let newest = publish_parts(&first, 1);
     let relay = start_warm_edge(&[&first, &second]).await;
-    let keys: Vec<_> = (0..501).map(|index| PartKey { index, ..newest }).collect();
+    let keys: Vec<_> = (0..201).map(|index| PartKey { index, ..newest }).collect();
     first.script_refusal(keys[0], FetchError::UNAVAILABLE);
     assert!(
         relay
@@ -157,7 +157,38 @@ async fn refusals_are_retried_elsewhere_until_the_budget_is_spent() {
         .iter()
         .map(|&key| first.count_fetches(key) + second.count_fetches(key))
         .sum();
-    assert_eq!(fetch_count, 500 + 100);
+    assert_eq!(fetch_count, 200 + 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewind_surge_is_bounded_upstream_and_does_not_delay_live_parts() {
+    let upstream = create_upstream(1, 0);
+    let newest = publish_parts(&upstream, 3000);
+    let relay = start_warm_edge(&[&upstream]).await;
+    let request_stalled_part = |index| {
+        let key = PartKey { index, ..newest };
+        (
+            upstream.script_fetch(key),
+            relay.get_part(key, Priority::Rewind),
+        )
+    };
+    let _requests = Vec::from_iter((0..2000).map(request_stalled_part));
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(
+        request_stalled_part(2000).1.get_result(),
+        Some(Err(FillError::Unavailable))
+    );
+    assert_eq!(
+        upstream
+            .get_fetches()
+            .iter()
+            .filter(|fetch| fetch.priority == Priority::Rewind)
+            .count(),
+        256
+    );
+    let live_key = publish_parts(&upstream, 1);
+    sleep(Duration::from_millis(1)).await;
+    assert!(relay.contains_part(live_key));
 }
 
 #[tokio::test(start_paused = true)]

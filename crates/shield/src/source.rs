@@ -16,7 +16,7 @@ use livetier_wire::{
     PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
 };
 use prometheus_client::metrics::counter::Counter;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::{
     DiskCache,
@@ -28,6 +28,7 @@ use crate::{
 pub(crate) const START_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The same for a held request, from the arrival of its part's record.
 const HELD_START_TIMEOUT: Duration = Duration::from_millis(1050);
+const FILL_POLL_INTERVAL: Duration = Duration::from_millis(150);
 /// A queue at the disk delays no live part, so it may be longer than one at the link.
 const MAX_DISK_LATENCY: Duration = Duration::from_millis(120);
 /// The admission cost of a part whose record is not loaded.
@@ -148,6 +149,18 @@ impl Shield {
         }
     }
 
+    /// A prefetched part's bytes can arrive before its record.
+    async fn wait_for_first_bytes(&self, key: PartKey) {
+        loop {
+            if let Some(fill) = self.relay.find_fill(key)
+                && fill.create_reader().read_chunk().await.is_ok()
+            {
+                return;
+            }
+            sleep(FILL_POLL_INTERVAL).await;
+        }
+    }
+
     /// Returns the fill once it has its first bytes.
     async fn start_fill(
         &self,
@@ -181,7 +194,11 @@ impl Shield {
         caller: &Caller,
         request: FetchRequest,
     ) -> Result<PartBody, FetchError> {
-        let (part, deadline) = self.wait_for_commit(caller, request.key).await?;
+        let (part, deadline) = tokio::select! {
+            biased;
+            result = self.wait_for_commit(caller, request.key) => result?,
+            () = self.wait_for_first_bytes(request.key) => (None, read_clock() + START_TIMEOUT),
+        };
         let permit = self.admit_request(caller, request.priority, part).await?;
         let admitted_at = read_clock();
         let permit = permit.map(|permit| (permit, self.get_max_latency(part)));

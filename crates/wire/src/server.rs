@@ -19,6 +19,8 @@ use crate::{
     session::Session,
 };
 
+/// Allows about 4,000 unread probes. The default closes the connection at about 130.
+const SMALL_FRAME_BUDGET_BYTES: usize = 1 << 20;
 const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// Keeps the queue of a slow link in this process, where admission control measures it.
 #[cfg(target_os = "linux")]
@@ -84,6 +86,7 @@ impl<S: Source> Server<S> {
             .max_concurrent_streams(MAX_REQUESTS as u32)
             // After a pause, the socket holds many requests that were cancelled meanwhile.
             .max_pending_accept_reset_streams(MAX_REQUESTS)
+            .data_frame_budget(SMALL_FRAME_BUDGET_BYTES)
             .max_header_list_size(4 << 10)
             .max_send_buffer_size(SEND_BUFFER_BYTES)
             .handshake(transport)

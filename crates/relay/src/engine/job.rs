@@ -18,8 +18,7 @@ use crate::Fill;
 pub(super) const IMPAIRED_IDLE_TIMEOUT: Duration = Duration::from_millis(30);
 /// A link that carries this many bytes a second is busy, not slow.
 const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
-/// The time for which a shield leaves a part to its peers before it asks a second origin, while the
-/// first origin fails its probes.
+/// The time before a shield without peers asks a second origin, while the first fails its probes.
 const FAILING_ORIGIN_DELAY: Duration = Duration::from_millis(300);
 /// The same, while the first origin answers its probes. It is doubled below live priority.
 const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
@@ -41,6 +40,7 @@ pub(super) struct Job {
     /// Upstreams whose attempt caused a hedge.
     pub(super) slow_upstreams: Vec<UpstreamId>,
     pub(super) hedge_count: u32,
+    pub(super) move_count: u32,
     pub(super) is_reading_disk: bool,
     /// False while only peers request the part.
     pub(super) may_use_peers: bool,
@@ -94,6 +94,7 @@ impl Job {
             tried_upstreams: Vec::new(),
             slow_upstreams: Vec::new(),
             hedge_count: 0,
+            move_count: 0,
             is_reading_disk: false,
             may_use_peers,
             has_used_origin: false,
@@ -273,27 +274,29 @@ impl Job {
     ) -> Option<UpstreamId> {
         let now = environment.now;
         let origin_attempt = self.find_origin_attempt(upstreams, environment);
-        let may_use_parents = origin_attempt.is_none_or(|(attempt, origin)| {
-            let delay = if origin.health > Health::Unknown {
-                FAILING_ORIGIN_DELAY
-            } else if attempt.priority == Priority::Live {
-                SLOW_ORIGIN_DELAY
-            } else {
-                2 * SLOW_ORIGIN_DELAY
-            };
-            self.due_at
-                .is_some_and(|due_at| now >= due_at.max(attempt.started_at) + delay)
-        });
+        let may_use_parent = |parent| {
+            origin_attempt
+                .is_none_or(|first| self.may_repeat_origin_fetch(first, parent, upstreams, now))
+        };
         let prefers_peers = self.has_used_origin || origin_attempt.is_some();
+        // A region's overload must not spread to the others.
+        let may_use_remote = self.priority != Priority::Rewind
+            || self.has_used_origin
+            || upstreams
+                .iter_ranked()
+                .all(|(_, upstream)| upstream.spec.is_remote || upstream.is_impaired());
         let candidates = upstreams.iter_ranked().filter(|(id, upstream)| {
             let is_allowed = match upstream.spec.is_peer {
                 true => self.may_use_peers,
                 // A peer that needs a second origin fetch must make its own.
-                false => may_use_parents && (self.may_use_peers || !prefers_peers),
+                false => may_use_parent(upstream) && (self.may_use_peers || !prefers_peers),
             };
             let is_usable = upstream.is_connected()
                 && (self.attempts.is_empty() || upstream.health <= Health::Leaderless);
-            is_allowed && is_usable && self.attempts.iter().all(|attempt| attempt.upstream != *id)
+            is_allowed
+                && is_usable
+                && (may_use_remote || !upstream.spec.is_remote)
+                && self.attempts.iter().all(|attempt| attempt.upstream != *id)
         });
         let best = candidates.min_by_key(|(id, upstream)| {
             (
@@ -332,6 +335,36 @@ impl Job {
             .iter()
             .position(is_replaceable)
             .filter(|_| self.attempts.len() >= limit)
+    }
+
+    /// A second origin fetch needs evidence that the first origin is at fault, and not this shield
+    /// or its network: `other` must have been healthy throughout the wait.
+    fn may_repeat_origin_fetch(
+        &self,
+        (attempt, origin): (&Attempt, &Upstream),
+        other: &Upstream,
+        upstreams: &Upstreams,
+        now: Instant,
+    ) -> bool {
+        let Some(due_at) = self.due_at else {
+            return false;
+        };
+        let (start, delay) = match attempt.priority {
+            _ if origin.health > Health::Unknown => (self.last_progress_at, FAILING_ORIGIN_DELAY),
+            Priority::Live => (due_at, SLOW_ORIGIN_DELAY),
+            _ => (self.last_progress_at, 2 * SLOW_ORIGIN_DELAY),
+        };
+        let peers = upstreams
+            .iter_ranked()
+            .filter(|(_, upstream)| upstream.spec.is_peer);
+        let factor = match peers.map(|(_, peer)| peer.health).min() {
+            Some(Health::Healthy | Health::Unknown) => 4,
+            Some(Health::Leaderless | Health::Failing) => 2,
+            Some(Health::Disconnected) | None => 1,
+        };
+        other
+            .healthy_since
+            .is_some_and(|since| now >= start.max(attempt.started_at).max(since) + delay * factor)
     }
 
     /// Returns a shield's newest open fetch from an origin.

@@ -21,9 +21,18 @@ pub(super) struct JobTable {
     timers: BTreeSet<(Instant, PartKey)>,
     /// The total length of the jobs whose length is known.
     due_bytes: u64,
+    rewind_count: usize,
 }
 
 impl JobTable {
+    pub(super) fn rewind_count(&self) -> usize {
+        self.rewind_count
+    }
+
+    pub(super) fn contains_key(&self, key: PartKey) -> bool {
+        self.jobs.contains_key(&key)
+    }
+
     pub(super) fn get_next_timer(&self) -> Option<(Instant, PartKey)> {
         self.timers.first().copied()
     }
@@ -33,10 +42,14 @@ impl JobTable {
         self.timers.len() >= MAX_DUE_JOBS || self.due_bytes >= max_bytes
     }
 
-    pub(super) fn iter_live_keys(&self, range: Range<PartKey>) -> impl Iterator<Item = PartKey> {
+    pub(super) fn iter_keys(
+        &self,
+        range: Range<PartKey>,
+        priority: Priority,
+    ) -> impl Iterator<Item = PartKey> {
         self.jobs
             .range(range)
-            .filter(|(_, job)| job.priority == Priority::Live)
+            .filter(move |(_, job)| job.priority == priority)
             .map(|(key, _)| *key)
     }
 
@@ -44,6 +57,7 @@ impl JobTable {
         let key = job.fill.key();
         self.timers
             .extend(job.check_at.map(|instant| (instant, key)));
+        self.rewind_count += usize::from(job.priority == Priority::Rewind);
         self.due_bytes += job.header.map_or(0, |header| u64::from(header.length));
         self.jobs.insert(key, job);
     }
@@ -53,6 +67,7 @@ impl JobTable {
         if let Some(instant) = job.check_at {
             self.timers.remove(&(instant, key));
         }
+        self.rewind_count -= usize::from(job.priority == Priority::Rewind);
         self.due_bytes -= job.header.map_or(0, |header| u64::from(header.length));
         Some(job)
     }

@@ -1,6 +1,6 @@
 //! The inputs and outputs of the engine.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use livetier_timeline::{PartKey, Segment};
@@ -69,8 +69,8 @@ pub enum Input {
 /// Something that the engine's driver must do.
 #[derive(Debug)]
 pub enum Action {
-    /// Connect, and reconnect after each failure.
-    AddUpstream(UpstreamId, Arc<str>),
+    /// Connect after the delay, and reconnect after each failure.
+    AddUpstream(UpstreamId, Arc<str>, Duration),
     RemoveUpstream(UpstreamId),
     /// While set, try to replace the silent connections with new ones.
     SetReconnecting(UpstreamId, bool),

@@ -131,7 +131,10 @@ impl Engine {
             } => transfers.handle_request(fill, priority, requester, upstreams, environment),
             Input::ProbeRequested => upstreams.request_urgent_probe(),
             Input::LoadReported(report) => upstreams.set_load_report(report),
-            Input::CacheEvicted => self.prefetcher.restart_backfill(environment),
+            Input::CacheEvicted => {
+                self.prefetcher
+                    .refetch_newest_parts(transfers, upstreams, environment)
+            }
         }
     }
 
@@ -159,13 +162,15 @@ impl Engine {
                 transfers.leave_impaired_upstreams(upstreams, environment);
             }
             upstreams.update_feeds(
-                self.is_warm && !is_fresh,
+                self.is_warm,
+                is_fresh,
                 self.follower.get_feed_cursor(),
                 environment,
             );
             transfers.handle_timeouts(upstreams, environment);
         }
         upstreams.send_urgent_probes(environment);
+        transfers.start_waiting_rewinds(upstreams, environment);
         if now >= self.next_tick_at {
             self.handle_tick();
         }

@@ -17,6 +17,9 @@ use crate::{
 
 const MIN_HELD_FETCHES: u64 = 2;
 const MAX_HELD_FETCHES: u64 = 16;
+/// A track backfills one part at a time, and one more for each this much of the round trip. So many
+/// nodes that start together build no long queue.
+const ROUND_TRIP_PER_BACKFILL: Duration = Duration::from_millis(12);
 const MAX_TAIL_PARTS: usize = 128;
 /// A track starts no prefetch while this many of its live fetches are already older than the live
 /// tail. A node that falls behind therefore skips parts, and fetches them only on request.
@@ -34,7 +37,7 @@ pub(super) struct Prefetcher {
 struct TrackState {
     /// The live tail and the held fetches after it.
     indices: Range<u64>,
-    /// The live tail was complete after the start or the last eviction wave.
+    /// The live tail was complete after the start or the last burst.
     is_backfilled: bool,
     /// The index of the newest part when the backfill began.
     first_live_index: Option<u64>,
@@ -89,13 +92,24 @@ impl Prefetcher {
         self.changed_tracks.append(&mut self.deferred_tracks);
     }
 
-    pub(super) fn restart_backfill(&mut self, environment: &Environment) {
-        let cache = environment.shared.cache.lock();
-        for (key, state) in &mut self.tracks {
-            state.is_backfilled = false;
-            state.first_live_index = cache.get_held_end(*key).map(|end| end.saturating_sub(1));
+    /// After an eviction, fetches each track's newest part again. Requests and time refill the rest.
+    pub(super) fn refetch_newest_parts(
+        &self,
+        transfers: &mut Transfers,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        for (&track, state) in &self.tracks {
+            let held_end = environment.shared.cache.lock().get_held_end(track);
+            if let Some(index) = (state.indices.start..held_end.unwrap_or(0)).next_back() {
+                transfers.start_prefetch(
+                    build_key(track, index),
+                    Priority::Live,
+                    upstreams,
+                    environment,
+                );
+            }
         }
-        self.changed_tracks.extend(self.tracks.keys());
     }
 
     pub(super) fn remove_all_tracks(
@@ -125,26 +139,23 @@ impl Prefetcher {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        for (key, is_complete) in transfers.take_finished_keys() {
+        for (key, priority, is_complete) in transfers.take_finished_keys() {
             let tracks = if is_complete {
                 &mut self.changed_tracks
             } else {
                 &mut self.deferred_tracks
             };
-            tracks.extend(
-                self.tracks
-                    .get_key_value(&(key.epoch, key.track))
-                    .map(|(key, _)| *key),
-            );
+            let track = (key.epoch, key.track);
+            if self.tracks.contains_key(&track)
+                && (priority == Priority::Live || self.tracks[&track].indices.contains(&key.index))
+            {
+                tracks.insert(track);
+            }
         }
         if self.changed_tracks.is_empty() {
             return;
         }
-        let round_trip = upstreams
-            .iter_ranked()
-            .next()
-            .map(|(_, upstream)| upstream.get_link_round_trip())
-            .unwrap_or_default();
+        let round_trip = upstreams.estimate_round_trip(environment);
         let mut candidates = Vec::new();
         environment.shared.clone().read_timeline(|_, timeline| {
             for key in std::mem::take(&mut self.changed_tracks) {
@@ -165,7 +176,7 @@ impl Prefetcher {
                     state.advance_held_end(key, track, stream.ended, transfers, environment);
                 if transfers
                     .jobs()
-                    .iter_live_keys(build_key_range(key, 0..state.indices.start))
+                    .iter_keys(build_key_range(key, 0..state.indices.start), Priority::Live)
                     .count()
                     < MAX_OUTDATED_FETCHES
                 {
@@ -174,8 +185,19 @@ impl Prefetcher {
             }
         });
         candidates.sort_unstable();
+        let max_backfill_count = 1 + round_trip.div_duration_f64(ROUND_TRIP_PER_BACKFILL) as usize;
         for Candidate { key, priority, .. } in candidates {
-            transfers.start_prefetch(key, priority, upstreams, environment);
+            let track_keys = build_key_range((key.epoch, key.track), 0..u64::MAX);
+            if priority == Priority::Live
+                || transfers
+                    .jobs()
+                    .iter_keys(track_keys, Priority::Join)
+                    .filter(|key| self.contains_key(*key))
+                    .count()
+                    < max_backfill_count
+            {
+                transfers.start_prefetch(key, priority, upstreams, environment);
+            }
         }
     }
 
@@ -233,9 +255,10 @@ impl TrackState {
         let start = self.indices.start.max(previous.unwrap_or(0));
         let first_missing = find_first_missing(&mut cache, key, track, start..end);
         let held_end = if has_ended || self.burst.is_bursting() {
-            let mut arriving_keys = transfers
-                .jobs()
-                .iter_live_keys(build_key_range(key, previous.unwrap_or(end)..end));
+            let mut arriving_keys = transfers.jobs().iter_keys(
+                build_key_range(key, previous.unwrap_or(end)..end),
+                Priority::Live,
+            );
             Some(arriving_keys.next().map_or(end, |key| key.index))
         } else {
             let min_end = *self.first_live_index.get_or_insert(end.saturating_sub(1)) + 1;

@@ -1,7 +1,7 @@
 //! Runs the fills: starts, hedges, resumes and ends their fetches.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -25,19 +25,30 @@ use crate::{
 
 /// A fill of a committed part is aborted after this long without a new byte.
 const FILL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while an origin fetch is open, which the next fill would have to repeat.
+const ORIGIN_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Requests below live priority are refused while fills exceed half of the cache, and also this.
 const MIN_DUE_BYTES_LIMIT: u64 = 64 << 20;
-/// The retry budget: a retry after a refusal costs this many completed fills.
-const RETRY_COST: u32 = 5;
+/// How often an edge moves one held fetch, so that general slowness does not multiply requests.
+const MAX_EDGE_MOVES: u32 = 2;
+/// An edge runs this many rewind fills at once, which bounds their work ahead of a live part.
+const MAX_EDGE_REWINDS: usize = 256;
+/// Further rewinds wait at the edge. New ones are refused beyond this count or this wait.
+const MAX_WAITING_REWINDS: usize = 4096;
+const MAX_REWIND_WAIT: Duration = Duration::from_millis(400);
+/// The retry budget: a retry or a hedge below live priority costs this many completed fills.
+const RETRY_COST: u32 = 10;
 const MAX_RETRY_DEBT: u32 = 100 * RETRY_COST;
 
 #[derive(Default)]
 pub(super) struct Transfers {
     jobs: JobTable,
+    /// Each with its arrival time.
+    waiting_rewinds: VecDeque<(Arc<Fill>, Instant)>,
     /// The parts in the window that this shield has had, and so must not fetch from an origin.
     obtained_parts: BTreeMap<PartKey, PartHeader>,
     /// The keys of ended jobs, each with whether its fill is complete.
-    finished_keys: Vec<(PartKey, bool)>,
+    finished_keys: Vec<(PartKey, Priority, bool)>,
     hedge_policy: HedgePolicy,
     retry_debt: u32,
 }
@@ -47,7 +58,7 @@ impl Transfers {
         &self.jobs
     }
 
-    pub(super) fn take_finished_keys(&mut self) -> Vec<(PartKey, bool)> {
+    pub(super) fn take_finished_keys(&mut self) -> Vec<(PartKey, Priority, bool)> {
         std::mem::take(&mut self.finished_keys)
     }
 
@@ -101,11 +112,46 @@ impl Transfers {
             }
             return self.store_job(job, upstreams, environment.now);
         }
-        let job = Job::new(fill, priority, may_use_peers, environment.now);
+        if priority == Priority::Rewind && !environment.is_shield() {
+            return self.waiting_rewinds.push_back((fill, environment.now));
+        }
+        self.admit_job(
+            Job::new(fill, priority, may_use_peers, environment.now),
+            upstreams,
+            environment,
+        );
+    }
+
+    pub(super) fn start_waiting_rewinds(
+        &mut self,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        while self.jobs.rewind_count() < MAX_EDGE_REWINDS
+            && let Some((fill, _)) = self.waiting_rewinds.pop_front()
+        {
+            let is_handled = fill.get_result().is_some() || self.jobs.contains_key(fill.key());
+            if !is_handled && !environment.shared.cache.lock().remove_unread_fill(&fill) {
+                self.admit_job(
+                    Job::new(fill, Priority::Rewind, true, environment.now),
+                    upstreams,
+                    environment,
+                );
+            }
+        }
+        let is_late = self
+            .waiting_rewinds
+            .front()
+            .is_some_and(|(_, arrived_at)| environment.now >= *arrived_at + MAX_REWIND_WAIT);
+        environment.shared.cache.lock().refuses_rewinds =
+            is_late || self.waiting_rewinds.len() >= MAX_WAITING_REWINDS;
+    }
+
+    fn admit_job(&mut self, job: Job, upstreams: &Upstreams, environment: &mut Environment) {
         let byte_limit =
             MIN_DUE_BYTES_LIMIT.max(environment.shared.cache.lock().capacity_bytes / 2);
         let is_full = self.jobs.is_full(byte_limit);
-        if (priority != Priority::Live && is_full) || job.is_throttled(upstreams, environment) {
+        if (job.priority != Priority::Live && is_full) || job.is_throttled(upstreams, environment) {
             return self.abort_job(job, FillError::Unavailable, environment);
         }
         self.start_job(job, upstreams, environment);
@@ -178,7 +224,8 @@ impl Transfers {
         });
         for mut job in jobs {
             job.close_attempts(environment);
-            self.finished_keys.push((job.fill.key(), false));
+            self.finished_keys
+                .push((job.fill.key(), job.priority, false));
         }
     }
 
@@ -291,9 +338,11 @@ impl Transfers {
             let target = job
                 .choose_upstream(upstreams, environment)
                 .filter(|id| !upstreams.is_impaired(*id));
-            let is_movable =
-                job.due_at.is_none() && job.find_origin_attempt(upstreams, environment).is_none();
+            let is_movable = job.due_at.is_none()
+                && (environment.is_shield() || job.move_count < MAX_EDGE_MOVES)
+                && job.find_origin_attempt(upstreams, environment).is_none();
             if let Some(target) = target.filter(|_| is_movable || job.attempts.is_empty()) {
+                job.move_count += u32::from(!job.attempts.is_empty());
                 job.close_attempts(environment);
                 job.start_attempt(target, upstreams, environment);
             }
@@ -311,14 +360,20 @@ impl Transfers {
             && let Some(mut job) = self.jobs.take_job(key)
         {
             job.check_at = None;
+            let idle_timeout = job
+                .find_origin_attempt(upstreams, environment)
+                .map_or(FILL_IDLE_TIMEOUT, |_| ORIGIN_IDLE_TIMEOUT);
             if job.is_progressing(upstreams, now) {
                 job.last_progress_at = job.last_progress_at.max(now - IMPAIRED_IDLE_TIMEOUT);
-            } else if job.due_at.is_some() && now >= job.last_progress_at + FILL_IDLE_TIMEOUT {
+            } else if job.due_at.is_some() && now >= job.last_progress_at + idle_timeout {
                 self.abort_job(job, FillError::Unavailable, environment);
                 continue;
             } else if job.attempts.is_empty() && !job.is_reading_disk {
                 job.start_best_attempt(upstreams, environment);
-            } else {
+            } else if job.priority == Priority::Live
+                || job.is_impaired(upstreams)
+                || self.spend_retry_budget()
+            {
                 job.start_hedge(upstreams, environment);
             }
             job.reset_checkpoints(upstreams, now);
@@ -385,11 +440,12 @@ impl Transfers {
             let target = job
                 .choose_upstream(upstreams, environment)
                 .filter(|id| !job.tried_upstreams.contains(id));
-            if error.is_some() && job.priority != Priority::Live && job.attempts.is_empty() {
-                if target.is_none() || self.retry_debt >= MAX_RETRY_DEBT {
-                    return self.abort_job(job, FillError::Unavailable, environment);
-                }
-                self.retry_debt += RETRY_COST;
+            if error.is_some()
+                && job.priority != Priority::Live
+                && job.attempts.is_empty()
+                && (target.is_none() || !self.spend_retry_budget())
+            {
+                return self.abort_job(job, FillError::Unavailable, environment);
             }
             if let Some(target) = target {
                 environment.shared.metrics.retries.inc();
@@ -397,6 +453,12 @@ impl Transfers {
             }
         }
         self.store_job(job, upstreams, environment.now);
+    }
+
+    fn spend_retry_budget(&mut self) -> bool {
+        let is_available = self.retry_debt < MAX_RETRY_DEBT;
+        self.retry_debt += if is_available { RETRY_COST } else { 0 };
+        is_available
     }
 
     fn abort_job(&mut self, job: Job, error: FillError, environment: &mut Environment) {
@@ -421,7 +483,7 @@ impl Transfers {
                 .filter(|_| environment.is_shield())
                 .map(|header| (key, header)),
         );
-        self.finished_keys.push((key, is_complete));
+        self.finished_keys.push((key, job.priority, is_complete));
     }
 
     /// Stores `job` with the time of its next check.

@@ -16,6 +16,8 @@ const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_SILENCE_MARGIN: Duration = Duration::from_millis(120);
 /// TCP's retransmission backoff can outlast an outage, so a silent connection is replaced.
 const RECONNECT_AFTER: Duration = Duration::from_millis(1500);
+/// The same for peers and remote shields, whose handshakes would add to a general overload.
+const FALLBACK_RECONNECT_AFTER: Duration = Duration::from_secs(5);
 /// The answers that arrive together after a stall count as one round-trip sample.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// "No leader" counts as healthy for this long, so that an election changes no upstream.
@@ -45,6 +47,7 @@ pub(super) struct Upstream {
     pub(super) preference: usize,
     /// The result of the last [`Self::update_health`].
     pub(super) health: Health,
+    pub(super) healthy_since: Option<Instant>,
     /// Its transfers were slow, although its probes may succeed.
     pub(super) is_penalized: bool,
     pub(super) is_followed: bool,
@@ -58,6 +61,7 @@ pub(super) struct Upstream {
     /// The health according to the newest answer, and since when answers have said so.
     answered_health: (Health, Instant),
     newest_answered_id: u64,
+    connected_at: Instant,
     last_answer_at: Instant,
     last_sample_at: Option<Instant>,
     /// The identifiers and send times of the unanswered probes.
@@ -74,6 +78,7 @@ impl Upstream {
             spec,
             preference,
             health: Health::Disconnected,
+            healthy_since: None,
             is_penalized: false,
             is_followed: false,
             is_reconnecting: false,
@@ -83,6 +88,7 @@ impl Upstream {
             live_byte_count: 0,
             answered_health: (Health::Disconnected, now),
             newest_answered_id: 0,
+            connected_at: now,
             last_answer_at: now,
             last_sample_at: None,
             pending_probes: VecDeque::new(),
@@ -103,6 +109,7 @@ impl Upstream {
             now,
         );
         self.pending_probes.clear();
+        self.connected_at = now;
         (self.is_followed, self.is_reconnecting) = (false, false);
     }
 
@@ -131,9 +138,11 @@ impl Upstream {
         self.link_round_trip.mean().unwrap_or_default()
     }
 
-    /// Returns whether the probe may be sent.
+    /// Returns whether the probe may be sent. A silent upstream gets no more until it answers.
     pub(super) fn register_probe(&mut self, id: u64, now: Instant) -> bool {
-        let is_allowed = self.is_connected() && self.pending_probes.len() < MAX_PENDING_PROBES;
+        let is_allowed = self.is_connected()
+            && self.pending_probes.len() < MAX_PENDING_PROBES
+            && !self.is_silent_for(self.get_silence_timeout(), now);
         if is_allowed {
             self.pending_probes.push_back((id, now));
         }
@@ -197,6 +206,8 @@ impl Upstream {
             }
             (health, _) => health,
         };
+        self.healthy_since =
+            (self.health == Health::Healthy).then(|| self.healthy_since.unwrap_or(now));
         self.is_penalized = now < self.penalized_until;
         previous != (self.health, self.is_penalized)
     }
@@ -206,16 +217,24 @@ impl Upstream {
     }
 
     pub(super) fn needs_reconnect(&self, now: Instant) -> bool {
-        self.health == Health::Failing
-            && self
-                .get_silence_start()
-                .is_some_and(|start| now >= start + RECONNECT_AFTER)
+        let is_preferred = !self.spec.is_remote && !self.spec.is_peer;
+        // A connection that has never answered is new, so it is not in retransmission backoff.
+        let is_preferred = is_preferred && self.last_answer_at > self.connected_at;
+        self.is_silent_for(
+            if is_preferred {
+                RECONNECT_AFTER
+            } else {
+                FALLBACK_RECONNECT_AFTER
+            },
+            now,
+        )
     }
 
     /// Whether it has failed for longer than a transient fault lasts.
     pub(super) fn is_down(&self, now: Instant) -> bool {
         let (health, since) = self.answered_health;
-        self.needs_reconnect(now) || (health >= Health::Failing && now >= since + RECONNECT_AFTER)
+        self.is_silent_for(RECONNECT_AFTER, now)
+            || (health >= Health::Failing && now >= since + RECONNECT_AFTER)
     }
 
     pub(super) fn record_refusal(
@@ -255,6 +274,13 @@ impl Upstream {
                 .mean()
                 .map(|mean| mean.as_secs_f64() * 1e3),
         }
+    }
+
+    fn is_silent_for(&self, duration: Duration, now: Instant) -> bool {
+        self.health == Health::Failing
+            && self
+                .get_silence_start()
+                .is_some_and(|start| now >= start + duration)
     }
 
     fn get_silence_start(&self) -> Option<Instant> {

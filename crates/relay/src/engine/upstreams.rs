@@ -17,6 +17,12 @@ use crate::{Confirmation, PathState};
 const FOLLOWED_COUNT: usize = 2;
 /// An upstream that is not followed is probed once in this many ticks.
 const TICKS_PER_IDLE_PROBE: u64 = 20;
+/// The same for a followed upstream beyond the best two.
+const TICKS_PER_WIDE_PROBE: u64 = 5;
+/// Spreads the handshakes of nodes that start together, after those with the preferred upstreams.
+const DIAL_INTERVAL: Duration = Duration::from_millis(120);
+/// Once all upstreams are followed, they stay so for this long.
+const MIN_WIDE_DURATION: Duration = Duration::from_millis(500);
 const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_millis(450);
 /// Remote upstreams whose round trips differ by less than about this are equally near.
@@ -31,6 +37,7 @@ pub(super) struct Upstreams {
     probe_count: u64,
     is_urgent_probe_requested: bool,
     next_urgent_probe_at: Instant,
+    follows_all_until: Instant,
     load_report: Option<LoadReport>,
 }
 
@@ -44,6 +51,7 @@ impl Upstreams {
             probe_count: 0,
             is_urgent_probe_requested: false,
             next_urgent_probe_at: now,
+            follows_all_until: now,
             load_report: None,
         }
     }
@@ -77,6 +85,17 @@ impl Upstreams {
         (is_needed && second.spec.is_remote && !second.is_impaired()).then_some(id)
     }
 
+    /// Returns the round trip to the best upstream. Within an edge's region it counts as zero,
+    /// because a high measurement there means a queue.
+    pub(super) fn estimate_round_trip(&self, environment: &Environment) -> Duration {
+        match self.iter_ranked().next() {
+            Some((_, best)) if best.spec.is_remote || environment.is_shield() => {
+                best.get_link_round_trip()
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     pub(super) fn replace_specs(
         &mut self,
         specs: Vec<UpstreamSpec>,
@@ -99,7 +118,8 @@ impl Upstreams {
             }
             let id = UpstreamId(self.next_upstream_id);
             self.next_upstream_id += 1;
-            environment.push_action(Action::AddUpstream(id, spec.name.clone()));
+            let delay = DIAL_INTERVAL * (preference + 1).saturating_sub(FOLLOWED_COUNT) as u32;
+            environment.push_action(Action::AddUpstream(id, spec.name.clone(), delay));
             self.upstreams
                 .insert(id, Upstream::new(spec, preference, environment.now));
         }
@@ -215,14 +235,18 @@ impl Upstreams {
         true
     }
 
-    /// Follows the best two upstreams, or all of them if neither works or `is_stale` is set.
+    /// Follows the best two upstreams, or all if a warm node is stale or neither of them works.
     pub(super) fn update_feeds(
         &mut self,
-        is_stale: bool,
+        is_warm: bool,
+        is_fresh: bool,
         cursor: Option<Cursor>,
         environment: &mut Environment,
     ) {
-        let follows_all = is_stale || (cursor.is_some() && !self.has_healthy_top_rank());
+        if is_warm && !(is_fresh && self.has_healthy_top_rank()) {
+            self.follows_all_until = environment.now + MIN_WIDE_DURATION;
+        }
+        let follows_all = environment.now < self.follows_all_until;
         for rank in 0..self.ranking.len() {
             let id = self.ranking[rank];
             let Some(upstream) = self.get_mut(id) else {
@@ -234,7 +258,10 @@ impl Upstreams {
                 is_followed,
             ) {
                 (false, true) => environment.push_action(Action::OpenFeed(id, cursor)),
-                (true, false) => environment.push_action(Action::CloseFeed(id)),
+                (true, false) => {
+                    environment.push_action(Action::CloseFeed(id));
+                    continue;
+                }
                 _ if upstream.needs_first_probe() => {}
                 _ => continue,
             }
@@ -247,6 +274,7 @@ impl Upstreams {
     pub(super) fn send_periodic_probes(&mut self, tick_count: u64, environment: &mut Environment) {
         for rank in 0..self.ranking.len() {
             let period = match self.upstreams[&self.ranking[rank]].is_followed {
+                true if rank >= FOLLOWED_COUNT => TICKS_PER_WIDE_PROBE,
                 true if environment.is_shield() => 1,
                 true => FOLLOWED_COUNT as u64,
                 false => TICKS_PER_IDLE_PROBE,
@@ -263,10 +291,8 @@ impl Upstreams {
         }
         self.is_urgent_probe_requested = false;
         self.next_urgent_probe_at = environment.now + MIN_URGENT_INTERVAL;
-        for rank in 0..self.ranking.len() {
-            if self.upstreams[&self.ranking[rank]].is_followed {
-                self.send_probe(rank, true, environment);
-            }
+        for rank in 0..self.ranking.len().min(FOLLOWED_COUNT) {
+            self.send_probe(rank, true, environment);
         }
     }
 

@@ -165,10 +165,10 @@ impl RelayNode {
                 .copied()
         };
         let connection = match action {
-            Action::AddUpstream(upstream, name) => {
+            Action::AddUpstream(upstream, name, delay) => {
                 let server = name.parse().unwrap();
                 self.servers.insert(upstream, server);
-                environment.schedule_dial(self.node, server, 0);
+                environment.schedule_dial(self.node, server, delay.as_millis() as u64);
                 return None;
             }
             Action::SendProbe(upstream, _)
