@@ -1,0 +1,41 @@
+# Rendering playlists once, at a cost that does not follow the window
+
+## Problem
+
+A 2-hour playlist has 3,600 segments and changes three times a second in each of 7 tracks. Every
+joiner on `dvr.m3u8`, and every player after an error, asks for the full, compressed playlist.
+
+## Options
+
+`cargo run --release -p livetier-manifest --example update_cost` at 79cd63a, three runs on busy cores of
+a 32 vCPU AMD EPYC VM. Times are per update of one track.
+
+| Window | Compress the whole text (rendering not counted) | List, render and compress in fragments | gzip size, whole and in fragments |
+|---|---|---|---|
+| 1 minute | 20, 21, 18 µs | 23, 32, 27 µs | 512 and 512 bytes |
+| 2 hours | 602, 716, 581 µs | 56, 83, 59 µs | 20.4 and 23.7 kB |
+| 24 hours | 7,456, 7,429, 7,351 µs | 149, 174, 157 µs | 237 and 283 kB |
+
+A delta costs 18 to 22 µs up to 2 hours. The fragment column includes building the first listing and all
+its blocks, spread over only 1,000 updates, which is why it still grows.
+
+Old segments are rendered and deflated once, in blocks of 64, each ending on a byte boundary. A playlist
+is then three buffers: a new beginning, the shared middle, and a new end, in one gzip member whose CRC is
+combined from the fragments' CRCs. That costs 16% in size. Several gzip members would be simpler, but not
+every HTTP client decodes past the first; that was not tried.
+
+## Other decisions
+
+- **Rendering is lazy.** The publication carries an immutable listing, and the first worker that needs
+  a variant renders it. A track has 8 variants, and a stream that nobody watches renders none.
+- **Every segment has a date.** With one date at the top, a player sums durations from a start that
+  moves, and two playlists can disagree by a rounding step. It triples the text, which gzip absorbs.
+- **Tokens are a path prefix.** Stock players drop a query string when they resolve a relative URI, and
+  writing the token into each URI would mean one playlist per viewer. A prefix is inherited for free.
+  A connection caches its last verified token, so the HMAC runs once.
+
+## Profile
+
+At 144,000 requests/s on one thread (12,000 players, 20 per connection, media at 0.2%), the functions of
+the edge and manifest crates above 0.5% added up to 7% of the samples; the largest was path parsing at 2.8%.
+The rest is the HTTP server and the kernel, so the core was not tuned further.
