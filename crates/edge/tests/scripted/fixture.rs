@@ -13,6 +13,7 @@ use livetier_relay::{
     Relay, RelayRole,
     testing::{ScriptedUpstream, build_definition, build_relay_options},
 };
+use livetier_sequencer::Command;
 use livetier_timeline::{Epoch, PartKey, StreamDefinition, TrackId};
 use reqwest::{Client, RequestBuilder, Response, StatusCode, Version};
 use tokio::task::JoinHandle;
@@ -95,6 +96,14 @@ impl TestEdge {
                 index
             );
         }
+    }
+
+    pub fn end_stream(&self) {
+        self.upstream
+            .apply_command(Command::EndStream {
+                stream: STREAM.into(),
+            })
+            .unwrap();
     }
 
     /// `path` is absolute, or relative to the directory of `v0`.

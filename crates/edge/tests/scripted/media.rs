@@ -1,10 +1,9 @@
 //! Hints, segments, ranges and methods.
 
-use livetier_sequencer::Command;
 use livetier_timeline::InitId;
 use reqwest::{Method, Version};
 
-use crate::fixture::{PART_LENGTH, STREAM, TestEdge, create_part, join_parts, send_request};
+use crate::fixture::{PART_LENGTH, TestEdge, create_part, join_parts, send_request};
 
 test_both_versions!(
     hint_is_held_until_its_part_exists_or_the_stream_ends,
@@ -28,11 +27,7 @@ async fn hint_is_held_until_its_part_exists_or_the_stream_ends(version: Version)
         "max-age=86400, immutable"
     );
     assert_eq!(response.bytes().await.unwrap(), create_part(3));
-    edge.upstream
-        .apply_command(Command::EndStream {
-            stream: STREAM.into(),
-        })
-        .unwrap();
+    edge.end_stream();
     let response = cancelled_hint.await.unwrap();
     assert_eq!(response.status(), 404);
     assert_eq!(response.headers()["cache-control"], "no-store");

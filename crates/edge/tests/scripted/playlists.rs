@@ -49,11 +49,7 @@ async fn blocking_reload_waits_for_its_part_or_segment(version: Version) {
         );
     }
     let reload = edge.hold_request("live.m3u8?_HLS_msn=2").await;
-    edge.upstream
-        .apply_command(Command::EndStream {
-            stream: STREAM.into(),
-        })
-        .unwrap();
+    edge.end_stream();
     assert!(
         reload
             .await
