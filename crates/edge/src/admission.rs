@@ -138,8 +138,10 @@ impl Admission {
             media_interval,
             was_full: self.is_full(),
         });
-        self.viewer_limit = if load.utilization > BUSY_UTILIZATION {
-            self.predict_capacity()
+        // Refused viewers keep their connections, and would all enter within one retry interval.
+        let is_limited = load.utilization > BUSY_UTILIZATION || self.overload.is_some();
+        self.viewer_limit = if is_limited {
+            self.predict_capacity(load.utilization)
         } else {
             u32::MAX
         };
@@ -151,7 +153,7 @@ impl Admission {
     }
 
     /// Each sample's delay is itself a maximum over one window, so together they include a key frame.
-    fn predict_capacity(&self) -> u32 {
+    fn predict_capacity(&self, utilization: f64) -> u32 {
         let samples = || self.samples.iter();
         let mean_viewer_count = samples()
             .map(|sample| f64::from(sample.viewer_count))
@@ -172,8 +174,9 @@ impl Admission {
         } else {
             DELAY_BUDGET
         };
-        let capacity = mean_viewer_count * budget * interval.div_duration_f64(delay);
-        (capacity as u32).max(MIN_VIEWER_LIMIT)
+        let growth =
+            (budget * interval.div_duration_f64(delay)).max(BUSY_UTILIZATION / utilization);
+        ((mean_viewer_count * growth) as u32).max(MIN_VIEWER_LIMIT)
     }
 }
 
@@ -258,6 +261,16 @@ mod tests {
         thread.simulate(5, 0, DELAY_PER_VIEWER.mul_f64(0.7));
         assert_eq!(thread.admission.viewer_count(), admitted_count);
         assert!(thread.admission.was_full_recently());
+
+        thread
+            .tickets
+            .drain(..2000)
+            .for_each(|ticket| thread.admission.release_ticket(ticket));
+        thread.simulate(5, 0, DELAY_PER_VIEWER);
+        assert!(
+            thread.admission.viewer_count() <= admitted_count,
+            "the refused viewers entered all at once"
+        );
 
         thread
             .tickets

@@ -1,6 +1,7 @@
 //! The periodic work of an edge: health reports, the steering directory, keys and metrics.
 
 use std::{
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,6 +19,9 @@ use crate::{
 };
 
 const KEY_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// The requests per second of a low-latency viewer with separate audio and 3 parts per second.
+const VIEWER_REQUEST_RATE: f64 = 12.0;
+const REQUEST_RATE_WINDOW: Duration = Duration::from_secs(1);
 /// An older table of the region's reports is ignored.
 const MAX_TABLE_AGE: Duration = Duration::from_secs(5);
 
@@ -27,6 +31,8 @@ pub struct Monitor {
     keys: Arc<PlaybackKeys>,
     keys_loaded_at: Instant,
     health: Health,
+    /// The total number of requests at recent updates, oldest first.
+    request_totals: VecDeque<(Instant, u64)>,
 
     started_at: Instant,
 }
@@ -41,6 +47,7 @@ impl Monitor {
             relay,
             keys_loaded_at: now,
             health: Health::SILENT,
+            request_totals: VecDeque::new(),
 
             started_at: now,
         })
@@ -67,6 +74,9 @@ impl Monitor {
             .sum();
         // Steps of 10% keep small changes of load from reassigning standby pathways.
         let idle_percent = (10.0 * (10.0 * idle_cores).ceil()) as u32;
+        // Behind a proxy, one connection carries many viewers.
+        let viewer_count = viewer_count
+            .max((self.measure_request_rate(threads, now) / VIEWER_REQUEST_RATE) as u32);
         self.health = Health {
             availability,
             idle_percent,
@@ -103,6 +113,14 @@ impl Monitor {
             keys: self.keys.clone(),
             directory,
         })
+    }
+
+    fn measure_request_rate(&mut self, threads: &[Statistics], now: Instant) -> f64 {
+        let total = threads.iter().map(|thread| thread.requests).sum();
+        self.request_totals
+            .retain(|&(sampled_at, _)| now < sampled_at + REQUEST_RATE_WINDOW);
+        self.request_totals.push_back((now, total));
+        (total - self.request_totals[0].1) as f64 / REQUEST_RATE_WINDOW.as_secs_f64()
     }
 
     fn compute_availability(&self, is_full: bool, now: Instant) -> Availability {

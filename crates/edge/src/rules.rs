@@ -35,6 +35,8 @@ pub enum Decision {
     WaitForMedia,
     /// Decide again when a probe is answered.
     WaitForProbe,
+    /// Decide again when a rewind fetch ends.
+    WaitForFetchSlot,
     Refuse(Refusal),
 }
 

@@ -194,7 +194,7 @@ impl<'a> Assignment<'a> {
     /// to which it then has an open connection. A provider without a share may be shut down next.
     fn format_server_uri(&self, context: UrlContext, query: &str) -> String {
         let is_usable = |choice: &&Choice| {
-            choice.provider.share > 0 && choice.host.health.availability <= Availability::Full
+            choice.provider.share > 0 && choice.host.health.availability == Availability::Accepting
         };
         let server = self
             .choices
@@ -273,7 +273,7 @@ fn select_host(provider: &Provider, viewer: u64) -> &Host {
     let compute_rank = |host: &&Host| {
         (
             host.health.availability,
-            compute_score(&host.name, host.health.idle_percent.into(), viewer),
+            compute_score(&host.name, host.health.idle_percent, viewer),
         )
     };
     provider

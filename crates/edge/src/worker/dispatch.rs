@@ -244,5 +244,6 @@ fn parse_track_request(
         arrived_at: context.arrived_at,
         track,
         target,
+        has_requested_probe: false,
     })
 }

@@ -27,8 +27,11 @@ use crate::{
     refusal::Refusal,
 };
 
-/// A thread starts no further rewind fetch while its table refers to this many bytes.
-const MAX_TABLE_BYTES: u64 = 64 << 20;
+/// The complete files are dropped from the table whenever it has gained this many bytes.
+const MAX_TABLE_GROWTH_BYTES: u64 = 64 << 20;
+/// The number of rewind files that one thread fetches at a time. It bounds their memory, and the
+/// work that can be ahead of a live part in the relay and in the shields.
+const MAX_REWIND_MISSES: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct MediaKey {
@@ -44,7 +47,9 @@ pub enum MediaError {
     Gone,
     /// This edge's timeline does not have it.
     Unknown,
-    /// Its history is still loading, or too much rewind is in progress.
+    /// Its history is still loading.
+    NotLoaded,
+    /// It is not cached, and too many rewind fetches are in progress.
     Busy,
 }
 
@@ -55,8 +60,9 @@ pub struct MediaStore {
     assemblies: HashMap<MediaKey, Assembly>,
     /// The segments in `assemblies` whose length is not known yet.
     growing: Vec<MediaKey>,
-    /// An upper bound of the total length of `assemblies`.
-    table_bytes: u64,
+    /// The rewind files in `assemblies` that are being fetched.
+    rewind_misses: Vec<MediaKey>,
+    table_growth_bytes: u64,
 }
 
 /// What a file consists of.
@@ -84,8 +90,13 @@ impl MediaStore {
             refusals,
             assemblies: HashMap::default(),
             growing: Vec::new(),
-            table_bytes: 0,
+            rewind_misses: Vec::new(),
+            table_growth_bytes: 0,
         }
+    }
+
+    pub fn can_fetch_rewind(&self) -> bool {
+        self.rewind_misses.len() < MAX_REWIND_MISSES
     }
 
     /// Sends `file`, at once or as its bytes arrive.
@@ -117,7 +128,11 @@ impl MediaStore {
         let Entry::Occupied(mut entry) = self.assemblies.entry(key) else {
             return;
         };
-        let refusal = match entry.get_mut().forward_bytes(responder) {
+        let result = entry.get_mut().forward_bytes(responder);
+        if result.is_err() || entry.get().is_complete() {
+            self.rewind_misses.retain(|miss| *miss != key);
+        }
+        let refusal = match result {
             Ok(()) => return,
             Err(FillError::Gone) => Refusal::NotFound,
             Err(FillError::Unavailable | FillError::Corrupt) => Refusal::UpstreamUnavailable,
@@ -150,8 +165,9 @@ impl MediaStore {
         self.assemblies.retain(|_, assembly| {
             assembly.handle_timeouts(is_stale, now, &self.refusals, responder)
         });
-        self.growing.retain(|key| self.assemblies.contains_key(key));
-        self.count_table_bytes();
+        for keys in [&mut self.growing, &mut self.rewind_misses] {
+            keys.retain(|key| self.assemblies.contains_key(key));
+        }
     }
 
     fn create_assembly(
@@ -161,19 +177,16 @@ impl MediaStore {
         now: Instant,
     ) -> Result<&mut Assembly, MediaError> {
         let layout = self.read_layout(stream, key)?;
-        if matches!(
-            layout,
-            Layout::Parts {
-                priority: Priority::Rewind,
-                ..
-            }
-        ) && self.table_bytes > MAX_TABLE_BYTES
-        {
-            self.assemblies
-                .retain(|_, assembly| !assembly.is_complete());
-            if self.count_table_bytes() > MAX_TABLE_BYTES {
+        if self.is_rewind_miss(&layout, key) {
+            if !self.can_fetch_rewind() {
                 return Err(MediaError::Busy);
             }
+            self.rewind_misses.push(key);
+        }
+        if self.table_growth_bytes > MAX_TABLE_GROWTH_BYTES {
+            self.assemblies
+                .retain(|_, assembly| !assembly.is_complete());
+            self.table_growth_bytes = 0;
         }
         let headers = MediaHeaders {
             kind: stream.listing.definition.tracks[usize::from(key.track)].kind,
@@ -190,7 +203,7 @@ impl MediaStore {
         let mut assembly = Assembly::new(headers, waker, stream.limits.hold_timeout, now);
         apply_layout(&mut assembly, layout, key, &self.relay);
         match assembly.length() {
-            Some(length) => self.table_bytes += length,
+            Some(length) => self.table_growth_bytes += length,
             None if self.growing.contains(&key) => {}
             None => self.growing.push(key),
         }
@@ -207,12 +220,33 @@ impl MediaStore {
                 .ok_or(MediaError::Gone)?;
             find_layout(track, &stream.listing.definition, key.file, part_end)
         });
-        layout.unwrap_or(Err(MediaError::Busy))
+        layout.unwrap_or(Err(MediaError::NotLoaded))
     }
 
-    fn count_table_bytes(&mut self) -> u64 {
-        self.table_bytes = self.assemblies.values().filter_map(Assembly::length).sum();
-        self.table_bytes
+    fn is_rewind_miss(&self, layout: &Layout, key: MediaKey) -> bool {
+        let Layout::Parts {
+            indices,
+            priority: Priority::Rewind,
+            ..
+        } = layout
+        else {
+            return false;
+        };
+        indices.clone().any(|index| {
+            self.relay
+                .get_complete_part(key.to_part_key(index))
+                .is_none()
+        })
+    }
+}
+
+impl MediaKey {
+    fn to_part_key(self, index: u64) -> PartKey {
+        PartKey {
+            epoch: self.epoch,
+            track: self.track,
+            index,
+        }
     }
 }
 
@@ -242,7 +276,7 @@ fn find_layout(
                 (position.msn, index..index + 1, Some(part.length.into()))
             }
             PartLookup::Expired => return Err(MediaError::Gone),
-            PartLookup::Future | PartLookup::NotLoaded => return Err(MediaError::Busy),
+            PartLookup::Future | PartLookup::NotLoaded => return Err(MediaError::NotLoaded),
         },
         MediaFile::Segment(msn) => match track.get_segment(msn) {
             Some(segment) if !segment.is_gap() => {
@@ -253,7 +287,7 @@ fn find_layout(
                     (segment.closed && end <= part_end).then(|| segment.length()),
                 )
             }
-            None if Some(msn) >= track.first_msn() => return Err(MediaError::Busy),
+            None if Some(msn) >= track.first_msn() => return Err(MediaError::NotLoaded),
             _ => return Err(MediaError::Gone),
         },
     };
@@ -280,16 +314,7 @@ fn apply_layout(assembly: &mut Assembly, layout: Layout, key: MediaKey, relay: &
             length,
             priority,
         } => {
-            let open_fill = |index| {
-                relay.get_part(
-                    PartKey {
-                        epoch: key.epoch,
-                        track: key.track,
-                        index,
-                    },
-                    priority,
-                )
-            };
+            let open_fill = |index| relay.get_part(key.to_part_key(index), priority);
             let fills = indices.skip(assembly.part_count()).map(open_fill);
             assembly.append_parts(fills, length);
             assembly.is_live = priority == Priority::Live;

@@ -269,7 +269,11 @@ impl Handler for Worker {
     fn handle_message(&mut self, message: Message, responder: &mut dyn Responder) {
         match message {
             Message::Publication(publication) => self.apply_publication(&publication, responder),
-            Message::FillProgress(key) => self.tracks.media.handle_progress(key, responder),
+            Message::FillProgress(key) => {
+                self.tracks.media.handle_progress(key, responder);
+                self.tracks
+                    .release_rewind_queue(&mut self.view, responder.now(), responder);
+            }
         }
     }
 

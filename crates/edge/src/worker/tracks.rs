@@ -1,6 +1,9 @@
 //! Answers, holds and releases the requests for playlists and media: the hot path.
 
-use std::time::Instant;
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use livetier_http::{RequestId, Responder};
 use livetier_manifest::{Encoding, MediaFile, PlaylistVariant};
@@ -18,6 +21,10 @@ use crate::{
     rules::{Confirmation, Decision, Directive, MEDIA_START_TIMEOUT},
 };
 
+/// A rewind miss waits this long for its turn, which leaves its fetch the rest of [`MEDIA_START_TIMEOUT`].
+const REWIND_QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
+const MAX_REWIND_QUEUE_LENGTH: usize = 16_384;
+
 /// A parsed request for a file of a track.
 #[derive(Clone, Copy, Debug)]
 pub struct TrackRequest {
@@ -25,6 +32,7 @@ pub struct TrackRequest {
     pub arrived_at: Instant,
     pub track: TrackId,
     pub target: Target,
+    pub has_requested_probe: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +56,7 @@ pub struct TrackService {
     relay: Relay,
     refusals: Refusals,
     probe_waiters: Vec<(Epoch, TrackRequest)>,
+    rewind_queue: VecDeque<(Epoch, TrackRequest)>,
 }
 
 impl TrackService {
@@ -62,6 +71,7 @@ impl TrackService {
             relay,
             refusals,
             probe_waiters: Vec::new(),
+            rewind_queue: VecDeque::new(),
         }
     }
 
@@ -75,6 +85,9 @@ impl TrackService {
         match self.try_answer(stream, &request, now, responder) {
             Decision::WaitForMedia => hold_for_media(stream, request, responder),
             Decision::WaitForProbe => self.hold_for_probe(stream, request, responder),
+            Decision::WaitForFetchSlot => {
+                self.rewind_queue.push_back((stream.listing.epoch, request))
+            }
             Decision::Serve | Decision::Refuse(_) => {}
         }
     }
@@ -87,17 +100,12 @@ impl TrackService {
         now: Instant,
         responder: &mut dyn Responder,
     ) {
-        let mut waiters = std::mem::take(&mut stream.tracks[usize::from(track)].waiters);
-        waiters.retain(|request| {
-            let decision = self.try_answer(stream, request, now, responder);
-            if decision == Decision::WaitForProbe {
-                self.hold_for_probe(stream, *request, responder);
-            }
-            decision == Decision::WaitForMedia
-        });
         let view = &mut stream.tracks[usize::from(track)];
-        view.oldest_arrival = waiters.iter().map(|request| request.arrived_at).min();
-        view.waiters = waiters;
+        view.oldest_arrival = None;
+        let next_waiters = Vec::with_capacity(view.waiters.len());
+        for request in std::mem::replace(&mut view.waiters, next_waiters) {
+            self.handle_request(stream, request, now, responder);
+        }
     }
 
     /// Decides again about every request that waits for a probe.
@@ -107,19 +115,23 @@ impl TrackService {
         now: Instant,
         responder: &mut dyn Responder,
     ) {
-        let mut waiters = std::mem::take(&mut self.probe_waiters);
-        waiters.retain(|(epoch, request)| {
-            let Some(stream) = view.streams.get_mut(epoch) else {
-                self.refusals.send(Refusal::NotFound, request.id, responder);
-                return false;
-            };
-            let decision = self.try_answer(stream, request, now, responder);
-            if decision == Decision::WaitForMedia {
-                hold_for_media(stream, *request, responder);
-            }
-            decision == Decision::WaitForProbe
-        });
-        self.probe_waiters = waiters;
+        for waiter in std::mem::take(&mut self.probe_waiters) {
+            self.retry_request(view, waiter, now, responder);
+        }
+    }
+
+    /// Starts the queued rewind misses for which there is room, and refuses those that waited too long.
+    pub fn release_rewind_queue(
+        &mut self,
+        view: &mut View,
+        now: Instant,
+        responder: &mut dyn Responder,
+    ) {
+        while let Some(waiter) = self.rewind_queue.pop_front_if(|(_, request)| {
+            self.media.can_fetch_rewind() || now >= request.arrived_at + REWIND_QUEUE_TIMEOUT
+        }) {
+            self.retry_request(view, waiter, now, responder);
+        }
     }
 
     /// Refuses the requests that can be held no longer.
@@ -145,6 +157,21 @@ impl TrackService {
         self.release_probe_waiters(view, now, responder);
         self.media
             .handle_timeouts(self.confirmation.is_stale(now), now, responder);
+        self.release_rewind_queue(view, now, responder);
+    }
+
+    fn retry_request(
+        &mut self,
+        view: &mut View,
+        (epoch, request): (Epoch, TrackRequest),
+        now: Instant,
+        responder: &mut dyn Responder,
+    ) {
+        match view.streams.get_mut(&epoch) {
+            _ if !responder.is_open(request.id) => {}
+            Some(stream) => self.handle_request(stream, request, now, responder),
+            None => self.refusals.send(Refusal::NotFound, request.id, responder),
+        }
     }
 
     /// Sends the response unless the returned decision is to wait.
@@ -160,6 +187,7 @@ impl TrackService {
             arrived_at,
             track,
             target,
+            ..
         } = request;
         let situation = stream.get_situation(track, self.confirmation, arrived_at, now);
         let decision = match target {
@@ -193,10 +221,18 @@ impl TrackService {
                 Ok(()) => Decision::Serve,
                 Err(MediaError::Gone) => Decision::Refuse(Refusal::NotFound),
                 Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
-                Err(MediaError::Busy) if now < arrived_at + MEDIA_START_TIMEOUT => {
+                Err(MediaError::Busy)
+                    if now < arrived_at + REWIND_QUEUE_TIMEOUT
+                        && self.rewind_queue.len() < MAX_REWIND_QUEUE_LENGTH =>
+                {
+                    Decision::WaitForFetchSlot
+                }
+                Err(MediaError::NotLoaded) if now < arrived_at + MEDIA_START_TIMEOUT => {
                     Decision::WaitForProbe
                 }
-                Err(MediaError::Busy) => Decision::Refuse(Refusal::UpstreamUnavailable),
+                Err(MediaError::Busy | MediaError::NotLoaded) => {
+                    Decision::Refuse(Refusal::UpstreamUnavailable)
+                }
             },
         };
         if let Decision::Refuse(refusal) = decision {
@@ -208,10 +244,13 @@ impl TrackService {
     fn hold_for_probe(
         &mut self,
         stream: &StreamView,
-        request: TrackRequest,
+        mut request: TrackRequest,
         responder: &dyn Responder,
     ) {
-        self.relay.request_probe();
+        // One probe is enough: if it fails, the periodic ones follow.
+        if !std::mem::replace(&mut request.has_requested_probe, true) {
+            self.relay.request_probe();
+        }
         let waiter = (stream.listing.epoch, request);
         push_waiter(&mut self.probe_waiters, waiter, |(_, request)| {
             responder.is_open(request.id)

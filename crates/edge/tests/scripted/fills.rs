@@ -7,11 +7,14 @@ use futures::future::join_all;
 use livetier_relay::testing::BodyScript;
 use reqwest::{Response, Version};
 
-use crate::fixture::{PART_LENGTH, STREAM, TestEdge, create_client, create_part, send_request};
+use crate::fixture::{
+    PART_LENGTH, STREAM, TestEdge, create_client, create_part, join_parts, send_request,
+};
 
 test_both_versions!(
     thousand_misses_share_one_fetch_and_stream_before_it_ends,
     first_requester_that_leaves_harms_nobody,
+    rewind_misses_beyond_the_limit_wait_for_their_turn,
     reader_that_stops_reading_harms_nobody,
     cut_body_never_ends_cleanly_and_is_not_cached,
     corrupted_body_never_ends_cleanly_and_is_not_cached,
@@ -202,4 +205,13 @@ async fn slow_live_part_streams_to_its_hint_but_is_listed_only_when_complete(ver
                 .contains("TYPE=PART,URI=\"p2.m4s\"")
         );
     }
+}
+
+async fn rewind_misses_beyond_the_limit_wait_for_their_turn(version: Version) {
+    let edge = TestEdge::start(version, 900).await;
+    let fetch_segment = async |msn: u64| {
+        let response = edge.fetch_response(&format!("s{msn}.m4s")).await;
+        assert!(response.bytes().await.unwrap() == join_parts(6 * msn..6 * msn + 6));
+    };
+    join_all((0..100).map(&fetch_segment)).await;
 }
