@@ -113,6 +113,9 @@ pub struct Audit {
 /// An object that an audit could not read back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AuditFailure {
+    /// Whether the retries ran out on 5xx or connection errors, as opposed to a wrong answer.
+    #[serde(default)]
+    pub is_timeout: bool,
     pub predicate: Predicate,
     pub time_us: u64,
     pub message: String,

@@ -140,6 +140,12 @@ impl Object {
             None => Err(anyhow!("the rewind playlist does not list it")),
         };
         let time_us = get_unix_time_us();
+        let request_error = body
+            .as_ref()
+            .err()
+            .and_then(|error| error.downcast_ref::<reqwest::Error>());
+        let is_timeout = request_error
+            .is_some_and(|error| error.status().is_none_or(|status| status.is_server_error()));
         let (predicate, problem) = match body {
             Ok(body) if body == self.expected => return None,
             Ok(body) => (
@@ -150,6 +156,7 @@ impl Object {
             Err(error) => (Predicate::P4a, format!("{error:#}")),
         };
         Some(AuditFailure {
+            is_timeout,
             predicate,
             time_us,
             message: format!("audit of {}: {problem}", self.name),

@@ -14,7 +14,17 @@ pub fn check_durability(context: &Context, findings: &mut Findings) {
     for audit in &context.evidence.audits {
         findings.count_checks(Predicate::P4a, audit.audited_parts + audit.audited_segments);
         for failure in &audit.failures {
-            findings.add_violation(failure.predicate, failure.time_us, failure.message.clone());
+            let add = if failure.is_timeout {
+                Findings::add_timing_violation
+            } else {
+                Findings::add_violation
+            };
+            add(
+                findings,
+                failure.predicate,
+                failure.time_us,
+                failure.message.clone(),
+            );
         }
     }
     if !context.evidence.run.nodes.is_empty() {

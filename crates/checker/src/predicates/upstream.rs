@@ -9,13 +9,16 @@ use crate::{
     observation::{PartId, Transfer, TransferOutcome},
     run::{FaultKind, Role},
     selector::VIEWERS,
-    time::{Interval, MILLISECOND},
+    time::{Interval, MILLISECOND, SECOND},
 };
 
 /// D2 covers parts that take longer than this to cross into a node.
 const SLOW_CROSSING_US: u64 = 200 * MILLISECOND;
 /// A tap sees bytes leave the server. They reach the client within the link's delay plus this.
 const TRANSIT_MARGIN_US: u64 = 50 * MILLISECOND;
+
+/// A second fetch this soon may follow a timeout, which an overloaded test machine can cause.
+const RETRY_PERIOD_US: u64 = 5 * SECOND;
 
 /// A request that waited at a node for a part.
 struct Waiter<'a> {
@@ -92,7 +95,11 @@ fn check_origin_fetches(context: &Context, findings: &mut Findings) {
                 first.client,
                 fetches.len()
             );
-            findings.add_violation(Predicate::P5a, last.end_us, message);
+            if last.arrival_us < first.end_us + RETRY_PERIOD_US {
+                findings.add_timing_violation(Predicate::P5a, last.end_us, message);
+            } else {
+                findings.add_violation(Predicate::P5a, last.end_us, message);
+            }
         }
     }
 }
@@ -101,7 +108,12 @@ fn was_cut_or_stalled(context: &Context, transfer: &Transfer) -> bool {
     let Transfer { client, server, .. } = transfer;
     let margin_us =
         context.get_origin_delay_us(client) + TRANSIT_MARGIN_US + context.clock_error_us;
-    let interval = transfer.to_interval().widen(margin_us, margin_us);
+    // The tap sees a request that a fault held back only once TCP has retransmitted it.
+    let earliest_send_us = transfer
+        .arrival_us
+        .saturating_sub(GRACE_US)
+        .max(transfer.connection_us);
+    let interval = Interval::new(earliest_send_us, transfer.end_us).widen(margin_us, margin_us);
     let mut faults = context
         .availability
         .list_faults()

@@ -32,6 +32,20 @@ fn second_origin_fetch_needs_a_restart_or_an_interrupted_transfer() {
 }
 
 #[test]
+fn request_that_a_drop_held_back_allows_a_retry() {
+    for (arrival_ms, expected) in [(4500, &[][..]), (5100, &[P5a])] {
+        let mut fixture = Fixture::new();
+        fixture.cut_link("shield-1", "origins", [3000, 4000]);
+        for origin in ["origin-1", "origin-2"] {
+            fixture
+                .add_transfer("shield-1", origin, [arrival_ms; 3])
+                .connection_us = to_time_us(0);
+        }
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
 fn queueing_counts_from_the_acknowledgement() {
     for (first_byte_ms, expected) in [(1009 + 1500, &[][..]), (1009 + 1501, &[P5b])] {
         let mut fixture = Fixture::new();
