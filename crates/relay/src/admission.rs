@@ -13,7 +13,7 @@ use std::{
 use livetier_wire::Priority;
 
 /// The longest wait in the queue. The remainder of the promised 1.5 s is for the first byte.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(950);
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(850);
 /// The same for a rewind during an overload. An edge can then try a second shield within 1 s.
 const MAX_REWIND_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The backlog that admitted requests may build at the bottleneck, ahead of live parts.
@@ -28,7 +28,7 @@ const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 const PERMIT_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// The window returns to this size while no request waits.
-const INITIAL_WINDOW_BYTES: f64 = 2e6;
+const INITIAL_WINDOW_BYTES: f64 = 1.2e6;
 const MAX_GROWTH_FACTOR: f64 = 8.0;
 const SAMPLE_WEIGHT: f64 = 0.3;
 /// The fixed cost of a request, as the bytes that take as long to send.
@@ -117,6 +117,11 @@ impl<T> Admission<T> {
     /// Returns the limit for the bytes in service.
     pub fn get_window_bytes(&self) -> u64 {
         (self.drain_rate * self.get_window_duration().as_secs_f64()) as u64
+    }
+
+    /// Whether the queue has lasted longer than a burst does.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until
     }
 
     /// Returns the cost of all waiting requests.

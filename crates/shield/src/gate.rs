@@ -16,6 +16,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 /// How often a waiting request checks the queue's timeouts, in case no other event does.
 const POLL_INTERVAL: Duration = Duration::from_millis(180);
+const SHORT_QUEUE_BYTES: u64 = 24 << 20;
 
 pub(crate) struct Gate {
     admission: Mutex<Admission<oneshot::Sender<PermitId>>>,
@@ -38,6 +39,12 @@ impl Gate {
             queued_bytes: Gauge::default(),
             window_bytes: Gauge::default(),
         })
+    }
+
+    /// Whether a new request will very probably be admitted.
+    pub(crate) fn has_short_queue(&self) -> bool {
+        let admission = self.admission.lock();
+        !admission.is_overloaded(read_clock()) && admission.get_queued_bytes() < SHORT_QUEUE_BYTES
     }
 
     /// Returns `None` if the request is refused.

@@ -113,16 +113,9 @@ impl Shield {
         permit.map(Some).ok_or(FetchError::UNAVAILABLE)
     }
 
-    /// Returns how much of the wait for a part's first byte counts as latency and not as queueing.
-    fn get_max_latency(&self, part: Option<Part>) -> Duration {
-        let is_on_disk = part
-            .zip(self.disk.as_ref())
-            .is_some_and(|(part, disk)| disk.contains(part.checksum));
-        if is_on_disk {
-            MAX_DISK_LATENCY
-        } else {
-            self.relay.get_upstream_round_trip()
-        }
+    fn is_on_disk(&self, part: Option<Part>) -> bool {
+        part.zip(self.disk.as_ref())
+            .is_some_and(|(part, disk)| disk.contains(part.checksum))
     }
 
     /// Holds a request while probes confirm that its part is not committed. Returns the record, if
@@ -168,10 +161,7 @@ impl Shield {
         request: FetchRequest,
         deadline: Instant,
     ) -> Result<Arc<Fill>, FillError> {
-        let requester = match caller.role {
-            CallerRole::Edge => Requester::Downstream,
-            CallerRole::Shield => Requester::Peer,
-        };
+        let requester = convert_caller(caller);
         // Without an origin, this shield's live parts come from a peer, which would be a second hop.
         if requester == Requester::Peer
             && request.priority == Priority::Live
@@ -199,14 +189,30 @@ impl Shield {
             result = self.wait_for_commit(caller, request.key) => result?,
             () = self.wait_for_first_bytes(request.key) => (None, read_clock() + START_TIMEOUT),
         };
+        let is_on_disk = self.is_on_disk(part);
+        if request.priority != Priority::Live
+            && !is_on_disk
+            && !self.relay.contains_part(request.key)
+            && self.gate.has_short_queue()
+        {
+            // The round trip to the origin then overlaps the wait for admission.
+            self.relay
+                .get_part_for(request.key, request.priority, convert_caller(caller));
+        }
         let permit = self.admit_request(caller, request.priority, part).await?;
         let admitted_at = read_clock();
-        let permit = permit.map(|permit| (permit, self.get_max_latency(part)));
+
         let fill = self
             .start_fill(caller, request, deadline)
             .await
             .map_err(convert_error)?;
-        let on_delivery = permit.map(|(permit, max_latency)| -> DeliveryCallback {
+        let on_delivery = permit.map(|permit| -> DeliveryCallback {
+            // Any longer wait for the first byte was queueing.
+            let max_latency = if is_on_disk {
+                MAX_DISK_LATENCY
+            } else {
+                self.relay.get_upstream_round_trip()
+            };
             let latency = max_latency.min(read_clock() - admitted_at);
             Box::new(move |round_trip| permit.record_delivery(latency + round_trip))
         });
@@ -273,6 +279,13 @@ fn select_freshness(state: &RelayState, caller: &Caller) -> Freshness {
     match caller.role {
         CallerRole::Edge => state.freshness,
         CallerRole::Shield => state.direct_freshness,
+    }
+}
+
+fn convert_caller(caller: &Caller) -> Requester {
+    match caller.role {
+        CallerRole::Edge => Requester::Downstream,
+        CallerRole::Shield => Requester::Peer,
     }
 }
 

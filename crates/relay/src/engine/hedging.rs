@@ -26,7 +26,12 @@ pub(super) struct HedgePolicy {
 
 impl HedgePolicy {
     /// Returns `None` while the job only waits for its part to be committed.
-    pub(super) fn get_check_delay(&self, job: &Job, upstreams: &Upstreams) -> Option<Duration> {
+    pub(super) fn get_check_delay(
+        &self,
+        job: &Job,
+        upstreams: &Upstreams,
+        now: Instant,
+    ) -> Option<Duration> {
         let has_alternative = upstreams
             .iter_ranked()
             .next()
@@ -37,7 +42,11 @@ impl HedgePolicy {
             None => Some(RETRY_DELAY),
             Some(_) if job.due_at.is_none() => None,
             Some(attempt) if has_alternative && job.is_impaired(upstreams) => {
-                Some(IMPAIRED_IDLE_TIMEOUT + get_request_delay(job, attempt, upstreams))
+                let elapsed = now - job.due_at?.max(attempt.started_at);
+                Some(
+                    IMPAIRED_IDLE_TIMEOUT
+                        + get_request_delay(job, attempt, upstreams).saturating_sub(elapsed),
+                )
             }
             Some(attempt) => Some(self.get_hedge_delay(job, attempt, upstreams)),
         }

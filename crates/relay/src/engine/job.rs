@@ -282,6 +282,7 @@ impl Job {
         // A region's overload must not spread to the others.
         let may_use_remote = self.priority != Priority::Rewind
             || self.has_used_origin
+            || (origin_attempt.is_some() && self.is_impaired(upstreams))
             || upstreams
                 .iter_ranked()
                 .all(|(_, upstream)| upstream.spec.is_remote || upstream.is_impaired());

@@ -334,6 +334,16 @@ impl Transfers {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
+        if !environment.is_shield() && upstreams.find_remote_standby(environment).is_none() {
+            for mut job in self
+                .jobs
+                .take_jobs(.., |job| job.due_at.is_none() && job.attempts.len() > 1)
+            {
+                let redundant_index = usize::from(!upstreams.is_impaired(job.attempts[0].upstream));
+                job.close_attempt(redundant_index, environment);
+                self.jobs.insert_job(job);
+            }
+        }
         for mut job in self.jobs.take_jobs(.., |job| job.is_impaired(upstreams)) {
             let target = job
                 .choose_upstream(upstreams, environment)
@@ -490,7 +500,7 @@ impl Transfers {
     fn store_job(&mut self, mut job: Job, upstreams: &Upstreams, now: Instant) {
         let latest_check_at = self
             .hedge_policy
-            .get_check_delay(&job, upstreams)
+            .get_check_delay(&job, upstreams, now)
             .map(|delay| now + delay);
         job.check_at = latest_check_at.map(|latest| job.check_at.unwrap_or(latest).min(latest));
         self.jobs.insert_job(job);

@@ -23,6 +23,7 @@ const TICKS_PER_WIDE_PROBE: u64 = 5;
 const DIAL_INTERVAL: Duration = Duration::from_millis(120);
 /// Once all upstreams are followed, they stay so for this long.
 const MIN_WIDE_DURATION: Duration = Duration::from_millis(500);
+const STANDBY_DELAY: Duration = Duration::from_secs(1);
 const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_millis(450);
 /// Remote upstreams whose round trips differ by less than about this are equally near.
@@ -81,7 +82,10 @@ impl Upstreams {
         let ((_, best), (id, second)) = (ranked.next()?, ranked.next()?);
         let has_local_failure = ranked
             .any(|(_, upstream)| !upstream.spec.is_remote && upstream.is_down(environment.now));
-        let is_needed = has_local_failure && !environment.is_shield() && !best.spec.is_remote;
+        // Shields that return together become healthy at slightly different times.
+        let is_best_stable = environment.now >= best.healthy_since? + STANDBY_DELAY;
+        let is_needed =
+            has_local_failure && is_best_stable && !environment.is_shield() && !best.spec.is_remote;
         (is_needed && second.spec.is_remote && !second.is_impaired()).then_some(id)
     }
 
