@@ -27,7 +27,7 @@ use crate::{
 const MAX_MANIFEST_BYTES: usize = 16 << 20;
 const BUFFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a segment waits for an initialization section that is on another connection.
-const INIT_TIMEOUT: Duration = Duration::from_millis(500);
+const INIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Stands for the stream in failures of requests that name no valid one.
 const UNKNOWN_STREAM: &str = "(unknown)";
 
@@ -227,16 +227,16 @@ impl MediaReader {
 
     async fn handle_fragment(&mut self, bytes: Bytes, permit: BufferPermit) -> Result<(), Failure> {
         let is_first_item = self.track.is_none();
-        let (track, init) = match self.track.take() {
+        let (track, mut init) = match self.track.take() {
             Some(track) => track,
             None => self.find_track().await?,
         };
-        let fragment = Fragment::parse(bytes, &init)?;
         if is_first_item {
-            self.stream
-                .wait_for_predecessors(&track, fragment.start_us)
-                .await;
+            let start_us = Fragment::parse(bytes.clone(), &init)?.start_us;
+            self.stream.wait_for_predecessors(&track, start_us).await;
+            init = self.stream.get_init(&track).unwrap_or(init);
         }
+        let fragment = Fragment::parse(bytes, &init)?;
         match self.stream.accept_fragment(&track, fragment, permit) {
             Ok(writes) => self.writes.extend(writes),
             Err(failure) => self.defer_failure(failure),

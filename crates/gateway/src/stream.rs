@@ -18,8 +18,6 @@ use crate::{
 };
 
 const MAX_TRACKS: usize = 64;
-/// How long a segment waits for the one before it. A backlog arrives on many connections at once.
-const REORDER_TIMEOUT: Duration = Duration::from_millis(300);
 /// Ends the wait of a repeated segment, whose track keeps advancing without reaching it.
 const MAX_REORDER_DELAY: Duration = Duration::from_secs(10);
 /// A track or stream without input for this long may be forgotten to make room for another.
@@ -124,10 +122,18 @@ impl Stream {
     }
 
     /// Waits until the track has reached `start_us`, or until it has stopped advancing and no
-    /// earlier fragment waits. Must not be cancelled.
+    /// earlier fragment waits: a backlog arrives on many connections at once. Must not be cancelled.
     pub async fn wait_for_predecessors(&self, track: &str, start_us: i64) {
         let key = (track.to_owned(), start_us);
         self.state.lock().waiting_fragments.push(key.clone());
+        let timeout = Duration::from_millis(
+            self.services
+                .context
+                .config()
+                .gateway
+                .reorder_timeout_ms
+                .into(),
+        );
         let final_deadline = Instant::now() + MAX_REORDER_DELAY;
         let (mut progress_us, mut deadline) = (None, Instant::now());
         loop {
@@ -143,10 +149,8 @@ impl Stream {
                     .iter()
                     .any(|(name, time_us)| name == track && *time_us < start_us);
                 if has_predecessor || updated_at_us != progress_us {
-                    (progress_us, deadline) = (
-                        updated_at_us,
-                        final_deadline.min(Instant::now() + REORDER_TIMEOUT),
-                    );
+                    (progress_us, deadline) =
+                        (updated_at_us, final_deadline.min(Instant::now() + timeout));
                 }
                 if state.segmenter.is_next_fragment(track, start_us) || Instant::now() >= deadline {
                     state.waiting_fragments.retain(|waiting| *waiting != key);

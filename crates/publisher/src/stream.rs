@@ -234,16 +234,22 @@ impl StreamPublisher {
         step_us: u64,
     ) -> Result<u64> {
         let (start_time, mut written_until_us) = (Instant::now(), period.date_us);
+        // If a commit takes longer than a part lasts, some part is always overdue.
+        let mut remaining_catch_up_steps = 4;
         loop {
             let next = cursors
                 .iter()
                 .map(|cursor| self.describe_next_part(cursor))
                 .min_by_key(|layout| layout.end_us);
             let (next, now_us) = (next.unwrap_or_default(), get_unix_time_us());
-            if self.options.prefill == 0.0 || period.date_us + next.end_us > now_us {
+            if self.options.prefill == 0.0
+                || remaining_catch_up_steps == 0
+                || period.date_us + next.end_us > now_us
+            {
                 return Ok(period.date_us + next.start_us);
             }
             written_until_us = now_us.min(written_until_us + step_us);
+            remaining_catch_up_steps -= u32::from(written_until_us == now_us);
             self.publish_until(period, cursors, written_until_us)
                 .await?;
             self.uploader.record_prefill_duration(start_time.elapsed());

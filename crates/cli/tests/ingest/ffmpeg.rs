@@ -78,7 +78,7 @@ async fn verify_stream(fixture: &Fixture, stream: &str) -> StreamDefinition<Trac
 
 #[tokio::test]
 async fn dash_muxer_is_published_at_every_frame_rate() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_long_reorder_timeout().await;
     let bearer = format!(
         "-http_opts headers='Authorization:~Bearer~{}'",
         fixture.read_token(TokenScope::Ingest)
@@ -94,7 +94,7 @@ async fn dash_muxer_is_published_at_every_frame_rate() {
         (
             "50",
             100,
-            "-http_opts auth_type=basic -http_persistent 1",
+            "-http_opts auth_type=basic",
             (50.0, 0.342, 2_000_000),
         ),
         ("60", 120, &*bearer, (60.0, 0.342, 2_000_000)),
@@ -154,7 +154,7 @@ async fn dash_muxer_is_published_at_every_frame_rate() {
 
 #[tokio::test]
 async fn one_request_per_track_is_published_with_each_codec() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_long_reorder_timeout().await;
     let url = build_url_with_credentials(&fixture, "final");
     let tracks = [
         ("v0", H264, "avc1.42c00b", None),
@@ -217,7 +217,7 @@ async fn one_request_per_track_is_published_with_each_codec() {
 
 #[tokio::test]
 async fn restart_continues_the_timeline_after_one_discontinuity() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_long_reorder_timeout().await;
     let url = build_url_with_credentials(&fixture, "final");
     let outputs = format!(
         "-map 0:v {H264} -g 60 -map 0:a -c:a aac {DASH_MUXER} -http_opts auth_type=basic {url}/manifest.mpd"

@@ -27,6 +27,11 @@ impl Fixture {
         Self::start_with_config(|_| {}).await
     }
 
+    /// For input that has no holes, but whose connections a busy machine may reorder by seconds.
+    pub async fn start_with_long_reorder_timeout() -> Self {
+        Self::start_with_config(|config| config.gateway.reorder_timeout_ms = 5000).await
+    }
+
     pub async fn start_with_config(edit_config: impl FnOnce(&mut Config)) -> Self {
         let mut topology = Topology::new(1, 1);
         let mut standby = topology

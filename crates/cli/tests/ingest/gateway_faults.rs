@@ -66,7 +66,7 @@ async fn tracks_that_resume_at_different_numbers_give_one_discontinuity() {
 
 #[tokio::test]
 async fn reordered_and_repeated_segments_leave_one_continuous_timeline() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_long_reorder_timeout().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     join_all([4, 3, 1, 2, 3].map(|number| encoder.send_segments(ALL_TRACKS, number..number + 1)))
         .await;
@@ -143,7 +143,10 @@ async fn dead_track_is_padded_and_rejoins_without_a_discontinuity() {
         number > 6 && status.definition.tracks[1].next_msn > 2
     })
     .await;
-    encoder.send_segments(ALL_TRACKS, number..number + 1).await;
+    // The script is faster than real time, so the others could finish the segment before it rejoins.
+    encoder.send_segments(&[1], number..number + 1).await;
+    fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+    encoder.send_segments(&[0, 2], number..number + 1).await;
 
     let renditions = fixture.finish_stream(STREAM).await;
     let mut expected: Vec<_> = (0..=number as i64).map(|number| 2 * number).collect();

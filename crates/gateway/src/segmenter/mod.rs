@@ -14,10 +14,7 @@ use livetier_cmaf::{Fragment, InitSection};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::session::SegmentDurations;
-use self::{
-    session::Timing,
-    track::{TIMESTAMP_TOLERANCE_US, Track},
-};
+use self::{session::Timing, track::Track};
 
 /// The position and properties of one part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,10 +81,9 @@ impl Segmenter {
 
     /// Whether a fragment at `start_us` continues the track, or is the first of an encoder run.
     pub fn is_next_fragment(&self, track: &str, start_us: i64) -> bool {
-        [Some(0), self.tracks.get(track).and_then(Track::end_us)]
-            .into_iter()
-            .flatten()
-            .any(|expected_us| (start_us - expected_us).abs() <= TIMESTAMP_TOLERANCE_US)
+        self.tracks
+            .get(track)
+            .is_none_or(|track| track.is_next_fragment(start_us))
     }
 
     /// Returns the parts that `fragment` makes ready. A fragment yields none if it is a repetition,

@@ -15,7 +15,7 @@ use super::{
 const MIN_SEGMENT_DURATION_US: i64 = 400_000;
 const MAX_TARGET_DURATION_US: i64 = 30_000_000;
 /// A smaller jump of the timestamps is absorbed into the next part's duration.
-pub(super) const TIMESTAMP_TOLERANCE_US: i64 = 50_000;
+const TIMESTAMP_TOLERANCE_US: i64 = 50_000;
 /// Covers timestamps that were rounded to milliseconds before the encoder.
 const ROUNDING_TOLERANCE_US: i64 = 2000;
 /// Tracks that start within this time of each other belong to the same encoder run.
@@ -85,9 +85,10 @@ impl Track {
         self.updated_at_us = now_us;
     }
 
-    /// The end of the track's last part.
-    pub fn end_us(&self) -> Option<i64> {
-        self.cursor.map(|cursor| cursor.end_us)
+    pub fn is_next_fragment(&self, start_us: i64) -> bool {
+        let is_near = |expected_us: i64| (start_us - expected_us).abs() <= TIMESTAMP_TOLERANCE_US;
+        self.cursor.is_some_and(|cursor| is_near(cursor.end_us))
+            || (self.init_state != InitState::Unchanged && is_near(0))
     }
 
     /// Audio cannot be aligned with the video before the segment duration is known.

@@ -14,6 +14,8 @@ pub struct GatewaySettings {
     pub buffer_limit_mib: u32,
     /// A standby gateway takes over when the active one's next part is overdue by this much.
     pub takeover_delay_ms: u32,
+    /// How long a segment waits for a missing one before it. Resuming after a hole takes this long.
+    pub reorder_timeout_ms: u32,
 }
 
 impl Default for GatewaySettings {
@@ -23,6 +25,7 @@ impl Default for GatewaySettings {
             spool_limit_mib: 4096,
             buffer_limit_mib: 256,
             takeover_delay_ms: 700,
+            reorder_timeout_ms: 300,
         }
     }
 }
@@ -35,6 +38,7 @@ impl GatewaySettings {
             ("spool_limit_mib", self.spool_limit_mib, 1, 65_536),
             ("buffer_limit_mib", self.buffer_limit_mib, 32, 4095),
             ("takeover_delay_ms", self.takeover_delay_ms, 300, 600_000),
+            ("reorder_timeout_ms", self.reorder_timeout_ms, 10, 10_000),
         ] {
             anyhow::ensure!(
                 (minimum..=maximum).contains(&value),
