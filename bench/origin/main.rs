@@ -14,9 +14,9 @@ use std::{
 use clap::Parser;
 use fixture::{FAULTS, Fault, NAMES, Origins, PART_BYTES, list_peers};
 
-use livetier_cluster::Process;
+use livetier_cluster::{Process, testing::wait_until};
 use livetier_node::settings::OriginSettings;
-use reqwest::StatusCode;
+use reqwest::{Method, StatusCode};
 use tokio::{task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -172,6 +172,10 @@ async fn measure_window(seconds: u32) {
         );
         print_peak_memory(&origins);
     }
+    print_distribution(
+        "while the window is deleted",
+        client.upload_during(&NAMES, delete_window(&origins)).await,
+    );
     origins
         .assert_parts_served(&NAMES, 0..client.part_count)
         .await;
@@ -210,6 +214,19 @@ async fn read_old_parts(origins: &Arc<Origins>, part_count: u64) {
         .into_iter()
         .sum();
     print_rate("rewind reads", read_bytes, start.elapsed());
+}
+
+/// Frees the whole window at once, which is the worst case of expiry.
+async fn delete_window(origins: &Origins) {
+    let get_stored_bytes = || origins.sum_metric(NAMES[0], "livetier_origin_stored_bytes");
+    let initial_bytes = get_stored_bytes().await;
+    let request = origins.build_request(NAMES[0], Method::DELETE, "/v1/streams/reference");
+    request.send().await.unwrap().error_for_status().unwrap();
+    wait_until("files are deleted", async || {
+        get_stored_bytes().await < initial_bytes
+    })
+    .await;
+    sleep(SAMPLE_DURATION).await;
 }
 
 async fn refill_origin(origins: &Origins, name: &str) {

@@ -28,6 +28,8 @@ use tokio::{net::TcpListener, task::JoinSet};
 
 /// Runs an origin until shutdown.
 pub async fn run(context: NodeContext) -> Result<()> {
+    #[cfg(target_env = "gnu")]
+    configure_allocator();
     let data_dir = context.node().data_dir.clone();
     let (origin, driver) = tokio::task::spawn_blocking(|| Origin::open(context))
         .await?
@@ -135,4 +137,13 @@ fn bind_listener(listener: Option<&Listener>) -> Result<TcpListener> {
     listener
         .context("an origin needs the listeners internal and replication")?
         .bind_socket()
+}
+
+/// Has blocks of 1 MiB or more returned to the kernel when they are freed. By default glibc keeps
+/// them in each thread's arena, which nearly doubles the peak memory under large uploads.
+#[cfg(target_env = "gnu")]
+#[allow(unsafe_code)]
+fn configure_allocator() {
+    // SAFETY: mallopt takes two integers, and changes the setting under the allocator's lock.
+    unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20) };
 }

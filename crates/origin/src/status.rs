@@ -70,7 +70,9 @@ async fn force_recovery(State(origin): State<Arc<Origin>>) -> Json<Value> {
         tracing::warn!("the operator forced recovery; acknowledged parts may be lost");
         tokio::spawn(async move {
             origin.log.force_recovery().await;
-            origin.log.commit_operation(Operation::RenewClusterId).await
+            origin.log.wait_until_synchronized().await;
+            let renew = || origin.log.commit_operation(Operation::RenewClusterId);
+            while origin.log.run_with_quorum_timeout(renew()).await.is_none() {}
         });
     }
     Json(json!({ "forced": is_waiting }))

@@ -206,8 +206,8 @@ async fn invalid_oversized_stalled_and_cut_uploads_commit_nothing() {
     assert_eq!(&status_line, b"HTTP/1.1 413");
 
     drop(write_raw_upload(&origins, 1000, 999).await);
-    let _stalled = join_all((0..8).map(|_| write_raw_upload(&origins, 16 << 20, 15 << 20))).await;
-    wait_until("a stalled upload is evicted", async || {
+    let _stalled = join_all((0..8).map(|_| write_raw_upload(&origins, 16 << 20, 1))).await;
+    wait_until("the stalled uploads exhaust their memory", async || {
         origins
             .sum_metric(NAMES[0], "livetier_origin_shed_uploads_total")
             .await

@@ -6,7 +6,7 @@ use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 
@@ -14,17 +14,21 @@ use super::error::IngestError;
 
 /// The bodies of all requests in progress.
 const BUDGET_BYTES: usize = 96 << 20;
+/// A larger body must leave a third of the budget free, for the small parts of other streams.
+const SMALL_BODY_BYTES: usize = 2 << 20;
 /// What a request costs before its first byte. It limits the number of requests in progress.
 const REQUEST_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
-/// While the budget is exhausted, a body that has been arriving for this long is dropped. So slow
+/// A request that finds no memory evicts the bodies that have been arriving for this long. So slow
 /// clients cannot keep the memory from fast ones.
 const EVICTION_AGE: Duration = Duration::from_secs(1);
-const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
-pub(super) struct UploadBudget(Arc<Semaphore>);
+pub(super) struct UploadBudget {
+    memory: Arc<Semaphore>,
+    eviction: Arc<Notify>,
+}
 
 /// A request's body, and its share of the budget.
 pub(super) struct UploadBody {
@@ -37,16 +41,17 @@ pub(super) struct UploadBody {
 
 impl Default for UploadBudget {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+        Self {
+            memory: Arc::new(Semaphore::new(BUDGET_BYTES)),
+            eviction: Arc::default(),
+        }
     }
 }
 
 impl UploadBudget {
     async fn wait_for_eviction(self) {
         sleep(EVICTION_AGE).await;
-        while self.0.available_permits() > 0 {
-            sleep(EVICTION_INTERVAL).await;
-        }
+        self.eviction.notified().await;
     }
 }
 
@@ -75,8 +80,8 @@ impl UploadBody {
     }
 
     async fn collect_chunks(&mut self, max_bytes: usize) -> Result<Bytes, IngestError> {
-        self.reserve_memory(REQUEST_BYTES).await;
-        let mut bytes = Vec::new();
+        self.reserve_memory(self.declared_bytes as usize)?;
+        let mut bytes = Vec::with_capacity(self.declared_bytes as usize);
         while let Some(chunks) = &mut self.chunks
             && let Some(chunk) = chunks.next().await
         {
@@ -86,20 +91,34 @@ impl UploadBody {
             if bytes.len() + chunk.len() > max_bytes {
                 return Err(IngestError::TooLarge { max_bytes });
             }
-            self.reserve_memory(chunk.len()).await;
+            self.reserve_memory(bytes.len() + chunk.len())?;
             bytes.extend_from_slice(&chunk);
         }
         self.chunks = None;
         Ok(bytes.into_boxed_slice().into())
     }
 
-    async fn reserve_memory(&mut self, size: usize) {
-        let permit = self.budget.0.clone().acquire_many_owned(size as u32).await;
-        let permit = permit.expect("the semaphore is never closed");
-        match &mut self.permit {
-            Some(held) => held.merge(permit),
-            None => self.permit = Some(permit),
+    /// Grows the reservation to cover `body_bytes`. It never waits: a request that waited would
+    /// hold a full receive window, which is outside the budget.
+    fn reserve_memory(&mut self, body_bytes: usize) -> Result<(), IngestError> {
+        let held_bytes = self.permit.as_ref().map_or(0, |held| held.num_permits());
+        let added_bytes = (REQUEST_BYTES + body_bytes).saturating_sub(held_bytes);
+        let is_large = body_bytes > SMALL_BODY_BYTES && added_bytes > 0;
+        let memory = &self.budget.memory;
+        let permit = memory
+            .clone()
+            .try_acquire_many_owned(added_bytes as u32)
+            .ok();
+        let permit = permit.filter(|_| !is_large || memory.available_permits() >= BUDGET_BYTES / 3);
+        match (permit, &mut self.permit) {
+            (Some(permit), Some(held)) => held.merge(permit),
+            (Some(permit), None) => self.permit = Some(permit),
+            (None, _) => {
+                self.budget.eviction.notify_waiters();
+                return Err(IngestError::Overloaded);
+            }
         }
+        Ok(())
     }
 }
 
@@ -126,20 +145,27 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn stalled_upload_is_evicted_when_another_needs_its_memory() {
-        let budget = UploadBudget(Arc::new(Semaphore::new(4 * REQUEST_BYTES)));
-        let mut stalled = create_stalled_body(2 * REQUEST_BYTES, &budget);
+    async fn stalled_uploads_block_no_small_upload_and_are_evicted_by_a_large_one() {
+        let (budget, large_bytes) = (UploadBudget::default(), BUDGET_BYTES * 2 / 5);
+        let read_body = async |size| {
+            UploadBody::new(Body::from(vec![0; size]), budget.clone())
+                .read_bytes(size)
+                .await
+        };
+        let mut stalled = create_stalled_body(large_bytes, &budget);
         let stalled = tokio::spawn(async move { stalled.read_bytes(usize::MAX).await });
         sleep(5 * EVICTION_AGE).await;
-        assert!(!stalled.is_finished());
+        assert!(read_body(SMALL_BODY_BYTES).await.is_ok() && !stalled.is_finished());
 
-        let mut fast = UploadBody::new(Body::from("part"), budget);
-        let bytes = timeout(2 * EVICTION_INTERVAL, fast.read_bytes(4)).await;
-        assert_eq!(bytes.unwrap().unwrap(), "part");
+        assert!(matches!(
+            read_body(large_bytes).await,
+            Err(IngestError::Overloaded)
+        ));
         assert!(matches!(
             stalled.await.unwrap(),
             Err(IngestError::Overloaded)
         ));
+        assert!(read_body(large_bytes).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]
@@ -149,6 +175,6 @@ mod tests {
         assert!(matches!(result, Err(IngestError::TooLarge { .. })));
         let result = create_stalled_body(10, &budget).read_bytes(10).await;
         assert!(matches!(result, Err(IngestError::BodyTimeout { .. })));
-        assert_eq!(budget.0.available_permits(), BUDGET_BYTES);
+        assert_eq!(budget.memory.available_permits(), BUDGET_BYTES);
     }
 }
