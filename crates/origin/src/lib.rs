@@ -16,6 +16,7 @@ use std::{fs::File, sync::Arc};
 
 use anyhow::{Context, Result};
 use encoders::EncoderMonitor;
+pub use ingest::FORCE_RECOVERY_PATH;
 use livetier_consensus::Disk;
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
 use livetier_store::{Options, Store};
@@ -23,7 +24,7 @@ use log::{Driver, ReplicatedLog};
 use metrics::Metrics;
 use parts::{LocalParts, RepairQueue};
 use peers::Peers;
-pub use status::{FORCE_RECOVERY_PATH, needs_forced_recovery};
+pub use status::needs_forced_recovery;
 use tokio::{net::TcpListener, task::JoinSet};
 
 /// Runs an origin until shutdown.

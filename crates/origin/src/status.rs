@@ -1,20 +1,15 @@
-//! What the admin listener shows and accepts: readiness, the status report and forced recovery.
+//! Readiness, and the status report on the admin listener.
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, Router, extract::State, routing::post};
 use livetier_consensus::{Phase, ReplicaStatus};
 use livetier_node::status::{NodeStatus, ReplicationStatus};
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::{Origin, log::Operation};
+use crate::Origin;
 
-/// A POST to this path of the admin listener makes a waiting origin recover without both peers.
-/// The reply is `{"forced": BOOLEAN}`, which is false if the origin was not waiting.
-pub const FORCE_RECOVERY_PATH: &str = "/v1/origin/force-recovery";
-
-const WAITING_PHASES: [Phase; 2] = [Phase::AwaitingPeers, Phase::MajorityLost];
+pub(crate) const WAITING_PHASES: [Phase; 2] = [Phase::AwaitingPeers, Phase::MajorityLost];
 const READINESS_INTERVAL: Duration = Duration::from_millis(50);
 /// An election is shorter than this, so it does not change readiness.
 const MAX_LEADERLESS_TIME: Duration = Duration::from_secs(1);
@@ -27,10 +22,6 @@ pub fn needs_forced_recovery(status: &ReplicationStatus) -> bool {
 }
 
 pub(crate) fn register_reports(origin: &Arc<Origin>) {
-    let routes = Router::new().route(FORCE_RECOVERY_PATH, post(force_recovery));
-    origin
-        .context
-        .add_admin_routes(routes.with_state(origin.clone()));
     let source = origin.clone();
     origin
         .context
@@ -62,20 +53,6 @@ pub(crate) async fn update_readiness(origin: Arc<Origin>) {
             .set(origin.parts.store.get_usage().disk_bytes as i64);
         sleep(READINESS_INTERVAL).await;
     }
-}
-
-async fn force_recovery(State(origin): State<Arc<Origin>>) -> Json<Value> {
-    let is_waiting = WAITING_PHASES.contains(&origin.log.get_status().phase);
-    if is_waiting {
-        tracing::warn!("the operator forced recovery; acknowledged parts may be lost");
-        tokio::spawn(async move {
-            origin.log.force_recovery().await;
-            origin.log.wait_until_synchronized().await;
-            let renew = || origin.log.commit_operation(Operation::RenewClusterId);
-            while origin.log.run_with_quorum_timeout(renew()).await.is_none() {}
-        });
-    }
-    Json(json!({ "forced": is_waiting }))
 }
 
 fn fill_report(origin: &Origin, report: &mut NodeStatus) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use livetier_control::ControlClient;
 use livetier_node::{ClusterAccess, NodeConfig, Role, TokenScope, status::ReplicationStatus};
@@ -100,7 +100,10 @@ async fn force_recovery(access: &ClusterAccess, node: &NodeConfig) -> Result<()>
         .create_client_builder()?
         .timeout(RECOVERY_TIMEOUT)
         .build()?;
-    let request = client.post(node.admin_url() + FORCE_RECOVERY_PATH);
+    let url = node
+        .https_url()
+        .context("the origin has no https listener")?;
+    let request = client.post(url + FORCE_RECOVERY_PATH);
     request
         .bearer_auth(access.read_token(TokenScope::Admin)?)
         .send()

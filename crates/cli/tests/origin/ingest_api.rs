@@ -246,6 +246,7 @@ async fn each_token_grants_only_its_scope_and_streams() {
         (&scoped, Method::POST, "/v1/streams/test/end"),
         (&ingest, Method::DELETE, STREAM_PATH),
         (&ingest, Method::PUT, "/v1/steering"),
+        (&ingest, Method::POST, "/v1/force-recovery"),
         (&admin, Method::PUT, STREAM_PATH),
     ] {
         assert_status(build(token, method, path), 401).await;

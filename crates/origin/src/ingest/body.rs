@@ -56,9 +56,10 @@ impl UploadBudget {
 }
 
 impl UploadBody {
-    pub fn new(body: Body, budget: UploadBudget) -> Self {
+    /// `declared_bytes` is the Content-Length, or 0 without one.
+    pub fn new(body: Body, declared_bytes: u64, budget: UploadBudget) -> Self {
         Self {
-            declared_bytes: body.size_hint().lower(),
+            declared_bytes,
             chunks: (!body.is_end_stream()).then(|| body.into_data_stream()),
             budget,
             permit: None,
@@ -141,14 +142,14 @@ mod tests {
 
     fn create_stalled_body(size: usize, budget: &UploadBudget) -> UploadBody {
         let chunks = stream::iter([std::io::Result::Ok(vec![0; size])]).chain(stream::pending());
-        UploadBody::new(Body::from_stream(chunks), budget.clone())
+        UploadBody::new(Body::from_stream(chunks), 0, budget.clone())
     }
 
     #[tokio::test(start_paused = true)]
     async fn stalled_uploads_block_no_small_upload_and_are_evicted_by_a_large_one() {
         let (budget, large_bytes) = (UploadBudget::default(), BUDGET_BYTES * 2 / 5);
         let read_body = async |size| {
-            UploadBody::new(Body::from(vec![0; size]), budget.clone())
+            UploadBody::new(Body::from(vec![0; size]), size as u64, budget.clone())
                 .read_bytes(size)
                 .await
         };

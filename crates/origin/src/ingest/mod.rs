@@ -4,6 +4,7 @@ mod batch;
 mod body;
 mod error;
 mod parts;
+mod recovery;
 mod request;
 mod streams;
 
@@ -20,6 +21,7 @@ use body::UploadBudget;
 use error::ErrorMessage;
 use http::{Method, StatusCode, Uri};
 use livetier_node::build_error_response;
+pub use recovery::FORCE_RECOVERY_PATH;
 
 use crate::Origin;
 
@@ -57,6 +59,7 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
             "/v1/steering",
             get(streams::get_steering).put(streams::put_steering),
         )
+        .route(FORCE_RECOVERY_PATH, post(recovery::force_recovery))
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
         .layer(map_response_with_state(origin.clone(), record_response))

@@ -28,10 +28,12 @@ impl FromRequest<IngestState> for IngestRequest {
 
     async fn from_request(request: Request, state: &IngestState) -> Result<Self, Infallible> {
         let (head, body) = request.into_parts();
+        let length = head.headers.get(http::header::CONTENT_LENGTH);
+        let declared_bytes = length.and_then(|value| value.to_str().ok()?.parse().ok());
         Ok(Self {
             origin: state.origin.clone(),
             head,
-            body: UploadBody::new(body, state.budget.clone()),
+            body: UploadBody::new(body, declared_bytes.unwrap_or(0), state.budget.clone()),
         })
     }
 }
