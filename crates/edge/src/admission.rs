@@ -19,7 +19,7 @@ const LOAD_WINDOW: Duration = Duration::from_secs(1);
 /// A less busy thread admits everyone, so that it absorbs a provider's failure without a refusal.
 const BUSY_UTILIZATION: f64 = 0.8;
 /// The tolerated queue delay, in media intervals. A player stalls at a variation of 2.
-const DELAY_BUDGET: f64 = 1.4;
+const DELAY_BUDGET: f64 = 1.6;
 /// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
 /// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
 const OVERLOAD_DELAY_BUDGET: f64 = 0.9;
@@ -185,7 +185,7 @@ mod tests {
     use super::*;
 
     const PART_TARGET: Duration = Duration::from_millis(334);
-    /// With this cost, 2,338 viewers fit into the delay budget.
+    /// With this cost, 2,672 viewers fit into the delay budget.
     const DELAY_PER_VIEWER: Duration = Duration::from_micros(200);
 
     struct Thread {
@@ -255,7 +255,7 @@ mod tests {
         thread.simulate(20, 400, DELAY_PER_VIEWER);
         let admitted_count = thread.admission.viewer_count();
         assert!(
-            (2100..=2338).contains(&admitted_count),
+            (2400..=2672).contains(&admitted_count),
             "{admitted_count} viewers were admitted"
         );
         thread.simulate(5, 0, DELAY_PER_VIEWER.mul_f64(0.7));
