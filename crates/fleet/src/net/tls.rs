@@ -10,7 +10,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
-use rustls::{CipherSuite, ClientConfig, NamedGroup, RootCertStore};
+use rustls::{CipherSuite, ClientConfig, RootCertStore};
 
 use crate::HttpVersion;
 
@@ -42,14 +42,12 @@ impl TlsConfigs {
         } else {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         }
-        // Players prefer AES-128-GCM, and every server has X25519.
+        // Players prefer AES-128-GCM.
         let mut provider = aws_lc_rs::default_provider();
         provider
             .cipher_suites
             .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-        provider
-            .kx_groups
-            .sort_by_key(|group| group.name() != NamedGroup::X25519);
+
         let mut config = ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
