@@ -18,7 +18,10 @@ def estimate_capacity(settings: Settings, server: str, workload: str) -> int:
     core_count = len(settings.server_cpus)
     passed, failed = MIN_VIEWERS, math.inf
     max_viewers = int(MAX_CONNECTIONS / WORKLOADS[workload].connections_per_viewer)
-    viewers = settings.initial_viewers or INITIAL_VIEWERS_PER_CORE * core_count
+    initial_viewers = dict(
+        zip(settings.servers, settings.initial_viewers, strict=False)
+    )
+    viewers = initial_viewers.get(server, INITIAL_VIEWERS_PER_CORE * core_count)
     while failed > passed * RESOLUTION + 1 and passed < max_viewers:
         trial = run_trial(settings, server, workload, viewers, settings.search_duration)
         if trial.failures:
@@ -27,7 +30,7 @@ def estimate_capacity(settings: Settings, server: str, workload: str) -> int:
             passed = viewers
         if failed == math.inf:
             saturation = core_count * PART_INTERVAL_US / trial.cpu_us
-            viewers = min(round(max(0.9 * saturation, 1.15 * passed)), max_viewers)
+            viewers = min(round(max(0.9 * saturation, 1.1 * passed)), max_viewers)
         else:
             viewers = round(max((passed + failed) / 2, 0.8 * failed))
     return passed

@@ -27,7 +27,7 @@ class Settings:
     duration: float
     search_duration: float
     viewers: int | None
-    initial_viewers: int | None
+    initial_viewers: list[int]
     fleet_arguments: list[str]
     publish_arguments: list[str]
     fleet_prefix: list[str]
@@ -81,7 +81,13 @@ def parse_settings() -> Settings:
         help="seconds of each trial that brackets the capacity",
     )
     add("--viewers", type=int, help="measure this load instead of searching")
-    add("--initial-viewers", type=int, help="the load at which each search starts")
+    add(
+        "--initial-viewers",
+        nargs="+",
+        type=int,
+        default=[],
+        help="the load at which the search starts, for each server in turn",
+    )
     add(
         "--fleet-arguments",
         type=shlex.split,
