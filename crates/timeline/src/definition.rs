@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, ops::RangeInclusive};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::TrackId;
 
@@ -14,11 +14,15 @@ pub const MAX_TRACKS: usize = 64;
 #[serde(deny_unknown_fields)]
 pub struct StreamDefinition {
     /// No segment's duration, rounded to the nearest second, exceeds this.
+    #[serde(deserialize_with = "deserialize_integer")]
     pub target_duration_s: u32,
     /// No part's duration exceeds this.
     pub part_target_s: f64,
     /// The length of the rewind window.
-    #[serde(default = "get_default_window_s")]
+    #[serde(
+        default = "get_default_window_s",
+        deserialize_with = "deserialize_integer"
+    )]
     pub window_s: u32,
     /// The nominal segment duration of a CMAF stream. Only a stream that has one gets a DASH manifest.
     pub segment_duration_us: Option<u32>,
@@ -32,6 +36,7 @@ pub struct TrackDefinition {
     pub name: String,
     pub kind: TrackKind,
     /// Bits per second.
+    #[serde(deserialize_with = "deserialize_integer")]
     pub bandwidth: u64,
     /// An RFC 6381 codec list, such as `avc1.64001e`.
     pub codecs: String,
@@ -173,6 +178,26 @@ pub fn validate_name(field: &str, name: &str) -> Result<(), DefinitionError> {
     Ok(())
 }
 
+/// JSON does not distinguish `2.0` from `2`, and clients that compute a value often send the former.
+fn deserialize_integer<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + TryFrom<i64>,
+{
+    if !deserializer.is_human_readable() {
+        return T::deserialize(deserializer);
+    }
+    let number = f64::deserialize(deserializer)?;
+    let integer = T::try_from(number as i64)
+        .ok()
+        .filter(|_| number.fract() == 0.0);
+    integer.ok_or_else(|| {
+        D::Error::custom(format!(
+            "{number} is not a whole number, or is out of range"
+        ))
+    })
+}
+
 fn get_default_window_s() -> u32 {
     7200
 }
@@ -229,6 +254,18 @@ pub(crate) mod tests {
         let definition = create_definition();
         assert_eq!(definition.validate(), Ok(()));
         assert_eq!(definition.window_s, 7200);
+    }
+
+    #[test]
+    fn integer_field_accepts_only_a_zero_fraction() {
+        let parse_window = |window_s: f64| {
+            let mut json = serde_json::to_value(create_definition()).unwrap();
+            json["window_s"] = window_s.into();
+            serde_json::from_value::<StreamDefinition>(json)
+                .map(|stream| stream.window_s)
+                .ok()
+        };
+        assert_eq!([60.0, 60.5, -1.0].map(parse_window), [Some(60), None, None]);
     }
 
     #[test]
