@@ -60,7 +60,7 @@ async fn loss_of_two_origins_needs_a_confirmed_recovery() {
 
 #[tokio::test]
 async fn replacement_at_another_address_refills_and_joins_the_quorum() {
-    let origins = start_with_parts().await;
+    let mut origins = start_with_parts().await;
     let replaced = NAMES[2];
     origins.kill_node(replaced).await.unwrap();
     assert_command_output(
@@ -71,10 +71,12 @@ async fn replacement_at_another_address_refills_and_joins_the_quorum() {
     )
     .await;
 
-    // No other test uses this loopback address, so its default ports are free.
-    let [_, high, middle, low] = std::process::id().to_be_bytes();
-    let host = format!("127.{}.{middle}.{low}", high + 1);
-    let arguments = ["replace-origin", replaced, &host, "base_port=7350"];
+    let host = "127.0.0.2";
+    let base_port = format!(
+        "base_port={}",
+        origins.cluster.ports.allocate_range(5).unwrap()
+    );
+    let arguments = ["replace-origin", replaced, host, &base_port];
     wait_until("the command succeeds", async || {
         origins.run_command(&arguments).await.status.success()
     })
