@@ -148,6 +148,11 @@ impl Admission {
         tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, load.utilization, ?load.queue_delay);
     }
 
+    /// Lowers the limit to `viewer_limit` until the next [`Self::handle_load`].
+    pub fn restrict_limit(&mut self, viewer_limit: u32) {
+        self.viewer_limit = self.viewer_limit.min(viewer_limit);
+    }
+
     fn is_full(&self) -> bool {
         self.viewer_count() >= self.viewer_limit
     }

@@ -18,6 +18,7 @@ mod rules;
 mod service;
 mod steering;
 mod token;
+mod traffic;
 mod worker;
 
 use livetier_node::NodeContext;

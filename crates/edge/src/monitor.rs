@@ -1,7 +1,6 @@
 //! The periodic work of an edge: health reports, the steering directory, keys and metrics.
 
 use std::{
-    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -15,13 +14,14 @@ use crate::{
     rules::Confirmation,
     steering::{Availability, Directory, Health, HealthReports},
     token::PlaybackKeys,
+    traffic::{TrafficMeter, TrafficSample},
     worker::{Environment, Shared},
 };
 
 const KEY_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// The requests per second of a low-latency viewer with separate audio and 3 parts per second.
 const VIEWER_REQUEST_RATE: f64 = 12.0;
-const REQUEST_RATE_WINDOW: Duration = Duration::from_secs(1);
+
 /// An older table of the region's reports is ignored.
 const MAX_TABLE_AGE: Duration = Duration::from_secs(5);
 
@@ -31,8 +31,8 @@ pub struct Monitor {
     keys: Arc<PlaybackKeys>,
     keys_loaded_at: Instant,
     health: Health,
-    /// The total number of requests at recent updates, oldest first.
-    request_totals: VecDeque<(Instant, u64)>,
+    traffic_meter: TrafficMeter,
+    link_viewer_limit: u32,
 
     started_at: Instant,
 }
@@ -47,7 +47,8 @@ impl Monitor {
             relay,
             keys_loaded_at: now,
             health: Health::SILENT,
-            request_totals: VecDeque::new(),
+            traffic_meter: TrafficMeter::default(),
+            link_viewer_limit: u32::MAX,
 
             started_at: now,
         })
@@ -65,23 +66,7 @@ impl Monitor {
 
         let availability =
             self.compute_availability(reports.iter().any(|report| report.is_full), now);
-        if availability != self.health.availability {
-            tracing::info!(?availability, "availability changed");
-        }
-        let idle_cores: f64 = threads
-            .iter()
-            .map(|thread| 1.0 - thread.load.utilization)
-            .sum();
-        // Steps of 10% keep small changes of load from reassigning standby pathways.
-        let idle_percent = (10.0 * (10.0 * idle_cores).ceil()) as u32;
-        // Behind a proxy, one connection carries many viewers.
-        let viewer_count = viewer_count
-            .max((self.measure_request_rate(threads, now) / VIEWER_REQUEST_RATE) as u32);
-        self.health = Health {
-            availability,
-            idle_percent,
-            viewer_count,
-        };
+        self.update_health(availability, viewer_count, threads, now);
         self.relay.set_load_report(&self.health.encode());
         self.context.set_ready(availability != Availability::Down);
 
@@ -112,15 +97,45 @@ impl Monitor {
             config,
             keys: self.keys.clone(),
             directory,
+            link_viewer_limit: self.link_viewer_limit,
         })
     }
 
-    fn measure_request_rate(&mut self, threads: &[Statistics], now: Instant) -> f64 {
-        let total = threads.iter().map(|thread| thread.requests).sum();
-        self.request_totals
-            .retain(|&(sampled_at, _)| now < sampled_at + REQUEST_RATE_WINDOW);
-        self.request_totals.push_back((now, total));
-        (total - self.request_totals[0].1) as f64 / REQUEST_RATE_WINDOW.as_secs_f64()
+    fn update_health(
+        &mut self,
+        availability: Availability,
+        viewer_count: u32,
+        threads: &[Statistics],
+        now: Instant,
+    ) {
+        if availability != self.health.availability {
+            tracing::info!(?availability, "availability changed");
+        }
+        let traffic = self.traffic_meter.record_sample(TrafficSample {
+            taken_at: now,
+            request_total: threads.iter().map(|thread| thread.requests).sum(),
+            sent_bytes_total: threads.iter().map(|thread| thread.sent_bytes).sum(),
+            viewer_count,
+        });
+        let link_mbit_per_s = self.context.config().edge.link_mbit_per_s;
+        let link_bits_per_s =
+            link_mbit_per_s.map_or(f64::INFINITY, |rate| 1e6 * f64::from(rate.get()));
+        self.link_viewer_limit = traffic
+            .compute_viewer_limit(link_bits_per_s)
+            .div_ceil(threads.len() as u32);
+        let idle_cores: f64 = threads
+            .iter()
+            .map(|thread| 1.0 - thread.load.utilization)
+            .sum();
+        let idle_cores =
+            idle_cores.min(threads.len() as f64 * traffic.compute_idle_fraction(link_bits_per_s));
+        self.health = Health {
+            availability,
+            // Steps of 10% keep small changes of load from reassigning standby pathways.
+            idle_percent: (10.0 * (10.0 * idle_cores).ceil()) as u32,
+            // Behind a proxy, one connection carries many viewers.
+            viewer_count: viewer_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32),
+        };
     }
 
     fn compute_availability(&self, is_full: bool, now: Instant) -> Availability {

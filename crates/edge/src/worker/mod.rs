@@ -69,6 +69,8 @@ pub struct Environment {
     pub config: Arc<Config>,
     pub keys: Arc<PlaybackKeys>,
     pub directory: Directory,
+    /// The number of viewers per thread that the edge's link can carry.
+    pub link_viewer_limit: u32,
 }
 
 /// A worker's report about itself.
@@ -290,6 +292,8 @@ impl Handler for Worker {
             self.tracks.confirmation.running_since,
             now,
         );
+        self.admission
+            .restrict_limit(self.environment.link_viewer_limit);
         *self.shared.reports[self.index].lock() = WorkerReport {
             viewer_count: self.admission.viewer_count(),
             is_full: self.admission.was_full_recently(),

@@ -1,6 +1,10 @@
 //! The `[edge]` table.
 
-use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    num::{NonZeroU32, NonZeroUsize},
+    path::PathBuf,
+};
 
 use anyhow::ensure;
 use http::Uri;
@@ -14,6 +18,8 @@ pub struct EdgeSettings {
     pub threads: Option<NonZeroUsize>,
     /// The size of the part cache.
     pub cache_mib: u32,
+    /// The rate of an edge's link to its viewers. Without it, admission and steering consider only CPU time.
+    pub link_mbit_per_s: Option<NonZeroU32>,
     /// The longest time for which an edge keeps serving after SIGTERM while its viewers move away.
     pub drain_timeout_s: u32,
     /// The number of requests per second that each worker thread logs. 0 disables the access log.
@@ -32,6 +38,7 @@ impl Default for EdgeSettings {
         Self {
             threads: None,
             cache_mib: 256,
+            link_mbit_per_s: None,
             drain_timeout_s: 5,
             access_log_rate: 1,
             protected_streams: Vec::new(),

@@ -1,0 +1,107 @@
+//! The recent traffic of a whole edge, and the number of viewers that its link can carry.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+/// Long enough to include key frames in their usual proportion.
+const WINDOW: Duration = Duration::from_secs(4);
+/// The rest of the link is for key frames, which are about twice the mean size, and for joins.
+const MAX_LINK_UTILIZATION: f64 = 0.8;
+/// The seconds of media that a viewer loads at once when it joins.
+const JOIN_MEDIA_S: f64 = 2.0;
+
+/// One reading of an edge's counters.
+#[derive(Clone, Copy, Debug)]
+pub struct TrafficSample {
+    pub taken_at: Instant,
+    pub request_total: u64,
+    pub sent_bytes_total: u64,
+    pub viewer_count: u32,
+}
+
+/// Rates over the last [`WINDOW`].
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    pub requests_per_s: f64,
+    bits_per_s: f64,
+    /// The bitrate of one viewer, without the bursts of joins.
+    viewer_bits_per_s: f64,
+}
+
+#[derive(Default)]
+pub struct TrafficMeter {
+    samples: VecDeque<TrafficSample>,
+}
+
+impl TrafficMeter {
+    pub fn record_sample(&mut self, last: TrafficSample) -> Traffic {
+        self.samples
+            .retain(|sample| last.taken_at <= sample.taken_at + WINDOW);
+        self.samples.push_back(last);
+        let first = self.samples[0];
+        let duration_s = (last.taken_at - first.taken_at)
+            .as_secs_f64()
+            .max(f64::EPSILON);
+        let bits = 8.0 * (last.sent_bytes_total - first.sent_bytes_total) as f64;
+        let viewer_sum: f64 = self
+            .samples
+            .iter()
+            .map(|sample| f64::from(sample.viewer_count))
+            .sum();
+        let join_count = f64::from(last.viewer_count.saturating_sub(first.viewer_count));
+        let media_s =
+            viewer_sum / self.samples.len() as f64 * duration_s + JOIN_MEDIA_S * join_count;
+        Traffic {
+            requests_per_s: (last.request_total - first.request_total) as f64 / duration_s,
+            bits_per_s: bits / duration_s,
+            viewer_bits_per_s: bits / media_s.max(1.0),
+        }
+    }
+}
+
+impl Traffic {
+    /// Returns the unused fraction, from 0 to 1, of the usable rate of a link.
+    pub fn compute_idle_fraction(self, link_bits_per_s: f64) -> f64 {
+        (1.0 - self.bits_per_s / (MAX_LINK_UTILIZATION * link_bits_per_s)).max(0.0)
+    }
+
+    /// Returns the number of viewers like the present ones that a link can carry.
+    pub fn compute_viewer_limit(self, link_bits_per_s: f64) -> u32 {
+        (MAX_LINK_UTILIZATION * link_bits_per_s / self.viewer_bits_per_s).ceil() as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn viewer_limit_follows_the_bitrate_during_and_after_a_ramp() {
+        const VIEWER_BYTES_PER_S: u64 = 500_000;
+        let mut meter = TrafficMeter::default();
+        let mut sample = TrafficSample {
+            taken_at: Instant::now(),
+            request_total: 0,
+            sent_bytes_total: 0,
+            viewer_count: 0,
+        };
+        assert_eq!(
+            meter.record_sample(sample).compute_viewer_limit(1e10),
+            u32::MAX
+        );
+        for step in 0..100 {
+            let join_count = if step < 30 { 10 } else { 0 };
+            sample.taken_at += Duration::from_millis(100);
+            sample.viewer_count += join_count;
+            sample.sent_bytes_total +=
+                u64::from(sample.viewer_count + 20 * join_count) * VIEWER_BYTES_PER_S / 10;
+            let limit = meter.record_sample(sample).compute_viewer_limit(1e10);
+            assert!(
+                (1940..=2060).contains(&limit),
+                "the limit is {limit} at step {step}"
+            );
+        }
+    }
+}
