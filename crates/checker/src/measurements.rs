@@ -51,6 +51,10 @@ pub fn measure_run(context: &Context, usage: &[ProcessUsage]) -> MetricValues {
     let refusals = context.evidence.history.merge_cohorts(|_| true).refusal_us;
     let candidates = vec![
         (
+            Metric::StalledDisplacedViewers,
+            (audience.arrived_viewers > 0).then_some(displaced.stalled_viewers as f64),
+        ),
+        (
             Metric::ResumeAfterErrorP99Ms,
             get_quantile_ms(&displaced.resume_after_error_us, 0.99),
         ),
