@@ -35,6 +35,9 @@ pub struct Transfer {
     pub server: String,
     pub part: PartId,
     pub priority: Priority,
+    /// Whether the request resumed the part from a byte offset.
+    #[serde(default)]
+    pub is_resumed: bool,
     /// When the connection was opened.
     pub connection_us: u64,
     pub arrival_us: u64,

@@ -257,7 +257,13 @@ fn collect_waiters<'a>(
             });
         }
     };
-    for transfer in &context.evidence.transfers {
+    // The first byte that a resumed request needs may be among the last to cross.
+    for transfer in context
+        .evidence
+        .transfers
+        .iter()
+        .filter(|transfer| !transfer.is_resumed)
+    {
         let key = (transfer.server.as_str(), &transfer.part);
         add_waiter(
             key,

@@ -132,5 +132,9 @@ fn parse_cpu_list(text: &str) -> Result<CpuList> {
         ensure!(!range.is_empty(), "the range {item} is reversed");
         cpus.extend(range.map(usize::from));
     }
+    for cpu in &cpus {
+        let path = PathBuf::from(format!("/sys/devices/system/cpu/cpu{cpu}"));
+        ensure!(path.exists(), "this machine has no CPU {cpu}");
+    }
     Ok(cpus)
 }

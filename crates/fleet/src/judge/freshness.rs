@@ -37,15 +37,13 @@ impl Judge {
             return;
         };
         // A viewer that paused, or came from another edge, is behind through no fault of this edge,
-        // which gets one second to answer. A refusal after the edge's own playlist gets none.
-        let is_continuous =
-            exchange.issued_us == previous.end_us || exchange.get_status() == Some(503);
-        let start_us = sent_us
-            + if is_continuous && previous.edge == request.site.edge {
-                0
-            } else {
-                SECOND_US
-            };
+        // which gets one second to answer. A refusal after the edge's own playlist counts when it
+        // arrives, since the edge may have lost its path after the reload was sent.
+        let start_us = match previous.edge == request.site.edge {
+            true if exchange.issued_us == previous.end_us => sent_us,
+            true if exchange.get_status() == Some(503) => exchange.end_us.min(sent_us + SECOND_US),
+            _ => sent_us + SECOND_US,
+        };
         if start_us <= exchange.end_us && !viewer.is_self_limited() {
             let delay_us = viewer.get_link_delay_us();
             let freshness = self.tracks[previous.track]

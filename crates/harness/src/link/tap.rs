@@ -153,6 +153,9 @@ impl Observer {
             server: self.traffic.server.clone(),
             part,
             priority,
+            is_resumed: fetch
+                .split(['?', '&'])
+                .any(|pair| pair.starts_with("offset=") && pair != "offset=0"),
             connection_us: self.traffic.start_us,
             arrival_us: get_unix_time_us(),
             ..Transfer::default()
