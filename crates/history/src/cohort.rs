@@ -125,6 +125,7 @@ pub struct LatePart {
     /// The scheduled send, whose second holds these deliveries in [`Cohort::seconds`].
     pub scheduled_us: u64,
     /// The number of deliveries by end time, rounded up by at most 3% of the lag.
+    #[serde(with = "crate::delta")]
     pub ends_us: BTreeMap<u64, u64>,
 }
 

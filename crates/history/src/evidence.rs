@@ -12,8 +12,10 @@ use crate::{IntervalSet, Merge, ObjectKey, Position, RequestClass, RequestRecord
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TrackEvidence {
     /// Every object that a playlist named.
+    #[serde(with = "crate::delta")]
     pub objects: BTreeMap<ObjectKey, ObjectEvidence>,
     /// For each position in a rendition report about this track, when it was first received.
+    #[serde(with = "crate::delta")]
     pub first_reported_us: BTreeMap<Position, u64>,
     /// Playlist freshness by edge name.
     pub freshness: BTreeMap<String, EdgeFreshness>,
@@ -75,9 +77,11 @@ pub struct Fingerprint {
 pub struct EdgeFreshness {
     /// By `last(q)`, the send times of the requests that got such a 200 playlist. Each interval
     /// starts and ends at a real send time, and joins those at most 100 ms apart.
+    #[serde(with = "crate::delta")]
     pub sent: BTreeMap<Position, IntervalSet>,
     /// By the newest part that this edge had told a viewer of, the times at which such a viewer
     /// had its next reload open.
+    #[serde(with = "crate::delta")]
     pub waiting: BTreeMap<Position, IntervalSet>,
 }
 

@@ -13,7 +13,7 @@ use crate::{History, Merge};
 /// The extension of history files.
 pub const FILE_EXTENSION: &str = "history";
 
-const VERSION_LINE: &[u8] = b"livetier history 1\n";
+const VERSION_LINE: &[u8] = b"livetier history 2\n";
 
 /// A history file or directory that cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -68,7 +68,7 @@ impl History {
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
         let compressed = bytes
             .strip_prefix(VERSION_LINE)
-            .ok_or_else(|| io::Error::other("not a history file of version 1"))?;
+            .ok_or_else(|| io::Error::other("not a history file of version 2"))?;
         let mut encoded = Vec::new();
         GzDecoder::new(compressed).read_to_end(&mut encoded)?;
         postcard::from_bytes(&encoded).map_err(io::Error::other)

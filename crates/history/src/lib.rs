@@ -7,6 +7,7 @@
 //! Every time is in microseconds since the Unix epoch, and every `second` is a Unix time.
 
 mod cohort;
+mod delta;
 mod evidence;
 mod file;
 mod histogram;
