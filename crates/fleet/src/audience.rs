@@ -16,8 +16,8 @@ use crate::{Endpoint, FleetConfig, Group};
 
 /// A group, with its endpoints resolved for one thread.
 pub struct GroupPlan {
-    /// The index in the configuration.
-    pub index: usize,
+    /// Groups of one class play the same stream over the same kind of connection, and so can share.
+    pub connection_class: usize,
     pub config: Group,
     pub entries: Vec<EntryPoint>,
     /// The start of the run.
@@ -112,8 +112,17 @@ impl GroupPlan {
             .collect::<Result<_, _>>()?;
         let count_slots = |groups: &[Group]| groups.iter().map(|group| group.viewers).sum::<u64>();
         let total_slots = count_slots(&config.groups);
+        let is_same_class = |other: &Group| {
+            (&other.stream, other.http, other.window_bytes)
+                == (&group.stream, group.http, group.window_bytes)
+                && other.players_per_connection == group.players_per_connection
+        };
         Ok(Self {
-            index,
+            connection_class: config
+                .groups
+                .iter()
+                .position(is_same_class)
+                .unwrap_or(index),
             config: group.clone(),
             home_entries: (0..entries.len())
                 .filter(|index| group.starts_at(&entries[*index].endpoint))

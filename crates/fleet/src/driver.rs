@@ -282,11 +282,9 @@ impl Driver {
             .iter()
             .position(|lease| lease.site == exchange.request.site)
             .unwrap_or_else(|| {
-                let lease = self.shared_pools.acquire_lease(
-                    &slot.viewer,
-                    &exchange.request.site,
-                    &mut self.network,
-                );
+                let lease = self
+                    .shared_pools
+                    .acquire_lease(&exchange.request, &mut self.network);
                 self.network.set_read_rate(lease.pool, slot.read_rate);
                 // The TCP and TLS handshakes take one round trip each.
                 delay_us *= 2 + u64::from(lease.site.is_tls);

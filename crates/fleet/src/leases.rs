@@ -2,10 +2,12 @@
 
 use std::rc::Rc;
 
+use livetier_history::RequestClass;
 use rustc_hash::FxHashMap;
 
 use crate::HttpVersion;
 use crate::audience::{Profile, Viewer};
+use crate::exchange::Request;
 use crate::net::{Network, PoolId, PoolOptions};
 use crate::site::Site;
 
@@ -27,12 +29,22 @@ pub struct Lease {
 #[derive(Default)]
 pub struct SharedPools {
     pools: FxHashMap<PoolId, SharedPool>,
-    /// By group and site, the pools that can take another player.
-    vacancies: FxHashMap<(usize, usize), Vec<PoolId>>,
+    /// The pools that can take another player.
+    vacancies: FxHashMap<SharingKey, Vec<PoolId>>,
+}
+
+/// What the players of one shared pool have in common.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct SharingKey {
+    connection_class: usize,
+    site_index: usize,
+    /// An edge admits connections, so players that fail over to their standby must not arrive on
+    /// the connections of its present viewers.
+    is_standby: bool,
 }
 
 struct SharedPool {
-    key: (usize, usize),
+    key: SharingKey,
     player_count: u32,
     has_failed: bool,
 }
@@ -48,17 +60,17 @@ pub enum Release {
 }
 
 impl SharedPools {
-    /// Leases a pool at `site` to `viewer`.
-    pub fn acquire_lease(
-        &mut self,
-        viewer: &Viewer,
-        site: &Rc<Site>,
-        network: &mut Network,
-    ) -> Lease {
+    /// Leases a pool for `request`, its viewer's first to that site.
+    pub fn acquire_lease(&mut self, request: &Request, network: &mut Network) -> Lease {
+        let Request { viewer, site, .. } = request;
         let options = choose_options(viewer, site);
         let mut create_pool = || network.create_pool(site.clone(), options);
         let pool = if options.is_shared {
-            let key = (viewer.plan.index, site.index);
+            let key = SharingKey {
+                connection_class: viewer.plan.connection_class,
+                site_index: site.index,
+                is_standby: request.class == RequestClass::Steering,
+            };
             let vacancies = self.vacancies.entry(key).or_default();
             let pool = vacancies.pop().unwrap_or_else(create_pool);
             let shared = self.pools.entry(pool).or_insert(SharedPool {

@@ -15,7 +15,7 @@ mod session;
 
 use std::rc::Rc;
 
-use livetier_history::RequestClass;
+use livetier_history::{Fingerprint, RequestClass};
 
 use crate::audience::Viewer;
 use crate::clock::SECOND_US;
@@ -27,7 +27,7 @@ use crate::site::{EdgeId, Resource, Site};
 use behaviour::Schedule;
 use loader::Loader;
 use recovery::{Failure, Outage};
-use router::Router;
+use router::{PollResult, Router};
 use session::Session;
 
 const MAX_REDIRECT_COUNT: u8 = 5;
@@ -325,11 +325,20 @@ impl Player {
             .presentation
             .as_ref()
             .filter(|_| matches!(outcome, Outcome::Body));
-        let manifest = presentation
-            .and_then(|presentation| context.judge.parse_steering(exchange, presentation).ok());
-        let is_valid = manifest.is_some();
+        let document = Fingerprint::from_bytes(exchange.get_document());
+        let result = match presentation {
+            Some(_) if self.router.has_applied(document) => PollResult::Unchanged,
+            Some(presentation) => context
+                .judge
+                .parse_steering(exchange, presentation)
+                .map_or(PollResult::Failed, |manifest| {
+                    PollResult::Changed(manifest, document)
+                }),
+            None => PollResult::Failed,
+        };
+        let is_valid = !matches!(result, PollResult::Failed);
         // The polled site may be the one to move to, so its connection is released only afterwards.
-        self.router.handle_steering(manifest, context.now_us);
+        self.router.handle_steering(result, context.now_us);
         self.move_voluntarily(
             self.router
                 .find_preferred_route(context.now_us)

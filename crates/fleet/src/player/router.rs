@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use livetier_history::RequestClass;
+use livetier_history::{Fingerprint, RequestClass};
 use url::form_urlencoded::byte_serialize;
 
 use super::Context;
@@ -41,6 +41,15 @@ pub struct SteeringPoller {
     pub exchange: Option<ExchangeId>,
     resource: Resource,
     ttl_us: u64,
+    /// The latest manifest, if it names its own URI for the next poll. A repeat changes nothing.
+    stable_document: Option<Fingerprint>,
+}
+
+/// How a poll of the steering manifest ended.
+pub enum PollResult {
+    Changed(SteeringManifest, Fingerprint),
+    Unchanged,
+    Failed,
 }
 
 struct Penalty {
@@ -84,6 +93,7 @@ impl Router {
                 exchange: None,
                 resource,
                 ttl_us: SECOND_US,
+                stable_document: None,
             });
     }
 
@@ -141,18 +151,16 @@ impl Router {
             if poller.site != self.current.site {
                 context.disconnect_site(poller.site.clone(), true);
             }
-            return self.handle_steering(None, context.now_us);
+            return self.handle_steering(PollResult::Failed, context.now_us);
         }
-        let mut target = poller.resource.target.to_string();
-        append_parameter(
-            &mut target,
-            "_HLS_pathway=",
-            &byte_serialize(self.current.id.as_bytes()).collect::<String>(),
-        );
+        let mut target = String::with_capacity(poller.resource.target.len() + 128);
+        target.push_str(&poller.resource.target);
+        append_parameter(&mut target, "_HLS_pathway=", "");
+        target.extend(byte_serialize(self.current.id.as_bytes()));
         append_parameter(
             &mut target,
             "_HLS_throughput=",
-            &session.ceiling_bandwidth.to_string(),
+            itoa::Buffer::new().format(session.ceiling_bandwidth),
         );
         let resource = Resource {
             site: Some(poller.site.clone()),
@@ -165,30 +173,31 @@ impl Router {
             context.now_us + STEERING_TIMEOUT_US + 3 * session.viewer.get_link_delay_us();
     }
 
-    /// Applies a steering manifest. After a failed poll, the next goes to another pathway's host.
-    pub fn handle_steering(&mut self, manifest: Option<SteeringManifest>, now_us: u64) {
+    /// Applies the result of a poll. After a failure, the next goes to another pathway's host.
+    pub fn handle_steering(&mut self, result: PollResult, now_us: u64) {
         let Some(poller) = &mut self.steering else {
             return;
         };
-        if let Some(SteeringManifest {
-            ttl_us,
-            reload,
-            routes,
-        }) = manifest
-        {
-            poller.ttl_us = ttl_us;
-            if let Some(reload) = reload {
-                (poller.site, poller.resource) = reload;
+        match result {
+            PollResult::Unchanged => {}
+            PollResult::Changed(manifest, document) => {
+                (poller.ttl_us, poller.stable_document) = (manifest.ttl_us, Some(document));
+                if let Some((site, resource)) = manifest.reload
+                    && (&site, &resource.target) != (&poller.site, &poller.resource.target)
+                {
+                    (poller.site, poller.resource, poller.stable_document) = (site, resource, None);
+                }
+                if !manifest.routes.is_empty() {
+                    self.pathways = manifest.routes;
+                }
             }
-            if !routes.is_empty() {
-                self.pathways = routes;
+            PollResult::Failed => {
+                poller.stable_document = None;
+                let mut routes = [&self.current].into_iter().chain(&self.pathways);
+                if let Some(route) = routes.find(|route| route.site != poller.site) {
+                    poller.site = route.site.clone();
+                }
             }
-        } else if let Some(route) = [&self.current]
-            .into_iter()
-            .chain(&self.pathways)
-            .find(|route| route.site != poller.site)
-        {
-            poller.site = route.site.clone();
         }
         (poller.exchange, poller.deadline_us) = (None, now_us + poller.ttl_us);
         if let Some(phase_us) = self.poll_phase_us {
@@ -196,6 +205,13 @@ impl Router {
             poller.deadline_us =
                 (earliest_us - phase_us).next_multiple_of(SHARED_POLL_PERIOD_US) + phase_us;
         }
+    }
+
+    /// Whether the steering manifest `document` has already been applied.
+    pub fn has_applied(&self, document: Fingerprint) -> bool {
+        self.steering
+            .as_ref()
+            .is_some_and(|poller| poller.stable_document == Some(document))
     }
 
     /// Whether the viewer plays from `site` or polls it.
