@@ -37,6 +37,8 @@ def build_parser() -> argparse.ArgumentParser:
     add("--data-dir", default="data", help="the nodes' data directory on each host")
     add("--players", type=int, default=3_000_000)
     add("--players-per-connection", type=int, default=100)
+    add("--dvr-share", type=float, default=0.3, help="players of the 2-hour playlist")
+    add("--rewind-share", type=float, default=0.03, help="players in the rewind surge")
 
     add = commands.add_parser("start", help="run this host's share").add_argument
     add("--host", required=True, help="this host, as the list names it")
@@ -69,9 +71,11 @@ def main() -> int:
     match arguments.command:
         case "prepare":
             create_cluster(program, arguments.hosts, directory, arguments.data_dir)
-            write_audiences(
-                directory, arguments.players, arguments.players_per_connection
-            )
+            thin_settings = {
+                key: getattr(arguments, key)
+                for key in ("players_per_connection", "dvr_share", "rewind_share")
+            }
+            write_audiences(directory, arguments.players, thin_settings)
         case "start":
             arguments.output_dir.mkdir(parents=True, exist_ok=True)
             members = read_members(directory / "members.txt")

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 import signal
 import time
 import urllib.request
@@ -15,6 +16,7 @@ from .prepare import read_nodes
 
 THIN_SIZE_SCALE = 0.0005
 WINDOW_S = 7200
+AUDITED_PART_COUNT = 10_000
 
 
 @dataclass
@@ -85,10 +87,19 @@ class Host:
             )
             for stream, options in streams.items()
         ]
-        await self.sleep_until(plan.DURATION_S + 5)
+        await self.sleep_until(plan.PUBLISHER_STOP_S)
         for process in processes:
             process.terminate()
             await process.wait()
+        await self.sleep_until(plan.AUDIT_S)
+        audit = await self.start_process(
+            "audit",
+            "audit",
+            str(self.output_directory),
+            self.config_option,
+            f"--max-parts={AUDITED_PART_COUNT}",
+        )
+        await audit.wait()
 
     async def run_node(self, node: Member) -> None:
         if listener := read_nodes(self.directory)[node.name].get("internal"):
@@ -111,6 +122,8 @@ class Host:
     ) -> Process:
         """Applies, undoes and records `fault`. Returns the node's process afterwards."""
         await self.sleep_until(fault.start_s)
+        if process.returncode is not None:
+            raise SystemExit(f"{node.name} exited with status {process.returncode}")
         start = time.time()
         match fault.kind:
             case "evict":
@@ -119,8 +132,14 @@ class Host:
                 process.send_signal(signal.SIGSTOP)
                 await self.sleep_until(fault.end_s)
                 process.send_signal(signal.SIGCONT)
-            case "kill":
+            case "overload":
+                await self.sleep_until(fault.end_s)
+            case "kill" | "empty-disk":
                 process.kill()
+                await process.wait()
+                data_directory = read_nodes(self.directory)[node.name].get("data_dir")
+                if fault.kind == "empty-disk" and data_directory:
+                    shutil.rmtree(self.directory / data_directory)
                 await self.sleep_until(fault.end_s)
                 process = await self.start_node(node)
         record = {

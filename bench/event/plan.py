@@ -8,14 +8,18 @@ THIN_STREAM = "final"
 FULL_STREAM = "full"
 
 BASE_RAMP_S = 60
-COLD_START_S = 70
-JOIN_WAVE_S = 50
-EVICTION_S = 150
-SHIELD_SILENCE_S = (170, 185)
-# The operator cuts the leading origin's power at 200 s, and partitions two regions from 235 to 250 s.
-PROVIDER_LOSS_S = (270, 300)
-REWIND_SURGE_S = 345
-DURATION_S = 380
+COLD_START_S = 65
+JOIN_WAVE_S = 60
+EVICTION_S = 135
+SHIELD_SILENCE_S = (150, 165)
+# The operator cuts the leading origin's power at 180 s, and partitions two regions from 210 to 225 s.
+PROVIDER_LOSS_S = (245, 275)
+REWIND_SURGE_S = (335, 350)
+DURATION_S = 365
+# After the players have left, every cache is emptied, and the window is read back through one edge.
+PUBLISHER_STOP_S = DURATION_S + 3
+CACHE_RESET_S = (DURATION_S + 5, DURATION_S + 6)
+AUDIT_S = DURATION_S + 10
 
 
 @dataclass(frozen=True)
@@ -42,7 +46,7 @@ class Member:
 
 @dataclass(frozen=True)
 class Fault:
-    kind: Literal["kill", "pause", "evict"]
+    kind: Literal["kill", "empty-disk", "pause", "evict", "overload"]
     start_s: float
     end_s: float
 
@@ -98,4 +102,8 @@ def list_faults(node: Member, members: list[Member]) -> list[Fault]:
         and node.provider == select_role(members, "edge")[0].provider
     ):
         faults.append(Fault("kill", *PROVIDER_LOSS_S))
+    if node.role == "shield":
+        faults.append(Fault("overload", *REWIND_SURGE_S))
+    if node.role in ("edge", "shield"):
+        faults.append(Fault("empty-disk", *CACHE_RESET_S))
     return faults

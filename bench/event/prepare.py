@@ -43,7 +43,7 @@ def create_cluster(
 
 
 def write_audiences(
-    directory: Path, player_count: int, players_per_connection: int
+    directory: Path, player_count: int, thin_settings: dict[str, float]
 ) -> None:
     members = plan.read_members(directory / "members.txt")
     for region in {shard.region for shard in plan.select_role(members, "fleet")}:
@@ -51,9 +51,7 @@ def write_audiences(
             "duration_s": plan.DURATION_S,
             "warm_up_s": plan.BASE_RAMP_S,
             "endpoints": build_endpoints(directory, region),
-            "groups": build_groups(
-                members, region, player_count, players_per_connection
-            ),
+            "groups": build_groups(members, region, player_count, thin_settings),
         }
         (directory / f"audience-{region}.json").write_text(
             json.dumps(audience, indent=2)
@@ -95,7 +93,10 @@ def build_endpoints(directory: Path, region: str) -> list[dict[str, str]]:
 
 
 def build_groups(
-    members: list[Member], region: str, player_count: int, players_per_connection: int
+    members: list[Member],
+    region: str,
+    player_count: int,
+    thin_settings: dict[str, float],
 ) -> list[dict[str, object]]:
     """Gives each edge of `region` an equal share of `player_count`."""
     edges, shards = (
@@ -126,12 +127,7 @@ def build_groups(
             "ramp_s": plan.BASE_RAMP_S,
         } | settings
 
-    thin = {
-        "players_per_connection": players_per_connection,
-        "dvr_share": 0.3,
-        "rewind_share": 0.2,
-        "rewind_at_s": plan.REWIND_SURGE_S,
-    }
+    thin = thin_settings | {"rewind_at_s": plan.REWIND_SURGE_S[0]}
     groups = [
         build_group("early", warm_edges, player_count / len(edges), **thin),
         build_group(
