@@ -20,8 +20,9 @@ const LOAD_WINDOW: Duration = Duration::from_secs(1);
 const BUSY_UTILIZATION: f64 = 0.8;
 /// The tolerated queue delay, in media intervals. A player stalls at a variation of 2.
 const DELAY_BUDGET: f64 = 1.6;
-/// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
-/// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
+/// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`], or whose pending
+/// handshakes alone exceed its capacity. Waiting viewers take any capacity at once, so the full
+/// budget would ratchet up to the thread's best moment.
 const OVERLOAD_DELAY_BUDGET: f64 = 0.9;
 const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
 /// With so few viewers a delay has another cause, such as a stall of the host.
@@ -34,6 +35,8 @@ pub struct Admission {
     /// The viewers whose last request was in the current period, and in the previous one.
     viewer_counts: [u32; 2],
     viewer_limit: u32,
+    /// The connections that have sent a request.
+    ticket_count: usize,
     /// Whether a viewer was refused since the last sample.
     has_refused: bool,
     /// The times of the first and the last refusal of the current overload.
@@ -45,7 +48,7 @@ pub struct Admission {
 }
 
 /// The admission state of one connection.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Ticket {
     /// The period of the last request. `None` until the connection is admitted.
     period: Option<u32>,
@@ -66,6 +69,7 @@ impl Admission {
             period_started_at: now,
             viewer_counts: [0; 2],
             viewer_limit: u32::MAX,
+            ticket_count: 0,
             has_refused: false,
             overload: None,
             media_interval: Duration::MAX,
@@ -92,7 +96,7 @@ impl Admission {
             self.has_refused = true;
             return false;
         }
-        self.release_ticket(*ticket);
+        self.uncount_viewer(*ticket);
         self.viewer_counts[0] += 1;
         ticket.period = Some(self.period);
         true
@@ -104,7 +108,17 @@ impl Admission {
         self.media_interval = self.media_interval.min(interval);
     }
 
+    pub fn create_ticket(&mut self) -> Ticket {
+        self.ticket_count += 1;
+        Ticket { period: None }
+    }
+
     pub fn release_ticket(&mut self, ticket: Ticket) {
+        self.ticket_count -= 1;
+        self.uncount_viewer(ticket);
+    }
+
+    fn uncount_viewer(&mut self, ticket: Ticket) {
         let age = ticket.period.map(|period| (self.period - period) as usize);
         if let Some(count) = age.and_then(|age| self.viewer_counts.get_mut(age)) {
             *count -= 1;
@@ -141,7 +155,7 @@ impl Admission {
         // Refused viewers keep their connections, and would all enter within one retry interval.
         let is_limited = load.utilization > BUSY_UTILIZATION || self.overload.is_some();
         self.viewer_limit = if is_limited {
-            self.predict_capacity(load.utilization)
+            self.predict_capacity(load)
         } else {
             u32::MAX
         };
@@ -158,7 +172,7 @@ impl Admission {
     }
 
     /// Each sample's delay is itself a maximum over one window, so together they include a key frame.
-    fn predict_capacity(&self, utilization: f64) -> u32 {
+    fn predict_capacity(&self, load: Load) -> u32 {
         let samples = || self.samples.iter();
         let mean_viewer_count = samples()
             .map(|sample| f64::from(sample.viewer_count))
@@ -174,13 +188,15 @@ impl Admission {
             .overload
             .as_ref()
             .is_some_and(|overload| overload.end > overload.start + SUSTAINED_OVERLOAD);
-        let budget = if is_sustained {
+        let headroom = interval.div_duration_f64(delay);
+        let handshake_count = load.connection_count.saturating_sub(self.ticket_count);
+        let is_flooded = handshake_count as f64 > DELAY_BUDGET * headroom * mean_viewer_count;
+        let budget = if is_sustained || is_flooded {
             OVERLOAD_DELAY_BUDGET
         } else {
             DELAY_BUDGET
         };
-        let growth =
-            (budget * interval.div_duration_f64(delay)).max(BUSY_UTILIZATION / utilization);
+        let growth = (budget * headroom).max(BUSY_UTILIZATION / load.utilization);
         ((mean_viewer_count * growth) as u32).max(MIN_VIEWER_LIMIT)
     }
 }
@@ -222,7 +238,7 @@ mod tests {
             let mut refusal_count = 0;
             for _ in 0..20 * seconds {
                 self.tickets
-                    .extend(vec![Ticket::default(); arrival_rate / 20]);
+                    .extend((0..arrival_rate / 20).map(|_| self.admission.create_ticket()));
                 for ticket in &mut self.tickets {
                     refusal_count += usize::from(!self.admission.admit_request(ticket));
                 }

@@ -12,6 +12,9 @@ const MAX_LINK_UTILIZATION: f64 = 0.8;
 /// The seconds of media that a viewer loads at once when it joins.
 const JOIN_MEDIA_S: f64 = 2.0;
 
+/// A smaller audience says little about the bitrate, because steering requests can outweigh it.
+const MIN_MEASURED_VIEWERS: u32 = 50;
+
 /// One reading of an edge's counters.
 #[derive(Clone, Copy, Debug)]
 pub struct TrafficSample {
@@ -33,6 +36,8 @@ pub struct Traffic {
 #[derive(Default)]
 pub struct TrafficMeter {
     samples: VecDeque<TrafficSample>,
+    /// Recent estimates of the bitrate of one viewer.
+    estimates: VecDeque<(Instant, f64)>,
 }
 
 impl TrafficMeter {
@@ -53,10 +58,21 @@ impl TrafficMeter {
         let join_count = f64::from(last.viewer_count.saturating_sub(first.viewer_count));
         let media_s =
             viewer_sum / self.samples.len() as f64 * duration_s + JOIN_MEDIA_S * join_count;
+        // The highest recent estimate counts: viewers who have only just joined have loaded nothing yet.
+        self.estimates
+            .retain(|&(taken_at, _)| last.taken_at <= taken_at + WINDOW / 2);
+        if last.viewer_count >= MIN_MEASURED_VIEWERS {
+            self.estimates
+                .push_back((last.taken_at, bits / media_s.max(1.0)));
+        }
         Traffic {
             requests_per_s: (last.request_total - first.request_total) as f64 / duration_s,
             bits_per_s: bits / duration_s,
-            viewer_bits_per_s: bits / media_s.max(1.0),
+            viewer_bits_per_s: self
+                .estimates
+                .iter()
+                .map(|&(_, rate)| rate)
+                .fold(0.0, f64::max),
         }
     }
 }
@@ -92,7 +108,7 @@ mod tests {
             u32::MAX
         );
         for step in 0..100 {
-            let join_count = if step < 30 { 10 } else { 0 };
+            let join_count = if step < 30 { 50 } else { 0 };
             sample.taken_at += Duration::from_millis(100);
             sample.viewer_count += join_count;
             sample.sent_bytes_total +=

@@ -240,7 +240,7 @@ impl Handler for Worker {
             client: info.peer_address.ip(),
             is_tls: info.is_tls,
             has_requested_playlist: false,
-            ticket: Ticket::default(),
+            ticket: self.admission.create_ticket(),
             grant: None,
         }
     }
