@@ -133,6 +133,7 @@ impl Monitor {
             availability,
             // Steps of 10% keep small changes of load from reassigning standby pathways.
             idle_percent: (10.0 * (10.0 * idle_cores).ceil()) as u32,
+            capacity_percent: 100 * threads.len() as u32,
             // Behind a proxy, one connection carries many viewers.
             viewer_count: viewer_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32),
         };

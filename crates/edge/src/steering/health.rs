@@ -3,6 +3,9 @@
 use bytes::Buf;
 
 const FORMAT_VERSION: u8 = 1;
+/// Viewers stay on their edge, so only arrivals can fill an edge that started late. In plain
+/// proportion to idle time they do not. See `journal/cup-final.md`.
+const IDLE_FRACTION_EXPONENT: i32 = 5;
 
 /// Whether an edge can take viewers, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
@@ -24,6 +27,8 @@ pub struct Health {
     /// Unused worker time, in percent of one core.
     pub idle_percent: u32,
     pub viewer_count: u32,
+    /// The value of `idle_percent` without any viewer.
+    pub capacity_percent: u32,
 }
 
 impl Health {
@@ -32,6 +37,7 @@ impl Health {
         availability: Availability::Accepting,
         idle_percent: 100,
         viewer_count: 0,
+        capacity_percent: 100,
     };
     /// An edge that has stopped reporting.
     pub const SILENT: Self = Self {
@@ -49,6 +55,10 @@ impl Health {
                 .clone()
                 .map(|health| health.availability)
                 .fold(Availability::Down, Ord::min),
+            capacity_percent: accepting
+                .clone()
+                .map(|health| health.capacity_percent)
+                .fold(0, u32::saturating_add),
             idle_percent: accepting
                 .map(|health| health.idle_percent)
                 .fold(0, u32::saturating_add),
@@ -58,8 +68,16 @@ impl Health {
         }
     }
 
+    /// Returns the edge's relative share of new viewers. Equally utilized edges share by capacity.
+    pub fn compute_weight(self) -> f64 {
+        let idle_percent = f64::from(self.idle_percent.max(1));
+        let idle_fraction = idle_percent / f64::from(self.capacity_percent).max(idle_percent);
+        idle_percent * idle_fraction.powi(IDLE_FRACTION_EXPONENT)
+    }
+
     pub fn encode(self) -> Vec<u8> {
-        let numbers = [self.idle_percent, self.viewer_count].map(u32::to_le_bytes);
+        let numbers =
+            [self.idle_percent, self.viewer_count, self.capacity_percent].map(u32::to_le_bytes);
         [
             &[FORMAT_VERSION, self.availability as u8],
             numbers.as_flattened(),
@@ -74,6 +92,7 @@ impl Health {
             availability: Availability::from_repr(fields.try_get_u8().ok()?)?,
             idle_percent: fields.try_get_u32_le().ok()?,
             viewer_count: fields.try_get_u32_le().ok()?,
+            capacity_percent: fields.try_get_u32_le().ok()?,
         })
     }
 }

@@ -248,7 +248,11 @@ impl<'a> Choice<'a> {
             self.provider.share == 0,
             // Not every player can follow a clone.
             self.is_clone() && !is_active,
-            compute_score(&self.provider.name, self.provider.share, viewer),
+            compute_score(
+                &self.provider.name,
+                self.provider.share.max(1).into(),
+                viewer,
+            ),
         )
     }
 
@@ -268,12 +272,12 @@ impl<'a> Choice<'a> {
     }
 }
 
-/// Selects one of the most available hosts, in proportion to their idle capacity.
+/// Selects one of the most available hosts, with a preference for the least utilized.
 fn select_host(provider: &Provider, viewer: u64) -> &Host {
     let compute_rank = |host: &&Host| {
         (
             host.health.availability,
-            compute_score(&host.name, host.health.idle_percent, viewer),
+            compute_score(&host.name, host.health.compute_weight(), viewer),
         )
     };
     provider
@@ -285,9 +289,9 @@ fn select_host(provider: &Provider, viewer: u64) -> &Host {
 
 /// Weighted rendezvous hashing: a candidate has the lowest score for a fraction of the viewers
 /// that is proportional to `weight`, and a change of weight moves no more viewers than it must.
-fn compute_score(name: &str, weight: u32, viewer: u64) -> u64 {
+fn compute_score(name: &str, weight: f64, viewer: u64) -> u64 {
     // The bits of positive floating-point numbers sort like the numbers.
-    (hash_to_fraction(name, viewer).ln().abs() / f64::from(weight.max(1))).to_bits()
+    (hash_to_fraction(name, viewer).ln().abs() / weight).to_bits()
 }
 
 fn hash_to_fraction(name: &str, viewer: u64) -> f64 {

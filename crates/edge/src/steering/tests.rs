@@ -106,6 +106,30 @@ fn draining_edge_loses_its_viewers_and_nobody_else_moves() {
 }
 
 #[test]
+fn arrivals_equalize_utilization() {
+    let count_first_host_viewers = |reports: [(u32, u32); 2]| {
+        let mut directory = build_directory([100, 0], &[]);
+        for (host, report) in directory.providers[0].hosts.iter_mut().zip(reports) {
+            (host.health.idle_percent, host.health.capacity_percent) = report;
+        }
+        steer_viewers(&directory, &directory)
+            .iter()
+            .filter(|(host, _)| host == "edge-1")
+            .count()
+    };
+    let empty_edge_count = count_first_host_viewers([(400, 400), (200, 400)]);
+    assert!(
+        empty_edge_count > 1900,
+        "an empty edge got {empty_edge_count} viewers"
+    );
+    let large_edge_count = count_first_host_viewers([(600, 1200), (200, 400)]);
+    assert!(
+        (1400..1600).contains(&large_edge_count),
+        "an edge with 75% of the capacity got {large_edge_count} viewers"
+    );
+}
+
+#[test]
 fn full_edge_keeps_its_viewers_and_gets_no_new_ones() {
     let full = build_directory([50, 50], &[("edge-1", Availability::Full)]);
     assert!(
