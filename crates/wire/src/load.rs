@@ -15,6 +15,11 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 const MIN_TABLE_INTERVAL: Duration = Duration::from_millis(400);
 /// Scales the interval with the table, so that an edge receives at most 100 entries a second.
 const TABLE_INTERVAL_PER_ENTRY: Duration = Duration::from_millis(10);
+/// A longer time without any report of a region means that this shield was paused or cut off.
+const MAX_REPORT_GAP: Duration = Duration::from_millis(500);
+/// After such a gap the table would show working edges as silent. It is withheld for as long as
+/// the gap lasted, up to this limit, while the edges reconnect.
+const MAX_WARM_UP: Duration = Duration::from_secs(3);
 
 /// One edge's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +43,12 @@ pub struct LoadEntry {
 #[derive(Default)]
 pub(crate) struct LoadRegistry {
     edges: HashMap<Arc<str>, EdgeState>,
+    regions: HashMap<Arc<str>, RegionState>,
+}
+
+struct RegionState {
+    received_at: Instant,
+    complete_at: Instant,
 }
 
 struct EdgeState {
@@ -58,9 +69,10 @@ impl LoadRegistry {
             .edges
             .get(edge)
             .map_or(now, |state| state.next_table_at);
+        let is_complete = self.record_region_report(&report.region, now);
         let (region, is_due) = (
             report.region.clone(),
-            report.requests_table && now >= next_table_at,
+            report.requests_table && is_complete && now >= next_table_at,
         );
         self.edges.insert(
             edge.clone(),
@@ -89,32 +101,77 @@ impl LoadRegistry {
         self.edges.get_mut(edge)?.next_table_at = now + interval;
         Some(table)
     }
+
+    /// Returns whether every working edge of `region` has had time to report.
+    fn record_region_report(&mut self, region: &Arc<str>, now: Instant) -> bool {
+        self.regions
+            .retain(|_, state| now - state.received_at < MAX_WARM_UP);
+        let state = self.regions.entry(region.clone()).or_insert(RegionState {
+            received_at: now,
+            complete_at: now + MAX_WARM_UP,
+        });
+        let gap = now - std::mem::replace(&mut state.received_at, now);
+        if gap > MAX_REPORT_GAP {
+            state.complete_at = state.complete_at.max(now + gap);
+        }
+        now >= state.complete_at
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
+
+    /// Lets `edges` report every 250 ms during `period_ms`. Those from 300 on are in another region.
+    /// Returns the time and the length of each table that edge 0 gets.
+    fn collect_tables(
+        registry: &mut LoadRegistry,
+        start: Instant,
+        edges: Range<usize>,
+        period_ms: Range<u64>,
+    ) -> Vec<(u64, usize)> {
+        let mut tables = Vec::new();
+        for elapsed_ms in period_ms.step_by(250) {
+            for edge in edges.clone() {
+                let report = LoadReport {
+                    region: if edge < 300 { "near" } else { "far" }.into(),
+                    payload: [1].into(),
+                    requests_table: edge == 0,
+                };
+                let now = start + Duration::from_millis(elapsed_ms);
+                let table = registry.exchange_report(&edge.to_string().into(), report, now);
+                tables.extend(table.map(|table| (elapsed_ms, table.len())));
+            }
+        }
+        tables
+    }
 
     #[test]
     fn table_is_regional_rate_limited_and_without_expired_reports() {
-        let (mut registry, start) = (LoadRegistry::default(), Instant::now());
-        let mut exchange_report = |edge: usize, region: &str, requests_table, elapsed_s| {
-            let report = LoadReport {
-                region: region.into(),
-                payload: [1].into(),
-                requests_table,
-            };
-            let now = start + Duration::from_secs(elapsed_s);
-            registry
-                .exchange_report(&edge.to_string().into(), report, now)
-                .map(|table| table.len())
-        };
-        for edge in 0..500 {
-            exchange_report(edge, if edge < 300 { "near" } else { "far" }, false, 0);
-        }
-        assert_eq!(exchange_report(0, "near", true, 0), Some(300));
-        assert_eq!(exchange_report(0, "near", true, 2), None);
-        assert_eq!(exchange_report(0, "near", true, 3), Some(300));
-        assert_eq!(exchange_report(0, "near", true, 10), Some(1));
+        let (registry, start) = (&mut LoadRegistry::default(), Instant::now());
+        assert_eq!(
+            collect_tables(registry, start, 0..500, 0..7000),
+            [(3000, 300), (6000, 300)]
+        );
+        assert_eq!(
+            collect_tables(registry, start, 0..1, 7000..18_250),
+            [(9000, 300), (12_000, 300), (15_000, 300), (18_000, 1)]
+        );
+    }
+
+    #[test]
+    fn table_is_withheld_after_a_pause_of_the_shield() {
+        let (registry, start) = (&mut LoadRegistry::default(), Instant::now());
+        collect_tables(registry, start, 0..4, 0..4250);
+        assert_eq!(
+            collect_tables(registry, start, 0..4, 5000..6250),
+            [(6000, 4)]
+        );
+        assert_eq!(
+            collect_tables(registry, start, 0..4, 20_000..23_250),
+            [(23_000, 4)]
+        );
     }
 }

@@ -17,7 +17,10 @@ use crate::{Confirmation, PathState};
 const FOLLOWED_COUNT: usize = 2;
 /// An upstream that is not followed is probed once in this many ticks.
 const TICKS_PER_IDLE_PROBE: u64 = 20;
-/// The same for a followed upstream beyond the best two.
+/// The same for a remote shield of an edge, whose probes carry its load report. Any shield may
+/// supply the region's table, and viewers are steered off an edge whose report there is 800 ms old.
+const TICKS_PER_REMOTE_REPORT: u64 = 9;
+/// The same for the other shields of an edge's region, and for a followed upstream beyond the best two.
 const TICKS_PER_WIDE_PROBE: u64 = 5;
 /// Spreads the handshakes of nodes that start together, after those with the preferred upstreams.
 const DIAL_INTERVAL: Duration = Duration::from_millis(120);
@@ -25,7 +28,7 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(120);
 const MIN_WIDE_DURATION: Duration = Duration::from_millis(500);
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
 const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
-const REPORT_INTERVAL: Duration = Duration::from_millis(450);
+const REPORT_INTERVAL: Duration = Duration::from_millis(190);
 /// Remote upstreams whose round trips differ by less than about this are equally near.
 const ROUND_TRIP_BUCKET_MS: u128 = 50;
 
@@ -277,11 +280,14 @@ impl Upstreams {
     /// that. An edge alternates between them.
     pub(super) fn send_periodic_probes(&mut self, tick_count: u64, environment: &mut Environment) {
         for rank in 0..self.ranking.len() {
-            let period = match self.upstreams[&self.ranking[rank]].is_followed {
+            let upstream = &self.upstreams[&self.ranking[rank]];
+            let period = match upstream.is_followed {
                 true if rank >= FOLLOWED_COUNT => TICKS_PER_WIDE_PROBE,
                 true if environment.is_shield() => 1,
                 true => FOLLOWED_COUNT as u64,
-                false => TICKS_PER_IDLE_PROBE,
+                false if self.load_report.is_none() => TICKS_PER_IDLE_PROBE,
+                false if upstream.spec.is_remote => TICKS_PER_REMOTE_REPORT,
+                false => TICKS_PER_WIDE_PROBE,
             };
             if (tick_count + rank as u64).is_multiple_of(period) {
                 self.send_probe(rank, false, environment);
