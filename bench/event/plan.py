@@ -14,7 +14,7 @@ EVICTION_S = 135
 SHIELD_SILENCE_S = (150, 165)
 # The operator cuts the leading origin's power at 180 s, and partitions two regions from 210 to 225 s.
 PROVIDER_LOSS_S = (245, 275)
-REWIND_SURGE_S = (335, 350)
+REWIND_SURGE_S = 335
 DURATION_S = 365
 # After the players have left, every cache is emptied, and the window is read back through one edge.
 PUBLISHER_STOP_S = DURATION_S + 3
@@ -97,13 +97,11 @@ def list_faults(node: Member, members: list[Member]) -> list[Fault]:
         faults.append(Fault("evict", EVICTION_S, EVICTION_S))
     if node == select_role(members, "shield")[0]:
         faults.append(Fault("pause", *SHIELD_SILENCE_S))
-    if (
-        node.role == "edge"
-        and node.provider == select_role(members, "edge")[0].provider
-    ):
-        faults.append(Fault("kill", *PROVIDER_LOSS_S))
+    if node.role == "edge":
+        is_lost = node.provider == select_role(members, "edge")[0].provider
+        faults.append(Fault("kill" if is_lost else "overload", *PROVIDER_LOSS_S))
     if node.role == "shield":
-        faults.append(Fault("overload", *REWIND_SURGE_S))
+        faults.append(Fault("overload", REWIND_SURGE_S, DURATION_S))
     if node.role in ("edge", "shield"):
         faults.append(Fault("empty-disk", *CACHE_RESET_S))
     return faults

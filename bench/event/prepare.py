@@ -127,13 +127,27 @@ def build_groups(
             "ramp_s": plan.BASE_RAMP_S,
         } | settings
 
-    thin = thin_settings | {"rewind_at_s": plan.REWIND_SURGE_S[0]}
+    thin = dict(thin_settings)
+    rewind_share, players_per_edge = thin.pop("rewind_share"), player_count / len(edges)
+    rewinders_per_edge = (
+        rewind_share * players_per_edge * (1 + len(cold_edges) / len(warm_edges))
+    )
     groups = [
-        build_group("early", warm_edges, player_count / len(edges), **thin),
+        build_group("early", warm_edges, players_per_edge - rewinders_per_edge, **thin),
+        # The surge overloads the shields on purpose, so only the promises cover this group.
+        build_group(
+            "rewind",
+            warm_edges,
+            rewinders_per_edge,
+            **thin,
+            judged=False,
+            rewind_share=1,
+            rewind_at_s=plan.REWIND_SURGE_S,
+        ),
         build_group(
             "join-wave",
             cold_edges,
-            player_count / len(edges),
+            players_per_edge,
             **thin,
             start_s=plan.COLD_START_S + 0.5,
             ramp_s=plan.JOIN_WAVE_S,
