@@ -1,0 +1,87 @@
+"""Checks a livetier binary against its promises and its public interface, from outside.
+
+Exit status: 0 if every case passed, 1 otherwise, 2 for a usage error.
+"""
+
+import argparse
+import json
+import random
+import re
+import shutil
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+from types import ModuleType
+
+from .cases import commands, fleet, ingest, load, playback, recovery, storage, timeline, upstream
+from .cluster import PROTOCOLS
+from .runner import CaseFunction, Job, format_name, run_job
+
+ISOLATED_MODULES = [storage, load, recovery, upstream, commands, fleet]
+SHARED_MODULES = [timeline, playback, ingest]
+PORTS_PER_CLUSTER = 64
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
+    parser.add_argument("--program", required=True, metavar="BINARY", help="the livetier binary")
+    parser.add_argument("--seed", type=int, default=1, help="selects payloads, protocols and faults (default: 1)")
+    parser.add_argument("--only", default="", metavar="REGEX", help="run only the cases whose names match")
+    parser.add_argument(
+        "--jobs", type=int, default=8, help="clusters that run at once, each on about one core (default: 8)"
+    )
+    parser.add_argument(
+        "--base-port", type=int, default=21000, help="the first of 3,000 loopback ports (default: 21000)"
+    )
+    parser.add_argument("--output-dir", help="the parent of the run's directory (default: the temporary directory)")
+    arguments = parser.parse_args()
+    program = shutil.which(arguments.program)
+    if not program:
+        parser.error(f"--program: {arguments.program} is not an executable file")
+    groups = group_cases(arguments.only, arguments.seed)
+    if not groups:
+        parser.error(f"--only: no case matches {arguments.only}")
+
+    output_directory = Path(tempfile.mkdtemp(prefix="livetier-audit-", dir=arguments.output_dir)).resolve()
+    jobs = [
+        Job(
+            str(Path(program).resolve()),
+            arguments.seed,
+            output_directory / name,
+            arguments.base_port + index * PORTS_PER_CLUSTER,
+            protocol,
+            functions,
+        )
+        for index, (name, protocol, functions) in enumerate(groups)
+    ]
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        results = [result for results in executor.map(run_job, jobs) for result in results]
+    (output_directory / "results.json").write_text(json.dumps([asdict(result) for result in results], indent=2))
+    failure_count = sum(bool(result.failures) for result in results)
+    check_count = sum(result.check_count for result in results)
+    print(
+        f"{len(results)} cases, {check_count} checks, {failure_count} failed cases. Results and logs: {output_directory}"
+    )
+    return 1 if failure_count else 0
+
+
+def group_cases(pattern: str, seed: int) -> list[tuple[str, str, list[CaseFunction]]]:
+    """Returns the name, the protocol and the cases of each cluster."""
+    groups = [
+        (format_name(function), random.Random(f"{seed} {function.__name__}").choice(PROTOCOLS), [function])
+        for function in find_cases(ISOLATED_MODULES, pattern)
+    ]
+    if shared := find_cases(SHARED_MODULES, pattern):
+        groups += [(f"interface.{protocol}", protocol, shared) for protocol in PROTOCOLS]
+    return groups
+
+
+def find_cases(modules: list[ModuleType], pattern: str) -> list[CaseFunction]:
+    functions = [value for module in modules for name, value in vars(module).items() if name.startswith("check_")]
+    return [function for function in functions if re.search(pattern, format_name(function))]
+
+
+if __name__ == "__main__":
+    sys.exit(main())

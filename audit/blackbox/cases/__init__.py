@@ -1,0 +1,1 @@
+"""Conformance cases. Each `check_*` coroutine of a module is one case."""
