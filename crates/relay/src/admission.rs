@@ -119,9 +119,9 @@ impl<T> Admission<T> {
         (self.drain_rate * self.get_window_duration().as_secs_f64()) as u64
     }
 
-    /// Whether the queue has lasted longer than a burst does.
-    pub fn is_overloaded(&self, now: Instant) -> bool {
-        now < self.overloaded_until
+    /// Whether admitted requests are delayed, or the queue has lasted longer than a burst does.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        (self.is_saturated && !self.queues.is_empty()) || now < self.overloaded_until
     }
 
     /// Returns the cost of all waiting requests.

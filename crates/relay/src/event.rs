@@ -1,6 +1,9 @@
 //! What a relay tells its owner.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use livetier_timeline::{Epoch, Record, TrackId};
 use livetier_wire::{Cursor, LoadEntry};
@@ -64,6 +67,8 @@ pub struct RelayState {
     pub direct_freshness: Freshness,
     /// The timeline was confirmed and the live tail of every track was held. It stays set.
     pub is_warm: bool,
+    /// The propagation delay to the best upstream and back.
+    pub upstream_round_trip: Duration,
 }
 
 /// The newest load reports of the edges in this edge's region, this edge included.

@@ -3,7 +3,6 @@
 use std::{
     ops::Deref,
     sync::{Arc, atomic::Ordering},
-    time::Duration,
 };
 
 use livetier_node::NodeContext;
@@ -113,17 +112,6 @@ impl Relay {
     /// Returns the path state, the newest confirmation and readiness.
     pub fn get_state(&self) -> RelayState {
         *self.channels.state.borrow()
-    }
-
-    /// Returns the measured round-trip time of the link to the best upstream.
-    pub fn get_upstream_round_trip(&self) -> Duration {
-        let round_trip_ms = self
-            .channels
-            .upstreams
-            .lock()
-            .first()
-            .and_then(|upstream| upstream.round_trip_ms);
-        Duration::from_secs_f64(round_trip_ms.unwrap_or(0.0) / 1e3)
     }
 
     /// Subscribes to [`Self::get_state`].

@@ -16,7 +16,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 /// How often a waiting request checks the queue's timeouts, in case no other event does.
 const POLL_INTERVAL: Duration = Duration::from_millis(180);
-const SHORT_QUEUE_BYTES: u64 = 24 << 20;
+const SHORT_QUEUE_BYTES_PER_S: f64 = 125e6;
 
 pub(crate) struct Gate {
     admission: Mutex<Admission<oneshot::Sender<PermitId>>>,
@@ -41,10 +41,12 @@ impl Gate {
         })
     }
 
-    /// Whether a new request will very probably be admitted.
-    pub(crate) fn has_short_queue(&self) -> bool {
+    /// Whether nothing is congested, and the queue would drain in `round_trip` at 1 Gbit/s.
+    pub(crate) fn has_short_queue(&self, round_trip: Duration) -> bool {
         let admission = self.admission.lock();
-        !admission.is_overloaded(read_clock()) && admission.get_queued_bytes() < SHORT_QUEUE_BYTES
+        !admission.is_congested(read_clock())
+            && (admission.get_queued_bytes() as f64)
+                < SHORT_QUEUE_BYTES_PER_S * round_trip.as_secs_f64()
     }
 
     /// Returns `None` if the request is refused.

@@ -190,10 +190,11 @@ impl Shield {
             () = self.wait_for_first_bytes(request.key) => (None, read_clock() + START_TIMEOUT),
         };
         let is_on_disk = self.is_on_disk(part);
+        let upstream_round_trip = self.relay.get_state().upstream_round_trip;
         if request.priority != Priority::Live
             && !is_on_disk
             && !self.relay.contains_part(request.key)
-            && self.gate.has_short_queue()
+            && self.gate.has_short_queue(upstream_round_trip)
         {
             // The round trip to the origin then overlaps the wait for admission.
             self.relay
@@ -211,7 +212,7 @@ impl Shield {
             let max_latency = if is_on_disk {
                 MAX_DISK_LATENCY
             } else {
-                self.relay.get_upstream_round_trip()
+                upstream_round_trip
             };
             let latency = max_latency.min(read_clock() - admitted_at);
             Box::new(move |round_trip| permit.record_delivery(latency + round_trip))

@@ -202,6 +202,7 @@ impl Engine {
 
     /// Returns the current summary.
     pub fn get_state(&self) -> RelayState {
+        let best = self.upstreams.iter_ranked().next();
         RelayState {
             freshness: Freshness {
                 path: self.upstreams.get_path_state(true),
@@ -212,6 +213,9 @@ impl Engine {
                 confirmation: self.follower.direct_confirmation(),
             },
             is_warm: self.is_warm,
+            upstream_round_trip: best
+                .and_then(|(_, upstream)| upstream.min_round_trip)
+                .unwrap_or_default(),
         }
     }
 

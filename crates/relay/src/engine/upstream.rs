@@ -68,6 +68,8 @@ pub(super) struct Upstream {
     pending_probes: VecDeque<(u64, Instant)>,
     path_round_trip: Estimator,
     link_round_trip: Estimator,
+    /// The lowest on the current connection, and so without any queue.
+    pub(super) min_round_trip: Option<Duration>,
     penalty: Duration,
     penalized_until: Instant,
 }
@@ -94,6 +96,7 @@ impl Upstream {
             pending_probes: VecDeque::new(),
             path_round_trip: Estimator::default(),
             link_round_trip: Estimator::default(),
+            min_round_trip: None,
             penalty: Duration::ZERO,
             penalized_until: now,
         }
@@ -109,7 +112,7 @@ impl Upstream {
             now,
         );
         self.pending_probes.clear();
-        self.connected_at = now;
+        (self.connected_at, self.min_round_trip) = (now, None);
         (self.is_followed, self.is_reconnecting) = (false, false);
     }
 
@@ -169,8 +172,9 @@ impl Upstream {
             // An outage must not slow the detection of the next one.
             let limit = self.get_silence_timeout();
             self.path_round_trip.add_sample(limit.min(now - sent_at));
-            self.link_round_trip
-                .add_sample(limit.min((now - sent_at).saturating_sub(held)));
+            let sample = limit.min((now - sent_at).saturating_sub(held));
+            self.link_round_trip.add_sample(sample);
+            self.min_round_trip = Some(self.min_round_trip.unwrap_or(sample).min(sample));
         }
         Some(sent_at)
     }
