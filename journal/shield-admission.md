@@ -27,7 +27,17 @@ seeds, 5 to 500 MB/s, round trips of 0 to 160 ms, half load and then five times 
 
 The first version refused on arrival whenever the queue exceeded the measured rate. After an eviction
 wave, that rate came from a mostly idle interval, and a lightly loaded shield refused 33 requests after
-40 ms. Refusal on arrival now needs a queue that has lasted 1 s, and idle time is not measured.
+40 ms. Refusal on arrival now needs a queue that has lasted 2 s (1 s still
+caught the surge after a goal), and idle or paused time is not measured.
+
+A small initial window protects a slow link: with 2 MB the worst response took 1,451 ms, and with 1.2 MB
+and a 100 ms shorter queue, 1,069 ms. But 160 ms from the origins it ramps up slowly:
+
+| A miss starts its origin fetch | `goal`, seek p99 | `shield-overload-cpu` |
+|---|---|---|
+| After admission | 1,147, 524 and 573 ms | Passed (one run) |
+| On arrival, while under 24 MiB wait | 315, 260 and 373 ms | One of three failed: live parts 2 s late |
+| On arrival, while nothing is congested and the queue is under one round trip at 1 Gbit/s | Chosen; see `docs/resilience-shield.md` | |
 
 ## The edge's side
 

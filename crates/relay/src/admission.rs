@@ -22,8 +22,10 @@ pub const TARGET_DELAY: Duration = Duration::from_millis(60);
 /// The window also covers this multiple of the requests' fixed latency. The excess over 1 keeps a
 /// long path busy although its requests complete in bursts.
 const LATENCY_GAIN: f64 = 1.35;
-/// A queue is a burst until it has lasted this long, and then an overload for as long again.
-const OVERLOAD_DELAY: Duration = Duration::from_secs(1);
+/// A queue is a burst until it has lasted this long, and then an overload.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(2);
+/// An overload ends this long after its last refusal.
+const RECOVERY_DELAY: Duration = Duration::from_secs(1);
 /// After this long, a request no longer counts as in service.
 const PERMIT_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
@@ -143,7 +145,7 @@ impl<T> Admission<T> {
         if self.queues.is_empty() {
             self.queue_empty_at = now;
         } else if self.is_saturated && now >= self.queue_empty_at + OVERLOAD_DELAY {
-            self.overloaded_until = now + OVERLOAD_DELAY;
+            self.overloaded_until = now + RECOVERY_DELAY;
         }
         if self.permits.is_empty() && now >= self.measurement.started_at + PERMIT_LIFETIME {
             // Idle time is no evidence of a low drain rate, and an old estimate is none either.
@@ -158,7 +160,7 @@ impl<T> Admission<T> {
             queue.is_refusing = now < self.overloaded_until
                 && occupancy > if queue.is_refusing { 0.5 } else { 0.9 };
             if queue.is_refusing {
-                self.overloaded_until = now + OVERLOAD_DELAY;
+                self.overloaded_until = now + RECOVERY_DELAY;
                 return self.refused.push_back(request);
             }
         }
@@ -195,7 +197,10 @@ impl<T> Admission<T> {
         measurement.total_latency += latency;
         measurement.total_delay += (now - admitted_at).saturating_sub(latency);
         let mean_latency = measurement.total_latency / measurement.request_count;
-        if now >= measurement.started_at + MIN_MEASUREMENT_INTERVAL.max(mean_latency) {
+        if now >= measurement.started_at + PERMIT_LIFETIME {
+            // The process was paused, so the rate is not that of any resource.
+            *measurement = Measurement::new(false, now);
+        } else if now >= measurement.started_at + MIN_MEASUREMENT_INTERVAL.max(mean_latency) {
             // A change of latency alone does not change the window.
             let previous_duration = self.get_window_duration();
             self.mean_latency = mean_latency;

@@ -220,7 +220,11 @@ impl Upstreams {
                 .is_remote
                 .then(|| upstream.get_link_round_trip().as_millis() / ROUND_TRIP_BUCKET_MS);
             let usability = upstream.health.max(Health::Unknown);
+            // Without a quorum, only an upstream that has had a timeline can serve the window.
+            let may_lack_timeline =
+                usability > Health::Unknown && upstream.min_round_trip.is_none();
             (
+                may_lack_timeline,
                 usability,
                 upstream.is_penalized,
                 spec.is_peer,
