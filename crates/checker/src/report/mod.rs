@@ -164,9 +164,13 @@ impl Report {
         report
     }
 
-    /// Whether every required promise and gate held.
+    /// Whether every required promise and gate held. A void run can meet them all, but its load
+    /// was not offered on time, so a benchmark must also read [`Self::verdict`].
     pub fn has_passed(&self) -> bool {
+        let is_violated = |promise: &PromiseResult| promise.required && promise.violation_count > 0;
         self.verdict == Status::Passed
+            || (self.decide_verdict(false) == Status::Passed
+                && !self.promises.iter().any(is_violated))
     }
 
     /// Writes `report.json` and `report.html` in `directory`.

@@ -59,8 +59,10 @@ fn slow_fleet_voids_time_limits_but_not_wrong_answers() {
     fixture.evidence.history.workers[0]
         .scheduling_lag_us
         .record(30_000);
+    assert!(fixture.build_report().has_passed());
     fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
     assert_eq!(fixture.build_report().verdict, Status::Void);
+    assert!(!fixture.build_report().has_passed());
     fixture.add_failure(RequestClass::Hint, FailureKind::Status(404), 16);
     assert_eq!(fixture.build_report().verdict, Status::Failed);
 }
