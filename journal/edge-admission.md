@@ -1,0 +1,55 @@
+# Admission at the edge
+
+## Problem
+
+An edge that is offered three times its capacity must keep its viewers' gates, without a configured
+viewer limit, and must not refuse anyone below its capacity. `scenarios/edge-overload.toml` has 1,000
+established viewers on one thread and 9,000 arrivals in 5 s.
+
+Utilization is a poor signal, because the server batches better as load rises. The signal is the longest
+wait of a ready response for its thread, which is proportional to the number of viewers.
+
+## Options
+
+The budget is the tolerated wait, in part targets. The first three rows are single runs that the fleet's
+own lag voided, two of them beside builds; the others ran on an idle 8 vCPU AMD EPYC VM.
+
+| Rule | Commit | Established viewers who stall, % | Admitted |
+|---|---|---|---|
+| Refuse while utilization > 0.92 and delay > 250 ms | c29a64b | 100 | 2,943 |
+| Predict: limit = viewers × budget / delay, budget 1.4 | not landed | 18 | 2,379 |
+| Budget 0.9 after 1 s of refusals | e0ccd7a | 15 | 1,974 |
+| The same, once the server throttles handshakes | f13fc2b | 0, 0, 0 | 2,901, 2,520, 2,409 |
+| Budget 0.6 while handshakes exceed capacity | not landed | 0, 0, 0 | 1,869, 1,940, 2,161 |
+| Budget 1.6, since 1.4 capped the `steady` benchmark | 8b677df | 0.1, 30, 0 | 2,832, 3,017, 2,193 |
+| Budget 1.6, and 0.9 while handshakes exceed capacity | ea07d79 | 0 on six seeds | 2,193 to 2,825 |
+
+- A threshold reacts a second late, and a surge adds a thousand viewers in that second.
+- A prediction ratchets. It held 1,946 viewers for 8 s; one fast key frame then raised the limit, the
+  waiting clients took it at once, and the stalls began. Hence the lower budget in a lasting overload.
+- One budget cannot serve both a gentle ramp and a surge, whose handshakes, joins and refusals compete
+  with delivery. The number of pending handshakes tells them apart.
+- Budget 0.6 was meant to free time for handshakes, so that steered viewers get their playlist from the
+  full edge. Their join p99 stayed at the 2 s timeout, for a quarter fewer viewers. It differs from the
+  final rule in that constant. That join gate is still missed on five seeds of six, by 32 to 64 ms.
+
+Shedding admitted viewers was not built: the final rule did not overshoot.
+
+## The link
+
+On real machines a 2 Gbit/s link was full with the workers 45% busy. Counting blocked sockets would need
+no setting, but a few hundred frozen clients could then close the edge to everyone, so the rate is a
+setting. The first estimate of the bitrate per viewer credited each joiner with 2 s of media that it had
+not loaded yet, and a surge filled 104% of the link. Taking the highest estimate of the last 2 s gives 75%.
+
+## Rewind misses
+
+Rewind fetches were first limited by bytes, which never applied to small parts.
+`experiments/edge-variants/rewind-misses.toml` has 6,500 of 26,500 thin players rewind or scan, three seeds.
+No live viewer stalled in any version on this one edge.
+
+| Files in flight per thread | Fetches/s (seed 1) | Refused by shields, per s | Edge cores | Seek p99, s | P3a violations |
+|---|---|---|---|---|---|
+| no limit | about 5,800 | about 9,000 | 1.14 to 1.20 | 11.5 to 13.2 | 5, 9, 5 |
+| 16 | about 3,500 | 0 | 0.89 to 0.93 | 14.8 to 19.4 | 0 |
+| 48, with the relay's new retry budget | about 5,900 | 0 | 0.89 to 0.91 | 8.9 to 10.5 | 0 |
