@@ -285,10 +285,11 @@ impl Replica {
                 ..
             }) => {
                 let needs_snapshot = !self.log.contains(*leader_base);
+                let source = self.find_detour(*leader).unwrap_or(*leader);
                 (
                     Phase::Follower,
                     Some(*leader),
-                    needs_snapshot.then_some(*leader),
+                    needs_snapshot.then_some(source),
                 )
             }
             Role::PreCandidate | Role::Candidate { .. } => (Phase::Candidate, None, None),
@@ -353,8 +354,7 @@ impl Replica {
             term: self.term,
             message,
         };
-        let third = self.id.get_third(to);
-        if !measures_link && !self.is_link_up(to) && self.is_link_up(third) {
+        if !measures_link && let Some(third) = self.find_detour(to) {
             self.outbox.push((third, envelope.clone()));
         }
         self.outbox.push((to, envelope));
@@ -364,6 +364,12 @@ impl Replica {
         for peer in self.id.peers() {
             self.send_message(peer, message.clone());
         }
+    }
+
+    /// Returns the third replica, if its link is up while that to `peer` is down.
+    fn find_detour(&self, peer: ReplicaId) -> Option<ReplicaId> {
+        let third = self.id.get_third(peer);
+        (!self.is_link_up(peer) && self.is_link_up(third)).then_some(third)
     }
 
     fn is_link_up(&self, peer: ReplicaId) -> bool {

@@ -11,7 +11,7 @@ use crate::{LogId, ReplicaId, message::Message};
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
-    /// The latest report of each peer. They are renewed until recovery ends, because a crash of the
+    /// The report of each peer. They are renewed until recovery ends, because a crash of the
     /// peer can drop uncommitted entries that this replica would otherwise wait for.
     reports: [Option<Report>; 3],
     is_forced: bool,
@@ -69,7 +69,14 @@ impl Replica {
         let Some(recovery) = &mut self.recovery else {
             return;
         };
-        recovery.reports[from.index()] = Some(Report { term, last });
+        // Every report since the start covers the entries that this replica confirmed before it.
+        // Under continuous writes, a slow disk would never reach a target that kept rising.
+        let report = &mut recovery.reports[from.index()];
+        let last = match report {
+            Some(previous) if recovery.is_validated => last.min(previous.last),
+            _ => last,
+        };
+        *report = Some(Report { term, last });
         // Even by force, two empty replicas must not form a new cluster without the third.
         let is_forced =
             recovery.is_forced && self.get_recovery_target().max(self.log.last()).index > 0;

@@ -86,3 +86,43 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
         assert_eq!(replica.commit_index, expected_commit_index);
     }
 }
+
+#[test]
+fn recovery_ends_although_the_peers_stay_ahead_of_the_disk() {
+    let mut replica = Replica::new(First, INCARNATION, &[], LogId::default());
+    for index in [1, 2] {
+        for from in First.peers() {
+            let report = Message::RecoveryResponse {
+                incarnation: INCARNATION,
+                last: LogId { term: 1, index },
+            };
+            exchange_message(&mut replica, from, 1, report);
+        }
+    }
+    assert_eq!(replica.get_status().phase, Phase::CatchingUp);
+    exchange_message(&mut replica, Second, 1, create_first_append(1));
+    assert_eq!(replica.get_status().phase, Phase::Follower);
+}
+
+#[test]
+fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() {
+    let mut replica = create_recovered_replica([1, 1]);
+    let base = LogId { term: 1, index: 9 };
+    let heartbeat = Append {
+        attempt: 0,
+        base,
+        previous: base,
+        entries: Vec::new(),
+        commit_index: 9,
+        read_id: 0,
+    };
+    exchange_message(&mut replica, Second, 1, Message::Append(heartbeat));
+    assert_eq!(replica.get_status().snapshot_source, Some(Second));
+    (0..4).for_each(|_| replica.advance_time(HEARTBEAT_INTERVAL));
+    let pong = Message::Pong {
+        sent_at: replica.now,
+        sync_time: Duration::ZERO,
+    };
+    exchange_message(&mut replica, Third, 1, pong);
+    assert_eq!(replica.get_status().snapshot_source, Some(Third));
+}
