@@ -52,8 +52,8 @@ impl Source for OriginSource {
             Priority::Rewind => Urgency::Bulk,
         };
         let bytes = match origin.read_local_part(part.checksum, urgency).await {
-            Some(bytes) => bytes,
-            None => origin
+            Ok(Some(bytes)) => bytes,
+            Ok(None) | Err(_) => origin
                 .fetch_from_peers(part.checksum, urgency)
                 .await
                 .map_err(|_| FetchError::UNAVAILABLE)?,

@@ -23,6 +23,7 @@ pub(crate) struct Index {
     files: BTreeMap<FileId, FileState>,
     next_file: FileId,
     disk_bytes: u64,
+    dropped_count: u64,
     /// The number of garbage collections that have begun.
     generation: u64,
 }
@@ -94,7 +95,10 @@ impl Index {
 
     /// Removes the entry if it is still at `location`, and returns whether it was.
     pub fn remove_entry(&mut self, checksum: Checksum, location: Location) -> bool {
-        self.find_location(checksum) == Some(location) && self.entries.remove(&checksum).is_some()
+        let is_removed = self.find_location(checksum) == Some(location)
+            && self.entries.remove(&checksum).is_some();
+        self.dropped_count += u64::from(is_removed);
+        is_removed
     }
 
     pub fn find_location(&self, checksum: Checksum) -> Option<Location> {
@@ -112,6 +116,7 @@ impl Index {
             part_count: self.entries.len(),
             file_count: self.files.len(),
             disk_bytes: self.disk_bytes,
+            dropped_count: self.dropped_count,
         }
     }
 

@@ -54,6 +54,8 @@ pub struct Usage {
     pub file_count: usize,
     /// The size of all data files, garbage included.
     pub disk_bytes: u64,
+    /// The corrupt or unreadable copies that reads, writes and compactions have dropped since opening.
+    pub dropped_count: u64,
 }
 
 /// A directory of parts. Only one `Store` may use a directory at a time.

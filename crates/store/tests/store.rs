@@ -137,6 +137,18 @@ fn collection_deletes_empty_files_and_compacts_sparse_files() {
 }
 
 #[test]
+fn corrupt_copy_that_a_compaction_drops_is_counted() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 4);
+    edit_file(&list_paths(directory.path())[1], |bytes| bytes.fill(9));
+    for _ in 0..6 {
+        let _ = store.collect_garbage(|| [compute_checksum(0)].into());
+    }
+    assert!(!store.contains(compute_checksum(0)));
+    assert_eq!(store.get_usage().dropped_count, 1);
+}
+
+#[test]
 fn part_that_is_written_again_during_a_collection_is_kept() {
     let directory = tempdir().unwrap();
     let store = create_store(directory.path(), 4);

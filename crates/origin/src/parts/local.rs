@@ -109,9 +109,9 @@ impl Origin {
         self: &Arc<Self>,
         checksum: Checksum,
         urgency: Urgency,
-    ) -> Option<Bytes> {
+    ) -> io::Result<Option<Bytes>> {
         if let Some(bytes) = self.parts.cache.lock().parts.get(&checksum) {
-            return Some(bytes.clone());
+            return Ok(Some(bytes.clone()));
         }
         let reads = match urgency {
             Urgency::Live => &self.parts.live_reads,
@@ -120,17 +120,16 @@ impl Origin {
         let permit = reads.clone().acquire_owned().await;
         self.run_blocking(move |origin| {
             let _permit = permit;
-            origin.read_stored_part(checksum).ok()?
+            origin.read_stored_part(checksum)
         })
         .await
     }
 
-    /// Blocks on the disk. A bad copy is queued for repair.
+    /// Blocks on the disk. The store drops a bad copy, which causes a repair.
     pub(super) fn read_stored_part(&self, checksum: Checksum) -> io::Result<Option<Bytes>> {
         self.parts.store.get(checksum).inspect_err(|error| {
             tracing::warn!(%checksum, %error, "a stored part is corrupt or unreadable");
             self.metrics.corrupt_parts.inc();
-            self.repairs.request_scan();
         })
     }
 

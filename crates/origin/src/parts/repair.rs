@@ -59,6 +59,7 @@ pub(crate) async fn repair_parts(origin: Arc<Origin>) {
         missing: Vec::new(),
         failed: Vec::new(),
         unchecked: Vec::new(),
+        dropped_count: 0,
         next_check_at: now,
         next_retry_at: now,
     };
@@ -80,6 +81,8 @@ struct Repairer {
     failed: Vec<(PartKey, Failure)>,
     /// The parts that were committed before the previous check.
     unchecked: Vec<PartKey>,
+    /// [`livetier_store::Usage::dropped_count`] at the latest scan.
+    dropped_count: u64,
     next_check_at: Instant,
     next_retry_at: Instant,
 }
@@ -96,6 +99,10 @@ impl Repairer {
         let (origin, now) = (&self.origin, Instant::now());
         if now >= self.next_retry_at {
             self.next_retry_at = now + RETRY_INTERVAL;
+            let dropped_count = origin.parts.store.get_usage().dropped_count;
+            if mem::replace(&mut self.dropped_count, dropped_count) != dropped_count {
+                origin.repairs.request_scan();
+            }
             if origin
                 .repairs
                 .is_scan_requested

@@ -121,9 +121,11 @@ async fn get_part(
     Path(checksum): Path<String>,
     Query(query): Query<ReadQuery>,
 ) -> PeerResult<Bytes> {
+    // After a 404 from both peers, an origin counts the part as lost and reports ready without it.
     let bytes = origin
         .read_local_part(parse_checksum(&checksum)?, query.urgency)
-        .await;
+        .await
+        .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?;
     bytes.ok_or_else(|| {
         (
             StatusCode::NOT_FOUND,
