@@ -10,6 +10,7 @@ use crate::{
 /// About 2,000 years. Sums and differences of times in this range cannot overflow.
 const MAX_TIME_US: i128 = 1 << 56;
 const MAX_DURATION_US: i64 = 30_000_000;
+const BASE_DATA_OFFSET_PRESENT: u32 = 0x1;
 const SAMPLE_IS_NON_SYNC: u32 = 0x1_0000;
 
 /// One `moof` and `mdat` pair: a CMAF chunk, which becomes one part.
@@ -106,7 +107,7 @@ impl Fragment {
 impl SampleTotals {
     fn add_run(&mut self, mut trun: &[u8], defaults: SampleDefaults) -> Result<()> {
         let (flags, sample_count) = (trun.try_get_u32()?, trun.try_get_u32()?);
-        let mut read_field = |flag| read_optional_field(&mut trun, flags & flag, 4);
+        let mut read_field = |flag| read_optional_field(&mut trun, flags & flag);
         let _data_offset = read_field(0x1)?;
         let first_sample_flags = read_field(0x4)?;
         // Without per-sample durations the first sample represents all, so the work is bounded by
@@ -132,21 +133,23 @@ impl SampleTotals {
 
 fn parse_defaults(traf: &[u8], init: &InitSection) -> Result<SampleDefaults> {
     let (_, flags, mut tfhd) = find_full_box(traf, "tfhd")?;
+    if flags & BASE_DATA_OFFSET_PRESENT != 0 {
+        return Err(CmafError::AbsoluteOffsets);
+    }
     let _track_id = tfhd.try_get_u32()?;
-    let mut read_field = |flag, size| read_optional_field(&mut tfhd, flags & flag, size);
-    let _base_data_offset = read_field(0x1, 8)?;
-    let _sample_description_index = read_field(0x2, 4)?;
-    let duration = read_field(0x8, 4)?.unwrap_or(init.default_sample_duration);
-    let _sample_size = read_field(0x10, 4)?;
-    let flags = read_field(0x20, 4)?.unwrap_or(init.default_sample_flags);
+    let mut read_field = |flag| read_optional_field(&mut tfhd, flags & flag);
+    let _sample_description_index = read_field(0x2)?;
+    let duration = read_field(0x8)?.unwrap_or(init.default_sample_duration);
+    let _sample_size = read_field(0x10)?;
+    let flags = read_field(0x20)?.unwrap_or(init.default_sample_flags);
     Ok(SampleDefaults { duration, flags })
 }
 
-fn read_optional_field(bytes: &mut &[u8], presence_flag: u32, size: usize) -> Result<Option<u32>> {
+fn read_optional_field(bytes: &mut &[u8], presence_flag: u32) -> Result<Option<u32>> {
     if presence_flag == 0 {
         return Ok(None);
     }
-    Ok(Some(bytes.try_get_uint(size)? as u32))
+    Ok(Some(bytes.try_get_u32()?))
 }
 
 fn find_decode_time(traf: &[u8]) -> Result<&[u8]> {

@@ -28,6 +28,10 @@ pub enum CmafError {
     UnsupportedCodec(String),
     #[error("the codec configuration is empty; with ffmpeg, add -movflags +delay_moov")]
     EmptyCodecConfiguration,
+    #[error(
+        "a fragment has offsets from the start of the file; with ffmpeg, add -movflags +default_base_moof"
+    )]
+    AbsoluteOffsets,
     #[error("{0} is out of range")]
     OutOfRange(&'static str),
     #[error("{object} is larger than the limit of {limit_bytes} bytes")]

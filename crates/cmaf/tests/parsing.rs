@@ -85,6 +85,15 @@ fn invalid_input_is_refused_with_its_cause() {
     }
 }
 
+/// No player can find the samples of such a fragment once it is a file of its own.
+#[test]
+fn fragment_with_a_base_data_offset_is_refused() {
+    let mut input = VIDEO.to_vec();
+    let offset = input.windows(4).position(|kind| kind == b"tfhd").unwrap();
+    input[offset + 7] |= 1;
+    assert_eq!(parse_track(&input), Err(CmafError::AbsoluteOffsets));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
