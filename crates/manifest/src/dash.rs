@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use livetier_timeline::{InitId, SegmentHeader, TrackDefinition, TrackKind};
+use livetier_timeline::{InitId, TrackDefinition, TrackKind};
 
 use crate::{Date, Delivery, MediaFile, StreamListing, TrackListing, format::Seconds};
 
@@ -19,7 +19,8 @@ pub struct DashOptions<'a> {
     pub is_reload: bool,
 }
 
-/// Renders the manifest. Returns `None` if the stream has no `segment_duration_us` or no media yet.
+/// Renders the manifest. Returns `None` if the stream has no `segment_duration_us` or no media yet,
+/// or if the manifest is static, and so never reloaded, and the history is still loading.
 pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) -> Option<String> {
     let writer = ManifestWriter {
         stream,
@@ -27,6 +28,9 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
         segment_duration_us: stream.definition.segment_duration_us?.into(),
         is_static: stream.ended && !options.is_reload,
     };
+    if writer.is_static && stream.is_missing_history() {
+        return None;
+    }
     let periods = writer.find_periods();
     let mut text = String::new();
     writer.write_root(&mut text, periods.last()?)?;
@@ -67,53 +71,34 @@ impl ManifestWriter<'_> {
             .unwrap_or(0)]
     }
 
+    /// In a dynamic manifest, a period keeps its attributes when its first segments expire.
     fn find_periods(&self) -> Vec<Period> {
         let track = self.get_reference_track();
         let window = track.find_window(self.stream.definition.window_us());
-        let starts = track
-            .period_starts
-            .iter()
-            .map(|start| start.header.msn.max(window.start));
-        let ends = starts.clone().skip(1).chain([window.end]);
+        let ends = track.period_starts.iter().skip(1).map(|start| start.msn);
         let mut periods: Vec<Period> = Vec::new();
-        for (start_msn, end_msn) in starts.zip(ends) {
-            let Some(first) = track
-                .get_entry(start_msn)
-                .filter(|first| first.header.init.is_some())
-            else {
+        for (&start, end_msn) in track.period_starts.iter().zip(ends.chain([window.end])) {
+            let has_expired = end_msn <= window.start && !self.stream.is_missing_history();
+            if has_expired || start.init.is_none() {
                 continue;
-            };
-            let mut period =
-                self.create_period(first.header, end_msn, periods.is_empty() && !self.is_static);
-            if self.is_static {
-                period.start_us = periods
-                    .last()
-                    .map_or(0, |previous| self.get_end_us(previous));
             }
-            periods.push(period);
+            let (first, start_us) = match track.get_entry(start.msn.max(window.start)) {
+                Some(first) if self.is_static => (
+                    first.header,
+                    periods
+                        .last()
+                        .map_or(0, |previous| self.get_end_us(previous)),
+                ),
+                _ => (start, start.date_us.max(0) as u64 / 1000 * 1000),
+            };
+            periods.push(Period {
+                id: format!("{}-{}", first.discontinuity_sequence, first.msn),
+                msns: first.msn..end_msn,
+                start_us,
+                decode_time_us: first.decode_time_us.unwrap_or(0),
+            });
         }
         periods
-    }
-
-    /// The oldest period loses its first segments as the window moves, but its attributes must not
-    /// change. With `extrapolate`, it starts where its decode time or its numbers would be 0.
-    fn create_period(&self, first: SegmentHeader, end_msn: u64, extrapolate: bool) -> Period {
-        let duration_us = self.segment_duration_us;
-        let date_us = first.date_us.max(0) as u64;
-        let decode_time_us = first.decode_time_us.unwrap_or(0);
-        let earlier_count = match extrapolate {
-            true => (decode_time_us.saturating_add(duration_us / 2).min(date_us) / duration_us)
-                .min(first.msn),
-            false => 0,
-        };
-        let offset_us = (earlier_count * duration_us).min(decode_time_us);
-        let start_msn = first.msn - earlier_count;
-        Period {
-            id: format!("{}-{start_msn}", first.discontinuity_sequence),
-            msns: start_msn..end_msn,
-            start_us: (date_us - offset_us) / 1000 * 1000,
-            decode_time_us: decode_time_us - offset_us,
-        }
     }
 
     fn get_end_us(&self, period: &Period) -> u64 {
@@ -316,10 +301,7 @@ fn can_switch(first: &TrackDefinition, second: &TrackDefinition) -> bool {
 
 fn find_init(listing: &TrackListing, period: &Period) -> Option<InitId> {
     let mut starts = listing.period_starts.iter();
-    starts
-        .rfind(|start| start.header.msn < period.msns.end)?
-        .header
-        .init
+    starts.rfind(|start| start.msn < period.msns.end)?.init
 }
 
 fn escape_xml(text: &str) -> String {

@@ -38,8 +38,8 @@ pub struct TrackListing {
     pub(crate) history: Arc<History>,
     /// The segments after `history`; they cover at least the short playlist.
     tail: VecDeque<Arc<Segment>>,
-    /// The first segment of each run that has one discontinuity sequence and one initialization section.
-    pub(crate) period_starts: Arc<VecDeque<Entry>>,
+    /// The listed prefix of [`Track::period_starts`].
+    pub(crate) period_starts: Arc<[SegmentHeader]>,
 }
 
 /// Old segments. The rewind window starts within the first block.
@@ -81,6 +81,11 @@ impl StreamListing {
             playlists: tracks.iter().map(|_| Default::default()).collect(),
             tracks,
         }
+    }
+
+    /// Whether a track lacks retained segments that precede its listed ones.
+    pub fn is_missing_history(&self) -> bool {
+        self.tracks.iter().any(|track| track.is_missing_history)
     }
 
     /// Returns a media playlist, which the first caller renders. Returns `None` while the track has
@@ -179,6 +184,14 @@ impl TrackListing {
             self.append_segment(listed);
         }
         self.move_window(definition);
+        let (starts, end_msn) = (
+            track.period_starts(),
+            self.msns.as_ref().map_or(0, |msns| msns.end),
+        );
+        let starts = &starts[..starts.partition_point(|start| start.msn < end_msn)];
+        if *self.period_starts != *starts {
+            self.period_starts = starts.into();
+        }
     }
 
     /// Returns the numbers of the segments that overlap the last `duration_us` of media.
@@ -228,15 +241,6 @@ impl TrackListing {
     /// Appends `segment`, or replaces the shorter version of it.
     fn append_segment(&mut self, segment: Segment) {
         let header = segment.header;
-        let get_period = |header: SegmentHeader| (header.discontinuity_sequence, header.init);
-        if self
-            .period_starts
-            .back()
-            .map(|start| get_period(start.header))
-            != Some(get_period(header))
-        {
-            Arc::make_mut(&mut self.period_starts).push_back(Entry::from(&segment));
-        }
         self.msns.get_or_insert(header.msn..header.msn).end = header.msn + 1;
         self.tail.pop_back_if(|last| last.header.msn == header.msn);
         self.tail.push_back(Arc::new(segment));
@@ -248,13 +252,6 @@ impl TrackListing {
             return;
         };
         let window = self.find_window(definition.window_us());
-        while self
-            .period_starts
-            .get(1)
-            .is_some_and(|start| start.header.msn <= window.start)
-        {
-            Arc::make_mut(&mut self.period_starts).pop_front();
-        }
         let live_msn = self.find_window(definition.live_window_us()).start;
         let new_block_count = live_msn.saturating_sub(tail_msn) as usize / BLOCK_LENGTH;
         let is_expired = |block: &Arc<Block>| block.msns().end <= window.start;

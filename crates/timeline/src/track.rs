@@ -24,6 +24,7 @@ pub struct Track {
     end_us: u64,
     segments: VecDeque<Segment>,
     inits: BTreeMap<InitId, InitSection>,
+    period_starts: Vec<SegmentHeader>,
 }
 
 /// One segment, complete or growing.
@@ -108,6 +109,12 @@ impl Track {
     /// The total duration of all segments so far, expired ones included.
     pub fn end_us(&self) -> u64 {
         self.end_us
+    }
+
+    /// The first segment of each retained run that has one discontinuity sequence and one
+    /// initialization section, loaded or not. That of the oldest run may have expired.
+    pub fn period_starts(&self) -> &[SegmentHeader] {
+        &self.period_starts
     }
 
     /// The newest segment, if it can still grow.
@@ -227,6 +234,7 @@ impl Track {
             end_us: self.end_us,
             segments: self.get_window(duration_us).cloned().collect(),
             inits: self.inits.clone(),
+            period_starts: self.period_starts.clone(),
         }
     }
 
@@ -313,6 +321,10 @@ impl Track {
         if let Some(init) = header.init.and_then(|id| self.inits.get_mut(&id)) {
             init.last_msn = header.msn;
         }
+        let get_period = |header: &SegmentHeader| (header.discontinuity_sequence, header.init);
+        if self.period_starts.last().map(get_period) != Some(get_period(&header)) {
+            self.period_starts.push(header);
+        }
         self.segments.push_back(Segment {
             header,
             start_us: self.end_us,
@@ -330,6 +342,12 @@ impl Track {
             .segments
             .partition_point(|segment| segment.header.msn < first_msn);
         self.segments.drain(..count);
+        let begun_count = self
+            .period_starts
+            .partition_point(|start| start.msn <= first_msn);
+        let retained_count = usize::from(!self.segments.is_empty());
+        self.period_starts
+            .drain(..begun_count.saturating_sub(retained_count));
         self.inits.retain(|_, init| init.last_msn >= first_msn);
         self.first_msn = Some(first_msn);
         self.part_indices.start = first_part_index;

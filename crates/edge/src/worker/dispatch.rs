@@ -168,8 +168,8 @@ impl Worker {
                 .find_token(request.query)
                 .filter(|_| stream.is_protected),
         };
-        let may_have_dash =
-            stream.listing.definition.segment_duration_us.is_some() && !stream.listing.ended;
+        let may_have_dash = stream.listing.definition.segment_duration_us.is_some()
+            && (!stream.listing.ended || stream.listing.is_missing_history());
         match document.create_response(kind) {
             Some(response) => {
                 response.send(request.id, responder);

@@ -1,9 +1,8 @@
-use livetier_manifest::{DashOptions, Delivery, render_dash_manifest};
+use livetier_manifest::{DashOptions, Delivery, StreamListing, render_dash_manifest};
 
 use crate::fixture::Fixture;
 
-/// Returns the lines of the manifest that start an element called `name`.
-fn render_elements(fixture: &mut Fixture, name: &str, is_reload: bool) -> Vec<String> {
+fn render_manifest(listing: &StreamListing, is_reload: bool) -> Option<String> {
     let delivery = &Delivery::Direct {
         base_url: String::new(),
     };
@@ -13,7 +12,18 @@ fn render_elements(fixture: &mut Fixture, name: &str, is_reload: bool) -> Vec<St
         reload_url: "?a&b",
         is_reload,
     };
-    let manifest = render_dash_manifest(&fixture.extend_listing(0), options).unwrap();
+    render_dash_manifest(listing, options)
+}
+
+/// Renders the manifest as an edge does before it has loaded the history.
+fn render_from_tail(fixture: &Fixture) -> Option<String> {
+    let tail = fixture.sequencer.timeline().to_tail();
+    render_manifest(&fixture.create_listing(tail.streams().next()?), false)
+}
+
+/// Returns the lines of the manifest that start an element called `name`.
+fn render_elements(fixture: &mut Fixture, name: &str, is_reload: bool) -> Vec<String> {
+    let manifest = render_manifest(&fixture.extend_listing(0), is_reload).unwrap();
     manifest
         .lines()
         .map(str::trim)
@@ -67,4 +77,33 @@ fn ended_stream_is_static_for_new_players_and_keeps_its_timing_for_others() {
         render_elements(&mut fixture, "MPD", false)[0]
             .ends_with(r#"type="static" mediaPresentationDuration="PT5.000S">"#)
     );
+}
+
+#[test]
+fn later_period_keeps_its_attributes_when_it_becomes_the_oldest() {
+    let mut fixture = Fixture::new(&["v0"], 20);
+    fixture.publish_parts("v0", 10);
+    fixture.insert_discontinuity();
+    for part_count in [2, 100] {
+        fixture.publish_parts("v0", part_count);
+        fixture.advance_clock(20);
+        let periods = render_elements(&mut fixture, "Period", false);
+        assert_eq!(
+            periods.last().unwrap(),
+            r#"<Period id="1-105" start="PT1800000010.000S">"#
+        );
+    }
+    assert_eq!(fixture.stream().tracks[0].period_starts().len(), 1);
+}
+
+#[test]
+fn cold_edge_renders_the_whole_window_or_nothing() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 10);
+    fixture.insert_discontinuity();
+    fixture.publish_parts("v0", 100);
+    let expected = render_manifest(&fixture.extend_listing(0), false).unwrap();
+    assert_eq!(render_from_tail(&fixture), Some(expected));
+    fixture.end_stream();
+    assert_eq!(render_from_tail(&fixture), None);
 }
