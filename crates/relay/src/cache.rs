@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use livetier_timeline::{Epoch, PartKey, TrackId};
 use livetier_wire::{PartHeader, Priority};
+use prometheus_client::metrics::gauge::Gauge;
 
 use crate::{Fill, FillError, Requester, metrics::Metrics};
 
@@ -20,6 +21,9 @@ use crate::{Fill, FillError, Requester, metrics::Metrics};
 const ENTRY_OVERHEAD_BYTES: u64 = 320;
 /// Protected parts are evicted while probation holds less than the limit divided by this.
 const PROBATION_DIVISOR: u64 = 4;
+/// Slow readers keep evicted parts in memory. Rewind misses fail while those exceed the cache's
+/// limit, and also this.
+const MIN_EVICTED_BYTES_LIMIT: u64 = 1 << 30;
 
 pub(crate) type TrackKey = (Epoch, TrackId);
 
@@ -39,6 +43,8 @@ pub(crate) struct Cache {
     pub(crate) capacity_bytes: u64,
     /// While set, a rewind miss fails on the requester's thread and costs the engine nothing.
     pub(crate) refuses_rewinds: bool,
+    /// The size of all complete parts in memory, evicted ones included.
+    resident_bytes: Gauge,
     pending: HashMap<PartKey, PendingFill>,
     entries: BTreeMap<PartKey, Entry>,
     /// Indexed by [`Class`].
@@ -85,6 +91,7 @@ impl Cache {
         Self {
             capacity_bytes,
             refuses_rewinds: false,
+            resident_bytes: Gauge::default(),
             pending: HashMap::new(),
             entries: BTreeMap::new(),
             queues: Default::default(),
@@ -106,9 +113,9 @@ impl Cache {
         }
         match self.pending.contains_key(&key) {
             true => self.metrics.collapsed_lookups.inc(),
-            false if priority == Priority::Rewind && self.refuses_rewinds => {
+            false if priority == Priority::Rewind && !self.can_fetch_rewind() => {
                 self.metrics.failed_fills.inc();
-                let fill = Fill::new(key);
+                let fill = Fill::new(key, self.resident_bytes.clone());
                 fill.set_result(Err(FillError::Unavailable));
                 return (fill, false);
             }
@@ -202,9 +209,14 @@ impl Cache {
         self.queues = Default::default();
     }
 
+    fn can_fetch_rewind(&self) -> bool {
+        let max_bytes = self.capacity_bytes + self.capacity_bytes.max(MIN_EVICTED_BYTES_LIMIT);
+        !self.refuses_rewinds && self.resident_bytes.get() as u64 <= max_bytes
+    }
+
     fn get_or_insert_pending(&mut self, key: PartKey) -> &mut PendingFill {
         self.pending.entry(key).or_insert_with(|| PendingFill {
-            fill: Fill::new(key),
+            fill: Fill::new(key, self.resident_bytes.clone()),
             demands: Vec::new(),
         })
     }
@@ -324,6 +336,30 @@ mod tests {
         assert_eq!(count_parts(&cache, 10_000..10_020), 20);
         assert_eq!(count_parts(&cache, 0..30), 30);
         assert_eq!(count_parts(&cache, 0..u64::MAX), 100);
+    }
+
+    #[test]
+    fn evicted_parts_that_readers_still_hold_stop_rewind_misses() {
+        let mut cache = create_cache(10);
+        let bytes = Bytes::from(vec![0; 1 << 20]);
+        let header = PartHeader {
+            length: 1 << 20,
+            checksum: Checksum([0; 16]),
+        };
+        let mut read_part = |index, priority| {
+            let (fill, _) =
+                cache.open_fill(build_key(TRACK, index), priority, Requester::Downstream);
+            fill.set_result(Ok((header, bytes.clone())));
+            cache.finish_fill(fill.key(), Some(header));
+            fill.get_result()?.ok()
+        };
+        let responses: Vec<_> = (0..2000)
+            .map_while(|index| read_part(index, Priority::Rewind))
+            .collect();
+        assert_eq!(responses.len(), 1025);
+        assert!(read_part(10_000, Priority::Live).is_some());
+        drop(responses);
+        assert!(read_part(2000, Priority::Rewind).is_some());
     }
 
     #[test]

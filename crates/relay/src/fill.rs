@@ -12,6 +12,7 @@ use futures::Stream;
 use livetier_timeline::{Checksum, PartKey};
 use livetier_wire::PartHeader;
 use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
 use slab::Slab;
 
 /// A cache fill. It belongs to the cache, so no reader can delay or cancel it for the others.
@@ -19,6 +20,7 @@ use slab::Slab;
 pub struct Fill {
     key: PartKey,
     inner: Mutex<Inner>,
+    resident_bytes: Gauge,
 }
 
 /// Reads a [`Fill`] from byte 0 at its own pace. It works with any [`Waker`], on any thread.
@@ -58,6 +60,12 @@ enum State {
     /// Length and checksum matched. Only this state ends a reader normally.
     Complete(Bytes),
     Aborted(FillError),
+}
+
+/// A complete part, which counts in `resident_bytes` until its last slice is dropped.
+struct ResidentPart {
+    bytes: Bytes,
+    resident_bytes: Gauge,
 }
 
 impl Fill {
@@ -101,7 +109,7 @@ impl Fill {
         }
     }
 
-    pub(crate) fn new(key: PartKey) -> Arc<Self> {
+    pub(crate) fn new(key: PartKey, resident_bytes: Gauge) -> Arc<Self> {
         let state = State::Streaming {
             chunks: Vec::new(),
             byte_count: 0,
@@ -111,7 +119,11 @@ impl Fill {
             state,
             wakers: Slab::new(),
         });
-        Arc::new(Self { key, inner })
+        Arc::new(Self {
+            key,
+            inner,
+            resident_bytes,
+        })
     }
 
     /// Appends `chunk`. The chunk that reaches `header.length` becomes readable only if the
@@ -147,6 +159,12 @@ impl Fill {
         match result {
             _ if !matches!(inner.state, State::Streaming { .. }) => return,
             Ok((header, bytes)) => {
+                self.resident_bytes.inc_by(bytes.len() as i64);
+                let resident_bytes = self.resident_bytes.clone();
+                let bytes = Bytes::from_owner(ResidentPart {
+                    bytes,
+                    resident_bytes,
+                });
                 (inner.header, inner.state) = (Some(header), State::Complete(bytes))
             }
             Err(error) => inner.state = State::Aborted(error),
@@ -201,6 +219,18 @@ impl Stream for FillReader {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.poll_chunk(context.waker()).map(Result::transpose)
+    }
+}
+
+impl AsRef<[u8]> for ResidentPart {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for ResidentPart {
+    fn drop(&mut self) {
+        self.resident_bytes.dec_by(self.bytes.len() as i64);
     }
 }
 
