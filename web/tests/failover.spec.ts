@@ -1,7 +1,9 @@
 // The hls.js loader and the Shaka configuration. playback.measure.ts judges their stalls.
 
-import { FAULTS, runWithFault } from "./support/faults";
+import { FAULTS, prepareFaults, runWithFault } from "./support/faults";
 import { test } from "./support/fixtures";
+
+test.beforeAll(({ cluster }) => prepareFaults(cluster));
 
 for (const fault of FAULTS) {
   test(`configured players leave a provider that is ${fault}`, async ({
@@ -15,7 +17,7 @@ for (const fault of FAULTS) {
       openPlayer("hls.js with loader", url),
       openPlayer("Shaka with config", url),
     ]);
-    await runWithFault(fault, cluster, players, async () => {
+    await runWithFault(fault, cluster, stream, async () => {
       await Promise.all(players.map((player) => player.waitForPathway("edge-2")));
       await Promise.all(players.map((player) => player.playFor(3)));
     });

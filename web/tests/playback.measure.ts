@@ -3,17 +3,20 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect } from "@playwright/test";
 import { FULL_LADDER, startEncoder } from "./support/encoder";
-import { FAULTS, runWithFault } from "./support/faults";
+import { FAULTS, prepareFaults, runWithFault } from "./support/faults";
 import { test } from "./support/fixtures";
-import type { Player } from "./support/player";
+import type { Player, PlayerKind } from "./support/player";
 
 const STEADY_DURATION_MS = 60_000;
 const MAX_LATENCY_S = 2.5;
 /** Each round injects the fault once, at a random point of a segment. */
 const ROUND_COUNT = Number(process.env.ROUND_COUNT ?? 20);
 const FAULT_DURATION_MS = 12_000;
-const CONFIGURED_KINDS = ["hls.js with loader", "Shaka with config"] as const;
-const KINDS = [...CONFIGURED_KINDS, "hls.js", "Shaka", "dash.js"] as const;
+const CONFIGURED_KINDS: PlayerKind[] = ["hls.js with loader", "Shaka with config"];
+const ALL_KINDS: PlayerKind[] = [...CONFIGURED_KINDS, "hls.js", "Shaka", "dash.js"];
+const KINDS = ALL_KINDS.filter((kind) => kind === (process.env.PLAYER ?? kind));
+
+test.beforeAll(({ cluster }) => prepareFaults(cluster));
 
 test("steady playback", async ({ cluster, processes, openPlayer }) => {
   startEncoder(processes, cluster, "steady", FULL_LADDER);
@@ -43,7 +46,7 @@ for (const fault of FAULTS) {
       await sleep(2000 + 2000 * Math.random());
       await Promise.all(players.map((player) => player.waitForPathway("edge-1")));
       await Promise.all(players.map((player) => player.resetState()));
-      await runWithFault(fault, cluster, players, async () => {
+      await runWithFault(fault, cluster, stream, async () => {
         await sleep(FAULT_DURATION_MS);
         rounds.push(await Promise.all(players.map(summarizePlayback)));
         await Promise.all(players.map((player) => player.page.close()));
@@ -60,7 +63,7 @@ for (const fault of FAULTS) {
         `${fault}, ${kind}: ${failures.length} of ${rounds.length} runs stalled or skipped`,
         details.join(", "),
       );
-      if (index < CONFIGURED_KINDS.length) expect.soft(failures, kind).toEqual([]);
+      if (CONFIGURED_KINDS.includes(kind)) expect.soft(failures, kind).toEqual([]);
     }
   });
 }

@@ -17,7 +17,7 @@ export function startEncoder(
   const outputs = renditions.map(
     ([size, kbps], index) => `-map 0:v -s:v:${index} ${size} -b:v:${index} ${kbps}k`,
   );
-  const options = `-nostdin -loglevel fatal -re -f lavfi
+  const options = `-nostdin -loglevel fatal -filter_threads 1 -re -f lavfi
     -i testsrc2=s=${renditions[0]?.[0]}:r=30[out0];sine=r=48000[out1] ${outputs.join(" ")}
     -c:v libx264 -preset ultrafast -tune zerolatency -g 60 -sc_threshold 0 -threads 1
     -map 0:a -c:a aac -f dash -streaming 1 -ldash 1 -seg_duration 2

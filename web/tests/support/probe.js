@@ -92,7 +92,9 @@ export class PlaybackProbe {
       player.configure("abr.enabled", false);
       /** @type {{ bandwidth: number }[]} */
       const tracks = player.getVariantTracks();
-      player.selectVariantTrack(tracks.sort((first, second) => first.bandwidth - second.bandwidth)[index]);
+      player.selectVariantTrack(
+        tracks.sort((first, second) => first.bandwidth - second.bandwidth)[index],
+      );
     };
     await player.attach(this.#video);
     await player
