@@ -7,7 +7,7 @@ that. An edge can wait briefly and then ask another shield, or it can always ask
 
 ## Measurements
 
-Both ran at commit 84a97a2, to which `experiments/always-fetch-twice.patch` applies. The patch holds each
+Both ran at commit 84a97a2, to which `experiments/relay-variants/always-fetch-twice.patch` applies. The patch holds each
 live fetch at the best two shields and cancels the loser.
 
 In the simulation (1,200 single-fault schedules), the worst delay from commit to edge, less propagation:
