@@ -51,3 +51,6 @@ and a 100 ms shorter queue, 1,069 ms. But 160 ms from the origins it ramps up sl
 - The remainder was the scenario: its scanners took 2 s of the measured 12 s to start.
 
 Obeying the whole `Retry-After` of 1 s was not tried, since the shield's queue holds only 400 ms.
+
+In one of three runs of `shield-overload-disk`, two live requests got 503. The likely cause is that their
+parts had left memory and their reads waited behind rewinds, so live reads now have their own threads.

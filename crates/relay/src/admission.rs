@@ -29,7 +29,7 @@ const RECOVERY_DELAY: Duration = Duration::from_secs(1);
 /// After this long, a request no longer counts as in service.
 const PERMIT_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
-/// The window returns to this size while no request waits.
+/// The window is smaller than this only during an overload.
 const INITIAL_WINDOW_BYTES: f64 = 1.2e6;
 const MAX_GROWTH_FACTOR: f64 = 8.0;
 const SAMPLE_WEIGHT: f64 = 0.3;
@@ -332,6 +332,10 @@ impl<T> Admission<T> {
             SAMPLE_WEIGHT
         };
         self.drain_rate += (sample - self.drain_rate) * weight;
+        if now >= self.overloaded_until {
+            // A stalled upstream or a longer path lowers the rate as well, and needs no smaller window.
+            self.drain_rate = self.drain_rate.max(self.get_initial_rate());
+        }
     }
 }
 

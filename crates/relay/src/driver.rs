@@ -52,7 +52,11 @@ pub struct RelayOptions {
 pub trait PartDisk: Send + Sync {
     /// Returns the part if the disk has it with a matching checksum. The future must complete
     /// within about 2 s even if the disk does not respond.
-    fn read_part(self: Arc<Self>, header: PartHeader) -> BoxFuture<'static, Option<Bytes>>;
+    fn read_part(
+        self: Arc<Self>,
+        header: PartHeader,
+        priority: Priority,
+    ) -> BoxFuture<'static, Option<Bytes>>;
 
     /// Stores the part without blocking. A later `read_part` finds it unless the disk has failed.
     fn write_part(&self, header: PartHeader, bytes: Bytes);
@@ -180,7 +184,7 @@ impl Driver {
             Action::FetchHistory(id, request) => self.start_history_fetch(id, request),
             Action::StartFetch(attempt, id, request) => self.start_part_fetch(attempt, id, request),
             Action::CloseFetch(attempt) => drop(self.fetches.remove(&attempt)),
-            Action::ReadDisk(key, header) => match self.disk.clone() {
+            Action::ReadDisk(key, header, priority) => match self.disk.clone() {
                 None => self.channels.send_input(Input::DiskRead(key, header, None)),
                 Some(disk) => {
                     let channels = self.channels.clone();
@@ -188,7 +192,7 @@ impl Driver {
                         channels.send_input(Input::DiskRead(
                             key,
                             header,
-                            disk.read_part(header).await,
+                            disk.read_part(header, priority).await,
                         ))
                     });
                 }

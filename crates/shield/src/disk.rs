@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use livetier_node::NodeContext;
-use livetier_relay::{PartDisk, Relay};
+use livetier_relay::{PartDisk, Priority, Relay};
 use livetier_store::{Options, Store};
 use livetier_timeline::Checksum;
 use livetier_wire::PartHeader;
@@ -42,6 +42,8 @@ pub struct DiskCache {
     write_queue: mpsc::UnboundedSender<Checksum>,
     write_capacity: Arc<Semaphore>,
     read_capacity: Arc<Semaphore>,
+    /// Separate, so that a live read never waits behind rewinds.
+    live_read_capacity: Arc<Semaphore>,
     last_write_error: Mutex<Option<String>>,
     reads: Counter,
     errors: Counter,
@@ -64,6 +66,7 @@ impl DiskCache {
             write_queue,
             write_capacity: Arc::new(Semaphore::new(MAX_UNWRITTEN_BYTES)),
             read_capacity: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            live_read_capacity: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             last_write_error: Mutex::default(),
             reads: Counter::default(),
             errors: Counter::default(),
@@ -176,8 +179,17 @@ impl DiskCache {
         }
     }
 
-    async fn read_stored_part(self: Arc<Self>, checksum: Checksum) -> io::Result<Option<Bytes>> {
-        let permit = self.read_capacity.clone().acquire_owned().await;
+    async fn read_stored_part(
+        self: Arc<Self>,
+        checksum: Checksum,
+        priority: Priority,
+    ) -> io::Result<Option<Bytes>> {
+        let capacity = if priority == Priority::Live {
+            &self.live_read_capacity
+        } else {
+            &self.read_capacity
+        };
+        let permit = capacity.clone().acquire_owned().await;
         spawn_blocking(move || {
             let _permit = permit;
             self.reads.inc();
@@ -193,13 +205,18 @@ impl PartDisk for DiskCache {
     fn read_part(
         self: Arc<Self>,
         PartHeader { checksum, .. }: PartHeader,
+        priority: Priority,
     ) -> BoxFuture<'static, Option<Bytes>> {
         Box::pin(async move {
             let unwritten_part = self.get_unwritten_part(checksum);
             if unwritten_part.is_some() || !self.contains(checksum) {
                 return unwritten_part;
             }
-            let result = timeout(READ_TIMEOUT, self.clone().read_stored_part(checksum)).await;
+            let result = timeout(
+                READ_TIMEOUT,
+                self.clone().read_stored_part(checksum, priority),
+            )
+            .await;
             result
                 .map_err(io::Error::from)
                 .flatten()

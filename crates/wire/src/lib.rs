@@ -11,6 +11,7 @@ mod fetch;
 mod framing;
 mod load;
 mod message;
+mod pinger;
 mod server;
 mod session;
 mod source;

@@ -2,7 +2,6 @@
 
 use std::{io::ErrorKind, sync::Arc, time::Duration};
 
-use h2::{Ping, PingPong};
 use livetier_node::{Role, tls::NodeTls};
 use parking_lot::Mutex;
 use tokio::{
@@ -13,9 +12,10 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Batcher, Caller, CallerRole, Source, Tier, WireError,
+    Caller, CallerRole, Source, Tier, WireError,
     callers::{CallerRegistry, MAX_REQUESTS},
     load::LoadRegistry,
+    pinger::Pinger,
     session::Session,
 };
 
@@ -25,7 +25,6 @@ const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// Keeps the queue of a slow link in this process, where admission control measures it.
 #[cfg(target_os = "linux")]
 const UNSENT_SOCKET_BYTES: u32 = 128 << 10;
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -91,7 +90,7 @@ impl<S: Source> Server<S> {
             .max_send_buffer_size(SEND_BUFFER_BYTES)
             .handshake(transport)
             .await?;
-        let pings = start_ping_batcher(connection.ping_pong().ok_or(WireError::Closed)?);
+        let pinger = Pinger::new(connection.ping_pong().ok_or(WireError::Closed)?);
         let closed = CancellationToken::new();
         let _close_guard = closed.drop_guard_ref();
         let request_permits = self
@@ -101,7 +100,7 @@ impl<S: Source> Server<S> {
         let session = Arc::new(Session {
             server: self,
             caller,
-            pings,
+            pinger,
             request_permits,
         });
         let requests = async {
@@ -114,7 +113,7 @@ impl<S: Source> Server<S> {
         tokio::select! {
             result = requests => result,
             () = closed.cancelled() => Err(WireError::Closed),
-            () = wait_for_ping_failure(&session.pings) => Err(WireError::Closed),
+            () = session.pinger.wait_for_failure() => Err(WireError::Closed),
         }
     }
 
@@ -161,25 +160,5 @@ impl<S: Source> Server<S> {
             *next_warning_at = Instant::now() + WARNING_INTERVAL;
             tracing::warn!(cause, "refused a caller on the internal listener");
         }
-    }
-}
-
-fn start_ping_batcher(ping_pong: PingPong) -> Batcher<Option<Duration>> {
-    let state = Arc::new(tokio::sync::Mutex::new((ping_pong, Duration::MAX)));
-    Batcher::new(KEEPALIVE_INTERVAL, move || {
-        let state = state.clone();
-        async move {
-            let (ping_pong, min_round_trip) = &mut *state.lock().await;
-            let sent_at = Instant::now();
-            ping_pong.ping(Ping::opaque()).await.ok()?;
-            *min_round_trip = sent_at.elapsed().min(*min_round_trip);
-            Some(*min_round_trip)
-        }
-    })
-}
-
-async fn wait_for_ping_failure(pings: &Batcher<Option<Duration>>) {
-    while let Ok(Some(Some(_))) = timeout(KEEPALIVE_INTERVAL, pings.join_next_run()).await {
-        sleep(KEEPALIVE_INTERVAL).await;
     }
 }

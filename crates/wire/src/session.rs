@@ -1,19 +1,20 @@
 //! The handlers of one caller's requests.
 
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc};
 
 use bytes::{Buf, Bytes};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{Request, Response, StatusCode, header};
 use livetier_timeline::Segment;
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    Batcher, CHECKSUM_HEADER, Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest,
+    CHECKSUM_HEADER, Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest,
     MAX_LOAD_REPORT_BYTES, PROTOCOL_VERSION, PartBody, Probe, ProbeAnswer, Server, Source, Tier,
     VERSION_HEADER, WireError,
     framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
+    pinger::Pinger,
 };
 
 /// About 160 kB for the reference stream.
@@ -26,9 +27,7 @@ pub(crate) struct Session<S> {
     pub(crate) server: Arc<Server<S>>,
     pub(crate) caller: Caller,
     pub(crate) request_permits: Arc<Semaphore>,
-    /// One run is one HTTP/2 ping, which follows all data written before it. Its result is the
-    /// lowest round-trip time so far, or `None` after a failure.
-    pub(crate) pings: Batcher<Option<Duration>>,
+    pub(crate) pinger: Pinger,
 }
 
 impl<S: Source> Session<S> {
@@ -201,11 +200,18 @@ impl<S: Source> Session<S> {
             .header(CHECKSUM_HEADER, body.header.checksum.to_string())
             .body(())?;
         let mut stream = responder.send_response(response, false)?;
-        send_part(&mut stream, &mut body, offset as usize)
-            .await
-            .inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))?;
+        let (_transfer, measurement) = body
+            .on_delivery
+            .is_some()
+            .then(|| self.pinger.begin_transfer())
+            .unzip();
+        let (_, result) = tokio::join!(
+            OptionFuture::from(measurement),
+            send_part(&mut stream, &mut body, offset as usize)
+        );
+        result.inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))?;
         if let Some(on_delivery) = body.on_delivery
-            && let Some(round_trip) = self.pings.join_next_run().await.flatten()
+            && let Some(round_trip) = self.pinger.wait_for_delivery().await
         {
             on_delivery(round_trip);
         }

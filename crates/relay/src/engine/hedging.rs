@@ -32,10 +32,15 @@ impl HedgePolicy {
         upstreams: &Upstreams,
         now: Instant,
     ) -> Option<Duration> {
-        let has_alternative = upstreams
-            .iter_ranked()
-            .next()
-            .is_some_and(|(_, best)| !best.is_impaired());
+        let has_alternative = upstreams.iter_ranked().next().is_some_and(|(_, best)| {
+            // Without a quorum every upstream is impaired, but one that answers still has the window.
+            let is_worse = |attempt: &Attempt| {
+                upstreams
+                    .get(attempt.upstream)
+                    .is_none_or(|used| used.health > best.health)
+            };
+            !best.is_impaired() || job.attempts.iter().all(is_worse)
+        });
         match job.attempts.last() {
             None if job.is_reading_disk && job.priority == Priority::Live => Some(MIN_HEDGE_DELAY),
             None if job.is_reading_disk => Some(REWIND_HEDGE_DELAY),

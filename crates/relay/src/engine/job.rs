@@ -339,7 +339,7 @@ impl Job {
     }
 
     /// A second origin fetch needs evidence that the first origin is at fault, and not this shield
-    /// or its network: `other` must have been healthy throughout the wait.
+    /// or its network: `other` must have answered probes throughout the wait.
     fn may_repeat_origin_fetch(
         &self,
         (attempt, origin): (&Attempt, &Upstream),
@@ -364,7 +364,7 @@ impl Job {
             Some(Health::Disconnected) | None => 1,
         };
         other
-            .healthy_since
+            .answering_since
             .is_some_and(|since| now >= start.max(attempt.started_at).max(since) + delay * factor)
     }
 

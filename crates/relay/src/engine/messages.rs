@@ -82,7 +82,7 @@ pub enum Action {
     StartFetch(AttemptId, UpstreamId, FetchRequest),
     /// Follows every `StartFetch` once, also after the fetch has ended.
     CloseFetch(AttemptId),
-    ReadDisk(PartKey, PartHeader),
+    ReadDisk(PartKey, PartHeader, Priority),
     WriteDisk(PartHeader, Bytes),
     Emit(Event),
     PublishLoadTable(Vec<LoadEntry>),

@@ -105,6 +105,13 @@ impl Transfers {
         }
         let may_use_peers = requester == Requester::Downstream;
         if let Some(mut job) = self.jobs.take_job(fill.key()) {
+            if let Some(header) = job.header
+                && job.is_reading_disk
+                && priority == Priority::Live
+                && job.priority != priority
+            {
+                environment.push_action(Action::ReadDisk(fill.key(), header, priority));
+            }
             job.priority = job.priority.min(priority);
             job.may_use_peers |= may_use_peers;
             if requester == Requester::Peer {
@@ -417,7 +424,7 @@ impl Transfers {
             Some(header) => {
                 job.mark_due(upstreams, now);
                 job.is_reading_disk = true;
-                environment.push_action(Action::ReadDisk(key, header));
+                environment.push_action(Action::ReadDisk(key, header, job.priority));
             }
             None => job.start_best_attempt(upstreams, environment),
         }

@@ -26,6 +26,8 @@ const MAX_PENDING_PROBES: usize = 256;
 /// After a refused rewind, no new one is sent for this long. The whole `Retry-After` would let the
 /// shield's queue run empty.
 const THROTTLE_DURATION: Duration = Duration::from_millis(100);
+/// Fewer refusals than this come from a fault as well as from an overload.
+const MIN_THROTTLED_REFUSALS: u32 = 200;
 const MIN_PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(64);
 
@@ -47,7 +49,7 @@ pub(super) struct Upstream {
     pub(super) preference: usize,
     /// The result of the last [`Self::update_health`].
     pub(super) health: Health,
-    pub(super) healthy_since: Option<Instant>,
+    pub(super) answering_since: Option<Instant>,
     /// Its transfers were slow, although its probes may succeed.
     pub(super) is_penalized: bool,
     pub(super) is_followed: bool,
@@ -70,6 +72,8 @@ pub(super) struct Upstream {
     link_round_trip: Estimator,
     /// The lowest on the current connection, and so without any queue.
     pub(super) min_round_trip: Option<Duration>,
+    /// The refusals since `refuses_until` last passed.
+    refusal_count: u32,
     penalty: Duration,
     penalized_until: Instant,
 }
@@ -80,7 +84,7 @@ impl Upstream {
             spec,
             preference,
             health: Health::Disconnected,
-            healthy_since: None,
+            answering_since: None,
             is_penalized: false,
             is_followed: false,
             is_reconnecting: false,
@@ -97,6 +101,7 @@ impl Upstream {
             path_round_trip: Estimator::default(),
             link_round_trip: Estimator::default(),
             min_round_trip: None,
+            refusal_count: 0,
             penalty: Duration::ZERO,
             penalized_until: now,
         }
@@ -210,8 +215,8 @@ impl Upstream {
             }
             (health, _) => health,
         };
-        self.healthy_since =
-            (self.health == Health::Healthy).then(|| self.healthy_since.unwrap_or(now));
+        self.answering_since = matches!(self.health, Health::Healthy | Health::Leaderless)
+            .then(|| self.answering_since.unwrap_or(now));
         self.is_penalized = now < self.penalized_until;
         previous != (self.health, self.is_penalized)
     }
@@ -247,8 +252,13 @@ impl Upstream {
         retry_after: Duration,
         now: Instant,
     ) {
+        self.refusal_count = if now < self.refuses_until {
+            self.refusal_count.saturating_add(1)
+        } else {
+            1
+        };
         self.refuses_until = now + retry_after;
-        if priority == Priority::Rewind {
+        if priority == Priority::Rewind && self.refusal_count >= MIN_THROTTLED_REFUSALS {
             self.throttled_until = now + THROTTLE_DURATION;
         }
     }

@@ -86,7 +86,7 @@ impl Upstreams {
         let has_local_failure = ranked
             .any(|(_, upstream)| !upstream.spec.is_remote && upstream.is_down(environment.now));
         // Shields that return together become healthy at slightly different times.
-        let is_best_stable = environment.now >= best.healthy_since? + STANDBY_DELAY;
+        let is_best_stable = environment.now >= best.answering_since? + STANDBY_DELAY;
         let is_needed =
             has_local_failure && is_best_stable && !environment.is_shield() && !best.spec.is_remote;
         (is_needed && second.spec.is_remote && !second.is_impaired()).then_some(id)

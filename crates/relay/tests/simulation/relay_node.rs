@@ -191,7 +191,7 @@ impl RelayNode {
                 connection
             }
             Action::CloseFetch(attempt) => self.fetches.remove(&attempt)?,
-            Action::ReadDisk(key, header) => {
+            Action::ReadDisk(key, header, _) => {
                 let mut bytes = environment
                     .disks
                     .get(&(self.node, header.checksum))

@@ -1,0 +1,55 @@
+# Miss storms, and recovery that adds load
+
+## Collapsing removed
+
+`experiments/relay-variants/no-collapsing.patch`, at commit 82e1ef4, makes each miss at a shield fetch from
+an origin by itself. `capped-miss-storm.toml` beside it has 40 edges, and origin links that carry little
+more than one copy for each shield. Release builds, alternately, 8 vCPUs:
+
+| | Collapsing (seeds 1, 2, 3) | Removed (seeds 1, 2) |
+|---|---|---|
+| Most origin fetches of one part by one shield | 1, 1, 1 | 20, 18 |
+| Viewers who stalled | 0, 0, 0 | 11.2%, 8.6% |
+| Lag p50, ms | 73, 77, 64 | 186, 215 |
+| Lag p99, ms | 254, 266, 270 | 672, 672 |
+
+So the scenario produces the failure. Both builds miss its gate for the rise of lag, which counts the start
+of the cap as a fault. Three earlier runs of the patch stalled 30%, 5% and 6% of the viewers, but it then
+applied a resume offset twice. The checker reported that as P1b.
+
+## The first storms collapsed anyway
+
+With 120 edge processes on a saturated machine, an eviction wave left 17% of viewers without a stall, and
+restarted edges needed 18 to 25 s. Origin fetches stayed at one per part. The taps showed that the relay's
+own reactions kept the machine saturated:
+
+| Reaction | Evidence | Change |
+|---|---|---|
+| Every edge refetched its whole live tail, and repeated refused parts every 250 ms | 18,000 refusals in 2 s, against 5,000 live fetches | Only the newest parts after an eviction; one part per track at a time in a cold start |
+| Held fetches moved to each shield in turn as each looked silent | 10,000 cancellations in 2 s | At most two moves |
+| Silent connections were dialled again every 600 ms, with a 3 s timeout | In one run an edge was not ready after 300 s, with handshakes timing out | One dial at a time, with a timeout that doubles |
+| Probes went to all 8 shields at full rate | | None to a silent upstream; 250 ms beyond the best two |
+| A shield asked a second origin after 300 ms | 19 second fetches without a fault | Another origin must have answered throughout, and peers get more time |
+
+The changes were measured together, and with a release build instead of a test build, so the gain of each
+is unknown. Afterwards eviction waves over 120 edges stalled nobody in four runs, and lag p99 did not rise.
+Restarting 60 edges on the same 8 vCPUs still raised it by 311 to 1,032 ms with 12 edges tapped, and
+collapsed with all of them tapped. All of these runs were void, because the fleet or the proxies fell behind.
+
+## Rewind surges
+
+With 300,000 players on real machines, a rewind of a fifth of them made 2.6 million fetches, of which
+shields refused 2.0 million, and live fetches waited over 500 ms. The parts were tiny, so the byte limits
+never applied, and hedges had no budget. An edge now runs 256 rewind fills at once and refuses the excess
+on the requesting thread. Hedges share the retry budget, and rewinds stay in the region. `rewind-surge`
+passes with these, but it has one edge and did not run on the earlier build.
+
+## Refusals without an overload
+
+Dense random faults then broke P3a or P5b in 9 of 32 runs, each time by refusing a rewind.
+
+- A 55 ms delay on an edge's link read as a queue, since the shield kept the connection's lowest round trip
+  for ever. It now measures the path again after 100 ms without a transfer, and keeps the initial window
+  unless it is overloaded.
+- Without a quorum, the surviving origin counted as no better than the paused ones.
+- One refusal during a fault started the edge's throttle. It now takes 200.
