@@ -1,0 +1,52 @@
+# A checker that is strict and still right
+
+**Problem.** One counter-example breaks a promise, and several promises are time limits with exceptions
+that depend on the faults. An exception that is too wide hides bugs. One that is too narrow makes the
+tests flaky, and then nobody believes a failure.
+
+## Paths are computed, not assumed
+
+The simple design excuses everything during any fault, which checks nothing when it matters. Instead the
+checker rebuilds the graph of running nodes and working links at each start and end of a fault, and
+excuses an edge only while no route through one or two shields exists.
+
+## A slow test machine
+
+The tests have to pass on a busy machine, where a process can wait a second for a CPU. Scaling the limits
+would weaken every run, and retrying would hide real failures. So the machine is measured by things that
+do not depend on the product: the fleet's scheduling lag, a byte through an idle proxy, and an fsync of
+one byte. Each violation is either a wrong answer, which always fails, or a matter of timing, which a
+void run reports without failing a test of the promises.
+
+With a debug build pinned to 2 idle cores, 60 of 60 light runs passed, and none was void (64207e7). At a
+load average of 250 on 22 cores, one pass of 20 scenarios had no failure and another had two, both in
+P5a. They are the first two rows below.
+
+## Where the checker was wrong
+
+| Symptom | Cause | Change |
+|---|---|---|
+| P5a just after a silent drop | The tap sees a held-back request only after the fault has ended | A request may have been sent 1 s before it was seen |
+| P5a while history was written | The proxies lagged by over 1 s, and stalls were not yet being measured | Measure whenever taps record; a retry within 5 s is a matter of timing |
+| P5b behind a 5 Mbit/s cap | The tap read the response long after the shield had sent it | No P5b on a link that cannot carry the ladder |
+| P3a in an overload | A segment that is shed after its first part can only be reset | Excused like a 503 |
+| P3b exactly at the start of a partition | A paused viewer counted as waiting from the sending of a reload that the partition then got refused | It counts from the refusal |
+| D2 | The waiter had resumed beyond the bytes that had arrived | Resumed fetches are left out |
+| Stalls "on healthy edges" in 3 of 8 provider failovers | Probably viewers of the paused edge that stalled before two parts of silence had passed. Splitting the audience by provider did not prove it, because steering mixed the groups. | One part of silence is enough; none in 3 runs since |
+| *Too lenient:* 100% of parts on time through a 3.7 s ingest outage | Any fault of an edge, at any time, excused all its failovers | Only failovers near that fault |
+| *Too lenient:* 15 s of backlog counted as one burst | Parts were late, but did not come faster than real time | A burst must be catching up |
+
+## Where the product was wrong
+
+| Found by | Predicate | Cause |
+|---|---|---|
+| `random`, 2 of the first 7 seeds | P5a | During an election, a shield abandoned held fetches on a healthy origin while their bodies were in flight |
+| `miss-storm`, `random` | P5b | Shields refused the burst of refetches after an eviction |
+| `miss-storm` with 131 nodes | | 136,000 refused refetches in 25 s; h2 closed connections that had a backlog of small frames |
+| Dense seed 410 | P3a, P5b | A rewind fetch to a silent origin was not hedged |
+| Dense seed 502 | P3a | Rewinds went to a shield that had restarted without a quorum, and were hedged after 680 ms |
+| Dense seed 530 | P3a, P5b | Soon after a pause, a shield queued and refused a distant edge's rewinds |
+
+After the first fixes, `random` passed 20 of 20 seeds of 90 s, with about 49 faults each. That said more
+about the scenario than about the product. experiments/dense-faults/random-dense.toml overlaps more
+faults, and failed 1 of 20 seeds at fae483c and 3 of 12 at 64207e7 (one was the P3b row above).
