@@ -12,6 +12,7 @@ mod process;
 mod reload;
 mod server;
 pub mod settings;
+mod socket;
 pub mod status;
 pub mod tls;
 mod tokens;

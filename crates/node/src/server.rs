@@ -26,7 +26,7 @@ use tokio_util::{either::Either, sync::CancellationToken};
 use tower::ServiceExt;
 use tower_http::timeout::TimeoutBody;
 
-use crate::tls::HANDSHAKE_TIMEOUT;
+use crate::{socket::DrainingSocket, tls::HANDSHAKE_TIMEOUT};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time that requests in progress have to finish once their connection starts to close.
@@ -152,6 +152,7 @@ impl Connection {
         shutdown: CancellationToken,
     ) -> Result<(), BoxError> {
         stream.set_nodelay(true)?;
+        let stream = DrainingSocket(stream);
         let stream = match tls {
             Some(tls) => Either::Left(
                 timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(tls).accept(stream)).await??,

@@ -184,3 +184,23 @@ async fn shutdown_lets_an_open_request_finish() {
     barrier.wait().await;
     assert_eq!(read_status(&mut held).await, Some(200));
 }
+
+#[tokio::test]
+async fn pipelined_uploads_are_handled_after_their_client_has_closed() {
+    let (sender, mut bodies) = tokio::sync::mpsc::unbounded_channel();
+    let record_body = move |body: Bytes| async move {
+        sleep(SHORT_TIMEOUT / 10).await;
+        sender.send(body).unwrap();
+    };
+    let router = Router::new().route("/segment", put(record_body));
+    let (address, _) = start_server(build_limits(), router).await;
+    let upload = b"PUT /segment HTTP/1.1\r\ncontent-length: 4\r\n\r\npart";
+    // The end of the input cancels the last handler.
+    drop(send_bytes(address, &[&upload.repeat(5), REQUEST].concat()).await);
+    for _ in 0..5 {
+        assert_eq!(
+            timeout(TEST_TIMEOUT, bodies.recv()).await.unwrap().unwrap(),
+            "part"
+        );
+    }
+}
