@@ -40,7 +40,7 @@ class Response:
     def __str__(self) -> str:
         return (
             f"{self.request} -> {self.status} in {self.ended - self.sent:.3f} s, "
-            f"{len(self.body)} bytes {bytes(self.body[:160])!r} {self.error}"
+            f"{len(self.body)} bytes {bytes(self.body[: 160 if self.status >= 400 else 8])!r} {self.error}"
         )
 
     @property

@@ -78,6 +78,35 @@ async def check_blocking_reloads(case: Case) -> None:
         case.expect_equal({playlist.last_position for playlist in await asyncio.gather(*held)}, {(msn, part)})
 
 
+async def check_advance_limits(case: Case) -> None:
+    """Requests at the limits of the specification are held: two segments, or 3 s of parts, ahead."""
+    for target_s, part_count in ((2, 6), (6, 18), (4, 4), (1, 10)):
+        duration_us = target_s * 1_000_000 // part_count
+        stream = await case.create_stream(target_duration_s=target_s, part_target_s=duration_us / 1e6)
+        await stream.publish_segments(range(1), part_count=part_count, duration_us=duration_us)
+        await stream.publish_part(("v0", 1, 0), duration_us=duration_us)
+        msn, part = divmod(part_count + 3_000_000 // duration_us - 1, part_count)
+        queries = ["2", "3", "2&_HLS_part=0", f"{msn}&_HLS_part={part}"]
+        held = asyncio.gather(*(stream.get_playlist(query=f"?_HLS_msn={query}") for query in queries))
+        await asyncio.sleep(0.3)
+        for index in range(part_count + 1, 4 * part_count + 1):
+            await stream.publish_part(("v0", *divmod(index, part_count)), duration_us=duration_us)
+        await held
+
+
+async def check_idle_connections(case: Case) -> None:
+    """A client that does not retry can reuse its connection after a pause of 40 s."""
+    connections = []
+    for node in (case.cluster.edges[0], case.cluster.origins[0]):
+        for url in (node.http_url, node.admin_url):
+            connections.append(await asyncio.open_connection("127.0.0.1", urlsplit(url).port))
+    for pause_s in (0, 40):
+        await asyncio.sleep(pause_s)
+        for reader, writer in connections:
+            writer.write(b"HEAD /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            case.expect(await reader.read(9999), f"{writer.get_extra_info('peername')} closed an idle connection")
+
+
 async def check_hold_timeout(case: Case) -> None:
     for target_s in (1, 2):
         stream = await case.create_stream(target_duration_s=target_s)

@@ -34,19 +34,50 @@ async def check_one_fetch_per_shield(case: Case) -> None:
         await cluster.replace_nodes(*cluster.edges)
         await read_concurrently(stream, list(stream.bodies) * 4, retry_s=4)
         await stream.verify_window()
-    metrics = [await cluster.read_metrics(origin) for origin in cluster.origins]
+    await expect_one_fetch(stream)
     for shield in cluster.shields:
         ratio = sum(network.byte_counts[origin.name, shield.name] for origin in cluster.origins) / media_bytes
         case.expect(0 < ratio <= 1.1, f"P5a: {shield.name} received {ratio:.2f} times the media")
-        fetch_count = sum(
-            samples[f'livetier_origin_part_fetches_total{{shield="{shield.name}"}}'] for samples in metrics
-        )
-        case.expect(
-            0 < fetch_count <= len(stream.bodies), f"{shield.name}: {fetch_count} fetches of {len(stream.bodies)} parts"
-        )
     case.expect_equal(
         sum(network.byte_counts[edge.name, origin.name] for edge in cluster.edges for origin in cluster.origins), 0
     )
+
+
+async def check_one_fetch_beyond_memory(case: Case) -> None:
+    """P5a from the origins' counters, for a fast publisher of more bytes than the caches hold."""
+    cluster = case.cluster
+    cluster.add_settings("[shield]\ncache_mib = 128")
+    await cluster.stop()
+    await cluster.start()
+    tracks = ["v0", "v1", "v2", "v3"]
+    stream = await case.create_stream(" ".join(tracks))
+    stream.origins = [cluster.connect(node) for node in cluster.origins]
+    stream.edges = [cluster.connect(node) for node in cluster.edges]
+    await asyncio.gather(*(stream.publish_segments(range(10), track, 2_000_000) for track in tracks))
+    await stream.verify_window()
+    for node in cluster.shields + cluster.edges:
+        headers = {"authorization": f"Bearer {cluster.admin_token}"}
+        case.expect_status(
+            await cluster.connect(node, "admin").send_request("POST", "/v1/cache/evict", headers), 200, 204
+        )
+    await stream.verify_parts()
+    await expect_one_fetch(stream)
+
+
+async def check_live_after_history(case: Case) -> None:
+    """The first parts after a burst of history are listed and delivered on time."""
+    stream = await case.create_stream("v0 a0")
+    for track in ("v0", "a0"):
+        await stream.publish_segments(range(50), track)
+    for index in range(300, 312):
+        hint = asyncio.create_task(stream.select_edge().get((await stream.get_playlist()).hint_path))
+        await asyncio.sleep(1 / 3)
+        key = ("v0", *divmod(index, 6))
+        upload = await stream.publish_part(key, 200_000)
+        case.expect_body(await hint, stream.bodies[key])
+        case.expect(hint.result().ended - upload.ended < 1, f"late: {hint.result()}")
+    await stream.verify_window()
+    await expect_one_fetch(stream)
 
 
 async def check_streaming_and_truncation(case: Case) -> None:
@@ -139,6 +170,16 @@ async def check_many_streams(case: Case) -> None:
     await case.cluster.replace_nodes(*case.cluster.shields, *case.cluster.edges)
     await case.cluster.wait_until_ready(*case.cluster.nodes)
     await asyncio.gather(*(stream.verify_window() for stream in streams))
+
+
+async def expect_one_fetch(stream: Stream) -> None:
+    case, part_count = stream.case, len(stream.bodies)
+    metrics = [await case.cluster.read_metrics(origin) for origin in case.cluster.origins]
+    for shield in case.cluster.shields:
+        fetch_count = sum(
+            samples[f'livetier_origin_part_fetches_total{{shield="{shield.name}"}}'] for samples in metrics
+        )
+        case.expect(0 < fetch_count <= part_count, f"{shield.name}: {fetch_count} fetches of {part_count} parts")
 
 
 async def read_concurrently(stream: Stream, keys: list[Key], retry_s: float) -> None:
