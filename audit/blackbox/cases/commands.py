@@ -178,6 +178,25 @@ async def check_publish_fleet_and_check(case: Case) -> None:
     case.expect(result.returncode in (1, 2), f"fleet succeeded without a stream: {result}")
 
 
+async def check_publish_and_fleet_through_faults(case: Case) -> None:
+    """Both commands succeed while an origin, a shield and one provider fail."""
+    cluster = case.cluster
+    publisher = asyncio.create_task(expect_exit(case, 0, "publish --stream final --state-dir . --duration 18"))
+    await asyncio.sleep(3)
+    urls = " ".join(f"{edge.http_url}/live/final/master.m3u8" for edge in cluster.edges)
+    fleets = asyncio.gather(
+        expect_exit(case, 0, f"fleet {urls} --viewers 20 --duration 12 --output-dir history"),
+        expect_exit(case, 0, f"fleet {urls.split()[0]}?steering=true --viewers 20 --duration 12"),
+    )
+    await asyncio.sleep(4)
+    (await cluster.sort_origins())[0].send_signal(signal.SIGSTOP)
+    cluster.shields[0].send_signal(signal.SIGSTOP)
+    await asyncio.sleep(2)
+    await cluster.kill_nodes(*cluster.edges[::2])
+    await asyncio.gather(fleets, publisher)
+    await expect_exit(case, 0, "check history")
+
+
 async def check_status_steer_and_drain(case: Case) -> None:
     cluster, stream = case.cluster, await case.create_stream()
     await stream.publish_segments(range(1))

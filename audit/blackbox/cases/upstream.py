@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
+import signal
 import socket
+import time
 from functools import partial
 from urllib.parse import urlsplit
 
@@ -170,6 +172,35 @@ async def check_many_streams(case: Case) -> None:
     await case.cluster.replace_nodes(*case.cluster.shields, *case.cluster.edges)
     await case.cluster.wait_until_ready(*case.cluster.nodes)
     await asyncio.gather(*(stream.verify_window() for stream in streams))
+
+
+async def check_live_beside_idle_streams(case: Case) -> None:
+    """1,000 abandoned streams must not delay a live one, also when a shield fails or an edge starts."""
+    cluster, tracks = case.cluster, [f"v{number}" for number in range(7)]
+    stream = await case.create_stream(" ".join(tracks))
+
+    async def abandon_streams(first: int) -> None:
+        idle = Stream(case, stream.definition)
+        for index in range(first, first + 50):
+            idle.name = f"idle-{index}"
+            idle.bodies, idle.locations = {}, {}
+            case.expect_status(await idle.put_definition(), 201)
+            for track in tracks:
+                await idle.put_init(track)
+                await idle.publish_part((track, 0, 0))
+
+    await asyncio.gather(*map(abandon_streams, range(0, 1000, 50)))
+    for index in range(36):
+        if index == 12:
+            cluster.shields[0].send_signal(signal.SIGSTOP)
+        if index == 24:
+            await cluster.replace_nodes(*cluster.edges)
+            await asyncio.sleep(1.5)
+        key = ("v0", *divmod(index, 6))
+        upload = await stream.publish_part(key, 100_000)
+        case.expect_equal((await stream.get_playlist()).last_position, key[1:])
+        case.expect(time.time() - upload.ended < 1, f"part {index} was listed after {time.time() - upload.ended:.2f} s")
+        await asyncio.sleep(1 / 3)
 
 
 async def expect_one_fetch(stream: Stream) -> None:

@@ -1,0 +1,61 @@
+# An independent audit of the promises
+
+## The problem
+
+The fleet and the checker share no code with the servers, but they were written alongside them and
+against them. Both sides could share one misreading of a promise, and the scenarios publish only
+through `livetier publish`, which is regular and well-behaved. So a model that wrote none of the
+product listed the promises from the requirements and `docs/`, and wrote a second set of clients and a
+second checker in Python: `audit/`. It read product source only to diagnose a finding.
+
+```sh
+audit/run --program target/release/livetier [--seed N] [--only REGEX] [--jobs N]
+```
+
+## What is promised
+
+The identifiers are those of [docs/promises.md](../docs/promises.md). Cases are in `audit/blackbox/cases/`.
+
+| Promise | Cases |
+|---|---|
+| P1a, P1b: parts, segments, ranges and initialization sections are the published bytes, and framing shows every truncation | `load.*`, `upstream.streaming_and_truncation`, `playback.{ranges_and_head,growing_segment,unusual_http1_clients}` |
+| P1c: one value per position after repeated, cut, stalled and racing uploads; a path never refers to other bytes | `load.*`, `ingest.*`, `timeline.delete_and_create_again`, `recovery.restart_orders` |
+| P2a, P2b: no gap or repeat; one path, duration, date and discontinuity count per number; deltas agree; a hint is the next part | `load.*`, `timeline.*` |
+| P2c: no step back, also on a plain reload at another edge; such a reload includes every acknowledged part | `load.*`, `timeline.uneven_segments`, `recovery.failover_without_retries` |
+| P2d: 503 with Retry-After, never 404 or 400 from a stale view | `load.*`, `recovery.{no_shield,no_quorum,cold_edge_with_long_history}`, `playback.advance_limits` |
+| P3a: named media starts within 1 s; nothing is named before its upload | `load.*` |
+| P3b: at most 3 parts behind on any path, with no time for detection; 503 without a path; no hold past 3 target durations | `load.*`, `playback.hold_timeout` |
+| P4a: fetchable for the window with one origin lost, one after another; ingest continues; restarts of all origins; empty, old and corrupted disks | `load.*`, `recovery.*`, `storage.*` |
+| P4b: no acknowledgement without a quorum | `load.{quorum_loss,random_faults}`, `recovery.no_quorum` |
+| P5a, D1: one fetch per part and shield, evictions included; edges collapse, and never contact an origin; waiters that cancel or freeze harm nobody | `upstream.{one_fetch_per_shield,one_fetch_beyond_memory,frozen_readers}`, `playback.cancelled_waiters` |
+| P5b: bytes or a 503 within 1.5 s | `upstream.rewind_surge`, as viewers see it |
+| D2: streaming while the bytes arrive | `upstream.streaming_and_truncation` |
+| D3, D4, D5: parts within 1 s, on cold edges and with one provider down | `load.*`, `upstream.{live_after_history,join_burst}` |
+| The ingest API: every request, parameter, status and size limit; writers; 64-bit numbers; 507 | `ingest.*`, `timeline.*`, `storage.full_disks` |
+| Playback: variant order, 30 s and full playlists, directives, HEAD, CORS, caching, pathways | `playback.*`, `timeline.sliding_and_delta_playlists` |
+| Commands: flags, defaults, exit statuses, `--json`, `cluster.json`, signals, a second `up`, the admin listener, the gateway | `commands.*` |
+| `fleet` plays any LL-HLS stream, and `fleet` and `check` report a faulty one | `fleet.*`: 9 correct and 10 defective variants of a mock server |
+
+## Method
+
+- The binary is a black box. The audit uses `livetier up`, `cluster.json`, signals, the data directories
+  and documented configuration keys. Clients use HTTP/1.1, with and without TLS, and HTTP/2.
+- In the `load` cases, each node gets a configuration in which every peer's `advertise` address is a TCP
+  proxy of the audit. A proxy holds back one direction or both, resets, delays or limits the rate.
+- The publisher sends 3 tracks in real time. Every fifth part is a race between two values at different
+  origins. Eight viewers keep a blocking reload open at one edge each, six change edge on every reload
+  and drop `_HLS_msn` half of the time, and three read 30 old or just acknowledged objects a second.
+- Each `load` case ends by killing one origin, emptying all shields and edges, and reading everything.
+- The checker computes paths and quorums from the recorded faults. One miss fails a case, also for D3.
+  A missed time limit is void only if the audit's own event loop stalled for 100 ms during the request
+  or in the second before it. Each case prints the number of void checks.
+- `load.checker_can_fail` applies 17 mutations to a real record, at least one for each predicate that the
+  checker judges, and fails unless each is reported under the right identifier.
+
+### Not covered
+
+- Links are encrypted, so P5a is judged from byte counts without faults, and from the origins' own
+  counter for evictions. P5b is seen only through edges, and no case saturates a shield for long.
+- The load is about 200 requests a second. Capacity, stall gates and several regions are left to the scenarios.
+- Power cuts, slow disks, clock jumps, repair speed, playback tokens, certificates, `init`, `scenario`,
+  `recover` and real players. The 2-hour window is pre-loaded, not waited for.
