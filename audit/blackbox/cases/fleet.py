@@ -23,6 +23,7 @@ DEFECTS = [
     "short-body",
     "empty-body",
     "missing-part",
+    "missing-hint",
     "step-back",
     "jump",
     "early-reply",
@@ -72,6 +73,7 @@ async def run_fleet(case: Case, behavior: str, exit_status: int) -> None:
 @dataclass
 class MockServer:
     behavior: str
+    media_count: int = 0
     start: float = field(default_factory=time.time)
 
     async def serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -127,16 +129,20 @@ class MockServer:
                 [int(match[1]) // PART_BYTES],
             )
         indexes = [msn * PART_COUNT + part for part in parts or range(PART_COUNT)]
+        if self._has_defect("missing-hint") and indexes[-1] >= self._count_parts():
+            return 404, "", b""
         await self._wait_for_part(indexes[-1])
+        if self._has_defect("missing-part") and indexes[-1] % 5 == 0:
+            return 404, "", b""
+        self.media_count += 1
         body = b"".join(random.Random(index).randbytes(PART_BYTES) for index in indexes)
         defective_replies = {
-            "other-bytes": (200, "", random.randbytes(len(body))),
+            "other-bytes": (200, "", body[::-1]),
             "short-body": (200, "", body[:100]),
             "empty-body": (200, "", b""),
-            "missing-part": (404, "", b""),
             "no-retry-after": (503, "", b""),
         }
-        if self.behavior in defective_replies and self._has_defect(self.behavior) and random.random() < 0.3:
+        if self.behavior in defective_replies and self._has_defect(self.behavior) and self.media_count % 3 == 0:
             return defective_replies[self.behavior]
         return status, headers, body
 
