@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import json
 import os
 import resource
@@ -220,6 +221,57 @@ async def check_status_steer_and_drain(case: Case) -> None:
             "//edge-2." not in decode_text(await stream.select_edge().get(entry_path)),
             "a drained edge gets new viewers",
         )
+    await stream.verify_window()
+
+
+async def check_steering_away_from_failed_provider(case: Case) -> None:
+    cluster, stream = case.cluster, await case.create_stream()
+    await stream.publish_segments(range(1))
+
+    async def expect_pathway(pathway: str) -> None:
+        await asyncio.sleep(2)
+        for _ in range(10):
+            text = decode_text(await stream.edges[1].get(f"/live/{stream.name}/master.m3u8?steering=true"))
+            url = find_steering_url(text)
+            case.expect(f'{url}",PATHWAY-ID="{pathway}"' in text, text[:300])
+            case.expect_equal(json.loads((await fetch_url(case, url)).body)["PATHWAY-PRIORITY"][0], pathway)
+
+    await expect_exit(case, 0, "steer --state-dir . --weights a=100,b=0")
+    await expect_pathway("a")
+    for flag, pathway in (("", "b"), ("--undo", "a")):
+        for edge in cluster.edges[::2]:
+            await expect_exit(case, 0, f"drain {edge.name} --state-dir . {flag}")
+        await expect_pathway(pathway)
+    for fault_signal, pathway in ((signal.SIGSTOP, "b"), (signal.SIGCONT, "a"), (signal.SIGKILL, "b")):
+        for edge in cluster.edges[::2]:
+            edge.send_signal(fault_signal)
+        await expect_pathway(pathway)
+
+
+async def check_blocked_log_output(case: Case) -> None:
+    """Nodes keep serving when nobody reads their standard error."""
+    cluster = case.cluster
+    nodes = [cluster.origins[0], *cluster.shields, *cluster.edges]
+    await cluster.kill_nodes(*nodes)
+    pipe_path = cluster.state_directory / "pipe"
+    os.mkfifo(pipe_path)
+    pipe = os.open(pipe_path, os.O_RDWR | os.O_NONBLOCK)
+    log_paths = [cluster.state_directory / f"{node.name}.log" for node in nodes]
+    for path in log_paths:
+        path.symlink_to(pipe_path)
+    cluster.start_nodes(*nodes)
+    for path in log_paths:
+        path.unlink()
+    await cluster.wait_until_ready(*nodes)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(pipe, b"x")
+    stream = await case.create_stream()
+    for msn in range(3):
+        await stream.publish_segments(range(msn, msn + 1))
+        await stream.verify_window()
+        await asyncio.sleep(1)
+    os.close(pipe)
     await stream.verify_window()
 
 

@@ -125,6 +125,32 @@ async def check_rewind_surge(case: Case) -> None:
     await stream.verify_parts(retry_s=3)
 
 
+async def check_misses_behind_paused_tier(case: Case) -> None:
+    """A miss that no upstream answers is refused within 1.5 s, and a partly cached segment never completes."""
+    cluster, stream = case.cluster, await case.create_stream()
+    await stream.publish_segments(range(20))
+    segments = (await stream.get_playlist(entry="dvr")).segments
+    for tier in (cluster.origins, cluster.shields):
+        await cluster.replace_nodes(*cluster.shields, *cluster.edges)
+        await cluster.wait_until_ready(*cluster.nodes)
+        edge = stream.select_edge()
+        await edge.get(stream.locations["v0", 0, 0])
+        for node in tier:
+            node.send_signal(signal.SIGSTOP)
+        partly_cached = asyncio.create_task(edge.get(segments[0].path))
+        for msn in range(1, 6):
+            for response in await asyncio.gather(
+                edge.get(stream.locations["v0", msn, 3]), edge.get(segments[msn].path)
+            ):
+                case.expect_status(response, 503)
+                case.expect_duration(response, 0, 1.5)
+        case.expect(not (await partly_cached).succeeded, partly_cached.result())
+        case.expect_duration(partly_cached.result(), 0, 6.5)
+        for node in tier:
+            node.send_signal(signal.SIGCONT)
+        await stream.verify_parts(retry_s=1)
+
+
 async def check_frozen_readers(case: Case) -> None:
     stream = await case.create_stream()
     stream.edges = stream.edges[:1]
