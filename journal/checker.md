@@ -50,3 +50,18 @@ P5a. They are the first two rows below.
 After the first fixes, `random` passed 20 of 20 seeds of 90 s, with about 49 faults each. That said more
 about the scenario than about the product. experiments/dense-faults/random-dense.toml overlaps more
 faults, and failed 1 of 20 seeds at fae483c and 3 of 12 at 64207e7 (one was the P3b row above).
+Later sweeps included the seeds that had failed:
+
+| Commit | Runs | Failed | Of them |
+|---|---|---|---|
+| 9515118 | 32 | 14 | 9 refused rewinds without an overload. The others had only P3b, which I dismissed as the false report above. That was wrong for one. |
+| 5936b82 | 19 | 5 | Four in P3a or P5b, one in P3b |
+| b82ad2e | 16 | 2 | The two below |
+
+Still open at b82ad2e:
+
+- **P3b, seed 530** (and 7000 at 5936b82). After one origin's fault, shields that back each other up use
+  the same origin. If it goes silent at once, they hedge to each other, and ask a healthy origin only
+  1.25 s after the acknowledgement. Viewers trail by 4 parts.
+- **P3a and P5b, seed 6112.** With one local shield stopped and 74 ms added to an edge's links, the other
+  shield refuses that edge's rewinds after 850 ms.
