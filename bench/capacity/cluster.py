@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .processes import start_process, wait_until
-from .settings import LIVETIER, Settings
+from .settings import Settings
 from .workloads import Workload
 
 STREAM = "bench"
@@ -70,7 +70,7 @@ def start_cluster(
         ]
         process = stack.enter_context(
             start_process(
-                [LIVETIER, "publish", *options], settings.cluster_cpus, log_path
+                [program, "publish", *options], settings.cluster_cpus, log_path
             )
         )
         wait_until(lambda: "live: " in log_path.read_text(), process, log_path)
