@@ -29,8 +29,7 @@ pub struct Lease {
 #[derive(Default)]
 pub struct SharedPools {
     pools: FxHashMap<PoolId, SharedPool>,
-    /// The pools that can take another player.
-    vacancies: FxHashMap<SharingKey, Vec<PoolId>>,
+    pools_by_key: FxHashMap<SharingKey, Vec<PoolId>>,
 }
 
 /// What the players of one shared pool have in common.
@@ -46,14 +45,15 @@ struct SharingKey {
 struct SharedPool {
     key: SharingKey,
     player_count: u32,
-    has_failed: bool,
+    /// When a player last found the pool silent, the time of its latest input.
+    silent_since_us: Option<u64>,
 }
 
 /// Why a player gives up a lease.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Release {
     Unused,
-    /// The pool has gone silent, and must not be given to another player.
+    /// The pool has gone silent, and takes no other player until it has input again.
     Failed,
     /// The viewer vanishes, and its connections are reset.
     Abrupt,
@@ -64,27 +64,30 @@ impl SharedPools {
     pub fn acquire_lease(&mut self, request: &Request, network: &mut Network) -> Lease {
         let Request { viewer, site, .. } = request;
         let options = choose_options(viewer, site);
-        let mut create_pool = || network.create_pool(site.clone(), options);
         let pool = if options.is_shared {
             let key = SharingKey {
                 connection_class: viewer.plan.connection_class,
                 site_index: site.index,
                 is_standby: request.class == RequestClass::Steering,
             };
-            let vacancies = self.vacancies.entry(key).or_default();
-            let pool = vacancies.pop().unwrap_or_else(create_pool);
-            let shared = self.pools.entry(pool).or_insert(SharedPool {
-                key,
-                player_count: 0,
-                has_failed: false,
+            let vacancy =
+                self.find_vacancy(key, viewer.plan.config.players_per_connection, network);
+            let pool = vacancy.unwrap_or_else(|| {
+                let pool = network.create_pool(site.clone(), options);
+                self.pools_by_key.entry(key).or_default().push(pool);
+                pool
             });
-            shared.player_count += 1;
-            vacancies.extend(
-                (shared.player_count < viewer.plan.config.players_per_connection).then_some(pool),
-            );
+            self.pools
+                .entry(pool)
+                .or_insert(SharedPool {
+                    key,
+                    player_count: 0,
+                    silent_since_us: None,
+                })
+                .player_count += 1;
             pool
         } else {
-            create_pool()
+            network.create_pool(site.clone(), options)
         };
         Lease {
             site: site.clone(),
@@ -97,15 +100,40 @@ impl SharedPools {
     pub fn release_lease(&mut self, lease: Lease, release: Release, network: &mut Network) {
         if let Some(shared) = self.pools.get_mut(&lease.pool) {
             shared.player_count -= 1;
-            shared.has_failed |= release == Release::Failed;
-            let vacancies = self.vacancies.entry(shared.key).or_default();
-            vacancies.retain(|pool| *pool != lease.pool);
-            if shared.player_count > 0 {
-                return vacancies.extend((!shared.has_failed).then_some(lease.pool));
+            if release == Release::Failed {
+                shared.silent_since_us = network.get_last_read_us(lease.pool);
             }
+            if shared.player_count > 0 {
+                return;
+            }
+            self.pools_by_key
+                .entry(shared.key)
+                .or_default()
+                .retain(|pool| *pool != lease.pool);
             self.pools.remove(&lease.pool);
         }
         network.close_pool(lease.pool, release == Release::Abrupt);
+    }
+
+    /// Returns the fullest pool that has room and is not silent, so that the others drain.
+    fn find_vacancy(
+        &self,
+        key: SharingKey,
+        player_limit: u32,
+        network: &Network,
+    ) -> Option<PoolId> {
+        let is_usable = |id: &PoolId| {
+            let pool = &self.pools[id];
+            pool.player_count < player_limit
+                && (pool.silent_since_us.is_none()
+                    || pool.silent_since_us != network.get_last_read_us(*id))
+        };
+        self.pools_by_key
+            .get(&key)?
+            .iter()
+            .copied()
+            .filter(is_usable)
+            .max_by_key(|id| self.pools[id].player_count)
     }
 }
 

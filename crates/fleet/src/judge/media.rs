@@ -125,6 +125,15 @@ impl Judge {
         is_right.then_some(publication)
     }
 
+    /// Reports that `exchange` got 404 for a hint that was then published as `key`.
+    pub fn report_denied_hint(&mut self, exchange: &Exchange, key: ObjectKey) {
+        self.report_violation(
+            Predicate::P2d,
+            format!("the hint for {key} got 404 instead of being held"),
+            exchange,
+        );
+    }
+
     /// Reports that a playlist starts after segment `msn`, which its viewer needs next.
     pub fn report_expiry(&mut self, exchange: &Exchange, msn: u64, first_msn: u64) {
         let message =

@@ -130,6 +130,15 @@ impl Network {
         }
     }
 
+    /// Returns when a pool was last read: 0 if never, and `None` if it has no connection.
+    pub fn get_last_read_us(&self, pool: PoolId) -> Option<u64> {
+        self.pools[pool]
+            .connections
+            .iter()
+            .map(|&id| self.connections[id].last_read_us)
+            .max()
+    }
+
     /// Limits a pool's reading to `bytes_per_s`.
     pub fn set_read_rate(&mut self, pool: PoolId, bytes_per_s: Option<u64>) {
         self.pools[pool].read_rate = bytes_per_s;

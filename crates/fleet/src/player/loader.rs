@@ -31,8 +31,8 @@ pub struct Loader {
     pub exchange: Option<ExchangeId>,
     /// No media request is sent before this time.
     pub request_at_us: u64,
-    /// Whether the hint at the cursor has failed, so that the player waits for the part's name.
-    pub has_hint_failed: bool,
+    /// The 404 for the hint at the cursor, after which the player waits for the part's name.
+    pub denied_hint: Option<Box<Exchange>>,
     /// Whether the latest media request failed.
     pub is_retrying: bool,
     /// A complete response that the playlist has not confirmed yet.
@@ -66,7 +66,7 @@ impl Loader {
             loaded_us: 0,
             exchange: None,
             request_at_us: 0,
-            has_hint_failed: false,
+            denied_hint: None,
             is_retrying: false,
             received: None,
             truncated: None,
@@ -166,7 +166,7 @@ impl Loader {
                 if let Some(hint) = playlist
                     .hint
                     .as_ref()
-                    .filter(|_| uses_hints && !self.has_hint_failed)
+                    .filter(|_| uses_hints && self.denied_hint.is_none())
                     && self.received.is_none()
                     && playlist.get_next_position() == cursor.position
                 {
@@ -287,6 +287,12 @@ impl Loader {
         let Source {
             track, bandwidth, ..
         } = *self.reloader.source;
+        if let Some(hint) = self
+            .denied_hint
+            .take_if(|hint| hint.request.resource.is_same_object(&entry.resource))
+        {
+            context.judge.report_denied_hint(&hint, key);
+        }
         let publication = context.judge.accept_media(&AcceptedMedia {
             exchange,
             track,
@@ -317,7 +323,7 @@ impl Loader {
             .as_mut()
             .map_or(0, |cursor| cursor.pass_entry(key, duration_us));
         self.loaded_us = self.loaded_us.saturating_add_unsigned(new_us);
-        self.has_hint_failed = false;
+        self.denied_hint = None;
         new_us
     }
 

@@ -403,7 +403,7 @@ impl Player {
         ) = (None, false, None);
         match outcome {
             Outcome::Body => loader.received = Some(exchange),
-            Outcome::Premature => loader.has_hint_failed = true,
+            Outcome::Premature => loader.denied_hint = Some(exchange),
             _ => {
                 // A synthetic prefix has already been judged by itself.
                 let is_unjudged =

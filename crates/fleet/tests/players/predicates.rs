@@ -443,3 +443,19 @@ fn refusals_and_resets_break_no_promise() {
         )));
     }
 }
+
+#[test]
+fn denied_hint_that_is_then_published_breaks_p2d() {
+    let (stream, named_count) = (Stream::new(), AtomicU64::new(0));
+    let expected = (Predicate::P2d, "instead of being held");
+    assert_reported(
+        create_group(1),
+        stream,
+        expected,
+        move |call: &Call, reply: &mut Reply| match call.kind {
+            Kind::Playlist(_) => _ = named_count.fetch_max(stream.count_parts(), Ordering::SeqCst),
+            Kind::Part(index) if index >= named_count.load(Ordering::SeqCst) => reply.status = 404,
+            _ => {}
+        },
+    );
+}
