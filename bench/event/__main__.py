@@ -7,7 +7,7 @@ from pathlib import Path
 
 from .host import Host
 from .plan import read_members
-from .prepare import create_cluster, write_audiences
+from .prepare import create_cluster, write_audiences, write_streams
 from .report import write_run_file
 
 
@@ -39,6 +39,17 @@ def build_parser() -> argparse.ArgumentParser:
     add("--players-per-connection", type=int, default=100)
     add("--dvr-share", type=float, default=0.3, help="players of the 2-hour playlist")
     add("--rewind-share", type=float, default=0.03, help="players in the rewind surge")
+    add(
+        "--muxed-audio",
+        action="store_true",
+        help="give the thin stream no audio track, which halves its requests",
+    )
+    add(
+        "--full-size-scale",
+        type=float,
+        default=1,
+        help="multiplies the part sizes of the second stream",
+    )
 
     add = commands.add_parser("start", help="run this host's share").add_argument
     add("--host", required=True, help="this host, as the list names it")
@@ -76,6 +87,7 @@ def main() -> int:
                 for key in ("players_per_connection", "dvr_share", "rewind_share")
             }
             write_audiences(directory, arguments.players, thin_settings)
+            write_streams(directory, arguments.muxed_audio, arguments.full_size_scale)
         case "start":
             arguments.output_dir.mkdir(parents=True, exist_ok=True)
             members = read_members(directory / "members.txt")

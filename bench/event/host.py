@@ -14,8 +14,6 @@ from . import plan
 from .plan import Fault, Member
 from .prepare import read_nodes
 
-THIN_SIZE_SCALE = 0.0005
-WINDOW_S = 7200
 AUDITED_PART_COUNT = 10_000
 
 
@@ -69,13 +67,7 @@ class Host:
         await process.wait()
 
     async def run_publisher(self) -> None:
-        streams = {
-            plan.THIN_STREAM: [
-                f"--size-scale={THIN_SIZE_SCALE}",
-                f"--prefill={WINDOW_S}",
-            ],
-            plan.FULL_STREAM: [],
-        }
+        streams = json.loads((self.directory / "streams.json").read_text())
         processes = [
             await self.start_process(
                 stream,

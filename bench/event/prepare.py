@@ -14,6 +14,8 @@ from .plan import Member
 # A tap listens this far above the `internal` port of its node.
 TAP_PORT_OFFSET = 5
 FULL_BITRATE_PLAYERS_PER_EDGE = 3
+THIN_SIZE_SCALE = 0.0005
+WINDOW_S = 7200
 
 
 def create_cluster(
@@ -56,6 +58,18 @@ def write_audiences(
         (directory / f"audience-{region}.json").write_text(
             json.dumps(audience, indent=2)
         )
+
+
+def write_streams(
+    directory: Path, is_audio_muxed: bool, full_size_scale: float
+) -> None:
+    """Writes the options of `livetier publish` for each stream."""
+    thin_options = [f"--size-scale={THIN_SIZE_SCALE}", f"--prefill={WINDOW_S}"]
+    streams = {
+        plan.THIN_STREAM: thin_options + (["--audio-kbps=0"] if is_audio_muxed else []),
+        plan.FULL_STREAM: [f"--size-scale={full_size_scale}"],
+    }
+    (directory / "streams.json").write_text(json.dumps(streams, indent=2))
 
 
 def read_nodes(directory: Path) -> dict[str, dict[str, Any]]:

@@ -125,7 +125,7 @@ def measure_load(
         first = read_usage(fleet.pid)
         time.sleep(arguments.duration)
         last = read_usage(fleet.pid)
-        has_passed = fleet.wait() == 0
+        fleet.wait()
     report = json.loads(log_path.with_suffix(".out").read_text())
     values = report["measurements"]
     busy_fraction = (last.cpu_seconds - first.cpu_seconds) / arguments.duration
@@ -143,7 +143,7 @@ def measure_load(
         ),
         flush=True,
     )
-    return has_passed
+    return report["verdict"] == "passed"
 
 
 def main() -> int:
