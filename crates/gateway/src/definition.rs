@@ -90,27 +90,38 @@ pub(crate) fn get_durations(status: &StreamStatus) -> SegmentDurations {
     }
 }
 
-/// Checks that the existing stream can take `part`. Profile, level and resolution may change.
+/// Checks that the existing stream can take `part`.
 pub(crate) fn check_part(status: &StreamStatus, part: &PartInfo) -> anyhow::Result<()> {
+    let init = part.init.as_deref().map(InitSection::parse).transpose()?;
+    check_media(status, &part.track, init.as_ref(), part.duration_us)
+}
+
+/// Checks that the existing stream can take a fragment of `duration_us` for the track `name`.
+/// Profile, level and resolution may change.
+pub(crate) fn check_media(
+    status: &StreamStatus,
+    name: &str,
+    init: Option<&InitSection>,
+    duration_us: i64,
+) -> anyhow::Result<()> {
     const REMEDY: &str = "delete the stream or use another name";
     ensure!(!status.ended, "the stream has ended; {REMEDY}");
-    let name = &part.track;
     let track = status
         .definition
         .tracks
         .iter()
-        .find(|track| track.definition.name == *name);
+        .find(|track| track.definition.name == name);
     let track = track.with_context(|| {
         format!("track {name:?} was not among the stream's first tracks; {REMEDY}")
     })?;
-    if let Some(init) = &part.init {
-        let (found, expected) = (InitSection::parse(init)?.codecs, &track.definition.codecs);
+    if let Some(init) = init {
+        let (found, expected) = (&init.codecs, &track.definition.codecs);
         ensure!(
             found.split('.').next() == expected.split('.').next(),
             "track {name:?} has codec {found}, but the stream has {expected}; {REMEDY}"
         );
     }
-    let (duration_us, target_us) = (part.duration_us, status.definition.part_target_us());
+    let target_us = status.definition.part_target_us();
     ensure!(
         duration_us <= target_us * 5 / 4,
         "a fragment of track {name:?} lasts {duration_us} µs, but the stream's part target is {target_us} µs"

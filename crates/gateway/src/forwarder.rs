@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A track that has begun a later period while the others continue this one for so long has
-/// restarted alone.
+/// restarted alone, and has stopped again before the segmenter could merge it.
 const MAX_PERIOD_OVERLAP_US: i64 = 10_000_000;
 /// A track has no more parts in a period once its next one is overdue by this much.
 const TRACK_IDLE_MARGIN_US: i64 = 600_000;
@@ -155,18 +155,8 @@ impl<'a> PeriodForwarder<'a> {
     }
 
     fn has_restarted_alone(&self, part: &PartInfo) -> bool {
-        let is_alone = self
-            .newest_arrival_us
-            .is_some_and(|time_us| time_us - part.received_at_us > MAX_PERIOD_OVERLAP_US);
-        if is_alone {
-            let message = format!(
-                "the timestamps of track {:?} do not match those of the other tracks; restart all tracks together",
-                part.track
-            );
-            self.stream
-                .report_failure(FailureReason::Incompatible, message);
-        }
-        is_alone
+        self.newest_arrival_us
+            .is_some_and(|time_us| time_us - part.received_at_us > MAX_PERIOD_OVERLAP_US)
     }
 
     fn is_complete(&self) -> bool {
@@ -274,7 +264,10 @@ impl<'a> PeriodForwarder<'a> {
                 .services
                 .report_origin_error(&self.stream.name, &error),
         }
-        if matches!(conflict, Some(ConflictReason::PositionPassed)) {
+        // A track whose part 0 was discarded must not interrupt the other tracks.
+        let lacks_segment_start =
+            matches!(conflict, Some(ConflictReason::PositionAhead)) && track.sent_init.is_none();
+        if lacks_segment_start || matches!(conflict, Some(ConflictReason::PositionPassed)) {
             track.skipped_segment = Some(part.segment);
         } else if matches!(
             error,
@@ -301,6 +294,15 @@ impl<'a> PeriodForwarder<'a> {
             .services
             .health
             .report_acknowledgement(&self.stream.name);
+        if part.part == 0 && !part.independent {
+            let message = format!(
+                "track {:?} has no key frame at the start of a segment; set its key frame interval (-g in ffmpeg) to {} ms",
+                part.track,
+                definition::get_durations(&self.status).nominal_us / 1000
+            );
+            self.stream
+                .report_failure(FailureReason::MissingKeyFrame, message);
+        }
         self.newest_arrival_us = self.newest_arrival_us.max(Some(part.received_at_us));
         let end_date_us =
             self.mapping.date_us + part.start_us + part.duration_us - self.mapping.start_us;

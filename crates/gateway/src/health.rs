@@ -39,6 +39,8 @@ pub(crate) enum FailureReason {
     Storage,
     /// The media does not fit the stream on the origins.
     Incompatible,
+    /// The segment is published, but a player cannot start at it.
+    MissingKeyFrame,
     OriginUnavailable,
 }
 
@@ -78,7 +80,7 @@ impl FailureReason {
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Overloaded | Self::OriginUnavailable => StatusCode::SERVICE_UNAVAILABLE,
             Self::Storage => StatusCode::INSUFFICIENT_STORAGE,
-            Self::Incompatible => StatusCode::CONFLICT,
+            Self::Incompatible | Self::MissingKeyFrame => StatusCode::CONFLICT,
         }
     }
 }

@@ -17,6 +17,7 @@ use livetier_publisher::api::validate_name;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
+    definition::check_media,
     health::{Failure, FailureReason},
     paths,
     registry::Registry,
@@ -28,6 +29,8 @@ const MAX_MANIFEST_BYTES: usize = 16 << 20;
 const BUFFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a segment waits for an initialization section that is on another connection.
 const INIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for the stream's definition. After that its media is spooled unchecked.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Stands for the stream in failures of requests that name no valid one.
 const UNKNOWN_STREAM: &str = "(unknown)";
 
@@ -41,6 +44,7 @@ struct MediaReader {
     path: String,
     /// The track's name and initialization section, once the first item has shown them.
     track: Option<(String, InitSection)>,
+    has_accepted_fragment: bool,
     /// Covers the bytes in the splitter.
     permit: Option<OwnedSemaphorePermit>,
     writes: VecDeque<PendingWrite>,
@@ -121,6 +125,7 @@ async fn receive_upload(
                 stream,
                 path: path.into(),
                 track: None,
+                has_accepted_fragment: false,
                 permit: None,
                 writes: VecDeque::new(),
                 failure: None,
@@ -183,7 +188,7 @@ impl MediaReader {
                     .as_mut()
                     .and_then(|permit| permit.split(bytes.len()));
                 match item {
-                    Item::Init(bytes) => self.handle_init(&bytes)?,
+                    Item::Init(bytes) => self.handle_init(&bytes).await?,
                     Item::Fragment(bytes) => {
                         self.handle_fragment(bytes, permit.map(Arc::new)).await?
                     }
@@ -212,7 +217,7 @@ impl MediaReader {
         Ok(())
     }
 
-    fn handle_init(&mut self, bytes: &[u8]) -> Result<(), Failure> {
+    async fn handle_init(&mut self, bytes: &[u8]) -> Result<(), Failure> {
         let (track, init) = (
             paths::derive_init_track(&self.path),
             InitSection::parse(bytes)?,
@@ -221,6 +226,8 @@ impl MediaReader {
             .map_err(|error| FailureReason::InvalidInput.with_message(error))?;
         self.writes
             .push_back(self.stream.accept_init(&track, init.clone())?);
+        // A refused section is kept, so that the encoder succeeds once the stream is deleted.
+        self.check_on_origins(&track, &init, 0).await?;
         self.track = Some((track, init));
         Ok(())
     }
@@ -237,12 +244,54 @@ impl MediaReader {
             init = self.stream.get_init(&track).unwrap_or(init);
         }
         let fragment = Fragment::parse(bytes, &init)?;
-        match self.stream.accept_fragment(&track, fragment, permit) {
+        let checked = self.check_fragment(&track, &init, &fragment).await;
+        // A wrong setting shows in the first fragment. A later mismatch may be transient.
+        if !std::mem::replace(&mut self.has_accepted_fragment, true) {
+            checked.clone()?;
+        }
+        match checked.and_then(|()| self.stream.accept_fragment(&track, fragment, permit)) {
             Ok(writes) => self.writes.extend(writes),
             Err(failure) => self.defer_failure(failure),
         }
         self.track = Some((track, init));
         Ok(())
+    }
+
+    /// Asks the origins only after a mismatch with the cached status, which may be out of date.
+    async fn check_fragment(
+        &self,
+        track: &str,
+        init: &InitSection,
+        fragment: &Fragment,
+    ) -> Result<(), Failure> {
+        let duration_us = fragment.duration_us();
+        let is_compatible =
+            |status: &_| check_media(status, track, Some(init), duration_us).is_ok();
+        if self
+            .stream
+            .state
+            .lock()
+            .status
+            .as_ref()
+            .is_none_or(is_compatible)
+        {
+            return Ok(());
+        }
+        self.check_on_origins(track, init, duration_us).await
+    }
+
+    async fn check_on_origins(
+        &self,
+        track: &str,
+        init: &InitSection,
+        duration_us: i64,
+    ) -> Result<(), Failure> {
+        let request = self.stream.services.client.get_stream(&self.stream.name);
+        let Ok(Ok(Some(status))) = tokio::time::timeout(STATUS_TIMEOUT, request).await else {
+            return Ok(());
+        };
+        check_media(&status, track, Some(init), duration_us)
+            .map_err(|error| FailureReason::Incompatible.with_message(error))
     }
 
     /// Finds the track of a request that starts with a fragment.

@@ -113,13 +113,26 @@ impl Spool {
         let mut removed_count = 0;
         self.queues.retain(|_, queue| {
             while let Some(part) = queue.pop_front_if(|part| predicate(part.info())) {
-                self.used_bytes.dec_by(part.count_accounted_bytes());
-                part.removed.cancel();
+                part.mark_removed(&self.used_bytes);
                 removed_count += 1;
             }
             !queue.is_empty()
         });
         removed_count
+    }
+
+    /// Removes the parts of `track` from `first_period` on. Returns their number.
+    pub fn remove_periods(&mut self, track: &str, first_period: u64) -> u64 {
+        let mut queue = self.queues.remove(track).unwrap_or_default();
+        let removed =
+            queue.split_off(queue.partition_point(|part| part.info().period < first_period));
+        for part in &removed {
+            part.mark_removed(&self.used_bytes);
+        }
+        if !queue.is_empty() {
+            self.queues.insert(track.into(), queue);
+        }
+        removed.len() as u64
     }
 
     fn insert_part(
@@ -173,6 +186,11 @@ impl SpooledPart {
         }
         let path = self.path.clone();
         files::run_blocking(move || files::read_payload(&path).map(Bytes::from)).await
+    }
+
+    fn mark_removed(&self, used_bytes: &Gauge) {
+        used_bytes.dec_by(self.count_accounted_bytes());
+        self.removed.cancel();
     }
 
     fn count_accounted_bytes(&self) -> i64 {

@@ -5,6 +5,7 @@ use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
 use livetier_node::status::EncoderStatus;
+use livetier_publisher::api::StreamStatus;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, task::JoinHandle, time::Instant};
 
@@ -37,6 +38,8 @@ pub(crate) struct Stream {
 pub(crate) struct StreamState {
     pub segmenter: Segmenter,
     pub spool: Spool,
+    /// The status on the origins when the forwarder last fetched it.
+    pub status: Option<StreamStatus>,
     /// The track and start time of each fragment that waits for earlier ones.
     waiting_fragments: Vec<(String, i64)>,
 }
@@ -75,6 +78,7 @@ impl Stream {
         let state = Mutex::new(StreamState {
             segmenter,
             spool,
+            status: None,
             waiting_fragments: Vec::new(),
         });
         let stream = Self {
@@ -222,6 +226,15 @@ impl Stream {
     ) -> Vec<PendingWrite> {
         let mut state = self.state.lock();
         let parts = create_parts(&mut state.segmenter).into_iter();
+        for (track, first_period) in state.segmenter.take_merged_tracks() {
+            let count = state.spool.remove_periods(&track, first_period);
+            self.services.health.discarded_parts.inc_by(count);
+            tracing::warn!(
+                stream = self.name,
+                track,
+                "the track restarted alone: shifting its timestamps to those of the other tracks"
+            );
+        }
         let parts = parts.map(|(info, bytes)| state.spool.push_part(info, bytes, permit.clone()));
         let writes = parts
             .map(|part| self.services.writes.spawn(part.make_durable()))

@@ -157,6 +157,62 @@ async fn dead_track_is_padded_and_rejoins_without_a_discontinuity() {
 }
 
 #[tokio::test]
+async fn track_that_restarts_alone_rejoins_with_shifted_timestamps() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 1000..1002).await;
+    fixture.wait_for_position(STREAM, (1, 6)).await;
+    encoder
+        .send_file("init-stream1.m4s", encoder.get_init(1).into())
+        .await;
+    // The shift comes from arrival times, so the segments are sent in real time.
+    let (mut number, mut interval) = (0, tokio::time::interval(Duration::from_secs(2)));
+    let mut send_next_segment = async || {
+        interval.tick().await;
+        encoder
+            .send_segments(&[0, 2], 1002 + number..1003 + number)
+            .await;
+        encoder.send_segments(&[1], number..number + 1).await;
+        number += 1;
+    };
+    let spec = fixture.spec(GATEWAY).unwrap();
+    wait_until("the gateway merges the track", async || {
+        send_next_segment().await;
+        spec.read_log_tail().contains("restarted alone")
+    })
+    .await;
+    for _ in 0..4 {
+        send_next_segment().await;
+    }
+
+    let renditions = fixture.finish_stream(STREAM).await;
+    let [continuous, restarted] = [0, 1].map(|track| renditions[track].list_start_times());
+    let mut pairs = continuous.iter().zip(&restarted);
+    assert!(
+        pairs.any(|(&expected_s, &start_s)| expected_s > 2004 && (start_s - expected_s).abs() <= 1),
+        "{continuous:?} {restarted:?}"
+    );
+}
+
+#[tokio::test]
+async fn spooled_track_with_another_codec_does_not_interrupt_the_others() {
+    let fixture = Fixture::start().await;
+    let mut encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    signal_two_origins(&fixture, Signal::STOP);
+    fixture.signal_node("origin-3", Signal::STOP).unwrap();
+    encoder.files[2] = encoder.files[1];
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 0..1).await;
+    encoder.send_parts(&[2], 1, 2).await;
+    encoder.send_segments(&[0, 1], 1..3).await;
+    signal_two_origins(&fixture, Signal::CONT);
+    fixture.signal_node("origin-3", Signal::CONT).unwrap();
+    let renditions = fixture.finish_stream(STREAM).await;
+    assert_timeline(&renditions[..2], &[0, 2, 0, 2, 4], &[2]);
+}
+
+#[tokio::test]
 async fn standby_takes_over_all_tracks_and_fences_the_paused_gateway() {
     // The long delay keeps a slow test machine from causing a takeover of its own.
     let fixture =

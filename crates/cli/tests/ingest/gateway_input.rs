@@ -1,5 +1,6 @@
 //! Input that a gateway must refuse, and how an operator learns of it.
 
+use livetier_cluster::testing::wait_until;
 use livetier_node::TokenScope;
 
 use crate::{
@@ -54,13 +55,6 @@ async fn invalid_input_is_refused_with_its_cause_and_harms_no_stream() {
         .unwrap();
     assert_eq!(response.status(), 400);
 
-    encoder
-        .send_file("extra.mp4", [&encoder.get_init(0), &part[..]].concat())
-        .await;
-    fixture
-        .wait_for_error(STREAM, "not among the stream's first tracks")
-        .await;
-
     encoder.send_segments(ALL_TRACKS, 2..3).await;
     for rendition in fixture.finish_stream(STREAM).await {
         assert_eq!(
@@ -71,6 +65,62 @@ async fn invalid_input_is_refused_with_its_cause_and_harms_no_stream() {
             (vec![0, 2, 4], vec![])
         );
     }
+}
+
+#[tokio::test]
+async fn media_that_does_not_fit_the_stream_gets_409_with_its_cause() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    // A gateway spools without the check while the origins are slow, so the request is repeated.
+    let wait_for_conflict = async |path: &str, body: &[u8], expected: &str| {
+        wait_until(&format!("{path} gets 409: {expected}"), async || {
+            let (status, message) = encoder.send_file(path, body.into()).await;
+            status == 409 && message.contains(expected)
+        })
+        .await;
+    };
+    let (video_init, part) = (encoder.get_init(0), encoder.create_parts(0, 2).remove(0));
+    let unknown_track = "not among the stream's first tracks";
+    wait_for_conflict("init-stream3.m4s", &video_init, unknown_track).await;
+    wait_for_conflict("chunk-stream3-00003.m4s", &part, unknown_track).await;
+    fixture.wait_for_error(STREAM, unknown_track).await;
+    wait_for_conflict("init-stream2.m4s", &video_init, "has codec avc1").await;
+
+    // Half the timescale doubles the duration of each fragment.
+    let mut slow_init = video_init.to_vec();
+    let timescale = livetier_cmaf::InitSection::parse(&slow_init)
+        .unwrap()
+        .timescale;
+    let offset = slow_init
+        .windows(4)
+        .position(|kind| kind == b"mdhd")
+        .unwrap()
+        + 16;
+    slow_init[offset..][..4].copy_from_slice(&(timescale / 2).to_be_bytes());
+    wait_for_conflict(
+        "stream1.mp4",
+        &[slow_init, part.clone()].concat(),
+        "part target",
+    )
+    .await;
+
+    fixture.finish_stream(STREAM).await;
+    wait_for_conflict("init-stream0.m4s", &video_init, "has ended").await;
+    wait_for_conflict("chunk-stream0-00003.m4s", &part, "has ended").await;
+}
+
+#[tokio::test]
+async fn segment_without_a_key_frame_is_reported() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let arguments = "-v error -f lavfi -i testsrc2=s=64x64:r=30:d=4 -c:v libx264 -tune zerolatency -g 250 \
+        -f mp4 -frag_duration 333000 -movflags +cmaf+empty_moov+default_base_moof -";
+    let output = std::process::Command::new("ffmpeg")
+        .args(arguments.split(' '))
+        .output()
+        .unwrap();
+    encoder.send_file("stream0.mp4", output.stdout).await;
+    fixture.wait_for_error(STREAM, "has no key frame").await;
 }
 
 #[tokio::test]
@@ -89,7 +139,7 @@ async fn wrong_token_shows_in_the_status_the_metrics_and_the_log() {
     let series = "livetier_gateway_failures_total{reason=\"invalid_token\"";
     assert_eq!(fixture.sum_metric(GATEWAY, series).await, 1.0);
     let spec = fixture.spec(GATEWAY).unwrap();
-    livetier_cluster::testing::wait_until("the log has the failure", async || {
+    wait_until("the log has the failure", async || {
         spec.read_log_tail().contains("invalid_token")
     })
     .await;

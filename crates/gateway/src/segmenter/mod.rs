@@ -3,6 +3,7 @@
 //! Numbers come from timestamps, never from URLs. Video tracks set the segment boundaries, and
 //! audio tracks cut at the nearest fragment, so one number means one media time in all tracks. A
 //! period is media without a hole or a restart; periods are separated by one discontinuity.
+//! A track that restarts alone is merged back: its timestamps are shifted to those of the others.
 
 mod session;
 mod track;
@@ -41,6 +42,7 @@ pub(crate) struct PartInfo {
 pub(crate) struct Segmenter {
     tracks: BTreeMap<String, Track>,
     timing: Timing,
+    merged_tracks: Vec<(String, u64)>,
 }
 
 impl Segmenter {
@@ -48,6 +50,7 @@ impl Segmenter {
         Self {
             tracks: BTreeMap::new(),
             timing: Timing::new(next_period),
+            merged_tracks: Vec::new(),
         }
     }
 
@@ -94,6 +97,7 @@ impl Segmenter {
         fragment: Fragment,
         now_us: i64,
     ) -> Vec<(PartInfo, Bytes)> {
+        self.merge_session(name, now_us);
         let has_video = self.tracks.values().any(|track| track.init.is_video());
         let Some(track) = self.tracks.get_mut(name) else {
             return Vec::new();
@@ -116,6 +120,27 @@ impl Segmenter {
         self.tracks.get_mut(track).map_or(Vec::new(), |track| {
             track.release_fragments(&mut self.timing)
         })
+    }
+
+    /// Returns each track that was merged since the last call, with the first period of its
+    /// restart. The parts that it yielded from that period until the merge must not be published.
+    pub fn take_merged_tracks(&mut self) -> Vec<(String, u64)> {
+        std::mem::take(&mut self.merged_tracks)
+    }
+
+    fn merge_session(&mut self, name: &str, now_us: i64) {
+        let session = self.tracks.get(name).and_then(Track::get_session);
+        let Some(merge) = session.and_then(|id| self.timing.merge_session(id, now_us)) else {
+            return;
+        };
+        for track in self
+            .tracks
+            .values_mut()
+            .filter(|track| track.get_session() == session)
+        {
+            track.apply_merge(merge);
+            self.merged_tracks.push((track.name.clone(), merge.source));
+        }
     }
 }
 

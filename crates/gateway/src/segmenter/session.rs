@@ -3,6 +3,10 @@
 use std::collections::VecDeque;
 
 pub(crate) const DEFAULT_SEGMENT_DURATION_US: i64 = 2_000_000;
+/// Tracks that start within this time of each other belong to the same encoder run.
+pub(crate) const JOIN_WINDOW_US: i64 = 5_000_000;
+/// The estimate of an encoder's clock offset rises by at most the elapsed time divided by this.
+const CLOCK_SLEW_DIVISOR: i64 = 20;
 const MAX_SESSIONS: usize = 4;
 /// A track that lags by more periods than this has its parts discarded as late.
 const MAX_LATER_PERIODS: usize = 64;
@@ -31,6 +35,12 @@ pub(crate) struct Session {
     pub id: u64,
     pub created_at_us: i64,
     pub updated_at_us: i64,
+    /// The wall clock minus the media time, from the recent fragments with the least delay.
+    clock_offset_us: i64,
+    /// The media time of the first fragment.
+    pub start_us: i64,
+    /// Tracks of another encoder run have joined, so key frames need not be aligned.
+    pub has_merged_tracks: bool,
     /// The highest end time and segment number among the tracks.
     pub newest_end_us: i64,
     pub highest_segment: i64,
@@ -39,6 +49,15 @@ pub(crate) struct Session {
     pub regular_until_us: i64,
     /// The first segment and the identifier of each period after the first.
     later_periods: Vec<(i64, u64)>,
+}
+
+/// Moves the tracks of the session `source` to the session `target`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Merge {
+    pub source: u64,
+    pub target: u64,
+    /// Converts a media time of `source` to one of `target`.
+    pub offset_us: i64,
 }
 
 /// The latest known segment boundary, from which the others are extrapolated.
@@ -97,6 +116,30 @@ impl Timing {
         self.sessions.push_back(Session::new(id, anchor, now_us));
         id
     }
+
+    /// Removes the session `id` if an earlier one is still active after the join window, and begins
+    /// a period in that one.
+    pub fn merge_session(&mut self, id: u64, now_us: i64) -> Option<Merge> {
+        let index = self.sessions.iter().position(|session| session.id == id)?;
+        let source = &self.sessions[index];
+        let active_after_us = (source.created_at_us + JOIN_WINDOW_US)
+            .max(now_us - self.get_durations_or_default().target_us);
+        let target = self
+            .sessions
+            .range(..index)
+            .find(|session| session.updated_at_us > active_after_us)?;
+        let merge = Merge {
+            source: id,
+            target: target.id,
+            offset_us: source.clock_offset_us - target.clock_offset_us,
+        };
+        self.sessions.remove(index);
+        let period = self.allocate_period();
+        let target = self.find_session(merge.target)?;
+        target.add_period(period);
+        target.has_merged_tracks = true;
+        Some(merge)
+    }
 }
 
 impl Session {
@@ -105,12 +148,23 @@ impl Session {
             id,
             created_at_us: now_us,
             updated_at_us: now_us,
+            clock_offset_us: now_us - anchor.start_us,
+            start_us: anchor.start_us,
+            has_merged_tracks: false,
             newest_end_us: anchor.start_us,
             highest_segment: anchor.segment,
             anchor,
             regular_until_us: i64::MAX,
             later_periods: Vec::new(),
         }
+    }
+
+    /// Records that a fragment that ends at the media time `end_us` arrived at `now_us`.
+    pub fn record_arrival(&mut self, end_us: i64, now_us: i64) {
+        let slew_us = (now_us - self.updated_at_us).max(0) / CLOCK_SLEW_DIVISOR;
+        self.clock_offset_us = (self.clock_offset_us + slew_us).min(now_us - end_us);
+        self.updated_at_us = now_us;
+        self.newest_end_us = self.newest_end_us.max(end_us);
     }
 
     pub fn find_period(&self, segment: i64) -> u64 {

@@ -64,7 +64,7 @@ impl Encoder {
             for index in indices.take_while(|&index| get_start_us(index) < seconds.end * SECOND_US)
             {
                 let fragment = Fragment {
-                    bytes: index.to_string().into(),
+                    bytes: create_fragment_bytes(index),
                     start_us: get_start_us(index),
                     end_us: get_start_us(index + 1),
                     independent: is_audio || index % 6 == 0,
@@ -105,6 +105,12 @@ impl Encoder {
             .collect::<std::collections::BTreeSet<_>>()
             .len()
     }
+}
+
+/// Returns a `moof` box that has only a decode time.
+fn create_fragment_bytes(decode_time: i64) -> Bytes {
+    let headers = b"\0\0\0\x24moof\0\0\0\x1ctraf\0\0\0\x14tfdt\x01\0\0\0";
+    [&headers[..], &decode_time.to_be_bytes()].concat().into()
 }
 
 #[test]
@@ -176,6 +182,66 @@ fn padded_track_rejoins_without_a_new_period() {
     encoder.send_media(&["v0", "v1"], 13..18);
     assert_eq!(encoder.list_segments("v1"), [vec![0, 1, 7, 8]]);
     assert_eq!(encoder.count_periods(), 1);
+}
+
+/// Runs all tracks for 40 s, during which `track` restarts from time 0 at `restart_s`.
+fn restart_one_track(track: &str, restart_s: i64) -> Encoder {
+    let mut encoder = Encoder::new(2 * SECOND_US);
+    let mut others = vec!["v0", "v1", "a0"];
+    encoder.send_media(&others, 0..restart_s);
+    others.retain(|other| *other != track);
+    encoder.send_inits(&[track]);
+    for second in restart_s..40 {
+        encoder.start_time_us = 0;
+        encoder.send_media(&others, second..second + 1);
+        encoder.start_time_us = restart_s * SECOND_US;
+        encoder.send_media(&[track], second - restart_s..second - restart_s + 1);
+    }
+    encoder
+}
+
+#[test]
+fn track_that_restarts_alone_rejoins_in_sync_with_the_others() {
+    for (track, restart_s) in [("v1", 20), ("v1", 21), ("a0", 20), ("a0", 21)] {
+        let mut encoder = restart_one_track(track, restart_s);
+        assert_eq!(encoder.segmenter.take_merged_tracks().len(), 1);
+        let continuous = encoder.list_segments("v0");
+        assert_eq!(
+            (continuous.len(), continuous.concat()),
+            (2, Vec::from_iter(0..20))
+        );
+        assert!(encoder.list_segments(track)[2].starts_with(&continuous[1]));
+        let period = encoder.parts.last().unwrap().period;
+        for part in encoder.parts.iter().filter(|part| part.period == period) {
+            assert_eq!(part.start_us + part.duration_us, part.received_at_us);
+        }
+    }
+}
+
+#[test]
+fn restart_of_all_tracks_ends_the_shift_of_a_merged_track() {
+    let mut encoder = restart_one_track("v1", 21);
+    encoder.parts.clear();
+    encoder.start_time_us = 41 * SECOND_US;
+    encoder.send_inits(&["v0", "v1", "a0"]);
+    encoder.send_media(&["v1", "v0", "a0"], 0..4);
+    assert_eq!(encoder.list_segments("v1"), [vec![0, 1]]);
+    assert_eq!((encoder.parts[0].start_us, encoder.count_periods()), (0, 1));
+}
+
+#[test]
+fn tracks_that_start_with_unrelated_timestamps_are_merged() {
+    let mut encoder = Encoder::new(2 * SECOND_US);
+    for second in 0..20 {
+        for (track, first_s) in [("v0", 0), ("v1", 1000)] {
+            encoder.start_time_us = -first_s * SECOND_US;
+            encoder.send_media(&[track], first_s + second..first_s + second + 1);
+        }
+    }
+    assert_eq!(
+        encoder.list_segments("v0")[1],
+        encoder.list_segments("v1")[1]
+    );
 }
 
 #[test]

@@ -3,13 +3,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use livetier_cmaf::{Fragment, InitSection};
+use livetier_cmaf::{Fragment, InitSection, shift_decode_time};
 use livetier_publisher::derive::compute_target_duration_s;
 use livetier_synthetic::compute_hash;
 
 use super::{
     PartInfo,
-    session::{Anchor, DEFAULT_SEGMENT_DURATION_US, SegmentDurations, Session, Timing},
+    session::{
+        Anchor, DEFAULT_SEGMENT_DURATION_US, JOIN_WINDOW_US, Merge, SegmentDurations, Session,
+        Timing,
+    },
 };
 
 const MIN_SEGMENT_DURATION_US: i64 = 400_000;
@@ -18,8 +21,8 @@ const MAX_TARGET_DURATION_US: i64 = 30_000_000;
 const TIMESTAMP_TOLERANCE_US: i64 = 50_000;
 /// Covers timestamps that were rounded to milliseconds before the encoder.
 const ROUNDING_TOLERANCE_US: i64 = 2000;
-/// Tracks that start within this time of each other belong to the same encoder run.
-const JOIN_WINDOW_US: i64 = 5_000_000;
+/// The segment of a merged track until its first part in the new session.
+const NO_SEGMENT: i64 = i64::MIN;
 const RECENT_FRAGMENT_COUNT: usize = 128;
 /// Limits on the audio that waits for the first video segment to end.
 const MAX_HELD_FRAGMENTS: usize = 100;
@@ -31,6 +34,8 @@ pub(super) struct Track {
     pub init: InitSection,
     init_state: InitState,
     cursor: Option<Cursor>,
+    /// Added to the timestamps of an encoder run that was merged into an earlier session.
+    offset_us: i64,
     /// The encoder starts each segment with an `styp` box.
     has_segment_marks: bool,
     /// The time range and hash of the latest fragments, oldest first.
@@ -67,6 +72,7 @@ impl Track {
             init,
             init_state: InitState::Unchanged,
             cursor: None,
+            offset_us: 0,
             has_segment_marks: false,
             recent_fragments: VecDeque::new(),
             held_fragments: Vec::new(),
@@ -87,7 +93,8 @@ impl Track {
 
     pub fn is_next_fragment(&self, start_us: i64) -> bool {
         let is_near = |expected_us: i64| (start_us - expected_us).abs() <= TIMESTAMP_TOLERANCE_US;
-        self.cursor.is_some_and(|cursor| is_near(cursor.end_us))
+        self.cursor
+            .is_some_and(|cursor| is_near(cursor.end_us - self.offset_us))
             || (self.init_state != InitState::Unchanged && is_near(0))
     }
 
@@ -106,12 +113,63 @@ impl Track {
         let fragments = std::mem::take(&mut self.held_fragments).into_iter();
         fragments
             .filter_map(|(fragment, now_us)| {
+                let fragment = self.shift_fragment(timing, fragment)?;
                 Some((
                     self.assign_position(timing, &fragment, now_us)?,
                     fragment.bytes,
                 ))
             })
             .collect()
+    }
+
+    pub fn get_session(&self) -> Option<u64> {
+        Some(self.cursor?.session)
+    }
+
+    /// Makes the next fragment resume in the target session, as after a hole.
+    pub fn apply_merge(&mut self, merge: Merge) {
+        self.offset_us += merge.offset_us;
+        self.recent_fragments.clear();
+        self.cursor = self.cursor.map(|cursor| Cursor {
+            session: merge.target,
+            segment: NO_SEGMENT,
+            end_us: cursor.end_us + merge.offset_us,
+            ..cursor
+        });
+    }
+
+    /// Applies `offset_us`, or resets it if `fragment` begins another encoder run. Returns `None`
+    /// if the shifted time does not fit the fragment's `tfdt` box.
+    fn shift_fragment(&mut self, timing: &mut Timing, fragment: Fragment) -> Option<Fragment> {
+        let Some(cursor) = self.cursor.filter(|_| self.offset_us != 0) else {
+            return Some(fragment);
+        };
+        let ticks = i128::from(self.offset_us) * i128::from(self.init.timescale) / 1_000_000;
+        let shifted = shift_decode_time(&fragment.bytes, ticks as u64)
+            .ok()
+            .map(|bytes| Fragment {
+                bytes: bytes.into(),
+                start_us: fragment.start_us + self.offset_us,
+                end_us: fragment.end_us + self.offset_us,
+                ..fragment
+            });
+        let is_same_run = timing.find_session(cursor.session).is_some_and(|session| {
+            let expected_us =
+                cursor.end_us - TIMESTAMP_TOLERANCE_US..session.newest_end_us + JOIN_WINDOW_US;
+            shifted
+                .as_ref()
+                .map_or(self.init_state == InitState::Unchanged, |shifted| {
+                    expected_us.contains(&shifted.start_us)
+                        || (self.init_state == InitState::Unchanged
+                            && shifted.start_us > cursor.end_us)
+                        || self.is_repeated_or_late(cursor, shifted, compute_hash(&shifted.bytes))
+                })
+        });
+        if is_same_run {
+            return shifted;
+        }
+        self.offset_us = 0;
+        Some(fragment)
     }
 
     fn assign_position(
@@ -140,8 +198,8 @@ impl Track {
         cursor.last = durations.is_some_and(|durations| {
             self.predict_last(session, durations.nominal_us, cursor, fragment)
         });
-        (session.updated_at_us, self.updated_at_us) = (now_us, now_us);
-        session.newest_end_us = session.newest_end_us.max(cursor.end_us);
+        self.updated_at_us = now_us;
+        session.record_arrival(cursor.end_us, now_us);
         session.highest_segment = session.highest_segment.max(cursor.segment);
         if cursor.part == 0 && self.init.is_video() {
             session.move_anchor(cursor.segment, fragment.start_us);
@@ -171,6 +229,7 @@ impl Track {
 
     fn is_continuous(&self, previous: Cursor, fragment: &Fragment) -> bool {
         self.init_state != InitState::Changed
+            && previous.segment != NO_SEGMENT
             && fragment.end_us > previous.end_us
             && (fragment.start_us - previous.end_us).abs() <= TIMESTAMP_TOLERANCE_US
     }
@@ -344,11 +403,13 @@ impl Track {
         if let Some(newest) = timing
             .sessions
             .back()
-            .filter(|newest| previous.is_none_or(|previous| previous.period < newest.id))
+            .filter(|newest| self.cursor.is_none_or(|cursor| cursor.period < newest.id))
         {
             let has_just_started = now_us - newest.created_at_us <= JOIN_WINDOW_US;
+            let same_clock_us =
+                newest.start_us - JOIN_WINDOW_US..=newest.newest_end_us + JOIN_WINDOW_US;
             if (start_us - newest.newest_end_us).abs() <= 2 * nominal_us
-                || (has_just_started && !is_same_run)
+                || (has_just_started && !is_same_run && same_clock_us.contains(&start_us))
             {
                 return newest.id;
             }
@@ -379,7 +440,12 @@ impl Track {
         let anchor = session.anchor;
         let nearest = anchor.find_nearest_segment(fragment.start_us, nominal_us);
         let distance_us = (fragment.start_us - anchor.predict_start(nearest, nominal_us)).abs();
-        if fragment.starts_segment || distance_us <= fragment.duration_us() / 2 {
+        let is_boundary = if session.has_merged_tracks {
+            self.init.is_video()
+        } else {
+            fragment.starts_segment
+        };
+        if is_boundary || distance_us <= fragment.duration_us() / 2 {
             return Some(nearest);
         }
         let has_live_video =
