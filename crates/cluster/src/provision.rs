@@ -66,6 +66,16 @@ pub fn inherit_settings(directory: &Path, config: Config) -> Result<Config> {
         path.display(),
         list_origins(&existing).join(", ")
     );
+    // A host list that predates `replace-origin` would move the origin back to its lost machine.
+    for node in config.nodes_with_role(Role::Origin) {
+        let (name, host) = (&node.name, node.admin.advertised_host());
+        let existing_host = existing.find_node(name)?.admin.advertised_host();
+        ensure!(
+            host == existing_host,
+            "{} has {name} on {existing_host}, not on {host}; correct the host list, or move it with `livetier replace-origin`",
+            path.display()
+        );
+    }
     Ok(Config {
         nodes: config.nodes,
         ..existing

@@ -38,7 +38,9 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let config = arguments.location.load_access()?.config;
-    let NodeConfig { name, role, .. } = config.find_node(&arguments.name)?;
+    let NodeConfig {
+        name, role, region, ..
+    } = config.find_node(&arguments.name)?;
     ensure!(*role == Role::Origin, "{name} has role {role}, not origin");
     if !arguments.force {
         check_peers(&config, name).await?;
@@ -48,11 +50,14 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         path.ends_with(CONFIG_FILE_NAME),
         "--config must name the {CONFIG_FILE_NAME} that `livetier init` wrote"
     );
-    let line = format!(
-        "{name} origin {} {}",
-        arguments.host,
-        arguments.options.join(" ")
-    );
+    let mut options = arguments.options;
+    if !options
+        .iter()
+        .any(|option| option.to_lowercase().starts_with("region="))
+    {
+        options.push(format!("region={region}"));
+    }
+    let line = format!("{name} origin {} {}", arguments.host, options.join(" "));
     let host = replace_entry(&path, &line)?;
     let hosts_directory = path.with_file_name(HOSTS_DIRECTORY_NAME);
     if arguments.json {
@@ -102,13 +107,7 @@ fn replace_entry(config_path: &Path, line: &str) -> Result<String> {
         .iter_mut()
         .filter(|node| node.name == replacement.name)
     {
-        let region = if line.contains(" region=") {
-            &replacement.region
-        } else {
-            &node.region
-        };
         *node = NodeConfig {
-            region: region.clone(),
             data_dir: node.data_dir.clone(),
             ..replacement.clone()
         };

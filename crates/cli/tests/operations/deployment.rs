@@ -89,6 +89,29 @@ async fn shields_and_edges_join_and_leave_without_restarts() {
 }
 
 #[test]
+fn init_refuses_a_host_list_that_predates_the_replacement_of_an_origin() {
+    let deployment = Deployment::new();
+    deployment.initialize_hosts(&NAMES);
+    let output = Command::new(PROGRAM)
+        .args([
+            "replace-origin",
+            "origin-2",
+            "127.0.9.99",
+            "--force",
+            "--config",
+        ])
+        .arg(deployment.config_path())
+        .output()
+        .unwrap();
+    let expected_line = "origin-2 origin 127.0.9.99 region=default\n";
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains(expected_line),
+        "{output:?}"
+    );
+    assert_usage_error(deployment.run_init(&NAMES), "has origin-2 on 127.0.9.99");
+}
+
+#[test]
 fn certificates_are_kept_until_the_authority_changes_or_renewal_is_requested() {
     let (deployment, next) = (Deployment::new(), Deployment::new());
     let config = deployment.initialize_hosts(&NAMES);
