@@ -3,6 +3,7 @@
 mod control;
 mod deployment;
 mod monitoring;
+mod protocol_version;
 mod rotation;
 mod security;
 mod up;
