@@ -12,7 +12,7 @@ let directory = "";
 const CACHES = {
   nginx: {
     async start(processes: ProcessSet, port: number, edgeUrl: string) {
-      const template = await readFile(join(import.meta.dirname, "support/nginx.conf"), "utf8");
+      const template = await readFile(new URL("support/nginx.conf", import.meta.url), "utf8");
       await writeFile(
         join(directory, "nginx.conf"),
         template.replace("LISTEN_PORT", `${port}`).replace("EDGE_URL", edgeUrl),

@@ -1,11 +1,12 @@
 // The player page that edges serve.
 
+import { createRequire } from "node:module";
 import { join } from "node:path";
 import { expect } from "@playwright/test";
-import packageFile from "../package.json" with { type: "json" };
 import { WEB_DIRECTORY } from "./support/cluster";
 import { test } from "./support/fixtures";
 
+const packageFile = createRequire(import.meta.url)("../package.json");
 const LIBRARY_URL = `https://cdn.jsdelivr.net/npm/hls.js@${packageFile.devDependencies["hls.js"]}/dist/hls.min.js`;
 const LIBRARY_PATH = join(WEB_DIRECTORY, "node_modules/hls.js/dist/hls.min.js");
 

@@ -2,10 +2,11 @@ import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import { fileURLToPath } from "node:url";
 import { expect } from "@playwright/test";
 import { allocatePorts, fetchStatus, isPortFree, ProcessSet, runProgram } from "./processes";
 
-export const WEB_DIRECTORY = resolve(import.meta.dirname, "../..");
+export const WEB_DIRECTORY = resolve(fileURLToPath(import.meta.url), "../../..");
 const BINARY = process.env.LIVETIER_BINARY ?? join(WEB_DIRECTORY, "../target/release/livetier");
 
 /** An entry of cluster.json. */

@@ -1,10 +1,12 @@
+import { createRequire } from "node:module";
 import { expect, type Page } from "@playwright/test";
-import shakaConfig from "../../shaka-config.json" with { type: "json" };
 import type { PlaybackProbe, PlayerKind } from "./probe.js";
 
 export type { PlayerKind };
 
 declare const probe: PlaybackProbe;
+
+const shakaConfig: object = createRequire(import.meta.url)("../../shaka-config.json");
 
 /** Controls a player in a page. */
 export class Player {
