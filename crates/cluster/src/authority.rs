@@ -24,6 +24,9 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 const AUTHORITY_LIFETIME_DAYS: u32 = 3650;
 /// Apple's clients refuse server certificates that are valid for more than 825 days.
 const NODE_LIFETIME_DAYS: u32 = 730;
+/// Every handshake has one signature by an edge and two verifications by its client. The default
+/// P-384 takes several times as long.
+const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
 /// Issues the certificates of nodes.
 pub struct Authority {
@@ -36,7 +39,7 @@ impl Authority {
     pub fn load_or_create(config: &Config) -> Result<Self> {
         let key_path = config.secrets_dir.join("ca.key");
         if !config.ca_certificate.exists() {
-            let key = KeyPair::generate()?;
+            let key = KeyPair::generate_for(KEY_ALGORITHM)?;
             let name = format!("livetier authority {:08x}", rand::random::<u32>());
             let mut parameters = build_parameters(&name, Vec::new(), AUTHORITY_LIFETIME_DAYS)?;
             parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -75,8 +78,7 @@ impl Authority {
 
     /// The certificate and its key share a file, so that one rename rotates both.
     fn issue_certificate(&self, node: &NodeConfig, spec: CertificateSpec) -> Result<()> {
-        // An edge signs once per handshake, and the default P-384 takes several times as long.
-        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let mut parameters = build_parameters(&node.name, spec.hosts, NODE_LIFETIME_DAYS)?;
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.use_authority_key_identifier_extension = true;
