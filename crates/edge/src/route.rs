@@ -44,7 +44,9 @@ pub struct PlaylistQuery {
 impl<'a> Route<'a> {
     pub fn parse(path: &'a str) -> Option<Self> {
         let (token, path) = match path.strip_prefix("/t/") {
-            Some(rest) => split_component(rest).map(|(token, rest)| (Some(token), rest))?,
+            Some(rest) => rest
+                .split_once('/')
+                .map(|(token, rest)| (Some(token), rest))?,
             None => (None, path.strip_prefix('/')?),
         };
         let (stream_name, rest) = split_component(path.strip_prefix("live/")?)?;

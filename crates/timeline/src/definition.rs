@@ -6,6 +6,8 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::TrackId;
 
+/// The longest name, in bytes, that [`validate_name`] accepts.
+pub const MAX_NAME_LENGTH: usize = 64;
 /// The largest number of tracks in one stream.
 pub const MAX_TRACKS: usize = 64;
 
@@ -169,7 +171,7 @@ impl TrackDefinition {
 
 /// Checks the name of a stream, track or writer. `field` labels it in the error.
 pub fn validate_name(field: &str, name: &str) -> Result<(), DefinitionError> {
-    validate_text(field, name, 64, "-_.")?;
+    validate_text(field, name, MAX_NAME_LENGTH, "-_.")?;
     if name.starts_with('.') {
         return Err(DefinitionError(format!(
             "{field} {name:?} must not start with a dot"

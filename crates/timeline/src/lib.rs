@@ -12,7 +12,8 @@ mod timeline;
 mod track;
 
 pub use definition::{
-    DefinitionError, MAX_TRACKS, StreamDefinition, TrackDefinition, TrackKind, validate_name,
+    DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, TrackDefinition, TrackKind,
+    validate_name,
 };
 pub use identifiers::{Checksum, ChecksumHasher, Epoch, InitId, PartKey, Position, TrackId};
 pub use record::{Part, Record, SegmentHeader, TrackChange};

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::token::PlaybackKeys;
+use arrayvec::ArrayString;
+use livetier_timeline::MAX_NAME_LENGTH;
+
+use crate::token::{MAX_TOKEN_LENGTH, PlaybackKeys};
 
 /// One thread's keys and clock.
 #[derive(Default)]
@@ -13,10 +16,10 @@ pub struct Authorizer {
     unix_time_s: u64,
 }
 
-/// The token that a connection presented last.
+/// The token that a connection presented last. The strings are inline, to save two cache misses.
 pub struct Grant {
-    token: Box<str>,
-    stream_name: Box<str>,
+    token: ArrayString<MAX_TOKEN_LENGTH>,
+    stream_name: ArrayString<MAX_NAME_LENGTH>,
     expiry_s: u64,
     generation: u32,
 }
@@ -41,11 +44,13 @@ impl Authorizer {
             *grant = self
                 .keys
                 .verify_token(stream_name, token)
-                .map(|expiry_s| Grant {
-                    token: token.into(),
-                    stream_name: stream_name.into(),
-                    expiry_s,
-                    generation: self.generation,
+                .and_then(|expiry_s| {
+                    Some(Grant {
+                        token: token.try_into().ok()?,
+                        stream_name: stream_name.try_into().ok()?,
+                        expiry_s,
+                        generation: self.generation,
+                    })
                 });
         }
         grant
