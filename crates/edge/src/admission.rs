@@ -20,11 +20,19 @@ const LOAD_WINDOW: Duration = Duration::from_secs(1);
 const BUSY_UTILIZATION: f64 = 0.8;
 /// The tolerated queue delay, in media intervals. A player stalls at a variation of 2.
 const DELAY_BUDGET: f64 = 1.6;
-/// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`], or whose pending
-/// handshakes alone exceed its capacity. Waiting viewers take any capacity at once, so the full
-/// budget would ratchet up to the thread's best moment.
+/// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
+/// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
 const OVERLOAD_DELAY_BUDGET: f64 = 0.9;
 const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
+/// During an overload, the limit is at most this multiple of the mean viewer count over
+/// [`LOAD_WINDOW`], so that the cost of new viewers is measured before more are admitted.
+const MAX_OVERLOAD_GROWTH: f64 = 1.05;
+/// A longer handshake queue is a backlog.
+const BACKLOG_HANDSHAKE_COUNT: usize = 100;
+/// A backlog of this length, about a second of joins, is a surge once it is [`SURGE_BACKLOG_AGE`]
+/// old. The burst after a provider's failure has shrunk by then.
+const SURGE_HANDSHAKE_COUNT: usize = 800;
+const SURGE_BACKLOG_AGE: Duration = Duration::from_millis(500);
 /// With so few viewers a delay has another cause, such as a stall of the host.
 const MIN_VIEWER_LIMIT: u32 = 100;
 
@@ -35,8 +43,7 @@ pub struct Admission {
     /// The viewers whose last request was in the current period, and in the previous one.
     viewer_counts: [u32; 2],
     viewer_limit: u32,
-    /// The connections that have sent a request.
-    ticket_count: usize,
+    backlog: Option<HandshakeBacklog>,
     /// Whether a viewer was refused since the last sample.
     has_refused: bool,
     /// The times of the first and the last refusal of the current overload.
@@ -48,10 +55,17 @@ pub struct Admission {
 }
 
 /// The admission state of one connection.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Ticket {
     /// The period of the last request. `None` until the connection is admitted.
     period: Option<u32>,
+}
+
+struct HandshakeBacklog {
+    started_at: Instant,
+    /// Nobody is admitted until the backlog ends. A refusal costs a quarter of a join and nothing
+    /// afterwards, so this is the fastest way to answer every client.
+    is_surge: bool,
 }
 
 struct Sample {
@@ -69,7 +83,7 @@ impl Admission {
             period_started_at: now,
             viewer_counts: [0; 2],
             viewer_limit: u32::MAX,
-            ticket_count: 0,
+            backlog: None,
             has_refused: false,
             overload: None,
             media_interval: Duration::MAX,
@@ -96,7 +110,7 @@ impl Admission {
             self.has_refused = true;
             return false;
         }
-        self.uncount_viewer(*ticket);
+        self.release_ticket(*ticket);
         self.viewer_counts[0] += 1;
         ticket.period = Some(self.period);
         true
@@ -108,17 +122,7 @@ impl Admission {
         self.media_interval = self.media_interval.min(interval);
     }
 
-    pub fn create_ticket(&mut self) -> Ticket {
-        self.ticket_count += 1;
-        Ticket { period: None }
-    }
-
     pub fn release_ticket(&mut self, ticket: Ticket) {
-        self.ticket_count -= 1;
-        self.uncount_viewer(ticket);
-    }
-
-    fn uncount_viewer(&mut self, ticket: Ticket) {
         let age = ticket.period.map(|period| (self.period - period) as usize);
         if let Some(count) = age.and_then(|age| self.viewer_counts.get_mut(age)) {
             *count -= 1;
@@ -154,7 +158,9 @@ impl Admission {
         });
         // Refused viewers keep their connections, and would all enter within one retry interval.
         let is_limited = load.utilization > BUSY_UTILIZATION || self.overload.is_some();
-        self.viewer_limit = if is_limited {
+        self.viewer_limit = if self.detect_surge(load, now) {
+            MIN_VIEWER_LIMIT
+        } else if is_limited {
             self.predict_capacity(load)
         } else {
             u32::MAX
@@ -169,6 +175,20 @@ impl Admission {
 
     fn is_full(&self) -> bool {
         self.viewer_count() >= self.viewer_limit
+    }
+
+    fn detect_surge(&mut self, load: Load, now: Instant) -> bool {
+        if load.queued_handshake_count <= BACKLOG_HANDSHAKE_COUNT {
+            self.backlog = None;
+            return false;
+        }
+        let backlog = self.backlog.get_or_insert(HandshakeBacklog {
+            started_at: now,
+            is_surge: false,
+        });
+        backlog.is_surge |= load.queued_handshake_count >= SURGE_HANDSHAKE_COUNT
+            && now >= backlog.started_at + SURGE_BACKLOG_AGE;
+        backlog.is_surge
     }
 
     /// Each sample's delay is itself a maximum over one window, so together they include a key frame.
@@ -189,14 +209,18 @@ impl Admission {
             .as_ref()
             .is_some_and(|overload| overload.end > overload.start + SUSTAINED_OVERLOAD);
         let headroom = interval.div_duration_f64(delay);
-        let handshake_count = load.connection_count.saturating_sub(self.ticket_count);
-        let is_flooded = handshake_count as f64 > DELAY_BUDGET * headroom * mean_viewer_count;
-        let budget = if is_sustained || is_flooded {
+        let budget = if is_sustained {
             OVERLOAD_DELAY_BUDGET
         } else {
             DELAY_BUDGET
         };
-        let growth = (budget * headroom).max(BUSY_UTILIZATION / load.utilization);
+        let max_growth = match self.overload {
+            Some(_) => MAX_OVERLOAD_GROWTH,
+            None => f64::INFINITY,
+        };
+        let growth = (budget * headroom)
+            .min(max_growth)
+            .max(BUSY_UTILIZATION / load.utilization);
         ((mean_viewer_count * growth) as u32).max(MIN_VIEWER_LIMIT)
     }
 }
@@ -212,6 +236,8 @@ mod tests {
     struct Thread {
         admission: Admission,
         tickets: Vec<Ticket>,
+        queued_handshake_count: usize,
+        media_interval: Duration,
         started_at: Instant,
         now: Instant,
     }
@@ -222,6 +248,8 @@ mod tests {
             Self {
                 admission: Admission::new(now),
                 tickets: Vec::new(),
+                queued_handshake_count: 0,
+                media_interval: PART_TARGET,
                 started_at: now,
                 now,
             }
@@ -238,11 +266,11 @@ mod tests {
             let mut refusal_count = 0;
             for _ in 0..20 * seconds {
                 self.tickets
-                    .extend((0..arrival_rate / 20).map(|_| self.admission.create_ticket()));
+                    .extend((0..arrival_rate / 20).map(|_| Ticket::default()));
                 for ticket in &mut self.tickets {
                     refusal_count += usize::from(!self.admission.admit_request(ticket));
                 }
-                self.admission.record_media_interval(PART_TARGET);
+                self.admission.record_media_interval(self.media_interval);
                 self.now += Duration::from_millis(50);
                 let queue_delay = delay_per_viewer * self.admission.viewer_count();
                 let utilization = queue_delay.div_duration_f64(PART_TARGET).min(1.0);
@@ -250,6 +278,7 @@ mod tests {
                     Load {
                         utilization,
                         queue_delay,
+                        queued_handshake_count: self.queued_handshake_count,
                         ..Load::default()
                     },
                     self.started_at,
@@ -298,6 +327,47 @@ mod tests {
             .drain(500..)
             .for_each(|ticket| thread.admission.release_ticket(ticket));
         assert_eq!(thread.simulate(2, 100, DELAY_PER_VIEWER), 0);
+    }
+
+    #[test]
+    fn lasting_handshake_backlog_suspends_admission_until_it_ends() {
+        let mut thread = Thread::new();
+        thread.simulate(2, 200, DELAY_PER_VIEWER);
+        thread.queued_handshake_count = SURGE_HANDSHAKE_COUNT - 1;
+        assert_eq!(thread.simulate(1, 100, DELAY_PER_VIEWER), 0);
+
+        thread.queued_handshake_count = SURGE_HANDSHAKE_COUNT;
+        thread.simulate(1, 0, DELAY_PER_VIEWER);
+        thread.queued_handshake_count = BACKLOG_HANDSHAKE_COUNT + 1;
+        thread.simulate(2, 100, DELAY_PER_VIEWER);
+        assert_eq!(thread.admission.viewer_count(), 500);
+
+        thread.queued_handshake_count = 0;
+        thread.simulate(1, 0, DELAY_PER_VIEWER);
+        assert_eq!(thread.admission.viewer_count(), 700);
+    }
+
+    #[test]
+    fn short_burst_of_handshakes_is_not_a_surge() {
+        let now = Instant::now();
+        let mut admission = Admission::new(now);
+        for (elapsed_ms, queued_handshake_count) in [(0, 1500), (400, 900), (600, 600)] {
+            let load = Load {
+                queued_handshake_count,
+                ..Load::default()
+            };
+            assert!(!admission.detect_surge(load, now + Duration::from_millis(elapsed_ms)));
+        }
+    }
+
+    #[test]
+    fn waiting_viewers_enter_gradually_when_the_prediction_jumps() {
+        let mut thread = Thread::new();
+        thread.simulate(20, 400, DELAY_PER_VIEWER);
+        let admitted_count = thread.admission.viewer_count();
+        thread.media_interval = 6 * PART_TARGET;
+        thread.simulate(2, 0, DELAY_PER_VIEWER);
+        assert!(thread.admission.viewer_count() < admitted_count * 3 / 2);
     }
 
     #[test]

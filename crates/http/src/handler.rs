@@ -83,6 +83,10 @@ pub trait Responder {
     /// `Connection: close`). Call it before answering `id`.
     fn drain_connection(&mut self, id: RequestId);
 
+    /// Makes the next requests on the connection of `id` wait for idle time, for up to 400 ms.
+    /// Call it with a refusal, so that retries do not delay the answers to new clients.
+    fn defer_retry(&mut self, id: RequestId);
+
     /// Reads the monotonic clock. The value is never cached.
     fn now(&self) -> Instant;
 
@@ -127,6 +131,8 @@ pub struct Load {
     pub queue_delay: Duration,
     /// Open connections, including those in a handshake.
     pub connection_count: usize,
+    /// Connections whose ClientHello waits for the thread.
+    pub queued_handshake_count: usize,
     /// Connections whose socket was full at the last check, which runs once a second. A large share
     /// means that the link is saturated.
     pub blocked_connection_count: usize,

@@ -16,6 +16,8 @@ pub enum Class {
     FanOut,
     /// A ClientHello. First in, first out, up to [`MAX_FIFO_HANDSHAKES`].
     Handshake,
+    /// Input from a client that was refused. First in, first out.
+    Retry,
 }
 
 /// The slots that have work. A slot is in each class at most once.
@@ -23,6 +25,7 @@ pub enum Class {
 pub struct Schedule {
     interactive: Queue,
     handshakes: Queue,
+    retries: Queue,
     fan_out: SlotSet,
     scan_position: usize,
 }
@@ -41,9 +44,29 @@ struct SlotSet {
 
 impl Schedule {
     pub fn is_empty(&self) -> bool {
+        self.has_only_retries() && self.retries.order.is_empty()
+    }
+
+    pub fn has_only_retries(&self) -> bool {
         self.interactive.order.is_empty()
             && self.handshakes.order.is_empty()
             && self.fan_out.count == 0
+    }
+
+    pub fn count_handshakes(&self) -> usize {
+        self.handshakes.order.len()
+    }
+
+    pub fn peek_oldest_retry(&self) -> Option<usize> {
+        self.retries.order.front().copied()
+    }
+
+    pub fn peek_oldest_handshake(&self) -> Option<usize> {
+        self.handshakes.order.front().copied()
+    }
+
+    pub fn pop_oldest_handshake(&mut self) {
+        self.handshakes.pop_oldest();
     }
 
     pub fn is_scanning(&self) -> bool {
@@ -54,6 +77,7 @@ impl Schedule {
         match class {
             Class::Interactive => self.interactive.push(index),
             Class::Handshake => self.handshakes.push(index),
+            Class::Retry => self.retries.push(index),
             Class::FanOut => _ = self.fan_out.insert(index),
         }
     }
@@ -65,6 +89,7 @@ impl Schedule {
                 self.handshakes.pop_newest()
             }
             Class::Handshake => self.handshakes.pop_oldest(),
+            Class::Retry => self.retries.pop_oldest(),
             Class::FanOut if self.fan_out.count == 0 => None,
             Class::FanOut => {
                 let index = self
@@ -175,6 +200,15 @@ mod tests {
         let indexes = Vec::from_iter(0..=MAX_FIFO_HANDSHAKES);
         let order = push_and_drain(&mut Schedule::default(), Class::Handshake, &indexes);
         assert_eq!(order[..3], [MAX_FIFO_HANDSHAKES, 0, 1]);
+    }
+
+    #[test]
+    fn retries_are_work_but_not_foreground_work() {
+        let mut schedule = Schedule::default();
+        schedule.push(Class::Retry, 4);
+        assert!(schedule.has_only_retries() && !schedule.is_empty());
+        schedule.push(Class::Handshake, 5);
+        assert!(!schedule.has_only_retries());
     }
 
     #[test]

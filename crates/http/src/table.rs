@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use slab::Slab;
 
@@ -24,6 +24,8 @@ pub struct ConnectionTable {
     pub status: Arc<WorkerStatus>,
     /// The time at which the current step of the event loop began.
     pub step_time: Instant,
+    /// When the handler last called [`Responder::defer_retry`].
+    pub refusal_time: Option<Instant>,
     generation: u64,
 }
 
@@ -37,6 +39,8 @@ pub struct Slot {
     pub ready_time: Option<Instant>,
     /// The last write completed a large response, so the client has media to play.
     pub has_received_large_body: bool,
+    /// The handler refused the last request.
+    pub was_refused: bool,
 }
 
 const INDEX_BITS: u32 = 24;
@@ -52,6 +56,7 @@ impl ConnectionTable {
             load: Load::default(),
             status,
             step_time: Instant::now(),
+            refusal_time: None,
             generation: 0,
         }
     }
@@ -67,7 +72,15 @@ impl ConnectionTable {
             request_count: 0,
             ready_time: None,
             has_received_large_body: false,
+            was_refused: false,
         })
+    }
+
+    /// Whether the slot at `index` has waited for `timeout`. Also true if it is not waiting at all,
+    /// so that an obsolete entry cannot block a queue.
+    pub fn is_overdue(&self, index: usize, timeout: Duration) -> bool {
+        let ready_time = self.slots.get(index).and_then(|slot| slot.ready_time);
+        ready_time.is_none_or(|ready_time| self.step_time - ready_time >= timeout)
     }
 
     /// Returns the exchange of `id` if the handler may still act on it, and schedules a write.
@@ -104,6 +117,8 @@ impl Slot {
     pub fn classify_event(&self) -> Class {
         if self.connection.awaits_client_hello() {
             Class::Handshake
+        } else if self.was_refused {
+            Class::Retry
         } else if self.has_received_large_body && !self.is_joining() {
             // Its next requests must not overtake viewers that still wait for the current part.
             // They are read at its next position in the scan, all at once.
@@ -173,6 +188,13 @@ impl Responder for ConnectionTable {
         }
     }
 
+    fn defer_retry(&mut self, id: RequestId) {
+        if self.is_open(id) {
+            self.slots[to_slot_index(id)].was_refused = true;
+            self.refusal_time = Some(self.step_time);
+        }
+    }
+
     fn now(&self) -> Instant {
         Instant::now()
     }
@@ -187,6 +209,7 @@ impl Responder for ConnectionTable {
     fn get_load(&self) -> Load {
         Load {
             connection_count: self.slots.len(),
+            queued_handshake_count: self.schedule.count_handshakes(),
             ..self.load
         }
     }

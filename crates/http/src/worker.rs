@@ -18,10 +18,11 @@ use crate::{ConnectionInfo, Handler, Limits, RequestId, Responder, Statistics};
 
 /// The time that each class may use in one turn. A class without work uses none, so these are
 /// shares of a saturated thread.
-const TIME_SLICES: [(Class, Duration); 3] = [
+const TIME_SLICES: [(Class, Duration); 4] = [
     (Class::Interactive, Duration::from_micros(2000)),
     (Class::FanOut, Duration::from_micros(2000)),
     (Class::Handshake, Duration::from_micros(500)),
+    (Class::Retry, Duration::from_micros(2000)),
 ];
 /// Beyond this queue delay, joins would make current viewers stall. Until the fan-out scan ends,
 /// handshakes then get one time slice per [`THROTTLED_HANDSHAKE_INTERVAL`].
@@ -29,6 +30,10 @@ const THROTTLE_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const THROTTLED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(50);
 /// A ClientHello that has waited this long is dropped, so that its client tries another server.
 const MAX_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(3);
+/// The same, while the handler is refusing requests: the wait would only end in a refusal.
+const OVERLOAD_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// The longest time for which a refused client's retry yields to all other work.
+const MAX_RETRY_DEFERRAL: Duration = Duration::from_millis(400);
 /// More than the playlists and the audio of one part interval.
 const LARGE_WRITE_BYTES: u64 = 16 * 1024;
 const MAX_EVENTS_PER_TURN: usize = 1024;
@@ -75,9 +80,10 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
         worker.poll_sockets(&mut events)?;
         worker.handle_commands();
         worker.handle_timers();
+        worker.expire_handshakes();
         worker.table.step_time = Instant::now();
         for (class, time_slice) in TIME_SLICES {
-            if class != Class::Handshake || worker.claim_handshake_slice() {
+            if worker.claim_slice(class) {
                 worker.serve_class(class, time_slice);
             }
         }
@@ -219,19 +225,6 @@ impl<H: Handler> Worker<H> {
             let Some(slot) = self.table.slots.get_mut(index) else {
                 continue;
             };
-            let queue_delay = slot
-                .ready_time
-                .map(|ready_time| self.table.step_time - ready_time);
-            if slot.connection.awaits_client_hello()
-                && queue_delay > Some(MAX_HANDSHAKE_QUEUE_DELAY)
-            {
-                self.setup
-                    .status
-                    .refused_connections
-                    .fetch_add(1, Ordering::Relaxed);
-                self.close_connection(index, CloseReason::Ended);
-                continue;
-            }
             self.table.load.blocked_connection_count += usize::from(slot.connection.is_blocked());
             let result = slot.connection.advance_time(
                 elapsed,
@@ -245,6 +238,44 @@ impl<H: Handler> Worker<H> {
                 Ok(true) => self.table.schedule.push(Class::FanOut, index),
                 Err(reason) => self.close_connection(index, reason),
             }
+        }
+    }
+
+    /// Closes the connections whose ClientHello has waited too long. It runs in every turn, because
+    /// clients that are closed together would also return together.
+    fn expire_handshakes(&mut self) {
+        let timeout = match self.table.refusal_time {
+            Some(time) if self.table.step_time - time < OVERLOAD_HANDSHAKE_QUEUE_DELAY => {
+                OVERLOAD_HANDSHAKE_QUEUE_DELAY
+            }
+            _ => MAX_HANDSHAKE_QUEUE_DELAY,
+        };
+        while let Some(index) = self.table.schedule.peek_oldest_handshake()
+            && self.table.is_overdue(index, timeout)
+        {
+            self.table.schedule.pop_oldest_handshake();
+            match self.table.slots.get(index) {
+                Some(slot)
+                    if slot.ready_time.is_some() && slot.connection.awaits_client_hello() =>
+                {
+                    let refused_connections = &self.setup.status.refused_connections;
+                    refused_connections.fetch_add(1, Ordering::Relaxed);
+                    self.close_connection(index, CloseReason::Ended);
+                }
+                _ => self.table.schedule.push(Class::Interactive, index),
+            }
+        }
+    }
+
+    /// Whether `class` may use its time slice in this turn.
+    fn claim_slice(&mut self, class: Class) -> bool {
+        let schedule = &self.table.schedule;
+        match class {
+            Class::Interactive | Class::FanOut => true,
+            Class::Handshake => self.claim_handshake_slice(),
+            Class::Retry => schedule.peek_oldest_retry().is_some_and(|index| {
+                schedule.has_only_retries() || self.table.is_overdue(index, MAX_RETRY_DEFERRAL)
+            }),
         }
     }
 
@@ -307,8 +338,10 @@ impl<H: Handler> Worker<H> {
         let connection_id = slot.id;
         // While this is set, the handler's responses do not schedule the connection again.
         let ready_time = *slot.ready_time.get_or_insert(self.table.step_time);
-        self.meter
-            .record_queue_delay(self.table.step_time - ready_time);
+        if !slot.was_refused {
+            self.meter
+                .record_queue_delay(self.table.step_time - ready_time);
+        }
         let receive_result = slot.connection.receive(&mut self.buffers);
         self.dispatch_requests(index);
         self.notify_handler(connection_id);
@@ -336,6 +369,7 @@ impl<H: Handler> Worker<H> {
         let context = &mut self.buffers.context;
         let slot = &mut self.table.slots[index];
         slot.request_count = slot.request_count.saturating_add(context.requests.len());
+        slot.was_refused &= context.requests.len() == 0;
         self.statistics.requests += context.requests.len() as u64;
         for request in context.requests.iter(slot.id) {
             // The handler never sees a request that was cancelled within the same read.

@@ -165,6 +165,7 @@ impl Worker {
         if matches!(route.resource, Resource::Track { .. })
             && !self.admission.admit_request(&mut connection.ticket)
         {
+            responder.defer_retry(request.id);
             return Err(Refusal::Overloaded);
         }
         let is_first_reload = route.is_media_playlist()
@@ -240,7 +241,7 @@ impl Handler for Worker {
             client: info.peer_address.ip(),
             is_tls: info.is_tls,
             has_requested_playlist: false,
-            ticket: self.admission.create_ticket(),
+            ticket: Ticket::default(),
             grant: None,
         }
     }

@@ -186,6 +186,17 @@ impl Handler for TestHandler {
                 self.held_requests.push(id);
                 self.counters.held_requests.fetch_add(1, Ordering::SeqCst);
             }
+            "/refused" => {
+                responder.defer_retry(id);
+                responder.respond(id, &build_head(Some(length)), &body);
+            }
+            "/block-until-counter-reset" => {
+                self.counters.held_requests.fetch_add(1, Ordering::SeqCst);
+                while self.counters.held_requests.load(Ordering::SeqCst) > 0 {
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+            }
+            "/block-ms" => std::thread::sleep(Duration::from_millis(length as u64)),
             "/last" => {
                 responder.drain_connection(id);
                 responder.respond(id, &build_head(Some(length)), &body);

@@ -1,10 +1,12 @@
 //! Timeouts, connection limits and draining.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use rustls::crypto::aws_lc_rs::ALL_CIPHER_SUITES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::clients::{Client, PROTOCOLS, connect_tcp, exchange_text};
+use crate::clients::{Client, PROTOCOLS, build_tls_config, connect_tcp, exchange_text};
 use crate::fixture::{TestServer, wait_for_counter};
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
@@ -46,6 +48,55 @@ async fn idle_connection_times_out_and_a_held_request_does_not() {
     );
     server.release_held(10);
     request.await.unwrap();
+}
+
+#[tokio::test]
+async fn refused_client_is_served_when_it_retries() {
+    let server = TestServer::start();
+    for protocol in PROTOCOLS {
+        let mut client = Client::connect(&server, protocol).await;
+        for path in ["/refused", "/refused", "/whole", "/whole"] {
+            client.assert_pattern(path, 100_000).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn client_hello_that_waits_too_long_is_dropped_and_counted() {
+    const CLIENT_COUNT: u64 = 100;
+    let server = TestServer::start_with(|config| config.thread_count = 1);
+    let (config, mut client_hello) = (build_tls_config(ALL_CIPHER_SUITES), Vec::new());
+    rustls::ClientConnection::new(config.into(), "localhost".try_into().unwrap())
+        .unwrap()
+        .write_tls(&mut client_hello)
+        .unwrap();
+    let mut first_blocker = connect_tcp(&server, false).await;
+    let mut second_blocker = connect_tcp(&server, false).await;
+    let mut clients = Vec::new();
+    for _ in 0..CLIENT_COUNT {
+        clients.push(connect_tcp(&server, true).await);
+    }
+    server.wait_for_connection_count(CLIENT_COUNT + 2).await;
+
+    // The first request makes the thread find the second one and every ClientHello in one turn.
+    let request = b"GET /block-until-counter-reset HTTP/1.1\r\nHost: a\r\n\r\n";
+    first_blocker.write_all(request).await.unwrap();
+    wait_for_counter(&server.counters.held_requests, 1).await;
+    let request = b"GET /block-ms?3100 HTTP/1.1\r\nHost: a\r\n\r\n";
+    second_blocker.write_all(request).await.unwrap();
+    for client in &mut clients {
+        client.write_all(&client_hello).await.unwrap();
+    }
+    server.counters.held_requests.store(0, Ordering::SeqCst);
+
+    let mut dropped_count = 0;
+    for client in &mut clients {
+        dropped_count += u64::from(client.read_u8().await.is_err());
+    }
+    assert!(dropped_count > 0);
+    server
+        .wait_for_statistic(|statistics| statistics.refused_connections, dropped_count)
+        .await;
 }
 
 #[tokio::test]
