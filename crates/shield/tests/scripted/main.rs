@@ -12,7 +12,7 @@ use livetier_relay::{
 };
 use livetier_shield::DiskCache;
 use livetier_timeline::{Checksum, PartKey};
-use livetier_wire::{CallerRole, FetchError, PartHeader};
+use livetier_wire::{CallerRole, FetchError, PartHeader, ProbeError};
 use tokio::time::timeout;
 
 const PART_LENGTH: usize = 50_000;
@@ -108,6 +108,24 @@ async fn cut_body_resumes_from_its_offset_on_another_origin() {
         .into_iter()
         .find(|fetch| fetch.key == fixture.key);
     assert_eq!(resumed.unwrap().offset, 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewind_moves_from_a_silent_origin_to_one_without_a_leader() {
+    let fixture = Fixture::start(2, PART_LENGTH, None).await;
+    fixture.origins[1].set_probe_mode(ProbeMode::Fail(ProbeError::NoLeader));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    fixture.origins[0].set_probe_mode(ProbeMode::Hold);
+    let _stalled_body = fixture.origins[0].script_fetch(fixture.key);
+    let connection = fixture.connect_edge().await;
+    let response = timeout(
+        Duration::from_millis(500),
+        fetch_part(&connection, fixture.key, Priority::Rewind),
+    );
+    assert_eq!(
+        read_body(response.await.unwrap().unwrap()).await.unwrap(),
+        fixture.bytes
+    );
 }
 
 #[tokio::test(start_paused = true)]
