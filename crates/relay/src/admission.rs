@@ -13,12 +13,14 @@ use std::{
 use livetier_wire::Priority;
 
 /// The longest wait in the queue. The remainder of the promised 1.5 s is for the first byte.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(850);
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(750);
 /// The same for a rewind during an overload. An edge can then try a second shield within 1 s.
 const MAX_REWIND_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The backlog that admitted requests may build at the bottleneck, ahead of live parts.
 pub const TARGET_DELAY: Duration = Duration::from_millis(60);
 
+/// The same before a queue counts as an overload. It tolerates delay that is no backlog.
+const BURST_DELAY: Duration = Duration::from_millis(300);
 /// The window also covers this multiple of the requests' fixed latency. The excess over 1 keeps a
 /// long path busy although its requests complete in bursts.
 const LATENCY_GAIN: f64 = 1.35;
@@ -54,6 +56,7 @@ pub struct Admission<T> {
     is_saturated: bool,
     queue_empty_at: Instant,
     overloaded_until: Instant,
+    burst_window_bytes: f64,
     mean_latency: Duration,
     measurement: Measurement,
 }
@@ -111,6 +114,7 @@ impl<T> Admission<T> {
             is_saturated: false,
             queue_empty_at: now,
             overloaded_until: now,
+            burst_window_bytes: 0.0,
             mean_latency: Duration::ZERO,
             measurement: Measurement::new(false, now),
         }
@@ -118,12 +122,13 @@ impl<T> Admission<T> {
 
     /// Returns the limit for the bytes in service.
     pub fn get_window_bytes(&self) -> u64 {
-        (self.drain_rate * self.get_window_duration().as_secs_f64()) as u64
+        (self.drain_rate * self.get_window_duration().as_secs_f64()).max(self.burst_window_bytes)
+            as u64
     }
 
-    /// Whether admitted requests are delayed, or the queue has lasted longer than a burst does.
-    pub fn is_congested(&self, now: Instant) -> bool {
-        (self.is_saturated && !self.queues.is_empty()) || now < self.overloaded_until
+    /// Whether the queue has lasted longer than a burst does.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until
     }
 
     /// Returns the cost of all waiting requests.
@@ -332,6 +337,14 @@ impl<T> Admission<T> {
             SAMPLE_WEIGHT
         };
         self.drain_rate += (sample - self.drain_rate) * weight;
+        let is_burst = now >= self.overloaded_until
+            && (self.queues.is_empty() || now < self.queue_empty_at + OVERLOAD_DELAY * 3 / 4);
+        self.burst_window_bytes = if is_burst {
+            self.burst_window_bytes
+                .midpoint(rate * BURST_DELAY.as_secs_f64())
+        } else {
+            0.0
+        };
         if now >= self.overloaded_until {
             // A stalled upstream or a longer path lowers the rate as well, and needs no smaller window.
             self.drain_rate = self.drain_rate.max(self.get_initial_rate());

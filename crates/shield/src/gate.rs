@@ -15,7 +15,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::{sync::oneshot, time::timeout};
 
 /// How often a waiting request checks the queue's timeouts, in case no other event does.
-const POLL_INTERVAL: Duration = Duration::from_millis(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SHORT_QUEUE_BYTES_PER_S: f64 = 125e6;
 
 pub(crate) struct Gate {
@@ -41,10 +41,10 @@ impl Gate {
         })
     }
 
-    /// Whether nothing is congested, and the queue would drain in `round_trip` at 1 Gbit/s.
+    /// Whether there is no overload, and the queue would drain in `round_trip` at 1 Gbit/s.
     pub(crate) fn has_short_queue(&self, round_trip: Duration) -> bool {
         let admission = self.admission.lock();
-        !admission.is_congested(read_clock())
+        !admission.is_overloaded(read_clock())
             && (admission.get_queued_bytes() as f64)
                 < SHORT_QUEUE_BYTES_PER_S * round_trip.as_secs_f64()
     }

@@ -18,9 +18,8 @@ use crate::Fill;
 pub(super) const IMPAIRED_IDLE_TIMEOUT: Duration = Duration::from_millis(30);
 /// A link that carries this many bytes a second is busy, not slow.
 const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
-/// The time before a shield without peers asks a second origin, while the first fails its probes.
-const FAILING_ORIGIN_DELAY: Duration = Duration::from_millis(300);
-/// The same, while the first origin answers its probes. It is doubled below live priority.
+/// The time before a shield asks a second origin while the first answers its probes.
+/// It is doubled below live priority.
 const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
 const MAX_ATTEMPTS: usize = 3;
 
@@ -275,8 +274,9 @@ impl Job {
         let now = environment.now;
         let origin_attempt = self.find_origin_attempt(upstreams, environment);
         let may_use_parent = |parent| {
-            origin_attempt
-                .is_none_or(|first| self.may_repeat_origin_fetch(first, parent, upstreams, now))
+            origin_attempt.is_none_or(|first| {
+                self.may_repeat_origin_fetch(first, parent, upstreams, environment)
+            })
         };
         let prefers_peers = self.has_used_origin || origin_attempt.is_some();
         // A region's overload must not spread to the others.
@@ -345,27 +345,35 @@ impl Job {
         (attempt, origin): (&Attempt, &Upstream),
         other: &Upstream,
         upstreams: &Upstreams,
-        now: Instant,
+        environment: &Environment,
     ) -> bool {
-        let Some(due_at) = self.due_at else {
+        let Some((due_at, answering_since)) = self.due_at.zip(other.answering_since) else {
             return false;
         };
+        let used_upstreams = self
+            .attempts
+            .iter()
+            .filter_map(|attempt| upstreams.get(attempt.upstream));
+        let peer_round_trip = used_upstreams
+            .filter(|upstream| upstream.spec.is_peer && upstream.health == Health::Healthy)
+            .map(Upstream::get_link_round_trip)
+            .min();
         let (start, delay) = match attempt.priority {
-            _ if origin.health > Health::Unknown => (self.last_progress_at, FAILING_ORIGIN_DELAY),
+            _ if origin.health > other.health.max(Health::Unknown) => {
+                (self.last_progress_at, other.get_silence_margin())
+            }
             Priority::Live => (due_at, SLOW_ORIGIN_DELAY),
             _ => (self.last_progress_at, 2 * SLOW_ORIGIN_DELAY),
         };
-        let peers = upstreams
-            .iter_ranked()
-            .filter(|(_, upstream)| upstream.spec.is_peer);
-        let factor = match peers.map(|(_, peer)| peer.health).min() {
-            Some(Health::Healthy | Health::Unknown) => 4,
-            Some(Health::Leaderless | Health::Failing) => 2,
-            Some(Health::Disconnected) | None => 1,
+        // On a machine that is short of CPU, silence is weak evidence.
+        let factor = if environment.now < environment.starved_until {
+            4
+        } else {
+            1
         };
-        other
-            .answering_since
-            .is_some_and(|since| now >= start.max(attempt.started_at).max(since) + delay * factor)
+        let delay = peer_round_trip.map_or(delay, |round_trip| 2 * delay + round_trip);
+        environment.now >= start.max(attempt.started_at) + delay * factor
+            && environment.now >= answering_since + other.get_silence_margin() * factor
     }
 
     /// Returns a shield's newest open fetch from an origin.

@@ -42,6 +42,8 @@ const TICKS_PER_SWEEP: u64 = 5;
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(30);
 /// After a late timer, the time to read the sockets before any upstream is judged slow.
 const RESUME_DELAY: Duration = Duration::from_millis(25);
+/// How long after a late timer this process counts as short of CPU.
+const STARVATION_DURATION: Duration = Duration::from_secs(1);
 /// With a confirmation older than this, all upstreams are followed.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(450);
 
@@ -67,6 +69,8 @@ struct Environment {
     shared: Arc<Shared>,
     actions: VecDeque<Action>,
     attempt_count: u64,
+    /// This process recently missed a timer.
+    starved_until: Instant,
 }
 
 impl Engine {
@@ -78,6 +82,7 @@ impl Engine {
                 shared,
                 actions: VecDeque::new(),
                 attempt_count: 0,
+                starved_until: now,
             },
             upstreams: Upstreams::new(now),
             follower: Follower::default(),
@@ -146,6 +151,9 @@ impl Engine {
             None => (now > self.next_deadline + MAX_TIMER_LATENESS).then(|| now + RESUME_DELAY),
             Some(resumes_at) => (now < resumes_at).then_some(resumes_at),
         };
+        if self.resumes_at.is_some() {
+            self.environment.starved_until = now + STARVATION_DURATION;
+        }
         let is_fresh = self
             .follower
             .confirmation()

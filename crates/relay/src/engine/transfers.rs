@@ -81,7 +81,7 @@ impl Transfers {
                 environment,
             );
         }
-        if let Some(standby) = upstreams.find_remote_standby(environment)
+        if let Some(standby) = upstreams.find_standby(environment)
             && let Some(mut job) = self
                 .jobs
                 .take_jobs(key..=key, |job| job.due_at.is_none())
@@ -341,7 +341,7 @@ impl Transfers {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        if !environment.is_shield() && upstreams.find_remote_standby(environment).is_none() {
+        if !environment.is_shield() && upstreams.find_standby(environment).is_none() {
             for mut job in self
                 .jobs
                 .take_jobs(.., |job| job.due_at.is_none() && job.attempts.len() > 1)

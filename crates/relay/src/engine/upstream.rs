@@ -221,6 +221,13 @@ impl Upstream {
         previous != (self.health, self.is_penalized)
     }
 
+    /// Returns how long an answer may be overdue.
+    pub(super) fn get_silence_margin(&self) -> Duration {
+        self.path_round_trip
+            .mean()
+            .map_or(MIN_SILENCE_MARGIN, |mean| self.get_silence_timeout() - mean)
+    }
+
     pub(super) fn get_silence_deadline(&self) -> Option<Instant> {
         Some(self.get_silence_start()? + self.get_silence_timeout())
     }

@@ -26,6 +26,9 @@ const TICKS_PER_WIDE_PROBE: u64 = 5;
 const DIAL_INTERVAL: Duration = Duration::from_millis(120);
 /// Once all upstreams are followed, they stay so for this long.
 const MIN_WIDE_DURATION: Duration = Duration::from_millis(500);
+const HANDOVER_DURATION: Duration = Duration::from_secs(5);
+/// Below this round trip, TCP slow start delays no part noticeably.
+const MIN_HANDOVER_ROUND_TRIP: Duration = Duration::from_millis(30);
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
 const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_millis(190);
@@ -42,6 +45,9 @@ pub(super) struct Upstreams {
     is_urgent_probe_requested: bool,
     next_urgent_probe_at: Instant,
     follows_all_until: Instant,
+    best_since: Instant,
+    /// The previous best upstream, and the end of its overlap with the present one.
+    handover: Option<(UpstreamId, Instant)>,
     load_report: Option<LoadReport>,
 }
 
@@ -56,6 +62,8 @@ impl Upstreams {
             is_urgent_probe_requested: false,
             next_urgent_probe_at: now,
             follows_all_until: now,
+            best_since: now,
+            handover: None,
             load_report: None,
         }
     }
@@ -78,17 +86,42 @@ impl Upstreams {
             .filter_map(|&id| Some((id, self.get(id)?)))
     }
 
+    /// Returns a second upstream from which to prefetch live parts, if one is needed.
+    pub(super) fn find_standby(&self, environment: &Environment) -> Option<UpstreamId> {
+        if environment.is_shield() {
+            self.find_handover_peer(environment.now)
+        } else {
+            self.find_remote_standby(environment)
+        }
+    }
+
+    /// A peer also supplies the parts while a long path to a new origin is in TCP slow start.
+    fn find_handover_peer(&self, now: Instant) -> Option<UpstreamId> {
+        let (previous, _) = self.handover.filter(|(_, until)| now < *until)?;
+        let (_, best) = self.iter_ranked().next()?;
+        if best.spec.is_peer
+            || best
+                .min_round_trip
+                .is_some_and(|round_trip| round_trip < MIN_HANDOVER_ROUND_TRIP)
+        {
+            return None;
+        }
+        let peers = self
+            .iter_ranked()
+            .filter(|(_, upstream)| upstream.spec.is_peer && !upstream.is_impaired());
+        peers.map(|(id, _)| id).min_by_key(|id| *id != previous)
+    }
+
     /// When failures have left an edge's region with one shield, returns the remote shield from which
     /// to fetch live parts as well. An idle long path would need about 1 s of TCP slow start.
-    pub(super) fn find_remote_standby(&self, environment: &Environment) -> Option<UpstreamId> {
+    fn find_remote_standby(&self, environment: &Environment) -> Option<UpstreamId> {
         let mut ranked = self.iter_ranked();
         let ((_, best), (id, second)) = (ranked.next()?, ranked.next()?);
         let has_local_failure = ranked
             .any(|(_, upstream)| !upstream.spec.is_remote && upstream.is_down(environment.now));
         // Shields that return together become healthy at slightly different times.
         let is_best_stable = environment.now >= best.answering_since? + STANDBY_DELAY;
-        let is_needed =
-            has_local_failure && is_best_stable && !environment.is_shield() && !best.spec.is_remote;
+        let is_needed = has_local_failure && is_best_stable && !best.spec.is_remote;
         (is_needed && second.spec.is_remote && !second.is_impaired()).then_some(id)
     }
 
@@ -212,6 +245,7 @@ impl Upstreams {
             self.update_health(environment);
         }
         self.is_ranking_stale = false;
+        let previous_best = self.ranking.first().copied();
         let upstreams = &self.upstreams;
         self.ranking.sort_by_key(|id| {
             let upstream = &upstreams[id];
@@ -234,6 +268,12 @@ impl Upstreams {
                 upstream.preference,
             )
         });
+        if let Some(previous) = previous_best.filter(|id| *id != self.ranking[0]) {
+            if environment.now >= self.best_since + STANDBY_DELAY {
+                self.handover = Some((previous, environment.now + HANDOVER_DURATION));
+            }
+            self.best_since = environment.now;
+        }
         let healthy_count = upstreams
             .values()
             .filter(|upstream| upstream.health == Health::Healthy)
