@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use livetier_history::History;
+use rayon::prelude::*;
 use walkdir::WalkDir;
 
 use crate::{
@@ -45,18 +46,16 @@ impl Evidence {
             history: History::read_directory(directory)?,
             ..Self::default()
         };
-        for entry in WalkDir::new(directory)
+        let entries = WalkDir::new(directory)
             .follow_links(true)
-            .sort_by_file_name()
-        {
-            let path = entry?.into_path();
-            if path.to_string_lossy().ends_with(FILE_SUFFIX) {
-                let observations =
-                    read_observations(&path).with_context(|| path.display().to_string())?;
-                observations
-                    .into_iter()
-                    .for_each(|entry| evidence.add_observation(entry));
-            }
+            .sort_by_file_name();
+        let mut entries = entries.into_iter().collect::<Result<Vec<_>, _>>()?;
+        entries.retain(|entry| entry.path().to_string_lossy().ends_with(FILE_SUFFIX));
+        let files = entries.par_iter().map(|entry| {
+            read_observations(entry.path()).with_context(|| entry.path().display().to_string())
+        });
+        for observation in files.collect::<Result<Vec<_>>>()?.into_iter().flatten() {
+            evidence.add_observation(observation);
         }
         evidence
             .validate()

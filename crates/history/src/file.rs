@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use rayon::prelude::*;
 
 use crate::{History, Merge};
 
@@ -42,19 +43,25 @@ impl History {
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
             .map_err(add_path(directory))?;
         paths.sort();
-        let mut merged = Self::default();
-        for path in paths {
+        let read_entry = |path: &PathBuf| {
             if path.is_dir() {
-                merged.merge_from(Self::read_directory(&path)?);
-            } else if path
-                .extension()
-                .is_some_and(|extension| extension == FILE_EXTENSION)
-            {
-                let history = fs::read(&path).and_then(|bytes| Self::from_bytes(&bytes));
-                merged.merge_from(history.map_err(add_path(&path))?);
+                Self::read_directory(path)
+            } else if path.extension() == Some(FILE_EXTENSION.as_ref()) {
+                fs::read(path)
+                    .and_then(|bytes| Self::from_bytes(&bytes))
+                    .map_err(add_path(path))
+            } else {
+                Ok(Self::default())
             }
-        }
-        Ok(merged)
+        };
+        paths
+            .par_iter()
+            .map(read_entry)
+            .try_reduce_with(|mut merged, history| {
+                merged.merge_from(history);
+                Ok(merged)
+            })
+            .unwrap_or_else(|| Ok(Self::default()))
     }
 
     /// Encodes the contents of a history file.
