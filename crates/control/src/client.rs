@@ -7,7 +7,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Limited};
 use livetier_node::{Config, NodeConfig, Role, status::NodeStatus};
 use livetier_timeline::SteeringUpdate;
-use reqwest::Response;
+use reqwest::{RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
@@ -59,24 +59,14 @@ impl ControlClient {
                 .config
                 .nodes_with_role(Role::Origin)
                 .filter_map(NodeConfig::https_url)
-                .map(|url| {
-                    self.http
-                        .get(url + "/v1/steering")
-                        .bearer_auth(admin_token)
-                        .timeout(STEERING_REQUEST_TIMEOUT)
-                        .send()
-                })
+                .map(|url| send_steering_request(self.http.get(url + "/v1/steering"), admin_token))
                 .collect();
             let (mut errors, mut has_answer) = (Vec::new(), false);
             while let Some(mut result) = reads.next().await {
                 if let Ok(read) = &result {
                     has_answer = true;
-                    let request = self
-                        .http
-                        .put(read.url().clone())
-                        .bearer_auth(admin_token)
-                        .json(update);
-                    result = request.timeout(STEERING_REQUEST_TIMEOUT).send().await;
+                    let request = self.http.put(read.url().clone()).json(update);
+                    result = send_steering_request(request, admin_token).await;
                 }
                 match result {
                     Ok(reply) if reply.status().is_success() => return Ok(()),
@@ -130,6 +120,17 @@ impl ControlClient {
         );
         Ok(status)
     }
+}
+
+async fn send_steering_request(
+    request: RequestBuilder,
+    admin_token: &str,
+) -> reqwest::Result<Response> {
+    request
+        .bearer_auth(admin_token)
+        .timeout(STEERING_REQUEST_TIMEOUT)
+        .send()
+        .await
 }
 
 async fn describe_refusal(reply: Response) -> String {

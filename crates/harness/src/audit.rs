@@ -81,15 +81,7 @@ pub async fn audit_publication(
         {
             let parts = segments[index];
             for part in parts {
-                let location = part
-                    .locations
-                    .first()
-                    .context("an acknowledgement has no Location")?;
-                objects.push(Object::new(
-                    track,
-                    &[part],
-                    Some(options.edge_url.join(location)?),
-                ));
+                objects.push(Object::from_part(track, part, &options.edge_url)?);
             }
             audit.audited_parts += parts.len() as u64;
             // The oldest segment may have begun to expire, and the newest may still be open.
@@ -103,16 +95,20 @@ pub async fn audit_publication(
             }
         }
     }
+    audit.failures = verify_objects(client, objects).await;
+    Ok(audit)
+}
+
+/// Reads `objects` in the order of their expiry, and returns at most [`MAX_FAILURES`] failures.
+async fn verify_objects(client: &Client, mut objects: Vec<Object>) -> Vec<AuditFailure> {
     objects.sort_by_key(|object| object.expiry_us);
-    let results = stream::iter(objects)
+    stream::iter(objects)
         .map(|object| object.verify(client))
-        .buffer_unordered(CONCURRENT_REQUESTS);
-    audit.failures = results
+        .buffer_unordered(CONCURRENT_REQUESTS)
         .filter_map(std::future::ready)
         .take(MAX_FAILURES)
         .collect()
-        .await;
-    Ok(audit)
+        .await
 }
 
 impl Object {
@@ -130,6 +126,14 @@ impl Object {
             expected: bodies.reduce(Fingerprint::concatenate).unwrap_or_default(),
             expiry_us: parts[0].expiry_us,
         }
+    }
+
+    fn from_part(track: &Track, part: &Part, edge_url: &Url) -> Result<Self> {
+        let location = part
+            .locations
+            .first()
+            .context("an acknowledgement has no Location")?;
+        Ok(Self::new(track, &[part], Some(edge_url.join(location)?)))
     }
 
     async fn verify(self, client: &Client) -> Option<AuditFailure> {

@@ -66,36 +66,46 @@ fn visit_trails(context: &Context, mut visit: impl FnMut(Trail)) {
                 .tracks
                 .get(id)
                 .and_then(|evidence| evidence.freshness.get(edge));
-            let Some(EdgeFreshness { sent, waiting }) = evidence else {
+            if let Some(evidence) = evidence {
+                visit_track_trails(context, edge, &conditions, track, evidence, &mut visit);
+            }
+        }
+    }
+}
+
+fn visit_track_trails(
+    context: &Context,
+    edge: &str,
+    conditions: &EdgeConditions,
+    track: &Track,
+    EdgeFreshness { sent, waiting }: &EdgeFreshness,
+    visit: &mut impl FnMut(Trail),
+) {
+    let bursts = track.list_bursts().map(|burst| burst.widen(0, GRACE_US));
+    let mut exceptions: Vec<_> = bursts.chain(conditions.grace.iter().copied()).collect();
+    // An edge without a path must answer 503, so an outage excuses no stale 200.
+    let sent_exceptions = context.widen_intervals(exceptions.clone(), 0);
+    exceptions.extend(&conditions.outages);
+    let waiting_exceptions = context.widen_intervals(exceptions, 0);
+    for (is_waiting, states, exceptions) in [
+        (false, sent, sent_exceptions),
+        (true, waiting, waiting_exceptions),
+    ] {
+        for (&last, times) in states {
+            let times = times.iter().map(|(start, end)| Interval::new(start, end));
+            let Some((live_count, time_us)) = conditions.find_worst(track, times, &exceptions)
+            else {
                 continue;
             };
-            let bursts = track.list_bursts().map(|burst| burst.widen(0, GRACE_US));
-            let mut exceptions: Vec<_> = bursts.chain(conditions.grace.iter().copied()).collect();
-            // An edge without a path must answer 503, so an outage excuses no stale 200.
-            let sent_exceptions = context.widen_intervals(exceptions.clone(), 0);
-            exceptions.extend(&conditions.outages);
-            let waiting_exceptions = context.widen_intervals(exceptions, 0);
-            for (is_waiting, states, exceptions) in [
-                (false, sent, sent_exceptions),
-                (true, waiting, waiting_exceptions),
-            ] {
-                for (&last, times) in states {
-                    let times = times.iter().map(|(start, end)| Interval::new(start, end));
-                    if let Some((live_count, time_us)) =
-                        conditions.find_worst(track, times, &exceptions)
-                    {
-                        let part_count = live_count.saturating_sub(track.count_parts_up_to(last));
-                        visit(Trail {
-                            edge,
-                            track,
-                            last,
-                            is_waiting,
-                            time_us,
-                            part_count,
-                        });
-                    }
-                }
-            }
+            let part_count = live_count.saturating_sub(track.count_parts_up_to(last));
+            visit(Trail {
+                edge,
+                track,
+                last,
+                is_waiting,
+                time_us,
+                part_count,
+            });
         }
     }
 }

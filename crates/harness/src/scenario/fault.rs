@@ -196,13 +196,30 @@ impl FaultSpec {
     /// Checks that the table has the keys that its kind needs, and none that it would ignore.
     fn validate_presence(&self) -> Result<(), KeyError> {
         let kind = self.kind;
+        for (key, is_present, is_required, is_optional) in self.list_key_rules() {
+            require(
+                is_present || !is_required,
+                key,
+                format!("this {kind} fault needs it"),
+            )?;
+            require(
+                !is_present || is_required || is_optional,
+                key,
+                format!("does not apply to this {kind} fault"),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Each key, whether it is present, whether it is required, and whether it is optional.
+    fn list_key_rules(&self) -> impl IntoIterator<Item = (&'static str, bool, bool, bool)> {
+        let kind = self.kind;
         let is_slow_disk = kind == FaultKind::SlowDisk;
         let needs_delay =
             kind == FaultKind::Delay || (is_slow_disk && self.read_delay_ms.is_none());
         let needs_duration = self.repeat.is_some() && !kind.is_instantaneous();
         let has_duration = !matches!(kind, FaultKind::Evict | FaultKind::Restart);
-        // The key, whether it is present, whether it is required, and whether it is optional.
-        let keys = [
+        [
             (
                 "target",
                 !self.target.is_empty(),
@@ -264,20 +281,7 @@ impl FaultSpec {
                 kind == FaultKind::Steer,
                 false,
             ),
-        ];
-        for (key, is_present, is_required, is_optional) in keys {
-            require(
-                is_present || !is_required,
-                key,
-                format!("this {kind} fault needs it"),
-            )?;
-            require(
-                !is_present || is_required || is_optional,
-                key,
-                format!("does not apply to this {kind} fault"),
-            )?;
-        }
-        Ok(())
+        ]
     }
 
     fn validate_selectors(&self, scenario: &Scenario, nodes: &[Node]) -> Result<(), KeyError> {
