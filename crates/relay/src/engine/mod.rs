@@ -12,6 +12,7 @@ mod job;
 mod job_table;
 mod messages;
 mod prefetch;
+mod retry_budget;
 mod transfers;
 mod upstream;
 mod upstreams;

@@ -16,6 +16,7 @@ use super::{
     hedging::HedgePolicy,
     job::{IMPAIRED_IDLE_TIMEOUT, Job},
     job_table::JobTable,
+    retry_budget::RetryBudget,
     upstreams::Upstreams,
 };
 use crate::{
@@ -36,9 +37,6 @@ const MAX_EDGE_REWINDS: usize = 256;
 /// Further rewinds wait at the edge. New ones are refused beyond this count or this wait.
 const MAX_WAITING_REWINDS: usize = 4096;
 const MAX_REWIND_WAIT: Duration = Duration::from_millis(400);
-/// The retry budget: a retry or a hedge below live priority costs this many completed fills.
-const RETRY_COST: u32 = 10;
-const MAX_RETRY_DEBT: u32 = 100 * RETRY_COST;
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -50,7 +48,7 @@ pub(super) struct Transfers {
     /// The keys of ended jobs, each with whether its fill is complete.
     finished_keys: Vec<(PartKey, Priority, bool)>,
     hedge_policy: HedgePolicy,
-    retry_debt: u32,
+    retry_budget: RetryBudget,
 }
 
 impl Transfers {
@@ -215,7 +213,7 @@ impl Transfers {
         is_prefetched: impl Fn(PartKey) -> bool,
         environment: &mut Environment,
     ) {
-        self.retry_debt = self.retry_debt.saturating_sub(RETRY_COST);
+        self.retry_budget.refill_one_retry();
         let jobs = self.jobs.take_jobs(.., |job| {
             let may_be_committed =
                 job.due_at.is_some() || environment.now < job.last_progress_at + FILL_IDLE_TIMEOUT;
@@ -304,7 +302,7 @@ impl Transfers {
         match job.fill.get_result() {
             None => self.store_job(job, upstreams, now),
             Some(Ok(bytes)) => {
-                self.retry_debt = self.retry_debt.saturating_sub(1);
+                self.retry_budget.record_completed_fill();
                 self.hedge_policy
                     .record_success(&job, index, upstreams, now);
                 if environment.is_shield() {
@@ -389,7 +387,7 @@ impl Transfers {
                 job.start_best_attempt(upstreams, environment);
             } else if job.priority == Priority::Live
                 || job.is_impaired(upstreams)
-                || self.spend_retry_budget()
+                || self.retry_budget.try_acquire_retry()
             {
                 job.start_hedge(upstreams, environment);
             }
@@ -460,7 +458,7 @@ impl Transfers {
             if error.is_some()
                 && job.priority != Priority::Live
                 && job.attempts.is_empty()
-                && (target.is_none() || !self.spend_retry_budget())
+                && (target.is_none() || !self.retry_budget.try_acquire_retry())
             {
                 return self.abort_job(job, FillError::Unavailable, environment);
             }
@@ -470,12 +468,6 @@ impl Transfers {
             }
         }
         self.store_job(job, upstreams, environment.now);
-    }
-
-    fn spend_retry_budget(&mut self) -> bool {
-        let is_available = self.retry_debt < MAX_RETRY_DEBT;
-        self.retry_debt += if is_available { RETRY_COST } else { 0 };
-        is_available
     }
 
     fn abort_job(&mut self, job: Job, error: FillError, environment: &mut Environment) {
