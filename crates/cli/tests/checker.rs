@@ -67,7 +67,7 @@ async fn each_defect_of_an_edge_is_reported() {
     ];
     let cluster = TestCluster::start(PROGRAM, Topology::new(1, 1)).await;
     let publisher = start_publisher(&cluster, &[]).await;
-    let start = read_clock();
+    let start = get_unix_time_s();
     let faults = format!("[[fault]]\nkind = 'kill'\ntarget = 'provider=b'\nstart = {start}\n");
     let build_directory = |defect| cluster.directory().join(format!("{defect:?}"));
     futures::future::join_all(cases.map(async |(defect, _)| {
@@ -130,12 +130,12 @@ async fn origin_that_acknowledges_without_storing_is_reported() {
     let signal_origins =
         |signal| ["origin-2", "origin-3"].map(|name| cluster.signal_node(name, signal).unwrap());
     wait_for_acknowledgement(&cluster, 6, 0).await;
-    let start = read_clock();
+    let start = get_unix_time_s();
     signal_origins(Signal::STOP);
     wait_for_acknowledgement(&cluster, 0, get_unix_time_us() + 500_000).await;
     wait_for_acknowledgement(&cluster, 0, get_unix_time_us() + 500_000).await;
     signal_origins(Signal::CONT);
-    let end = read_clock();
+    let end = get_unix_time_s();
     publisher.terminate(TEST_TIMEOUT).await.unwrap();
     let url = cluster.node("edge-1").http_url().unwrap() + "/live/absent/master.m3u8";
     // A 404 needs an answer from the quorum.
@@ -351,6 +351,6 @@ fn build_record_path(cluster: &TestCluster) -> String {
     cluster.directory().join("record").display().to_string()
 }
 
-fn read_clock() -> f64 {
+fn get_unix_time_s() -> f64 {
     get_unix_time_us() as f64 / 1e6
 }

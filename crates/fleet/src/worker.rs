@@ -160,7 +160,7 @@ impl EventLoop<'_> {
                             "the run is void: {error}; use more shards or source addresses, or share connections"
                         );
                     }
-                    judge.note_setup_error(|| {
+                    judge.record_setup_error(|| {
                         format!("the connection to {} failed: {error}", site.authority)
                     });
                 }

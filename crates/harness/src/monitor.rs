@@ -26,7 +26,7 @@ use crate::{
     disk::measure_disk_usage,
     link::Link,
     network::ANY_LOOPBACK_PORT,
-    testbed::{Hold, Testbed, read_clock},
+    testbed::{Hold, Testbed, get_unix_time_s},
 };
 
 const CRASH_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -119,7 +119,7 @@ fn detect_proxy_stalls(testbed: &Testbed, finished: &CancellationToken) -> Resul
             if testbed
                 .start
                 .get()
-                .is_some_and(|&start| start <= read_clock())
+                .is_some_and(|&start| start <= get_unix_time_s())
             {
                 lag_us.record(start.elapsed().as_micros() as u64);
             }
@@ -164,7 +164,7 @@ fn detect_stalls(
         probe().with_context(|| format!("{description} failed"))?;
         let elapsed = std::mem::replace(&mut previous, Instant::now()).elapsed();
         if elapsed > threshold {
-            let end = read_clock();
+            let end = get_unix_time_s();
             testbed.record_fault(Fault {
                 end: Some(end),
                 detail: format!("measured: {description} took {elapsed:.0?}"),
@@ -189,7 +189,7 @@ fn detect_crash(testbed: &Testbed, Node { name, .. }: &Node) {
         testbed.record_failure(format!(
             "{name} exited by itself with {status}; see logs/{name}.log."
         ));
-        let start = read_clock() - CRASH_POLL_INTERVAL.as_secs_f64();
+        let start = get_unix_time_s() - CRASH_POLL_INTERVAL.as_secs_f64();
         let crash = Fault::new(FaultKind::Kill, Selector::new(name), start);
         testbed.record_fault(Fault {
             detail: "crashed".into(),

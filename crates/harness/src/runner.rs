@@ -22,7 +22,7 @@ use crate::{
     monitor::Monitors,
     network::NamedLink,
     scenario::Scenario,
-    testbed::{Testbed, read_clock},
+    testbed::{Testbed, get_unix_time_s},
     workload::{Client, LEAD_S},
 };
 
@@ -170,7 +170,7 @@ async fn play_under_faults(
     options: &RunOptions,
     interrupt: &CancellationToken,
 ) -> Result<()> {
-    let start = *testbed.start.get_or_init(|| read_clock() + LEAD_S);
+    let start = *testbed.start.get_or_init(|| get_unix_time_s() + LEAD_S);
     let fleet = Client::start_fleet(testbed, scenario, options, start)?;
     tracing::info!(
         "playing for {} s; progress is in {}",

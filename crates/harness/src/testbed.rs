@@ -185,7 +185,7 @@ impl Testbed {
 }
 
 /// Returns the current time in Unix seconds.
-pub fn read_clock() -> f64 {
+pub fn get_unix_time_s() -> f64 {
     convert_to_seconds(get_unix_time_us())
 }
 

@@ -49,7 +49,7 @@ pub async fn run(context: NodeContext) -> Result<()> {
     let servers = start_servers(&origin)?;
     let shutdown = async {
         origin.context.shutdown_token().cancelled().await;
-        tokio::join!(origin.log.hand_over_leadership(), servers.join_all());
+        tokio::join!(origin.log.transfer_leadership(), servers.join_all());
     };
     tokio::select! {
         result = driver.run(&origin) => result,

@@ -108,7 +108,7 @@ impl Judge {
         let (request, example) = (&exchange.request, self.build_record(exchange));
         // The network's own message for a failed connection names the cause.
         if kind != FailureKind::Connection || self.setup_error.is_none() {
-            self.note_setup_error(|| match example.status {
+            self.record_setup_error(|| match example.status {
                 Some(status) => format!(
                     "GET {} at {} got status {status}",
                     example.url, example.edge

@@ -139,7 +139,7 @@ impl Judge {
     }
 
     /// Remembers why the stream cannot be played, in case it never can.
-    pub fn note_setup_error(&mut self, describe_error: impl FnOnce() -> String) {
+    pub fn record_setup_error(&mut self, describe_error: impl FnOnce() -> String) {
         if !self.has_playlist {
             self.setup_error = Some(describe_error());
         }
@@ -278,7 +278,7 @@ impl Judge {
             message,
             requests,
         };
-        self.note_setup_error(|| violation.to_string());
+        self.record_setup_error(|| violation.to_string());
         self.history.violations.record(violation);
     }
 }

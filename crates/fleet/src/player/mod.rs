@@ -282,7 +282,7 @@ impl Player {
             _ => return self.entry.send_at_us = self.handle_failure(outcome.into(), context),
         };
         if let Err(error) = result {
-            context.judge.note_setup_error(|| {
+            context.judge.record_setup_error(|| {
                 format!("{}: {error:#}", exchange.request.resource.get_path())
             });
             self.entry.send_at_us = self.handle_failure(Failure::Error, context);

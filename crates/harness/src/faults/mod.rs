@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::targets::resolve_selector;
 use crate::{
     scenario::{FaultSpec, Scenario},
-    testbed::{Testbed, read_clock},
+    testbed::{Testbed, get_unix_time_s},
 };
 
 /// One occurrence of a fault, with its targets chosen.
@@ -46,7 +46,7 @@ pub async fn run_schedule(
         let mut rng = StdRng::from_rng(&mut seeds);
         async move {
             for spec in &sequence {
-                let delay_s = start + spec.at_s - spec.age_s.unwrap_or(0.0) - read_clock();
+                let delay_s = start + spec.at_s - spec.age_s.unwrap_or(0.0) - get_unix_time_s();
                 sleep_unless_finished(Some(delay_s), finished).await;
                 if finished.is_cancelled() {
                     return;
@@ -115,13 +115,17 @@ impl Injection<'_> {
             mbit_per_s: spec.mbit_per_s,
             detail: Vec::from_iter(selector.into_iter().chain(spec.describe_parameters()))
                 .join("; "),
-            ..Fault::new(spec.kind, Selector::from_names(&self.targets), read_clock())
+            ..Fault::new(
+                spec.kind,
+                Selector::from_names(&self.targets),
+                get_unix_time_s(),
+            )
         })
     }
 
     /// Records a fault of `kind` that is one step of this one.
     fn record_step(&self, kind: FaultKind) -> usize {
-        let step = Fault::new(kind, Selector::from_names(&self.targets), read_clock());
+        let step = Fault::new(kind, Selector::from_names(&self.targets), get_unix_time_s());
         self.testbed.record_fault(Fault {
             detail: format!("for {}", self.spec.kind),
             ..step
@@ -131,7 +135,7 @@ impl Injection<'_> {
     /// Records the end of the fault, after it was undone.
     fn record_end(&self, fault_id: usize) {
         self.testbed
-            .update_fault(fault_id, |fault| fault.end = Some(read_clock()));
+            .update_fault(fault_id, |fault| fault.end = Some(get_unix_time_s()));
     }
 
     async fn wait_for_end(&self) {

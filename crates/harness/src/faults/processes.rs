@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::Injection;
-use crate::testbed::{Hold, read_clock};
+use crate::testbed::{Hold, get_unix_time_s};
 
 /// Long enough for an origin to refill a full window.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
@@ -55,7 +55,7 @@ impl Injection<'_> {
         try_join_all(names.iter().map(|name| self.wait_until_ready(name))).await?;
         for fault_id in fault_ids {
             self.testbed
-                .update_fault(fault_id, |fault| fault.ready = Some(read_clock()));
+                .update_fault(fault_id, |fault| fault.ready = Some(get_unix_time_s()));
         }
         Ok(())
     }

@@ -125,7 +125,7 @@ impl ReplicatedLog {
     }
 
     /// Resigns, and keeps voting until another origin leads.
-    pub async fn hand_over_leadership(&self) {
+    pub async fn transfer_leadership(&self) {
         self.send_input(Input::BeginShutdown).await;
         if self.get_status().phase == Phase::Leader {
             let mut status = self.status.subscribe();

@@ -1,7 +1,7 @@
 //! Runs the real engine and admission control of 4 shields and 2 edges under a virtual clock and
 //! network, with faults drawn from a seed.
 //!
-//! `SIMULATION_SEEDS=17..18` replays a range of seeds, and `SIMULATION_TRACE=1` prints every action.
+//! `LIVETIER_SIMULATION_SEEDS=17..18` replays a range of seeds, and `LIVETIER_SIMULATION_TRACE=1` prints every action.
 
 mod checker;
 mod network;
@@ -100,9 +100,9 @@ fn check_schedules(default_seeds: Range<u64>, fault_count: usize) {
 }
 
 fn read_seeds() -> Option<Range<u64>> {
-    let text = std::env::var("SIMULATION_SEEDS").ok()?;
+    let text = std::env::var("LIVETIER_SIMULATION_SEEDS").ok()?;
     let (start, end) = text
         .split_once("..")
-        .expect("SIMULATION_SEEDS must be START..END");
+        .expect("LIVETIER_SIMULATION_SEEDS must be START..END");
     Some(start.parse().unwrap()..end.parse().unwrap())
 }

@@ -73,7 +73,7 @@ impl World {
         let mut environment = Environment {
             network,
             checker: Checker::default(),
-            is_traced: std::env::var_os("SIMULATION_TRACE").is_some(),
+            is_traced: std::env::var_os("LIVETIER_SIMULATION_TRACE").is_some(),
             defect,
             origin: ScriptedUpstream::new(),
             connections: BTreeMap::new(),
