@@ -64,7 +64,7 @@ pub struct UpstreamStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ReplicationStatus {
-    /// For example `leader`, `follower` or `learner`.
+    /// For example `leader`, `follower` or `catching_up`.
     pub state: String,
     pub leader: Option<String>,
     /// Committed parts whose bytes this origin still has to copy from a peer.
