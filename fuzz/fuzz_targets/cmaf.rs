@@ -13,7 +13,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 Ok(Item::Fragment(bytes)) => {
                     let _ = shift_decode_time(&bytes, 1 << (input.len() % 64));
                     if let Some(init_section) = &init_section {
-                        let _ = Fragment::parse(bytes, init_section).map(|fragment| fragment.duration_us());
+                        let _ = Fragment::parse(bytes, init_section)
+                            .map(|fragment| fragment.duration_us());
                     }
                 }
                 Err(_) => return,

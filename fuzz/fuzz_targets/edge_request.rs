@@ -17,7 +17,8 @@ libfuzzer_sys::fuzz_target!(|input: (u64, &str)| {
         route.find_token(text);
     }
     route::PlaylistQuery::parse(text);
-    if let Some(range) = range::ByteRange::parse(text).and_then(|range| range.resolve(body_length)) {
+    if let Some(range) = range::ByteRange::parse(text).and_then(|range| range.resolve(body_length))
+    {
         assert!(range.start < range.end && range.end <= body_length);
     }
 });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use mio::net::TcpStream;
 
 use crate::session::{MAX_HEAD_BYTES, Session, SessionContext, SlowReader};
-use crate::tls::{Handshake, HandshakeConfigs, PeerState, RecordLayer, TlsError};
+use crate::tls::{Alert, Handshake, HandshakeConfigs, PeerState, RecordLayer, TlsError};
 use crate::writer::{WriteBuffers, Writer};
 use crate::{Limits, http1, http2};
 
@@ -48,6 +48,8 @@ pub struct Buffers {
 pub enum CloseReason {
     /// The client closed or reset the connection, or it timed out.
     Ended,
+    /// The client ended the TLS session.
+    CloseNotify,
     TlsError,
     SlowReader,
 }
@@ -191,7 +193,9 @@ impl Connection {
         } = buffers;
         let start = self.unread_ciphertext.len();
         received[..start].copy_from_slice(&self.unread_ciphertext);
-        let count = self.read_socket(&mut received[start..])?;
+        // Input that was buffered before the end of the stream still counts.
+        let read_result = self.read_socket(&mut received[start..]);
+        let count = read_result.unwrap_or(0);
         let mut input = &mut received[..start + count];
         self.unread_plaintext.clone_into(plaintext);
         let mut peer_state = PeerState::Open;
@@ -218,9 +222,9 @@ impl Connection {
             self.timers.incomplete_input = Duration::ZERO;
         }
         if peer_state == PeerState::Open {
-            Ok(())
+            read_result.map(drop)
         } else {
-            Err(CloseReason::Ended)
+            Err(CloseReason::CloseNotify)
         }
     }
 
@@ -286,6 +290,32 @@ impl Connection {
         Ok(is_expired || self.session.has_control_output())
     }
 
+    /// Tells the client why the connection closes, as far as that is possible without waiting.
+    pub fn announce_close(
+        &mut self,
+        reason: CloseReason,
+        buffers: &mut Buffers,
+    ) -> Result<(), CloseReason> {
+        let alert = match reason {
+            CloseReason::Ended => return Ok(()),
+            // A reset frees the kernel's send buffer at once. Without one it times out.
+            CloseReason::SlowReader => {
+                return Ok(socket2::SockRef::from(&self.socket).set_linger(Some(Duration::ZERO))?);
+            }
+            CloseReason::CloseNotify => Alert::CLOSE_NOTIFY,
+            // One alert for every invalid record, so that it reveals nothing about the plaintext.
+            CloseReason::TlsError => Alert::BAD_RECORD_MAC,
+        };
+        if let Security::Established(record_layer) = &mut self.security
+            && self.writer.is_empty()
+        {
+            record_layer.seal_alert(alert, &mut self.writer.encoded)?;
+            self.writer
+                .write_encoded(&mut self.socket, &mut buffers.write)?;
+        }
+        Ok(())
+    }
+
     /// Returns the number of bytes read, which is 0 if none are available.
     fn read_socket(&mut self, buffer: &mut [u8]) -> Result<usize, CloseReason> {
         if !self.has_unread_input() {
@@ -340,7 +370,7 @@ impl Connection {
             } => return Ok(()),
             Security::Handshaking(_) => return Err(CloseReason::Ended),
             Security::Established(record_layer) => {
-                record_layer.seal_close_notify(&mut self.writer.encoded)?
+                record_layer.seal_alert(Alert::CLOSE_NOTIFY, &mut self.writer.encoded)?
             }
             Security::Cleartext | Security::Closing { .. } => {}
         }

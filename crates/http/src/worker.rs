@@ -404,15 +404,12 @@ impl<H: Handler> Worker<H> {
     fn close_connection(&mut self, index: usize, reason: CloseReason) {
         let mut slot = self.table.slots.remove(index);
         match reason {
-            CloseReason::Ended => {}
+            CloseReason::Ended | CloseReason::CloseNotify => {}
             CloseReason::TlsError => self.buffers.context.protocol_error_count += 1,
-            CloseReason::SlowReader => {
-                self.statistics.slow_reader_disconnects += 1;
-                // A reset frees the kernel's send buffer at once. Without one it times out.
-                let _ = socket2::SockRef::from(&slot.connection.socket)
-                    .set_linger(Some(Duration::ZERO));
-            }
+            CloseReason::SlowReader => self.statistics.slow_reader_disconnects += 1,
         }
+        // The connection closes whether or not this succeeds.
+        let _ = slot.connection.announce_close(reason, &mut self.buffers);
         slot.connection.session.abort(&mut self.buffers.context);
         self.notify_handler(slot.id);
         if let Some(state) = self.handler_states[index].take() {

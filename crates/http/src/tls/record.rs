@@ -19,7 +19,7 @@ const CHANGE_CIPHER_SPEC: u8 = 20;
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
-const CLOSE_NOTIFY: [u8; 2] = [1, 0];
+
 const KEY_UPDATE_NOT_REQUESTED: [u8; 5] = [24, 0, 0, 1, 0];
 
 /// Half of the AES-GCM limit that rustls applies (RFC 8446, section 5.5).
@@ -45,6 +45,10 @@ pub enum PeerState {
     Open,
     Closed,
 }
+
+/// The level and the description of an alert.
+#[derive(Clone, Copy)]
+pub struct Alert([u8; 2]);
 
 struct Direction {
     key: LessSafeKey,
@@ -74,6 +78,11 @@ pub fn measure_record(input: &[u8]) -> Result<Option<usize>, TlsError> {
         return Err(TlsError);
     }
     Ok(Some(HEADER_BYTES + length).filter(|&total| total <= input.len()))
+}
+
+impl Alert {
+    pub const CLOSE_NOTIFY: Self = Self([1, 0]);
+    pub const BAD_RECORD_MAC: Self = Self([2, 20]);
 }
 
 impl RecordLayer {
@@ -174,9 +183,9 @@ impl RecordLayer {
         Ok(())
     }
 
-    pub fn seal_close_notify(&mut self, output: &mut Vec<u8>) -> Result<(), TlsError> {
+    pub fn seal_alert(&mut self, alert: Alert, output: &mut Vec<u8>) -> Result<(), TlsError> {
         self.sender
-            .seal_record(ALERT, [&CLOSE_NOTIFY, &[]], &mut Vec::new(), output)
+            .seal_record(ALERT, [&alert.0, &[]], &mut Vec::new(), output)
     }
 }
 

@@ -103,8 +103,20 @@ async fn modified_or_replayed_record_closes_the_connection() {
         server
             .wait_for_statistic(|statistics| statistics.protocol_errors, 1)
             .await;
-        server.wait_for_connection_count(0).await;
+        let mut reply = Vec::new();
+        socket.read_to_end(&mut reply).await.unwrap();
+        session.read_tls(&mut reply.as_slice()).unwrap();
+        let expected = rustls::Error::AlertReceived(rustls::AlertDescription::BadRecordMac);
+        assert_eq!(session.process_new_packets().unwrap_err(), expected);
     }
+}
+
+#[tokio::test]
+async fn close_notify_is_answered_with_close_notify() {
+    let server = TestServer::start();
+    let mut stream = connect_tls(&server, &build_tls_config(ALL_CIPHER_SUITES)).await;
+    stream.shutdown().await.unwrap();
+    assert_eq!(stream.read_to_end(&mut Vec::new()).await.unwrap(), 0);
 }
 
 #[tokio::test]
