@@ -7,8 +7,9 @@ use std::sync::LazyLock;
 
 use super::hpack::CompressionError;
 
-/// Letters and digits have codes of about 7 bits at most, so this width covers most pairs.
-const LOOKUP_BITS: u32 = 14;
+/// Most lowercase letters and digits have codes of 5 or 6 bits, so this width covers their pairs. A
+/// wider table is slower in a running server: see `journal/edge-playlists.md`.
+const LOOKUP_BITS: u32 = 12;
 const MAX_CODE_BITS: u32 = 30;
 const MIN_CODE_BITS: usize = 5;
 
