@@ -33,6 +33,9 @@ const BACKLOG_HANDSHAKE_COUNT: usize = 100;
 /// old. The burst after a provider's failure has shrunk by then.
 const SURGE_HANDSHAKE_COUNT: usize = 800;
 const SURGE_BACKLOG_AGE: Duration = Duration::from_millis(500);
+/// A surge's backlog is also at least this fraction of the predicted capacity: at low bitrates,
+/// joins are faster and many more viewers fit.
+const SURGE_CAPACITY_FRACTION: f64 = 0.1;
 /// With so few viewers a delay has another cause, such as a stall of the host.
 const MIN_VIEWER_LIMIT: u32 = 100;
 
@@ -182,11 +185,13 @@ impl Admission {
             self.backlog = None;
             return false;
         }
+        let scaled_count = SURGE_CAPACITY_FRACTION * f64::from(self.predict_capacity(load));
+        let surge_count = SURGE_HANDSHAKE_COUNT.max(scaled_count as usize);
         let backlog = self.backlog.get_or_insert(HandshakeBacklog {
             started_at: now,
             is_surge: false,
         });
-        backlog.is_surge |= load.queued_handshake_count >= SURGE_HANDSHAKE_COUNT
+        backlog.is_surge |= load.queued_handshake_count >= surge_count
             && now >= backlog.started_at + SURGE_BACKLOG_AGE;
         backlog.is_surge
     }
@@ -345,6 +350,14 @@ mod tests {
         thread.queued_handshake_count = 0;
         thread.simulate(1, 0, DELAY_PER_VIEWER);
         assert_eq!(thread.admission.viewer_count(), 700);
+    }
+
+    #[test]
+    fn backlog_far_below_capacity_is_not_a_surge() {
+        let mut thread = Thread::new();
+        thread.simulate(3, 200, DELAY_PER_VIEWER / 10);
+        thread.queued_handshake_count = 2 * SURGE_HANDSHAKE_COUNT;
+        assert_eq!(thread.simulate(2, 200, DELAY_PER_VIEWER / 10), 0);
     }
 
     #[test]
