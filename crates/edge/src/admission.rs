@@ -18,13 +18,16 @@ const ACTIVITY_PERIOD: Duration = Duration::from_secs(3);
 const LOAD_WINDOW: Duration = Duration::from_secs(1);
 /// A less busy thread admits everyone, so that it absorbs a provider's failure without a refusal.
 const BUSY_UTILIZATION: f64 = 0.8;
+/// Whatever the delay, viewers are admitted until the second with a key frame is this busy. Otherwise
+/// one slow key frame would start an overload that never ends.
+const PEAK_UTILIZATION: f64 = 0.95;
 /// The tolerated queue delay, in media intervals. A player stalls at a variation of 2.
 const DELAY_BUDGET: f64 = 1.6;
 /// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
 /// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
 const OVERLOAD_DELAY_BUDGET: f64 = 0.9;
 const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
-/// During an overload, the limit is at most this multiple of the mean viewer count over
+/// During an overload, the delay budget allows at most this multiple of the mean viewer count over
 /// [`LOAD_WINDOW`], so that the cost of new viewers is measured before more are admitted.
 const MAX_OVERLOAD_GROWTH: f64 = 1.05;
 /// A longer handshake queue is a backlog.
@@ -74,6 +77,7 @@ struct HandshakeBacklog {
 struct Sample {
     taken_at: Instant,
     viewer_count: u32,
+    utilization: f64,
     queue_delay: Duration,
     media_interval: Duration,
     was_full: bool,
@@ -155,6 +159,7 @@ impl Admission {
         self.samples.push_back(Sample {
             taken_at: now,
             viewer_count: self.viewer_count(),
+            utilization: load.utilization,
             queue_delay: load.queue_delay,
             media_interval,
             was_full: self.is_full(),
@@ -223,9 +228,13 @@ impl Admission {
             Some(_) => MAX_OVERLOAD_GROWTH,
             None => f64::INFINITY,
         };
+        let peak_utilization = samples()
+            .map(|sample| sample.utilization)
+            .fold(0.0, f64::max);
         let growth = (budget * headroom)
             .min(max_growth)
-            .max(BUSY_UTILIZATION / load.utilization);
+            .max(BUSY_UTILIZATION / load.utilization)
+            .max(PEAK_UTILIZATION / peak_utilization);
         ((mean_viewer_count * growth) as u32).max(MIN_VIEWER_LIMIT)
     }
 }
@@ -358,6 +367,21 @@ mod tests {
         thread.simulate(3, 200, DELAY_PER_VIEWER / 10);
         thread.queued_handshake_count = 2 * SURGE_HANDSHAKE_COUNT;
         assert_eq!(thread.simulate(2, 200, DELAY_PER_VIEWER / 10), 0);
+    }
+
+    #[test]
+    fn slow_key_frame_does_not_close_a_thread_with_idle_time() {
+        let mut thread = Thread::new();
+        thread.simulate(5, 280, DELAY_PER_VIEWER);
+        thread.simulate(2, 0, DELAY_PER_VIEWER);
+        let load = Load {
+            utilization: 0.85,
+            queue_delay: 2 * PART_TARGET,
+            ..Load::default()
+        };
+        let admission = &mut thread.admission;
+        admission.handle_load(load, thread.started_at, thread.now);
+        assert!(admission.admit_request(&mut Ticket::default()));
     }
 
     #[test]
