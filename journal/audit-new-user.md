@@ -68,6 +68,7 @@ could let another track join an older one, so that its period went backwards.
 | Fault | Fix |
 |---|---|
 | A rendition with another `-g` was cut into segments without key frames, and nothing said so | The failure `missing_key_frame` names the interval to set |
+| Without `-g`, video segments lasted 8.3 s but the first audio segments 2 s, so equal numbers were up to 19 s apart | Audio is not cut while the first video segment continues past it |
 | After `replace-origin`, `init` with the old host list silently moved the origin back to the lost machine | `init` refuses |
 | The line that `replace-origin` printed for the host list lacked the region | It has the region |
 | The documented `rsync` loop also copied to removed hosts | It takes the hosts from `init --json` |
@@ -78,8 +79,8 @@ could let another track join an older one, so that its period went backwards.
 
 ## Not fixed or not tried
 
-- Without `-g`, a new stream gets 8.3 s segments, and its first audio segments are shorter than the
-  video's. Refusing unequal first segments would also refuse a valid input whose audio starts early.
+- Fragments that keep exceeding the part target by less than a quarter get 200. They are reported, and
+  published with discontinuities. Refusing them would leave viewers with no media at all.
 - The dashboard's player takes no playback token.
 - systemd did not run, so neither the units nor the masking were tried under it. Ubuntu, whose
   Chromium is a snap, was not tried.

@@ -196,18 +196,23 @@ async fn track_that_restarts_alone_rejoins_with_shifted_timestamps() {
 }
 
 #[tokio::test]
-async fn spooled_track_with_another_codec_does_not_interrupt_the_others() {
+async fn track_with_another_codec_does_not_interrupt_the_others() {
     let fixture = Fixture::start().await;
     let mut encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
-    signal_two_origins(&fixture, Signal::STOP);
-    fixture.signal_node("origin-3", Signal::STOP).unwrap();
     encoder.files[2] = encoder.files[1];
-    encoder.send_inits().await;
-    encoder.send_segments(ALL_TRACKS, 0..1).await;
-    encoder.send_parts(&[2], 1, 2).await;
+    for &track in ALL_TRACKS {
+        let path = format!("init-stream{track}.m4s");
+        encoder
+            .send_file(&path, encoder.get_init(track).into())
+            .await;
+    }
+    // Only part 0 shows the codec, so the other parts are sent after the period has begun.
+    let (path, parts) = ("chunk-stream2-00001.m4s", encoder.create_parts(2, 0));
+    encoder.send_file(path, parts[..2].concat()).await;
+    encoder.send_segments(&[0, 1], 0..1).await;
+    fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+    encoder.send_file(path, parts[2..].concat()).await;
     encoder.send_segments(&[0, 1], 1..3).await;
-    signal_two_origins(&fixture, Signal::CONT);
-    fixture.signal_node("origin-3", Signal::CONT).unwrap();
     let renditions = fixture.finish_stream(STREAM).await;
     assert_timeline(&renditions[..2], &[0, 2, 0, 2, 4], &[2]);
 }

@@ -44,6 +44,8 @@ pub(crate) struct Session {
     /// The highest end time and segment number among the tracks.
     pub newest_end_us: i64,
     pub highest_segment: i64,
+    /// The highest end time among the video tracks.
+    pub video_end_us: i64,
     pub anchor: Anchor,
     /// Up to this media time, every video segment has ended within the nominal duration.
     pub regular_until_us: i64,
@@ -153,6 +155,7 @@ impl Session {
             has_merged_tracks: false,
             newest_end_us: anchor.start_us,
             highest_segment: anchor.segment,
+            video_end_us: i64::MIN,
             anchor,
             regular_until_us: i64::MAX,
             later_periods: Vec::new(),

@@ -134,6 +134,17 @@ fn audio_segments_follow_the_video_for_an_hour() {
 }
 
 #[test]
+fn audio_requests_shorter_than_the_first_video_segment_do_not_cut_it() {
+    let mut encoder = Encoder::new(8 * SECOND_US);
+    for start_s in (0..20).step_by(2) {
+        encoder.send_media(&["v0", "a0"], start_s..start_s + 2);
+        let released = encoder.segmenter.release_fragments("a0").into_iter();
+        encoder.parts.extend(released.map(|(info, _)| info));
+    }
+    assert_eq!(encoder.list_segments("a0"), [vec![0, 1, 2]]);
+}
+
+#[test]
 fn restart_with_identical_bytes_begins_one_period() {
     let mut encoder = Encoder::new(2 * SECOND_US);
     encoder.send_media(&["v0", "v1"], 0..5);

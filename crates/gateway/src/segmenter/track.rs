@@ -201,8 +201,11 @@ impl Track {
         self.updated_at_us = now_us;
         session.record_arrival(cursor.end_us, now_us);
         session.highest_segment = session.highest_segment.max(cursor.segment);
-        if cursor.part == 0 && self.init.is_video() {
-            session.move_anchor(cursor.segment, fragment.start_us);
+        if self.init.is_video() {
+            session.video_end_us = session.video_end_us.max(cursor.end_us);
+            if cursor.part == 0 {
+                session.move_anchor(cursor.segment, fragment.start_us);
+            }
         }
         if previous.is_none_or(|previous| previous.session != cursor.session) {
             self.recent_fragments.clear();
@@ -263,7 +266,7 @@ impl Track {
     ) -> Option<Cursor> {
         let (durations, end_us) = (timing.get_durations(), fragment.end_us);
         let session = timing.find_session(previous.session)?;
-        if !self.starts_segment(durations, session.anchor, previous, fragment) {
+        if !self.starts_segment(durations, session, previous, fragment) {
             return Some(Cursor {
                 part: previous.part + 1,
                 end_us,
@@ -294,7 +297,7 @@ impl Track {
     fn starts_segment(
         &self,
         durations: Option<SegmentDurations>,
-        anchor: Anchor,
+        session: &Session,
         previous: Cursor,
         fragment: &Fragment,
     ) -> bool {
@@ -309,10 +312,16 @@ impl Track {
         } else if self.init.is_video() {
             fragment.independent && (fragment.starts_segment || elapsed_us >= nominal_us * 19 / 20)
         } else if durations.is_none() && self.has_segment_marks {
-            fragment.starts_segment && elapsed_us >= MIN_SEGMENT_DURATION_US
+            let is_within_video = fragment.end_us <= session.video_end_us;
+            fragment.starts_segment && elapsed_us >= MIN_SEGMENT_DURATION_US && !is_within_video
         } else {
-            fragment.start_us.midpoint(fragment.end_us)
-                >= anchor.predict_start(previous.segment + 1, nominal_us)
+            let boundary_us = session
+                .anchor
+                .predict_start(previous.segment + 1, nominal_us);
+            // Without durations, the first video segment is still open.
+            let is_within_video =
+                durations.is_none() && session.video_end_us > boundary_us + TIMESTAMP_TOLERANCE_US;
+            fragment.start_us.midpoint(fragment.end_us) >= boundary_us && !is_within_video
         }
     }
 
