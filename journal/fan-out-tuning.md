@@ -1,0 +1,107 @@
+# Tuning the fan-out path
+
+Machines A and B are those of [docs/performance.md](../docs/performance.md). Times are CPU µs per viewer
+and part interval, kernel included.
+
+## The roofline
+
+A `steady` viewer gets 160 kB per interval. That needs one pass of AES-GCM, one copy into the kernel, one
+write and one read. The roofline loop does this in 75 to 80 µs on A, which is 200,000 cycles at the
+nominal 2.6 GHz, or 1.25 cycles per byte. The VM has no cycle counters.
+
+The first version of the server took 101 µs at 3,000 viewers per core. Its profile, in % of both cores:
+
+| Item | % |
+|---|---|
+| AES-GCM | 21 |
+| `sendto`: waking the loopback client | 12 |
+| `sendto`: zeroing and filling pages | 9 |
+| `sendto`: the rest, mostly TCP, including the client's receive path | 34 |
+| `recvfrom` and `epoll_wait` | 3 |
+| Other user code: HTTP/2, record set-up, routing, the relay | 15 |
+| Idle | 5 |
+
+After the changes below it takes 73 to 82 µs. With deferred reads it made 1.4 writes, 1.2 reads and 0.05
+polls per viewer and interval. What then limits capacity is not the mean cost: a key-frame part is twice
+the mean size, and the last viewer of that scan stalls if its lag passes about 650 ms.
+
+## Measuring under noise
+
+Sequential runs of one variant on A ranged from 90 to 108 µs, which hid every effect. Variants that run
+at the same time on one core, at different phases of the interval (`experiments/fan-out --phase-ms`),
+mostly repeat within 5%. Three benchmarks on separate cores of B slowed each other by 25%, so the
+headline figures come from one benchmark at a time.
+
+## Each candidate by itself
+
+The switches are `experiments/http-variants/variants.patch`, which applies to f3c78ed.
+
+The server alone on A, at c29a64b, which wrote at most 256 KiB at once. Rows share their control's runs.
+
+| Variant | µs, three runs | Decision |
+|---|---|---|
+| Control | 94, 92, 91 | |
+| Writes of at most 65 kB | 107, 104, 106 | No |
+| Writes of at most 130 kB | 97, 96, 89 | No |
+| Writes of at most 1 MB | 86, 90, 83 | Yes, 7%: the limit is 704 KiB, one key-frame part |
+| CUBIC instead of BBR | 92, 93, 82 | No: 4% on loopback says nothing about viewers' networks, so the system's choice stands |
+| Control | 87, 90, 90 | |
+| Copy before encrypting | 93, 94, 90 | No: the copy costs 4% |
+| No TCP_NOTSENT_LOWAT | 101, 103, 102 | No. A surprise, and the cause was not found. |
+| `thin`: control; CUBIC | 24.8, 25.0, 23.4; 23.9, 24.7, 23.8 | |
+
+The roofline loop on A, at c29a64b (`experiments/io-uring`):
+
+| Variant | `steady` | `thin` |
+|---|---|---|
+| Copy, encrypt, `read`, `write` | 77, 78, 76 | 25.4, 26.8, 28.2 |
+| No copy | 78, 78, 80 | 25.4, 26.6, 25.4 |
+| Encrypt for 16 viewers, then 16 writes | 81, 106, 99 | 26.2, 22.8, 25.3 |
+| The same in one `io_uring_enter` | 100, 101, 88 | 25.1, 25.5, 25.6 |
+| io_uring with zero-copy sends, 2 at a time | 136, 131, 138 | 40.4, 37.3, 42.5 |
+
+io_uring saves the entry into the kernel, which is not where the time goes, and a batch of ciphertext no
+longer fits in the cache. So the server uses epoll. Loopback copies a zero-copy send anyway; on a real
+NIC that row may differ.
+
+The whole edge on B, at f3c78ed, with 2,256 viewers per core and three benchmarks at once. Admission was
+off, except for LTO. The noise hides any effect on CPU time below about 15%.
+
+| Variant | µs | Lag p99, ms | Decision |
+|---|---|---|---|
+| Control | 138, 134, 113 | 688, 680, 541 | |
+| Reads not deferred | 133, 122, 142 | 770, 655, 1,638 | No: 9 to 11% stalled in every run, against at most 2.5% |
+| Release order instead of the scan | 136, 113, 141 | 614, 414, 606 | No clear gain, and the scan keeps each viewer's delay constant |
+| Wait 5 ms after waking, to batch tracks | 121, 114, 124 | 1,278, 483, 565 | No: a busy thread batches by itself |
+| Thin LTO, one codegen unit | 122, 121, 120 | 1,819, 516, 565 | No: slower builds, and our code is a tenth of the profile |
+| Control | 139, 134, 111 | 729, 836, 430 | |
+| Pinned threads | 132, 117, 140 | 565, 532, 573 | No |
+| CUBIC | 132, 112, 138 | 565, 483, 647 | No |
+| TCP_NOTSENT_LOWAT of 1 MiB | 131, 116, 110 | 1,589, 467, 414 | No: slow readers would hold 4 times the copies |
+| Writes of at most 256 KiB | 129, 109, 119 | 893, 434, 487 | No |
+
+mimalloc ran at 2,740 viewers per core, where it and its control both saturated the cores, so that trial
+shows nothing. `malloc` is below 0.5% of the `steady` profile, so the allocator stays.
+
+## Order of service
+
+**Deferred reads.** A viewer that had just received the key-frame part asked for the next one, which was
+already published, and got it before the rest of the scan had their key frame. Now its input waits for
+its next position in the scan. On A at 3,000 viewers per core, one run each: 94 to 88 µs, and lag p99 from
+721 to 631 ms. Players without hints get only playlists in the scan, so their part requests stay immediate.
+
+**Throttled handshakes.** A join costs 1.5 to 1.8 ms, of which about a third is its first 850 kB of media.
+A ramp of 775 joins per second and core made 23% of viewers stall. Handshakes now wait while a late scan
+runs. The gain is not proven: with the switch off, runs on A passed at 3,300 viewers per core (2 of 2,
+against 0 of 2 with it on, on a very busy machine), and on B in overload 1 of 3 against 0 of 3. It stays
+because [edge-admission.md](edge-admission.md) saw stalls in a surge fall from 15% to 0 with it.
+
+**Admission was the real limit, twice.** It refused viewers at 2,626 per core on B, where nobody stalled
+without it, so its budget rose from 1.4 to 1.6 part intervals. Then one slow key frame during the ramp
+counted as a sustained overload: A held only 2,936 viewers per core, and failed at 3,238 with no stall and
+cores 77% busy. A thread now keeps admitting while its busiest second is below 95%.
+
+## Not tried
+
+Kernel TLS, which the kernel lacks; HTTP/3; a pacing rate; prefetching connection state; and serving
+viewers in the order of their client's CPU, which would save wake-ups on loopback only.
