@@ -24,7 +24,8 @@ even scheduled, which cannot be a violation.
 **Measured,** one process, 8,000 thin players, 60 s: 42 kB. With the `match` mix on a full 2-hour
 window, in an overloaded run with many late parts: 369 kB. Each process that loads a rewind playlist
 records all 25,000 listings, and overload adds failures per edge and second, so the total follows the
-number of processes: about 0.6 MB each for 6 minutes. That is a projection.
+number of processes: about 0.6 MB each for 6 minutes. That was a projection; [cup-final.md](cup-final.md)
+has the measured totals.
 
 ## Model choices
 

@@ -61,7 +61,12 @@ alone are about 30 µs per interval, a limit of 11,000 players per core.
 The core was 57 to 78% busy, with the joins of the short ramp still catching up, but no such run
 passed: seven were void and two missed a gate. A key-frame interval has twice the bytes, so its burst
 lasts longer than the 200 ms allowance. The allowance was not raised to fit. The ramp is now 10 s.
-The only runs with it were at a load average of 50 to 220, and were void.
+The only runs with it were at a load average of 50 to 220, and were void. On an idle 8 vCPU VM, three
+60 s runs later passed with the core 55, 57 and 58% busy and 1.2 ms of scheduling lag: the limit had
+been the busy machine.
+
+An allocator, preloaded, does little for 8,000 thin players. In µs per player and interval: glibc 14.3,
+12.8, 13.2; mimalloc 12.5, 12.6, 13.6; mimalloc with large pages 12.0, 11.9, 12.9. We kept glibc.
 
 Not tried: dropping one of the two passes over synthetic bytes (at most 6%), and a record layer of our
 own that avoids the copy in rustls (about 7%).
