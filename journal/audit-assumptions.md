@@ -25,6 +25,8 @@ A result comes from reading unless it says that something was run.
 | Recovery could last for ever | Each report raised the target, every 20 ms. With continuous writes and a slower fsync, the disk never reached it. | The lowest report since validation counts | `recovery_ends_although_the_peers_stay_ahead_of_the_disk` |
 | A replica that needed a snapshot could not get one while its link to the leader was cut | Only messages took the detour | It asks the third replica | `snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down` |
 | Slow readers of distinct old segments could keep unbounded memory | The limit was per connection, and evicted parts stay alive while a response refers to them | Parts count until their last reference goes. Rewind misses get 503 beyond the limit. Summing the connections' queues was rejected: it counts a live part once per viewer. | `evicted_parts_that_readers_still_hold_stop_rewind_misses` |
+| The edge sent no TLS alert after a bad record or the client's close_notify | RFC 8446, 5.2 and 6.1 | 5a2e7da | `close_notify_is_answered_with_close_notify` |
+| A node froze when nobody read its standard error | Missed by this reading; the black-box audit found it | Logs pass through a bounded queue that drops lines | `audit/run --only blocked_log` |
 
 ## Assumptions that hold
 
@@ -47,13 +49,14 @@ A result comes from reading unless it says that something was run.
 | A part that takes over 100 ms to reach an edge is streamed, against 6.2.6 | D2 requires it |
 | A segment outlives its entry in the rewind playlist by five target durations, not by that playlist's length | 6.2.2 would double the storage |
 | RFC 9218 priorities are ignored | Small bodies go first instead |
-| The edge closes without a TLS alert after a bad record or the client's close_notify | A client that waits for one sees an end of file. HTTP framing is unaffected. |
 | A client that closes its sending side cancels its held requests | No player is known to |
 | An origin that restarts while another is down waits for it, or for `livetier recover` | By design: an old disk cannot be detected |
 | After a forced recovery, a running edge may keep listing a lost part | The documented step, to create each stream again, clears it |
 | A padded track cannot rejoin while it trails the others by a whole segment | It stays a declared gap until it catches up. Pausing the padding would need a rejected command to change the state. |
 
 ## Review of changed tests and judging
+
+It covers the commits up to 5a2e7da, without `audit/`.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -70,6 +73,7 @@ A result comes from reading unless it says that something was run.
 | 3ba6d4f | The rejoin test sends the returning track first; ffmpeg tests use a reorder timeout of 5 s | Acceptable: both are faster than real time. The first hides the last deviation above. |
 | 3ba6d4f | `-http_persistent 1` left the ffmpeg test without mention | **Hid a fault,** the first above. A deterministic test replaces the case, because ffmpeg's own loss at exit would make it flaky. |
 | 64207e7 | The storm of starting edges fell from 60 of 120 to 20 of 40, and lost its gate on the rise in lag | **Weaker.** The stated cause, shared CPUs, is plausible, but this scenario does not show that target. |
-| 4f8588c, 229177b, ffcfbf9 | Slower opening ramps; `stale-edge` cuts the other provider | Acceptable for the join gates, since the ramps precede the faults. But one of four runs with the fast ramp broke P3b by one part, and **that was not explained.** |
+| 4f8588c, 229177b, ffcfbf9 | Slower opening ramps; `stale-edge` cuts the other provider | One of four runs with the fast ramp had broken P3b by one part, so slowing it was **weaker.** 3aa7a9d restored the ramps of `steer-and-drain` and `stale-edge`. That of `match` is acceptable: the workload specifies no ramp. |
+| 6be29f3, 3aa7a9d, 998b4ef, 0cd089b | A denied hint is reported; higher loads; a real refusing provider; 409 for incompatible media | Stricter |
 | `random`, `soak` | Waive D3, D4 and the audience's gates | Right: they cut every path, and P1a to P5b cannot be waived |
 | `--light` | The test suite judges only the promises, and excuses measured stalls of the host | Right for a shared machine. It is no evidence for a gate. |

@@ -5,32 +5,42 @@ use std::{io::IsTerminal, path::Path, time::Duration};
 use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 
 use crate::{
-    HttpServer, NodeContext, Role, ServerLimits, admin::build_admin_router, reload::watch_files,
+    HttpServer, NodeContext, Role, ServerLimits,
+    admin::build_admin_router,
+    log_queue::{QueueWriter, flush_logs},
+    reload::watch_files,
 };
 
 /// The time that a role has to drain after SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(60);
+/// A panic aborts the process after this time, even if standard error is blocked.
+const PANIC_OUTPUT_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_LOG_FILTER: &str = "warn,livetier=info,openraft=off";
 const MAX_ADMIN_CONNECTIONS: usize = 256;
 
 /// Sends logs to standard error and raises the open-file limit. Call it once, first.
 ///
 /// `LIVETIER_LOG` overrides the log filter. With `is_service`, logs that do not go to a terminal
-/// are JSON lines.
+/// are JSON lines, and logging never blocks: see [`flush_logs`].
 pub fn initialize_process(is_service: bool) -> Result<()> {
     let directives =
         std::env::var("LIVETIER_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.to_owned());
     let filter = EnvFilter::try_new(&directives)
         .with_context(|| format!("invalid LIVETIER_LOG {directives:?}"))?;
     let is_terminal = std::io::stderr().is_terminal();
+    let writer = if is_service {
+        BoxMakeWriter::new(|| QueueWriter)
+    } else {
+        BoxMakeWriter::new(std::io::stderr)
+    };
     // Reporting a failed log write would panic, and a full log disk must not stop the node.
     let logger = tracing_subscriber::fmt()
         .log_internal_errors(false)
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(writer)
         .with_ansi(is_terminal);
     if is_service && !is_terminal {
         logger.json().flatten_event(true).init();
@@ -54,6 +64,11 @@ pub fn run_process(
 ) -> Result<()> {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(PANIC_OUTPUT_TIMEOUT);
+            std::process::abort();
+        });
+        flush_logs();
         print_panic(panic);
         std::process::abort();
     }));
