@@ -21,6 +21,8 @@ pub const TARGET_DELAY: Duration = Duration::from_millis(60);
 
 /// The same before a queue counts as an overload. It tolerates delay that is no backlog.
 const BURST_DELAY: Duration = Duration::from_millis(300);
+/// A mean delay in service above this is an overload at once.
+const MAX_BURST_DELAY: Duration = Duration::from_millis(550);
 /// The window also covers this multiple of the requests' fixed latency. The excess over 1 keeps a
 /// long path busy although its requests complete in bursts.
 const LATENCY_GAIN: f64 = 1.35;
@@ -37,6 +39,7 @@ const MAX_GROWTH_FACTOR: f64 = 8.0;
 const SAMPLE_WEIGHT: f64 = 0.3;
 /// The fixed cost of a request, as the bytes that take as long to send.
 const REQUEST_COST_BYTES: u64 = 8 << 10;
+const MAX_OVERDUE_REQUESTS: usize = 2;
 const MIN_CONCURRENCY: usize = 2;
 
 /// The queue and the window. `T` identifies a request.
@@ -49,6 +52,8 @@ pub struct Admission<T> {
     in_service_bytes: u64,
     in_service_join_bytes: u64,
     in_service_bytes_by_caller: BTreeMap<Arc<str>, u64>,
+    /// Requests that have left the window unfinished. A caller with too many gets no more.
+    overdue_callers: BTreeMap<PermitId, Arc<str>>,
     permit_count: u64,
     /// Bytes per second.
     drain_rate: f64,
@@ -109,6 +114,7 @@ impl<T> Admission<T> {
             in_service_bytes: 0,
             in_service_join_bytes: 0,
             in_service_bytes_by_caller: BTreeMap::new(),
+            overdue_callers: BTreeMap::new(),
             permit_count: 0,
             drain_rate: INITIAL_WINDOW_BYTES / TARGET_DELAY.as_secs_f64(),
             is_saturated: false,
@@ -155,7 +161,7 @@ impl<T> Admission<T> {
         if self.permits.is_empty() && now >= self.measurement.started_at + PERMIT_LIFETIME {
             // Idle time is no evidence of a low drain rate, and an old estimate is none either.
             self.measurement = Measurement::new(false, now);
-            self.drain_rate = self.get_initial_rate();
+            (self.drain_rate, self.burst_window_bytes) = (self.get_initial_rate(), 0.0);
         }
         let max_delay = self.get_max_delay(priority, now);
         let occupancy =
@@ -182,6 +188,7 @@ impl<T> Admission<T> {
     /// Ends a request. `latency` is the part of its duration in which it occupied no shared
     /// resource, such as round trips. `None` means that the request was cancelled or failed.
     pub fn complete_request(&mut self, permit: PermitId, latency: Option<Duration>, now: Instant) {
+        self.overdue_callers.remove(&permit);
         let has_queue = self.is_window_full() && !self.queues.is_empty();
         let Some(Permit {
             caller,
@@ -222,7 +229,10 @@ impl<T> Admission<T> {
             .first_key_value()
             .filter(|(_, permit)| now >= permit.admitted_at + PERMIT_LIFETIME)
         {
+            let caller = self.permits[&id].caller.clone();
             self.complete_request(id, None, now);
+            self.overdue_callers.insert(id, caller);
+            self.burst_window_bytes = 0.0;
         }
         if let Some(request) = self.refused.pop_front() {
             return Some((request, Decision::Refuse));
@@ -237,6 +247,13 @@ impl<T> Admission<T> {
         let key = self
             .queues
             .iter()
+            .filter(|((_, caller), _)| {
+                self.overdue_callers
+                    .values()
+                    .filter(|overdue| *overdue == caller)
+                    .nth(MAX_OVERDUE_REQUESTS)
+                    .is_none()
+            })
             .min_by_key(|((priority, caller), queue)| {
                 let in_service_bytes = self.in_service_bytes_by_caller.get(caller).unwrap_or(&0);
                 (*priority, *in_service_bytes, queue.requests[0].1)
@@ -337,14 +354,16 @@ impl<T> Admission<T> {
             SAMPLE_WEIGHT
         };
         self.drain_rate += (sample - self.drain_rate) * weight;
+        if measurement.total_delay / measurement.request_count > MAX_BURST_DELAY {
+            self.overloaded_until = now + RECOVERY_DELAY;
+        }
         let is_burst = now >= self.overloaded_until
             && (self.queues.is_empty() || now < self.queue_empty_at + OVERLOAD_DELAY * 3 / 4);
-        self.burst_window_bytes = if is_burst {
-            self.burst_window_bytes
-                .midpoint(rate * BURST_DELAY.as_secs_f64())
-        } else {
-            0.0
-        };
+        // Weighted by time, because a short measurement with a batch of completions overstates the rate.
+        let weight = 1.0 - (-(now - measurement.started_at).div_duration_f64(BURST_DELAY)).exp();
+        let burst_window_bytes =
+            self.burst_window_bytes * (1.0 - weight) + rate * BURST_DELAY.as_secs_f64() * weight;
+        self.burst_window_bytes = if is_burst { burst_window_bytes } else { 0.0 };
         if now >= self.overloaded_until {
             // A stalled upstream or a longer path lowers the rate as well, and needs no smaller window.
             self.drain_rate = self.drain_rate.max(self.get_initial_rate());

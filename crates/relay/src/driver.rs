@@ -32,6 +32,7 @@ use crate::{
 
 const MAX_BATCH_INPUTS: usize = 4096;
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
+const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The parameters of a relay.
@@ -50,8 +51,8 @@ pub struct RelayOptions {
 
 /// A shield's second cache level.
 pub trait PartDisk: Send + Sync {
-    /// Returns the part if the disk has it with a matching checksum. The future must complete
-    /// within about 2 s even if the disk does not respond.
+    /// Returns the part if the disk has it with a matching checksum. `None` permits an origin fetch; a
+    /// future that is still pending after 3 s is dropped, and its fill fails instead.
     fn read_part(
         self: Arc<Self>,
         header: PartHeader,
@@ -189,11 +190,11 @@ impl Driver {
                 Some(disk) => {
                     let channels = self.channels.clone();
                     tokio::spawn(async move {
-                        channels.send_input(Input::DiskRead(
-                            key,
-                            header,
-                            disk.read_part(header, priority).await,
-                        ))
+                        if let Ok(bytes) =
+                            timeout(DISK_TIMEOUT, disk.read_part(header, priority)).await
+                        {
+                            channels.send_input(Input::DiskRead(key, header, bytes));
+                        }
                     });
                 }
             },

@@ -8,7 +8,7 @@ use std::{
     io,
     path::PathBuf,
     sync::{Arc, OnceLock, Weak},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -45,6 +45,7 @@ pub struct DiskCache {
     /// Separate, so that a live read never waits behind rewinds.
     live_read_capacity: Arc<Semaphore>,
     last_write_error: Mutex<Option<String>>,
+    last_read_at: Mutex<Option<Instant>>,
     reads: Counter,
     errors: Counter,
     stored_bytes: Gauge,
@@ -68,6 +69,7 @@ impl DiskCache {
             read_capacity: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             live_read_capacity: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             last_write_error: Mutex::default(),
+            last_read_at: Mutex::default(),
             reads: Counter::default(),
             errors: Counter::default(),
             stored_bytes: Gauge::default(),
@@ -193,9 +195,12 @@ impl DiskCache {
         spawn_blocking(move || {
             let _permit = permit;
             self.reads.inc();
-            self.store
+            let result = self
+                .store
                 .get()
-                .map_or(Ok(None), |store| store.get(checksum))
+                .map_or(Ok(None), |store| store.get(checksum));
+            *self.last_read_at.lock() = Some(Instant::now());
+            result
         })
         .await?
     }
@@ -217,6 +222,15 @@ impl PartDisk for DiskCache {
                 self.clone().read_stored_part(checksum, priority),
             )
             .await;
+            if result.is_err()
+                && self
+                    .last_read_at
+                    .lock()
+                    .is_some_and(|instant| instant.elapsed() < READ_TIMEOUT)
+            {
+                // The disk is busy, not failed. A miss would cause a second origin fetch.
+                return std::future::pending().await;
+            }
             result
                 .map_err(io::Error::from)
                 .flatten()
