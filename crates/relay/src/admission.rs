@@ -19,10 +19,8 @@ const MAX_REWIND_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// The backlog that admitted requests may build at the bottleneck, ahead of live parts.
 pub const TARGET_DELAY: Duration = Duration::from_millis(60);
 
-/// The same before a queue counts as an overload. It tolerates delay that is no backlog.
-const BURST_DELAY: Duration = Duration::from_millis(300);
 /// A mean delay in service above this is an overload at once.
-const MAX_BURST_DELAY: Duration = Duration::from_millis(550);
+const MAX_SERVICE_DELAY: Duration = Duration::from_millis(550);
 /// The window also covers this multiple of the requests' fixed latency. The excess over 1 keeps a
 /// long path busy although its requests complete in bursts.
 const LATENCY_GAIN: f64 = 1.35;
@@ -61,7 +59,6 @@ pub struct Admission<T> {
     is_saturated: bool,
     queue_empty_at: Instant,
     overloaded_until: Instant,
-    burst_window_bytes: f64,
     mean_latency: Duration,
     measurement: Measurement,
 }
@@ -120,7 +117,6 @@ impl<T> Admission<T> {
             is_saturated: false,
             queue_empty_at: now,
             overloaded_until: now,
-            burst_window_bytes: 0.0,
             mean_latency: Duration::ZERO,
             measurement: Measurement::new(false, now),
         }
@@ -128,7 +124,7 @@ impl<T> Admission<T> {
 
     /// Returns the limit for the bytes in service.
     pub fn get_window_bytes(&self) -> u64 {
-        (self.drain_rate * self.get_window_duration().as_secs_f64()).max(self.burst_window_bytes)
+        (self.drain_rate * self.get_window_duration().as_secs_f64())
             as u64
     }
 
@@ -161,7 +157,7 @@ impl<T> Admission<T> {
         if self.permits.is_empty() && now >= self.measurement.started_at + PERMIT_LIFETIME {
             // Idle time is no evidence of a low drain rate, and an old estimate is none either.
             self.measurement = Measurement::new(false, now);
-            (self.drain_rate, self.burst_window_bytes) = (self.get_initial_rate(), 0.0);
+            self.drain_rate = self.get_initial_rate();
         }
         let max_delay = self.get_max_delay(priority, now);
         let occupancy =
@@ -232,7 +228,6 @@ impl<T> Admission<T> {
             let caller = self.permits[&id].caller.clone();
             self.complete_request(id, None, now);
             self.overdue_callers.insert(id, caller);
-            self.burst_window_bytes = 0.0;
         }
         if let Some(request) = self.refused.pop_front() {
             return Some((request, Decision::Refuse));
@@ -354,16 +349,10 @@ impl<T> Admission<T> {
             SAMPLE_WEIGHT
         };
         self.drain_rate += (sample - self.drain_rate) * weight;
-        if measurement.total_delay / measurement.request_count > MAX_BURST_DELAY {
+        if measurement.total_delay / measurement.request_count > MAX_SERVICE_DELAY {
             self.overloaded_until = now + RECOVERY_DELAY;
         }
-        let is_burst = now >= self.overloaded_until
-            && (self.queues.is_empty() || now < self.queue_empty_at + OVERLOAD_DELAY * 3 / 4);
-        // Weighted by time, because a short measurement with a batch of completions overstates the rate.
-        let weight = 1.0 - (-(now - measurement.started_at).div_duration_f64(BURST_DELAY)).exp();
-        let burst_window_bytes =
-            self.burst_window_bytes * (1.0 - weight) + rate * BURST_DELAY.as_secs_f64() * weight;
-        self.burst_window_bytes = if is_burst { burst_window_bytes } else { 0.0 };
+        
         if now >= self.overloaded_until {
             // A stalled upstream or a longer path lowers the rate as well, and needs no smaller window.
             self.drain_rate = self.drain_rate.max(self.get_initial_rate());
