@@ -14,7 +14,7 @@ const STALE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Even a stale edge holds a request for this long, in case its path has just returned.
 const MIN_HOLD: Duration = Duration::from_millis(100);
 /// A request for existing media starts or is refused within this time and one timer interval: 1 s.
-pub const MEDIA_START_TIMEOUT: Duration = Duration::from_millis(900);
+pub const MEDIA_START_TIMEOUT: Duration = Duration::from_millis(850);
 /// A part this many indices beyond the preload hint is still held.
 const MAX_PARTS_BEYOND_HINT: u64 = 3;
 

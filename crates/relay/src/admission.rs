@@ -124,8 +124,7 @@ impl<T> Admission<T> {
 
     /// Returns the limit for the bytes in service.
     pub fn get_window_bytes(&self) -> u64 {
-        (self.drain_rate * self.get_window_duration().as_secs_f64())
-            as u64
+        (self.drain_rate * self.get_window_duration().as_secs_f64()) as u64
     }
 
     /// Whether the queue has lasted longer than a burst does.
@@ -352,7 +351,7 @@ impl<T> Admission<T> {
         if measurement.total_delay / measurement.request_count > MAX_SERVICE_DELAY {
             self.overloaded_until = now + RECOVERY_DELAY;
         }
-        
+
         if now >= self.overloaded_until {
             // A stalled upstream or a longer path lowers the rate as well, and needs no smaller window.
             self.drain_rate = self.drain_rate.max(self.get_initial_rate());
