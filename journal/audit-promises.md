@@ -59,3 +59,35 @@ The identifiers are those of [docs/promises.md](../docs/promises.md). Cases are 
 - The load is about 200 requests a second. Capacity, stall gates and several regions are left to the scenarios.
 - Power cuts, slow disks, clock jumps, repair speed, playback tokens, certificates, `init`, `scenario`,
   `recover` and real players. The 2-hour window is pre-loaded, not waited for.
+
+## Findings
+
+No run found a wrong byte, a lost part, a fork, a step back or an acknowledgement without a quorum.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| **P3b and D3.** When the leading origin and a shield went silent together, healthy edges listed nothing for 0.85 to 1.1 s, although acknowledgements resumed after 0.2 s. | Parts of 1/3 s mostly hid it, because 3 parts are 1 s. With parts of 0.16 s, 4 of 5 runs trailed by 4 to 6 parts. With 1/3 s, one part was listed after 1.10 s, and in one run 19 of 20 players stalled. | Fixed in 512be86: a shield leaves a silent origin sooner. Those 4 seeds and one more then passed. |
+| **A node froze when nobody read its standard error.** | With a full pipe, the first access log line blocked, and playlists got 503 despite a path. | Fixed: logs pass through a bounded queue. |
+| `fleet` and `check` passed a server that answered 404 to a hint and then listed it. | `fleet.defective_servers`. The mock first refused 30% of media requests at random, and was missed once. | Fixed. The mock's defects are now deterministic, with one for hints. |
+| `fleet` and `check` exited with 1 from a void run in which nothing was missed. | 20 viewers on a busy host | Fixed in c3afc7d: the exit status is 0, and the verdict stays void. |
+| `"target_duration_s": 2.0` got 400. | `ingest.definition` | Fixed |
+| An `msn` above 2^64 − 5 got 400, which no document said. | `timeline.large_sequence_numbers` | Documented. The case now starts at 2^64 − 10. |
+| With 1,000 abandoned streams of 7 tracks, and all 10 nodes and the audit on 2 cores, a playlist got 503. | `upstream.live_beside_idle_streams`, which pauses a shield and restarts all edges. One run. | Open, and not diagnosed. It passes on 8 cores. |
+
+Three behaviours are deliberate, but can surprise a reader of the promises:
+
+- An origin that restarts while another is down does not serve until the third returns or an operator
+  runs `livetier recover`, since it cannot know that its disk is not an old copy. Two running origins
+  with intact disks then answer 503. The checker counts a restarted origin as failed until it is ready.
+- A track that is silent for 6 s while others advance is padded with gaps, so its late parts get 409.
+- A deleted stream's space is reclaimed after about 30 s, and a full origin answers 507 until then.
+
+## Mistakes of the audit
+
+- The first cases expected no padding, space within 20 s, and media of an idle stream beyond its window.
+  They now check the padding and the rejoin, space within 100 s, and that numbering continues.
+- The first P4b check reported 9 acknowledgements "without a quorum". It counted a restarted origin as
+  absent until `/readyz`, but an origin votes before it has copied all bytes. For P4b, an origin now counts
+  from the start of its process. `recovery.restart_orders` checks that such a vote forks nothing.
+- On a host with a load average of 120, the audit's own stalls voided up to 280 checks a case, and cases
+  with fixed time limits failed. Those runs say nothing about time, so run it on 8 idle cores.
