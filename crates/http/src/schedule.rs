@@ -57,6 +57,10 @@ impl Schedule {
         self.handshakes.order.len()
     }
 
+    pub fn is_serving_newest_handshakes(&self) -> bool {
+        self.count_handshakes() > MAX_FIFO_HANDSHAKES
+    }
+
     pub fn peek_oldest_retry(&self) -> Option<usize> {
         self.retries.order.front().copied()
     }
@@ -85,9 +89,7 @@ impl Schedule {
     pub fn pop(&mut self, class: Class) -> Option<usize> {
         match class {
             Class::Interactive => self.interactive.pop_oldest(),
-            Class::Handshake if self.handshakes.order.len() > MAX_FIFO_HANDSHAKES => {
-                self.handshakes.pop_newest()
-            }
+            Class::Handshake if self.is_serving_newest_handshakes() => self.handshakes.pop_newest(),
             Class::Handshake => self.handshakes.pop_oldest(),
             Class::Retry => self.retries.pop_oldest(),
             Class::FanOut if self.fan_out.count == 0 => None,

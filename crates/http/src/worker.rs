@@ -30,7 +30,7 @@ const THROTTLE_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const THROTTLED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(50);
 /// A ClientHello that has waited this long is dropped, so that its client tries another server.
 const MAX_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(3);
-/// The same, while the handler is refusing requests: the wait would only end in a refusal.
+/// The same, while the handler is refusing requests or newer handshakes overtake the oldest.
 const OVERLOAD_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// The longest time for which a refused client's retry yields to all other work.
 const MAX_RETRY_DEFERRAL: Duration = Duration::from_millis(400);
@@ -244,11 +244,14 @@ impl<H: Handler> Worker<H> {
     /// Closes the connections whose ClientHello has waited too long. It runs in every turn, because
     /// clients that are closed together would also return together.
     fn expire_handshakes(&mut self) {
-        let timeout = match self.table.refusal_time {
-            Some(time) if self.table.step_time - time < OVERLOAD_HANDSHAKE_QUEUE_DELAY => {
-                OVERLOAD_HANDSHAKE_QUEUE_DELAY
-            }
-            _ => MAX_HANDSHAKE_QUEUE_DELAY,
+        let is_refusing = self
+            .table
+            .refusal_time
+            .is_some_and(|time| self.table.step_time - time < OVERLOAD_HANDSHAKE_QUEUE_DELAY);
+        let timeout = if is_refusing || self.table.schedule.is_serving_newest_handshakes() {
+            OVERLOAD_HANDSHAKE_QUEUE_DELAY
+        } else {
+            MAX_HANDSHAKE_QUEUE_DELAY
         };
         while let Some(index) = self.table.schedule.peek_oldest_handshake()
             && self.table.is_overdue(index, timeout)
