@@ -56,7 +56,7 @@ A result comes from reading unless it says that something was run.
 
 ## Review of changed tests and judging
 
-It covers the commits up to 5a2e7da, without `audit/`.
+It covers the commits up to f2651e1, without `audit/`.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -74,6 +74,6 @@ It covers the commits up to 5a2e7da, without `audit/`.
 | 3ba6d4f | `-http_persistent 1` left the ffmpeg test without mention | **Hid a fault,** the first above. A deterministic test replaces the case, because ffmpeg's own loss at exit would make it flaky. |
 | 64207e7 | The storm of starting edges fell from 60 of 120 to 20 of 40, and lost its gate on the rise in lag | **Weaker.** The stated cause, shared CPUs, is plausible, but this scenario does not show that target. |
 | 4f8588c, 229177b, ffcfbf9 | Slower opening ramps; `stale-edge` cuts the other provider | One of four runs with the fast ramp had broken P3b by one part, so slowing it was **weaker.** 3aa7a9d restored the ramps of `steer-and-drain` and `stale-edge`. That of `match` is acceptable: the workload specifies no ramp. |
-| 6be29f3, 3aa7a9d, 998b4ef, 0cd089b | A denied hint is reported; higher loads; a real refusing provider; 409 for incompatible media | Stricter |
+| 6be29f3, 3aa7a9d, 998b4ef, 0cd089b, a0da95c | A denied hint is reported; higher loads; a real refusing provider; 409 for incompatible media | Stricter |
 | `random`, `soak` | Waive D3, D4 and the audience's gates | Right: they cut every path, and P1a to P5b cannot be waived |
 | `--light` | The test suite judges only the promises, and excuses measured stalls of the host | Right for a shared machine. It is no evidence for a gate. |
