@@ -30,10 +30,10 @@ own lag voided, two of them beside builds; the others ran on an idle 8 vCPU AMD 
 - One budget cannot serve both a gentle ramp and a surge, whose handshakes, joins and refusals compete
   with delivery. The number of pending handshakes tells them apart.
 - Budget 0.6 was meant to free time for handshakes, so that steered viewers get their playlist from the
-  full edge. Their join p99 stayed at the 2 s timeout, for a quarter fewer viewers. It differs from the
-  final rule in that constant. That join gate is still missed on five seeds of six, by 32 to 64 ms.
+  full edge. Their join p99 stayed at the 2 s timeout, for a quarter fewer viewers. The last row
+  still missed that join gate on five seeds of six, by 32 to 64 ms: see [edge-surge.md](edge-surge.md).
 
-Shedding admitted viewers was not built: the final rule did not overshoot.
+Shedding admitted viewers was not built.
 
 ## The link
 

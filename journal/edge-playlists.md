@@ -39,3 +39,23 @@ every HTTP client decodes past the first; that was not tried.
 At 144,000 requests/s on one thread (12,000 players, 20 per connection, media at 0.2%), the functions of
 the edge and manifest crates above 0.5% added up to 7% of the samples; the largest was path parsing at 2.8%.
 The rest is the HTTP server and the kernel, so the core was not tuned further.
+
+## The cost of tokens
+
+With 4,000 viewers and media at 2%, tokens cost 12% of the edge's CPU (`experiments/edge-variants/token-cost`).
+
+| Change | Cost in each pair of runs, % |
+|---|---|
+| The verified token stored inline, and a word-wise search for its end (21bd733) | 8.2, 10.7, 2.3, 10.4, 8.5, 10.9 |
+| Also a Huffman table of 12 bits instead of 14 | 8.6, -1.9, 7.7 |
+
+The first guess, cache misses on the stored token, was the smaller part. A profile put 60% of the
+remaining difference in decoding the longer path. Its share of user time, on busy cores, side by side:
+
+| Table | Tokens, % | Tokens and CMCD, % |
+|---|---|---|
+| 14 bits, 64 KiB | 11.3, 15.0 | 19.3, 19.7 |
+| 12 bits, 16 KiB | 7.7, 10.8 | 16.0, 10.9 |
+| 10 bits, 4 KiB | 9.5, 12.5 | |
+
+The three pairs are too few and too noisy to show that the cost is under the target of 5%.

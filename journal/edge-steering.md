@@ -37,12 +37,29 @@ the count of connections was 100 times too low, so the count is now at least the
 A steered join takes three handshakes: the first URL, the pathway and the standby. Two scenarios first
 had opening ramps that were a test of that, and missed the join gates before their first fault.
 
-| Scenario | First ramp | Join p50 then | Ramp now |
+| Scenario | First ramp | Join p50 then | Changed to |
 |---|---|---|---|
 | `steer-and-drain` | 3,000 viewers in 4 s on four threads | 0.7 to 1.4 s; one run of four also broke P3b during the ramp, by one part | 10 s |
 | `stale-edge` | 2,000 viewers in 2 s on two threads | 2.0 s | 1,600 viewers in 5 s |
 
-So 190 steered joins a second per thread were too many on a machine shared with the fleet.
+Both are now restored. The guess was that handshakes starved behind delivery, but they had 15 to 20% of
+the thread throughout. The machine was saturated instead (2 to 4% idle), and a profile put about a sixth
+of the fleet's and harness's samples in P-384: the authority's key had the library's default curve.
+
+| Build and placement | `stale-edge`, join p50, ms (limit 500) | `steer-and-drain`, join p50, ms |
+|---|---|---|
+| P-384 authority | 1,409, 1,294 | |
+| P-256 authority (3ae7c1f), same VM; two of the four runs pinned | 377, 233, 254, 252 | |
+| 3aa7a9d, not pinned, three VMs | **598, 549, 639** | **582**, 162, 299 (void, **7% stalled**) |
+| ad28dda, edges pinned, two other VMs | 36, 186, 35 | 33, 219, 231 |
+
+In the third row every process, origins included, used up to 50% more CPU than in the second, and the
+VMs had lost 90 to 370 s to steal time. In the ramp of `steer-and-drain` the busiest edge got 0.64 of a
+core. The last row changes both the placement and the machines, so it does not show what pinning gains:
+its three figures under 40 ms are from a VM that was twice as fast. These ramps need most of 8 vCPUs.
+
+The P3b violation did not recur in those runs, and is not explained. Playlists trailed by up to 3
+parts, which is the limit.
 
 `provider-failover` and `stale-edge` first showed 1.7% and 1.9% of healthy viewers stalling. In the second,
 22 of them stalled while every judged viewer was on the failed provider. The fleet had counted a stall

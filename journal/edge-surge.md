@@ -1,0 +1,60 @@
+# Refusing a surge over TLS
+
+## Problem
+
+In `scenarios/edge-overload.toml`, 9,000 players arrive at one thread in 5 s. The time from a request to
+its 503 looked good, 200 ms at p99, but it starts after the handshake. Counted from a player's arrival
+(`experiments/edge-variants/first-refusal.patch`), the first 503 took 7 s at p50 and 17 s at p99.
+Steered viewers waited in the same queue until their 2 s timeout.
+
+A log of the thread's time by class showed why. A refused player costs about 0.3 ms for its handshake,
+so the surge needs 54% of the thread. But 2,200 viewers were admitted before the surge was noticed, and
+took 55 to 90%. Retries of refused players took up to 22%. Handshakes got 1 to 29%.
+
+## Options
+
+Runs are on 8 vCPU AMD EPYC VMs whose speed differed by up to a factor of 2. The first four rows are
+single runs, and the first imitates the old rules with settings. `handshake-share.patch` (on faa5f06)
+has the variants of the first three. From the fifth row on, 300 more steered viewers join during the surge.
+
+| Variant | First 503, p50, s | p99, s | Judged joins, p99, ms | Verdicts |
+|---|---|---|---|---|
+| Before | 7.1 | 17.3 | 2,048 | void |
+| Handshakes get a fifth of a refusing thread | 4.8 | 13.2 | 2,048 | void; every established viewer stalled |
+| Stop admitting early, and defer retries on a small time slice | 0.7 | 7.0 | 315 | failed: retries took 1.3 s |
+| The same with a full slice for retries, and the old handshake throttle | 0.2 | 8.8 | 199 | void |
+| **Also drop a ClientHello after 1 s (161f3e9)** | 1.1, 2.5, 0.4 | 6.8, 7.1, 2.1 | 1,196, 1,114, 1,081 | 3 passed |
+| That, but drop after 3 s | 0.7, 0.2, 0.1 | 7.1, 7.3, 6.0 | 2,064, 2,048, 2,048 | void, 2 failed |
+| That, but never defer retries | 6.2, 2.6, 6.2 | 14.3, 8.5, 14.7 | 1,278, 1,081, 1,311 | 2 void, passed |
+| That, and accept in 4 ms batches (`accept-batching.patch`) | 1.1, 1.1, 1.1 | 6.7, 5.0, 5.2 | 1,294, 1,098, 1,147 | 3 passed |
+
+- The first guess was a larger share for handshakes. It takes the time from admitted viewers. A milder
+  form, throttling at 400 ms of delay instead of 200, stalled 5% and 2% of them in two runs of six
+  (both void). The time has to come from admitting fewer.
+- Dropping after 1 s delays the median 503, because a dropped client reconnects. It won because a
+  player that has another edge reaches it in time.
+- Batching accepts gained nothing beyond the noise, and was left out.
+- A quick 503 for everyone is out of reach here: the thread would have to stay under about 1,300
+  viewers, and it has that many 0.5 s into the surge, when a legitimate ramp looks the same.
+
+## Faults found on the way
+
+- **The limit could run away.** In the second row it went from 1,397 to 40,067 and admitted 9,810
+  viewers, probably because the stalled players fell back to whole segments, which tolerate more delay.
+  In the third, 2,000 waiting players entered in a second. Growth during an overload is now limited.
+- **Drops were synchronized.** A check once a second closed 1,500 connections together. It now runs
+  in every turn.
+- **One slow key frame could close a thread** at 80% utilization in the `steady` benchmark, since the
+  refusals then lowered the budget. A thread now admits until its busiest second reaches 95% (ad28dda).
+- **A fast machine failed the join gate** at ad28dda: 2,032 ms on seed 3, with 1,507 and 1,262 on the
+  others. It admitted 6,900 viewers, so it probably served its queue newest first long before its first
+  refusal. The 1 s limit now applies then too (f2651e1). That machine was not available again. With
+  media at 30% on busy cores, the join p99 of viewers steered during the surge went from 1,163, 1,393
+  and 2,130 ms to 1,114, 1,262 and 1,507. Both third runs were void, and in the new one 2.3% stalled.
+
+## State
+
+At 3aa7a9d, seeds 1 to 3 passed with join p99 of 1,180, 1,081 and 1,196 ms, and 2,491 to 2,974 viewers
+admitted. At f2651e1 the only full-bitrate runs were three at once on cores that other work already
+filled. All were void, with the fleet 1.4 to 3.5 s late; most viewers stalled, and P3a and P3b were
+broken. They need repeating on an idle machine.
