@@ -53,3 +53,12 @@ Dense random faults then broke P3a or P5b in 9 of 32 runs, each time by refusing
   unless it is overloaded.
 - Without a quorum, the surviving origin counted as no better than the paused ones.
 - One refusal during a fault started the edge's throttle. It now takes 200.
+
+## Too slow to leave a silent origin
+
+Giving peers four times as long was wrong when two shields used the same origin. They asked only each other
+for 1.2 s, and playlists trailed by 4 parts (dense seeds 530 and 7000). The wait is now 120 to 240 ms, and is
+quadrupled only after this process has missed a timer, which is the case in which silence misleads.
+
+On real machines, the end of a partition moved a region's shields to new 160 ms connections, and 90,000 of
+450,000 viewers stalled during slow start. The previous peer now overlaps for 5 s. The harness cannot test this.

@@ -37,7 +37,7 @@ and a 100 ms shorter queue, 1,069 ms. But 160 ms from the origins it ramps up sl
 |---|---|---|
 | After admission | 1,147, 524 and 573 ms | Passed (one run) |
 | On arrival, while under 24 MiB wait | 315, 260 and 373 ms | One of three failed: live parts 2 s late |
-| On arrival, while nothing is congested and the queue is under one round trip at 1 Gbit/s | Chosen; see `docs/resilience-shield.md` | |
+| On arrival, while there is no overload and the queue is under one round trip at 1 Gbit/s | Chosen; see `docs/resilience-shield.md` | |
 
 ## The edge's side
 
@@ -54,3 +54,21 @@ Obeying the whole `Retry-After` of 1 s was not tried, since the shield's queue h
 
 In one of three runs of `shield-overload-disk`, two live requests got 503. The likely cause is that their
 parts had left memory and their reads waited behind rewinds, so live reads now have their own threads.
+
+## A larger window for bursts (rejected)
+
+Seed 6112 of `experiments/dense-faults/random-dense.toml` adds 148 ms to a busy edge's round trip. Its
+connection is never idle, so the shield reads that as a queue and refuses a few rewinds. The attempted fix
+allowed 300 ms of the drain rate until a queue became an overload.
+
+| Window during a burst | Seed 6112 | `shield-overload`: longest response, goodput |
+|---|---|---|
+| 300 ms of the rate (commit 512be86) | Passes | 1,990 ms, 57 Mbit/s |
+| The same, at most 1.9 MB (`experiments/relay-variants/burst-window.patch`, at 9d421bf) | Passes | 1,822 ms, 62 Mbit/s |
+| No larger | Fails: 3 refusals | 1,155 ms, 72 Mbit/s |
+
+A refused rewind can be retried and a queued one cannot, so the window stays small. The fix needs a round
+trip that excludes the queue, for example from draining a connection briefly, as BBR does.
+
+The larger window also queued disk reads past their 2 s timeout, and each timeout became a second origin
+fetch (213 in one run). A timeout now counts as a miss only if no read at all has ended meanwhile.
