@@ -54,6 +54,7 @@ Runs out of 20 with any stall, `waiting` event or skip. Five players ran side by
 | | hls.js | 9 | 7 | 4 | 14 |
 | | Shaka | 0 | 0 | 14 | 20 |
 | 3: load average 75 to 145, Shaka alone | Shaka, 600 ms timeouts, 1.8 s behind | 1 | 0 | 1 | 0 |
+| 4: load average 32 to 40, Shaka alone, commit f2651e1 | The same configuration | 0 | 0 | 0 | 0 |
 
 Series 1 made the 503 replies by intercepting requests in the test process. That sent the healthy
 provider's requests through a starved process too, and refused sooner than a real edge does. From series
@@ -62,8 +63,8 @@ provider's requests through a starved process too, and refused sooner than a rea
 In series 2, Shaka's two stalls lasted 570 and 602 ms, about one timeout, at its default of 1.1 s behind.
 So the shipped configuration plays 1.8 s behind. Series 3 does not prove that this helps: one refusing run
 still stalled for 372 ms, and one run with no failed request stalled for 1.7 s, which I attribute to the
-machine without having shown it. No stall in 20 runs is therefore shown for hls.js, and for Shaka only
-with a killed or a silent provider. The next step is a series on idle cores.
+machine without having shown it. Series 4, the only further one, ran at a third of that load with a raised
+priority, and had no stall in 80 runs. That supports the guess, but the servers had also changed.
 
 ## Caches
 
