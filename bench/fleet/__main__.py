@@ -143,7 +143,7 @@ def measure_load(
         ),
         flush=True,
     )
-    return report["verdict"] == "passed"
+    return bool(report["verdict"] == "passed")
 
 
 def main() -> int:
