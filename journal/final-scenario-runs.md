@@ -1,0 +1,38 @@
+# Every scenario on one commit
+
+The figures in the docs come from several commits, because admission, hedging and steering kept
+changing. So every scenario except the soak ran again at 498fb19, with seeds 1 to 3, once each, on 24
+VMs with 8 vCPUs. Only `edge-overload` was pinned. Of 63 runs, 48 passed, 10 were void and 5 failed a
+join gate. No valid run broke P1 to P5.
+
+| Scenario | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `cold-start-storm`, `goal`, `match`, `origin-failover`, `origin-loss`, `provider-failover`, `random`, `rewind-surge`, `rolling-restart`, `shield-faults`, `shield-region-loss` and the three `shield-overload` files | Passed | Passed | Passed |
+| `origin-disks` | Void; acknowledgement p99 156 ms | Passed | Passed |
+| `miss-storm` | Passed | Void; all limits met | Void; all limits met |
+| `cold-edge` | Void; join 778 ms at p50, 2,294 at p99 | Passed | Void; all limits met |
+| `edge-overload` | Void; all limits met | Void; all limits met | Void; join p50 533 ms |
+| `steer-and-drain` | Join 565 and 2,015 ms | Passed | Join p50 631 ms |
+| `stale-edge` | Void; 50% on time, P3a and P3b missed | Join p50 713 ms | Join 754 and 2,064 ms |
+| `misbehaving-viewers` | Void; 25% on time, P3a and P3b missed | Passed | Join p50 533 ms |
+
+One VM ran seed 1 of `origin-disks`, `stale-edge` and `misbehaving-viewers`, and its fleet fell behind
+in all three. The edge scenarios need most of 8 vCPUs for their opening ramps, so they should be
+judged on a larger machine.
+
+## Dense random faults
+
+`experiments/dense-faults/random-dense.toml` with the new seeds 9000 to 9047: 44 passed. No run broke
+P1, P2, P4 or P5a.
+
+| Seed | Violation |
+|---|---|
+| 9007, 9008, 9013 | P5b, 3 to 17 times, and P3a 4 times in 9008: a shield refused rewinds after 750 ms in its queue, with no overload. This matches the open fault in [shield-admission.md](shield-admission.md). |
+| 9042 | P3b, once: a viewer at `edge-3` trailed by 7 parts, 2.1 s after that edge restarted and just as a paused shield resumed. Not diagnosed. |
+
+## What to do next
+
+1. Give the shield's admission a round trip that excludes its own queue, and replay these seeds.
+2. Find why viewers 160 ms from the origins stall on real TCP ([cup-final.md](cup-final.md)). The
+   harness's links have no slow start or loss, so no local scenario shows it.
+3. Let an edge measure a saturated link, so that `edge.link_mbit_per_s` is unnecessary.
