@@ -21,7 +21,7 @@ The first version of the server took 101 µs at 3,000 viewers per core. Its prof
 | Other user code: HTTP/2, record set-up, routing, the relay | 15 |
 | Idle | 5 |
 
-After the changes below it takes 73 to 82 µs. With deferred reads it made 1.4 writes, 1.2 reads and 0.05
+After the changes below it takes 71 to 82 µs. With deferred reads it made 1.4 writes, 1.2 reads and 0.05
 polls per viewer and interval. What then limits capacity is not the mean cost: a key-frame part is twice
 the mean size, and the last viewer of that scan stalls if its lag passes about 650 ms.
 
@@ -90,7 +90,7 @@ already published, and got it before the rest of the scan had their key frame. N
 its next position in the scan. On A at 3,000 viewers per core, one run each: 94 to 88 µs, and lag p99 from
 721 to 631 ms. Players without hints get only playlists in the scan, so their part requests stay immediate.
 
-**Throttled handshakes.** A join costs 1.5 to 1.8 ms, of which about a third is its first 850 kB of media.
+**Throttled handshakes.** A join costs 1.5 to 1.8 ms, of which about a third is its first 850 kB of media (B).
 A ramp of 775 joins per second and core made 23% of viewers stall. Handshakes now wait while a late scan
 runs. The gain is not proven: with the switch off, runs on A passed at 3,300 viewers per core (2 of 2,
 against 0 of 2 with it on, on a very busy machine), and on B in overload 1 of 3 against 0 of 3. It stays
@@ -99,7 +99,16 @@ because [edge-admission.md](edge-admission.md) saw stalls in a surge fall from 1
 **Admission was the real limit, twice.** It refused viewers at 2,626 per core on B, where nobody stalled
 without it, so its budget rose from 1.4 to 1.6 part intervals. Then one slow key frame during the ramp
 counted as a sustained overload: A held only 2,936 viewers per core, and failed at 3,238 with no stall and
-cores 77% busy. A thread now keeps admitting while its busiest second is below 95%.
+cores 77% busy. A thread now keeps admitting while its busiest second is below 95%, and A holds 3,540.
+
+## What is still in the way
+
+- `match` broke P3a once on each machine with the cores about 72% busy, and on A also P3b. The benchmark
+  had deleted the evidence, and a repeat on A passed, so the cause is unknown. One suspect is that a large
+  body waits behind earlier ones of its connection.
+- 1,000 joins per second and core at half load needs a join of 0.5 ms. Its media alone costs nearly that at
+  the roofline, before the handshake and TCP's slow start.
+- With 50 streams each edge follows 1,050 parts a second, whatever its audience. That cost was not profiled.
 
 ## Not tried
 
