@@ -72,7 +72,7 @@ No run found a wrong byte, a lost part, a fork, a step back or an acknowledgemen
 | `fleet` and `check` exited with 1 from a void run in which nothing was missed. | 20 viewers on a busy host | Fixed in c3afc7d: the exit status is 0, and the verdict stays void. |
 | `"target_duration_s": 2.0` got 400. | `ingest.definition` | Fixed |
 | An `msn` above 2^64 − 5 got 400, which no document said. | `timeline.large_sequence_numbers` | Documented. The case now starts at 2^64 − 10. |
-| With 1,000 abandoned streams of 7 tracks, and all 10 nodes and the audit on 2 cores, a playlist got 503. | `upstream.live_beside_idle_streams`, which pauses a shield and restarts all edges. One run. | Open, and not diagnosed. It passes on 8 cores. |
+| **P3b at a cold edge.** With 1,000 abandoned streams of 7 tracks, one of two shields paused and busy CPUs, an edge still answered 503 at least 1.6 s after its start. The allowance is 1 s. | `upstream.live_beside_idle_streams`, at the first request after all 4 edges restart. It failed twice: with the whole cluster on 2 cores, and in the last run below. | **Open.** The start of an edge probably grows with the number of tracks; that was not profiled. |
 
 Three behaviours are deliberate, but can surprise a reader of the promises:
 
@@ -91,3 +91,20 @@ Three behaviours are deliberate, but can surprise a reader of the promises:
   from the start of its process. `recovery.restart_orders` checks that such a vote forks nothing.
 - On a host with a load average of 120, the audit's own stalls voided up to 280 checks a case, and cases
   with fixed time limits failed. Those runs say nothing about time, so run it on 8 idle cores.
+- The first attempt at the last run ended in bind errors, because the default ports were in that host's
+  ephemeral range. The default is now 11000.
+
+## Full runs
+
+The 32-core host was shared with other work.
+
+| Commit | Host | Seed | Cases | Checks | Failed |
+|---|---|---|---|---|---|
+| 5936b82 | 8 cores | 2451 | 167 | 2,178,646 | 2: the silent origin and shield; the hint's 404 |
+| 5936b82 | 8 cores | 2461 | 167 | 2,197,400 | 1: the silent origin and shield |
+| 9d421bf | 32 cores | 21 | 172 | 2,171,760 | 0 |
+| 144d787 | 32 cores | 22 | 172 | 2,187,072 | 0 |
+| **5013e48, after the last fix** | 8 cores | 1 | 172 | 2,199,154 | **1: the cold edge with 7,000 tracks** |
+
+The last run took 3 min 42 s with 8 clusters at once. Its 11 `load` cases recorded 108,418 requests, with
+no violation and no void check. It was not repeated to obtain a pass.

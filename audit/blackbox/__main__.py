@@ -33,7 +33,7 @@ def main() -> int:
         "--jobs", type=int, default=8, help="clusters that run at once, each on about one core (default: 8)"
     )
     parser.add_argument(
-        "--base-port", type=int, default=21000, help="the first of 3,000 loopback ports (default: 21000)"
+        "--base-port", type=int, default=11000, help="the first of 4,000 loopback ports (default: 11000)"
     )
     parser.add_argument("--output-dir", help="the parent of the run's directory (default: the temporary directory)")
     arguments = parser.parse_args()
