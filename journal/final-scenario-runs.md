@@ -30,6 +30,13 @@ P1, P2, P4 or P5a.
 | 9007, 9008, 9013 | P5b, 3 to 17 times, and P3a 4 times in 9008: a shield refused rewinds after 750 ms in its queue, with no overload. This matches the open fault in [shield-admission.md](shield-admission.md). |
 | 9042 | P3b, once: a viewer at `edge-3` trailed by 7 parts, 2.1 s after that edge restarted and just as a paused shield resumed. Not diagnosed. |
 
+## A flood beside viewers
+
+For 30 s, 200 connections to each of the 34 listeners of `livetier up` sent a stalled request line, random
+bytes, a 200 kB request line or an oversized body: 88,359 connections in all. 400 full-bitrate viewers with
+2% churn a second kept every gate, with a lag p99 of 53 ms. No node exceeded 140 MiB, caches included. This
+was one run, from a script that is not kept.
+
 ## What to do next
 
 1. Give the shield's admission a round trip that excludes its own queue, and replay these seeds.
