@@ -2,11 +2,12 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufRead, BufReader, Read, Write},
+    io::{self, BufRead, BufReader, Read},
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
+use livetier_node::{Durability, replace_file};
 use livetier_synthetic::compute_hash;
 use serde::{
     Deserialize, Serialize,
@@ -25,22 +26,13 @@ struct FileHeader<T> {
 
 /// Atomically replaces the file at `path`, and syncs it and its directory.
 pub(crate) fn write_file(path: &Path, value: &impl Serialize, payload: &[u8]) -> io::Result<()> {
-    let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
     let header = FileHeader {
         version: FORMAT_VERSION,
         payload_hash: compute_hash(payload),
         value,
     };
-    if !directory.exists() {
-        fs::create_dir_all(directory)?;
-        File::open(directory.join(".."))?.sync_all()?;
-    }
-    let mut file = tempfile::NamedTempFile::with_suffix_in(".tmp", directory)?;
-    writeln!(file, "{}", serde_json::to_string(&header)?)?;
-    file.write_all(payload)?;
-    file.as_file().sync_data()?;
-    file.persist(path)?;
-    File::open(directory)?.sync_all()
+    let header = serde_json::to_vec(&header)?;
+    replace_file(path, &[&header, b"\n", payload], Durability::Synced)
 }
 
 /// Returns the payload of the file at `path`, after checking its hash.

@@ -7,6 +7,7 @@ mod admin;
 mod client;
 mod config;
 mod context;
+mod files;
 mod log_queue;
 mod metrics;
 mod process;
@@ -23,6 +24,7 @@ pub use config::{
     CONFIG_FILE_NAME, CONFIG_VERSION, Config, Listener, NodeConfig, Role, read_text_file,
 };
 pub use context::NodeContext;
+pub use files::{Durability, replace_file};
 pub use log_queue::flush_logs;
 pub use process::{
     initialize_process, raise_open_file_limit, run_process, watch_termination_signals,
