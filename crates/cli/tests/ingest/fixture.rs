@@ -18,7 +18,7 @@ pub const GATEWAY: &str = "gateway-1";
 pub const STANDBY_GATEWAY: &str = "gateway-2";
 
 pub struct Fixture {
-    cluster: TestCluster,
+    pub cluster: TestCluster,
     pub ingest: IngestClient,
 }
 
@@ -33,6 +33,13 @@ impl Fixture {
     }
 
     pub async fn start_with_config(edit_config: impl FnOnce(&mut Config)) -> Self {
+        let fixture = Self::create(edit_config);
+        fixture.start_all(TEST_TIMEOUT).await.unwrap();
+        fixture
+    }
+
+    /// Writes the configuration, and starts no node.
+    pub fn create(edit_config: impl FnOnce(&mut Config)) -> Self {
         let mut topology = Topology::new(1, 1);
         let mut standby = topology
             .nodes
@@ -43,7 +50,6 @@ impl Fixture {
         standby.name = STANDBY_GATEWAY.into();
         topology.nodes.push(standby);
         let cluster = TestCluster::create(env!("CARGO_BIN_EXE_livetier"), topology, edit_config);
-        cluster.start_all(TEST_TIMEOUT).await.unwrap();
         let access = ClusterAccess::load(&cluster.config_path()).unwrap();
         let builder = access.config.create_client_builder().unwrap();
         let ingest = IngestClient::new(
@@ -128,11 +134,14 @@ impl Fixture {
 
     /// Waits until the edge lists the end of `stream`, and downloads it.
     pub async fn download_stream(&self, stream: &str) -> Vec<Rendition> {
-        let url = format!(
-            "{}/live/{stream}/dvr.m3u8",
-            self.node("edge-1").http_url().unwrap()
-        );
-        fetch_renditions(self.client(), url.parse().unwrap()).await
+        fetch_renditions(self.client(), self.build_dvr_url(stream)).await
+    }
+
+    pub fn build_dvr_url(&self, stream: &str) -> reqwest::Url {
+        let edge_url = self.node("edge-1").http_url().unwrap();
+        format!("{edge_url}/live/{stream}/dvr.m3u8")
+            .parse()
+            .unwrap()
     }
 }
 

@@ -23,15 +23,20 @@ pub struct Segment {
 
 /// Returns the video renditions of an ended stream in the order of the definition, then the audio.
 pub async fn fetch_renditions(client: &Client, url: Url) -> Vec<Rendition> {
+    let mut renditions = Vec::new();
+    for url in list_rendition_urls(client, url).await {
+        renditions.push(fetch_rendition(client, url).await);
+    }
+    renditions
+}
+
+pub async fn list_rendition_urls(client: &Client, url: Url) -> Vec<Url> {
     let text = fetch_playlist(client, &url, "#EXTM3U").await;
     let variants = text
         .lines()
         .filter(|line| !line.is_empty() && !line.starts_with('#'));
-    let mut renditions = Vec::new();
-    for uri in variants.chain(text.lines().filter_map(find_uri_attribute)) {
-        renditions.push(fetch_rendition(client, url.join(uri).unwrap()).await);
-    }
-    renditions
+    let uris = variants.chain(text.lines().filter_map(find_uri_attribute));
+    uris.map(|uri| url.join(uri).unwrap()).collect()
 }
 
 pub fn split_fragments(init: &[u8], bytes: &[u8]) -> Vec<Fragment> {
@@ -157,7 +162,7 @@ async fn fetch_rendition(client: &Client, url: Url) -> Rendition {
     Rendition { segments }
 }
 
-async fn fetch_playlist(client: &Client, url: &Url, expected_tag: &str) -> String {
+pub async fn fetch_playlist(client: &Client, url: &Url, expected_tag: &str) -> String {
     let mut text = String::new();
     wait_until(&format!("{url} has {expected_tag}"), async || {
         text =

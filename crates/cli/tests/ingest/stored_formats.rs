@@ -1,0 +1,87 @@
+//! Data directories that release 0.1.0 wrote. `stored_formats/generate.sh` describes their content.
+
+use std::{fs, path::Path};
+
+use livetier_cluster::testing::TEST_TIMEOUT;
+use livetier_harness::disk::copy_directory;
+
+use crate::{
+    fixture::{Fixture, GATEWAY},
+    playback::{Rendition, fetch_playlist, list_rendition_urls},
+};
+
+const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored_formats/0.1.0");
+const ORIGINS: [&str; 3] = ["origin-1", "origin-2", "origin-3"];
+
+/// Gives the origins and the nodes `names` their saved data. The other nodes have none.
+fn create_with_saved_data(names: &[&str]) -> Fixture {
+    let fixture = Fixture::create(|_| {});
+    for name in ORIGINS.iter().chain(names) {
+        let source = Path::new(DIRECTORY).join(name);
+        copy_directory(&source, &fixture.node(name).data_dir).unwrap();
+    }
+    fixture
+}
+
+/// Returns the lines of `playlist` that the timeline determines, whatever the edge's settings.
+fn list_timeline_lines(playlist: &str) -> Vec<&str> {
+    const TAGS: [&str; 6] = ["SEQUENCE", "DISCONTINUITY", "MAP", "DATE", "GAP", "EXTINF"];
+    let lines = playlist.lines();
+    lines
+        .filter(|line| !line.starts_with('#') || TAGS.iter().any(|tag| line.contains(tag)))
+        .collect()
+}
+
+fn assert_media(renditions: &[Rendition]) {
+    let counts = renditions.iter().map(|rendition| rendition.segments.len());
+    assert_eq!(Vec::from_iter(counts), [29, 29]);
+    for (track, rendition) in renditions.iter().enumerate() {
+        for segment in rendition.segments.iter().filter(|segment| !segment.is_gap) {
+            let (msn, first_msn) = (segment.msn, if segment.msn < 14 { 0 } else { 14 });
+            assert_eq!(segment.init, format!("v{track}/init/{first_msn};"));
+            assert_eq!(segment.bytes, format!("v{track}/{msn}/0;v{track}/{msn}/1;"));
+        }
+    }
+}
+
+/// The log holds commands, not their results. So a changed rule of the sequencer fails this test.
+#[tokio::test]
+async fn origins_replay_the_same_timeline_and_hold_every_part() {
+    let fixture = create_with_saved_data(&[]);
+    fixture.start_all(TEST_TIMEOUT).await.unwrap();
+    assert_media(&fixture.download_stream("final").await);
+    let urls = list_rendition_urls(fixture.client(), fixture.build_dvr_url("final")).await;
+    for (track, url) in urls.into_iter().enumerate() {
+        let expected = fs::read_to_string(format!("{DIRECTORY}/v{track}.m3u8")).unwrap();
+        let playlist = fetch_playlist(fixture.client(), &url, "#EXT-X-ENDLIST").await;
+        assert_eq!(
+            list_timeline_lines(&playlist),
+            list_timeline_lines(&expected)
+        );
+    }
+    for name in ORIGINS {
+        let series = "livetier_origin_repaired_parts_total";
+        assert_eq!(fixture.sum_metric(name, series).await, 0.0, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn shield_serves_stored_parts_that_no_origin_has() {
+    let fixture = create_with_saved_data(&["shield-1"]);
+    for name in ORIGINS {
+        fs::remove_dir_all(fixture.node(name).data_dir.join("parts")).unwrap();
+    }
+    fixture.start_all(TEST_TIMEOUT).await.unwrap();
+    assert_media(&fixture.download_stream("final").await);
+}
+
+#[tokio::test]
+async fn gateway_publishes_its_spool_without_a_discontinuity() {
+    let fixture = create_with_saved_data(&[GATEWAY]);
+    fixture.start_all(TEST_TIMEOUT).await.unwrap();
+    let rendition = fixture.finish_stream("spooled").await.remove(0);
+    assert!(rendition.list_discontinuities().is_empty());
+    let mut file = rendition.segments[0].init.to_vec();
+    file.extend(rendition.segments.iter().flat_map(|segment| &segment.bytes));
+    assert!(file == include_bytes!("../../../publisher/demo/audio.mp4"));
+}
