@@ -7,6 +7,8 @@ use livetier_timeline::{
 use serde::{Deserialize, Serialize};
 
 /// One entry of the replicated log. The proposer supplies every random number and clock reading.
+///
+/// Stored logs are replayed, so the effect of a variant must never change. Add new variants last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     CreateStream {
@@ -48,6 +50,13 @@ pub enum Command {
     /// runs ahead of real time, and a jump of a wall clock deletes nothing.
     Tick {
         elapsed_ms: u32,
+    },
+    /// Stops the padding of a track whose upload for segment `msn` has met a gap, so that a track
+    /// that trails the others reaches its next position.
+    ResumeTrack {
+        stream: String,
+        track: String,
+        msn: u64,
     },
 }
 

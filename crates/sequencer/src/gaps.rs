@@ -11,6 +11,16 @@ use crate::{Outcome, Rejection, editor::StreamEditor, get_next_position};
 const MIN_SILENCE_MS: u64 = 6000;
 const MAX_DISCONTINUITY_REQUESTS: usize = 16;
 
+/// Whether `track` has segments from `msn` on, and all of them are gaps.
+pub fn is_in_final_gap(track: &Track, msn: u64) -> bool {
+    let gaps = track
+        .segments()
+        .iter()
+        .rev()
+        .take_while(|segment| segment.is_gap());
+    gaps.map(|gap| gap.header.msn).any(|gap_msn| gap_msn == msn)
+}
+
 impl StreamEditor<'_> {
     pub fn insert_discontinuity(
         &mut self,
@@ -58,6 +68,16 @@ impl StreamEditor<'_> {
                 self.pad_track(track, self.get_live_msn());
             }
         }
+    }
+
+    /// The track is padded again only after another full period of silence.
+    pub fn resume_track(&mut self, track: &str, msn: u64) -> Result<Outcome, Rejection> {
+        let track = self.find_track(track)?;
+        if !is_in_final_gap(self.get_track(track), msn) {
+            return Ok(Outcome::Unchanged);
+        }
+        self.get_state_mut(track).silence_ms = 0;
+        Ok(Outcome::Applied)
     }
 
     /// Whether a silent track may skip to segment `msn`, before the next tick has padded it so far.

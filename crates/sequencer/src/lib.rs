@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 pub use command::{Command, Conflict, Outcome, PartUpload, Rejection};
 use editor::{Recorder, StreamEditor, StreamState};
+pub use gaps::is_in_final_gap;
 use livetier_timeline::{Epoch, Record, StreamDefinition, Timeline, validate_name};
 pub use parts::{MAX_MSN, get_next_position};
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,9 @@ impl Sequencer {
                     .apply_update(update, self.clock_ms, &mut recorder)
             }
             Command::Tick { elapsed_ms } => self.advance_clock(*elapsed_ms, records),
+            Command::ResumeTrack { stream, track, msn } => {
+                self.edit_stream(stream, records)?.resume_track(track, *msn)
+            }
         }
     }
 

@@ -284,6 +284,29 @@ fn silent_track_is_padded_and_rejoins_at_the_live_date() {
 }
 
 #[test]
+fn resumed_track_is_padded_again_only_after_further_silence() {
+    let mut fixture = Fixture::new();
+    let create_command = |msn| Command::ResumeTrack {
+        stream: STREAM.into(),
+        track: "v1".into(),
+        msn,
+    };
+    fixture.publish_segments(&[0, 1], 0..1);
+    fixture.publish_segments(&[0], 1..6);
+    for (msn, expected) in [
+        (0, Outcome::Unchanged),
+        (6, Outcome::Unchanged),
+        (3, Outcome::Applied),
+    ] {
+        assert_eq!(fixture.apply_command(create_command(msn)), Ok(expected));
+    }
+    fixture.publish_segments(&[0], 6..8);
+    assert_eq!(fixture.count_gaps(1), 5);
+    fixture.publish_segments(&[0], 8..10);
+    assert_eq!(fixture.count_gaps(1), 9);
+}
+
+#[test]
 fn backlog_after_a_stall_of_all_tracks_is_not_padded() {
     let mut fixture = Fixture::new();
     fixture.publish_segments(&[0, 1], 0..1);

@@ -80,7 +80,8 @@ fn parse_entry(stream: &str, track: &str, body: &mut Bytes) -> Option<PartEntry>
     Some(PartEntry {
         path,
         query: Query::try_from_uri(&uri).ok()?.0,
-        bytes: body.split_to(length),
+        // A slice would keep the whole body in memory while the cache counts only its own length.
+        bytes: Bytes::copy_from_slice(&body.split_to(length)),
     })
 }
 

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use http::header::LOCATION;
 use jiff::Timestamp;
 use livetier_manifest::format_part_path;
-use livetier_sequencer::{Command, Outcome, PartUpload, Rejection};
-use livetier_timeline::{Checksum, MAX_INIT_BYTES, MAX_PART_BYTES, Part, Position, validate_name};
+use livetier_sequencer::{Command, Conflict, Outcome, PartUpload, Rejection, is_in_final_gap};
+use livetier_timeline::{
+    Checksum, MAX_INIT_BYTES, MAX_PART_BYTES, Part, Position, Track, validate_name,
+};
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::time::Instant;
 
@@ -124,7 +126,28 @@ pub(super) async fn commit_parts(
         .map_err(IngestError::NotStored)?;
     let operation = Operation::Batch(commands);
     let commit = origin.log.commit_proposal(Proposal { id, operation });
-    Ok(origin.require_quorum(commit).await??)
+    let result = origin.require_quorum(commit).await?;
+    if let Err(Rejection::Conflict {
+        conflict: Conflict::PositionPassed,
+        ..
+    }) = result
+    {
+        resume_padded_track(origin, &entries[0].path).await?;
+    }
+    Ok(result?)
+}
+
+/// An upload into a track's final gap shows that the track is late, and not dead.
+async fn resume_padded_track(origin: &Origin, path: &PartPath) -> IngestResult<()> {
+    if read_track(origin, path, |track| is_in_final_gap(track, path.msn))? {
+        let command = Command::ResumeTrack {
+            stream: path.stream.clone(),
+            track: path.track.clone(),
+            msn: path.msn,
+        };
+        origin.commit_command(command).await?;
+    }
+    Ok(())
 }
 
 impl PartEntry {
@@ -157,22 +180,25 @@ impl PartEntry {
 
 /// Keeps uploads to unknown tracks off the disks.
 async fn require_track(origin: &Origin, path: &PartPath) -> IngestResult<()> {
-    if check_track(origin, path).is_err() {
+    if read_track(origin, path, |_| ()).is_err() {
         origin.require_current_state().await?;
-        check_track(origin, path)?;
+        read_track(origin, path, |_| ())?;
     }
     Ok(())
 }
 
 /// The local state may be stale.
-fn check_track(origin: &Origin, path: &PartPath) -> Result<(), Rejection> {
+fn read_track<T>(
+    origin: &Origin,
+    path: &PartPath,
+    read: impl FnOnce(&Track) -> T,
+) -> Result<T, Rejection> {
     let state = origin.log.read_state();
     let stream = state.sequencer.timeline().find_stream(&path.stream);
     let stream = stream.ok_or_else(|| Rejection::UnknownStream(path.stream.clone()))?;
     let track = stream.definition.find_track(&path.track);
-    track
-        .map(drop)
-        .ok_or_else(|| Rejection::UnknownTrack(path.track.clone()))
+    let track = track.ok_or_else(|| Rejection::UnknownTrack(path.track.clone()))?;
+    Ok(read(&stream.tracks[usize::from(track)]))
 }
 
 fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Result<bool, D::Error> {

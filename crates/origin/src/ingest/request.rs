@@ -111,15 +111,16 @@ impl IngestRequest {
     }
 
     pub async fn commit_command(self, command: Command) -> IngestResult<Outcome> {
-        let commit = self
-            .origin
-            .log
-            .commit_operation(Operation::Command(command));
-        Ok(self.origin.require_quorum(commit).await??)
+        self.origin.commit_command(command).await
     }
 }
 
 impl Origin {
+    pub(super) async fn commit_command(&self, command: Command) -> IngestResult<Outcome> {
+        let commit = self.log.commit_operation(Operation::Command(command));
+        Ok(self.require_quorum(commit).await??)
+    }
+
     pub(super) async fn require_quorum<T>(&self, work: impl Future<Output = T>) -> IngestResult<T> {
         self.log
             .run_with_quorum_timeout(work)
