@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::{
+    clock::{convert_to_date_us, get_time_us},
     definition, files,
     health::FailureReason,
-    stream::{Stream, get_time_us},
+    stream::Stream,
 };
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -275,7 +276,9 @@ impl Acquisition {
             first_segment: first.segment,
             first_msn: 0,
             start_us: first.start_us,
-            date_us: self.end_date_us.max(first.start_us + clock_offset_us),
+            date_us: self
+                .end_date_us
+                .max(convert_to_date_us(first.start_us + clock_offset_us)),
             init_hashes: init_hashes.collect(),
             previous_init_hashes: status.started.then(|| own_hashes.unwrap_or_default()),
         })

@@ -8,8 +8,9 @@ use livetier_publisher::{
 };
 
 use crate::{
+    clock::get_time_us,
     segmenter::{PartInfo, SegmentDurations},
-    stream::{StreamState, get_time_us},
+    stream::StreamState,
 };
 
 /// A definition cannot change, so it is derived only when no track has appeared for this long.

@@ -12,11 +12,12 @@ use tokio::time::Instant;
 
 use crate::{
     acquisition::{Acquisition, POLL_INTERVAL, PeriodMapping, fetch_status},
+    clock::get_time_us,
     definition,
     health::FailureReason,
     segmenter::PartInfo,
     spool::SpooledPart,
-    stream::{Stream, get_time_us},
+    stream::Stream,
 };
 
 /// A track that has begun a later period while the others continue this one for so long has

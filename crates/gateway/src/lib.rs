@@ -5,6 +5,7 @@
 //! origins for each period of continuous media (`acquisition`), and uploads the period's parts.
 
 mod acquisition;
+mod clock;
 mod definition;
 mod files;
 mod forwarder;

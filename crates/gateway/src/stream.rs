@@ -11,6 +11,7 @@ use tokio::{sync::Notify, task::JoinHandle, time::Instant};
 
 use crate::{
     acquisition::PeriodMapping,
+    clock::{advance_time_to, get_time_us},
     files,
     health::{Failure, FailureReason},
     registry::Services,
@@ -47,11 +48,6 @@ pub(crate) struct StreamState {
 /// Completes when received media is acknowledged or synced to disk.
 pub(crate) type PendingWrite = JoinHandle<io::Result<()>>;
 
-/// Returns the wall clock in microseconds since the Unix epoch.
-pub(crate) fn get_time_us() -> i64 {
-    livetier_synthetic::get_unix_time_us() as i64
-}
-
 impl Stream {
     /// Loads the stream's initialization sections, parts and current period from `directory`.
     pub fn open(
@@ -60,6 +56,9 @@ impl Stream {
         services: Arc<Services>,
     ) -> anyhow::Result<(Arc<Self>, Option<PeriodMapping>)> {
         let spool = Spool::open(&directory, services.health.spool_bytes.clone())?;
+        for part in spool.list_queues().flatten() {
+            advance_time_to(part.info().received_at_us);
+        }
         let mapping = PeriodMapping::load(&directory)?;
         let periods = spool.list_queues().flatten().map(|part| part.info().period);
         let newest_period = periods

@@ -93,6 +93,9 @@ pub(crate) fn load_entries(directory: &Path, file: FileId) -> io::Result<Vec<Ent
     }
     // After a process crash, bytes that are readable may still be only in the page cache.
     data.sync_data()?;
+    // After a failed fsync, the page cache has bytes that no later fsync writes.
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&data, 0, None, rustix::fs::Advice::DontNeed)?;
     let entries = scan_entries(&data, file);
     write_index(directory, file, &entries);
     Ok(entries)

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    io::ErrorKind,
     sync::{Arc, Weak},
 };
 
@@ -42,6 +43,8 @@ struct IndexedPart {
     location: Location,
     /// The generation of the latest write.
     generation: u64,
+    /// The latest read failed with an I/O error, which may be transient.
+    is_unreadable: bool,
 }
 
 #[derive(Default)]
@@ -82,6 +85,7 @@ impl Index {
                 IndexedPart {
                     location,
                     generation,
+                    is_unreadable: false,
                 },
             );
         }
@@ -93,12 +97,26 @@ impl Index {
         part.map(|part| part.generation = self.generation).is_some()
     }
 
-    /// Removes the entry if it is still at `location`, and returns whether it was.
-    pub fn remove_entry(&mut self, checksum: Checksum, location: Location) -> bool {
-        let is_removed = self.find_location(checksum) == Some(location)
-            && self.entries.remove(&checksum).is_some();
-        self.dropped_count += u64::from(is_removed);
-        is_removed
+    /// Records the result of reading the entry at `location`. Returns whether it is still there.
+    pub fn record_read(&mut self, (checksum, location): Entry, error: Option<ErrorKind>) -> bool {
+        let part = self.entries.get_mut(&checksum);
+        let Some(part) = part.filter(|part| part.location == location) else {
+            return false;
+        };
+        self.dropped_count += u64::from(error.is_some() && !part.is_unreadable);
+        part.is_unreadable = error.is_some();
+        if matches!(
+            error,
+            Some(ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+        ) {
+            self.entries.remove(&checksum);
+        }
+        true
+    }
+
+    pub fn find_readable_location(&self, checksum: Checksum) -> Option<Location> {
+        let part = self.entries.get(&checksum)?;
+        (!part.is_unreadable).then_some(part.location)
     }
 
     pub fn find_location(&self, checksum: Checksum) -> Option<Location> {

@@ -54,7 +54,7 @@ pub struct Usage {
     pub file_count: usize,
     /// The size of all data files, garbage included.
     pub disk_bytes: u64,
-    /// The corrupt or unreadable copies that reads, writes and compactions have dropped since opening.
+    /// The corrupt or unreadable copies that reads, writes and compactions have found since opening.
     pub dropped_count: u64,
 }
 
@@ -116,7 +116,8 @@ impl Store {
 
     /// Returns the verified bytes with `checksum`, or `None` if they are not stored.
     ///
-    /// A corrupt or unreadable copy returns an error once, and counts as not stored from then on.
+    /// A corrupt copy returns an error once, and counts as not stored from then on. An unreadable
+    /// copy may be the last one, so it is read again by each call until a write replaces it.
     pub fn get(&self, checksum: Checksum) -> io::Result<Option<Bytes>> {
         loop {
             let Some(location) = self.index.lock().find_location(checksum) else {
@@ -127,16 +128,17 @@ impl Store {
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
                 file => file.and_then(|file| format::read_part(&file, checksum, location)),
             };
+            let error = result.as_ref().err().map(io::Error::kind);
             // If the entry has changed, garbage collection moved or deleted it during the read.
-            if result.is_ok() || self.index.lock().remove_entry(checksum, location) {
+            if self.index.lock().record_read((checksum, location), error) || result.is_ok() {
                 return result.map(Some);
             }
         }
     }
 
-    /// Whether a copy is indexed. It performs no I/O.
+    /// Whether a copy is indexed, and not known to be unreadable. It performs no I/O.
     pub fn contains(&self, checksum: Checksum) -> bool {
-        self.index.lock().find_location(checksum).is_some()
+        self.index.lock().find_readable_location(checksum).is_some()
     }
 
     /// Returns all checksums in the order of their bytes on the disk. It performs no I/O.

@@ -3,10 +3,14 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use livetier_cluster::{Signal, testing::wait_until};
+use livetier_cluster::{
+    Signal,
+    testing::{TEST_TIMEOUT, wait_until},
+};
 use livetier_node::TokenScope;
 
 use crate::{
+    clock::ClockControl,
     encoder::{ALL_TRACKS, STREAM, ScriptedEncoder},
     fixture::{Fixture, GATEWAY, STANDBY_GATEWAY},
     playback::{Rendition, assert_aligned},
@@ -50,6 +54,27 @@ async fn restart_with_a_changed_init_section_gives_one_discontinuity() {
     );
     assert_eq!(segments[4].bytes, encoder.create_parts(0, 1)[..4].concat());
     assert!(segments[3].date_us + 1000 >= segments[2].date_us + segments[2].duration_us);
+}
+
+#[tokio::test]
+async fn clock_jump_during_an_encoder_restart_discards_no_part() {
+    let mut fixture = Fixture::create(|_| {});
+    let clock = ClockControl::attach_to_nodes(&mut fixture.cluster, &[GATEWAY]);
+    fixture.start_all(TEST_TIMEOUT).await.unwrap();
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    for offset_s in [-3600, 7200] {
+        clock.set_offset(offset_s);
+        encoder.send_inits().await;
+        encoder.send_segments(ALL_TRACKS, 0..2).await;
+        fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+    }
+    let renditions = fixture.finish_stream(STREAM).await;
+    assert_timeline(&renditions, &[0, 2, 0, 2, 0, 2], &[2, 4]);
+    let dates_us = [0, 2, 4].map(|index| renditions[0].segments[index].date_us);
+    assert!(
+        dates_us.is_sorted() && dates_us[2] - dates_us[0] > 7_000_000_000,
+        "{dates_us:?}"
+    );
 }
 
 #[tokio::test]
@@ -131,27 +156,41 @@ async fn full_spool_refuses_new_parts_and_keeps_accepted_ones() {
 }
 
 #[tokio::test]
-async fn dead_track_is_padded_and_rejoins_without_a_discontinuity() {
+async fn padded_track_rejoins_while_it_trails_by_whole_segments() {
+    const TRAILING_SEGMENTS: usize = 3;
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let fetch_next_msn = async || {
+        let status = fixture.ingest.get_stream(STREAM).await.unwrap().unwrap();
+        status.definition.tracks[1].next_msn as usize
+    };
     let mut number = 2;
     wait_until("the origin pads the dead track", async || {
         encoder.send_segments(&[0, 2], number..number + 1).await;
         number += 1;
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        let status = fixture.ingest.get_stream(STREAM).await.unwrap().unwrap();
-        number > 6 && status.definition.tracks[1].next_msn > 2
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        number > 9 && fetch_next_msn().await == number
     })
     .await;
-    // The script is faster than real time, so the others could finish the segment before it rejoins.
-    encoder.send_segments(&[1], number..number + 1).await;
-    fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
-    encoder.send_segments(&[0, 2], number..number + 1).await;
+    let (rejoin_number, end_number) = (number, number + TRAILING_SEGMENTS + 2);
+    for number in rejoin_number..end_number {
+        let late_number = number - TRAILING_SEGMENTS;
+        encoder
+            .send_segments(&[1], late_number..late_number + 1)
+            .await;
+        fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+        encoder.send_segments(&[0, 2], number..number + 1).await;
+        // Longer than the interval at which the origin pads.
+        tokio::time::sleep(Duration::from_millis(600)).await;
+    }
+    encoder
+        .send_segments(&[1], end_number - TRAILING_SEGMENTS..end_number)
+        .await;
 
     let renditions = fixture.finish_stream(STREAM).await;
-    let mut expected: Vec<_> = (0..=number as i64).map(|number| 2 * number).collect();
+    let mut expected: Vec<_> = (0..end_number as i64).map(|number| 2 * number).collect();
     assert_timeline(&renditions[..1], &expected, &[]);
-    expected[2..number].fill(-1);
+    expected[2..rejoin_number].fill(-1);
     assert_eq!(renditions[1].list_start_times(), expected);
     assert_aligned(&renditions);
 }

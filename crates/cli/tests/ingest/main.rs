@@ -1,5 +1,7 @@
 //! Encoders and `livetier publish` against a running cluster, judged by what an edge serves.
 
+#[path = "../support/clock.rs"]
+mod clock;
 mod encoder;
 mod ffmpeg;
 mod fixture;
@@ -7,3 +9,4 @@ mod gateway_faults;
 mod gateway_input;
 mod playback;
 mod publish;
+mod stored_formats;

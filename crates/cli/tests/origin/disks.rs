@@ -1,15 +1,21 @@
 //! Lost, old, corrupt, full and failing disks, and expiry.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use jiff::Timestamp;
 use livetier_cluster::testing::{TEST_TIMEOUT, wait_until};
 use livetier_harness::disk::{DiskFault, copy_directory, corrupt_files};
 use livetier_node::settings::OriginSettings;
 use livetier_wire::FetchError;
 use rand::{SeedableRng, rngs::StdRng};
 use reqwest::{Method, StatusCode};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tokio::time::sleep;
 
-use crate::fixture::{Fault, NAMES, Origins, PART_BYTES, STREAM_PATH, send_with_retries};
+use crate::{
+    clock::ClockControl,
+    fixture::{Fault, NAMES, Origins, PART_BYTES, STREAM_PATH, send_with_retries},
+};
 
 /// The log is compacted every few entries, so that an origin that lags needs a snapshot.
 async fn start_with_frequent_snapshots() -> Origins {
@@ -238,4 +244,81 @@ async fn expiry_frees_a_disk_that_has_reached_its_limit() {
             .status()
             .is_success()
     );
+}
+
+#[tokio::test]
+async fn read_error_of_the_last_copy_counts_as_neither_lost_nor_refilled() {
+    let origins = Origins::create(OriginSettings::default())
+        .start_nodes()
+        .await;
+    let [unreadable, emptied, lagging] = NAMES;
+    origins.publish_parts(&NAMES, 0..3).await;
+    // The first restart completes the copy, and the second empties the cache in memory.
+    for _ in 0..2 {
+        origins.kill_node(unreadable).await.unwrap();
+        origins.restart_node(unreadable).await;
+    }
+    // A directory can be opened, but each read fails with EISDIR.
+    let parts_path = origins.node(unreadable).data_dir.join("parts");
+    let other_path = origins.directory().join("other-parts");
+    for entry in fs::read_dir(&parts_path).unwrap() {
+        fs::create_dir_all(other_path.join(entry.unwrap().file_name())).unwrap();
+    }
+    let exchange_directories =
+        || renameat_with(CWD, &parts_path, CWD, &other_path, RenameFlags::EXCHANGE).unwrap();
+    exchange_directories();
+    origins.kill_and_wipe(emptied).await;
+    origins.kill_node(lagging).await.unwrap();
+    fs::remove_dir_all(origins.node(lagging).data_dir.join("parts")).unwrap();
+    for name in [emptied, lagging] {
+        origins.start_node(name).unwrap();
+    }
+
+    // Both peers have then asked for each part more than once.
+    wait_for_metric(&origins, unreadable, "corrupt_parts_total", |count| {
+        count > 18
+    })
+    .await;
+    let status = origins.fetch_status(emptied).await.unwrap();
+    assert!(!status.ready && status.replication.unwrap().missing_parts == 3);
+    assert_eq!(
+        origins
+            .sum_metric(emptied, "livetier_origin_lost_parts")
+            .await,
+        0.0
+    );
+    exchange_directories();
+    origins
+        .wait_until_ready(emptied, TEST_TIMEOUT)
+        .await
+        .unwrap();
+    origins.kill_node(unreadable).await.unwrap();
+    origins.assert_parts_served(&[emptied], 0..3).await;
+}
+
+#[tokio::test]
+async fn clock_jumps_beyond_the_window_delete_nothing() {
+    const DAY_S: i64 = 86_400;
+    let mut origins = Origins::create(OriginSettings::default());
+    let clock = ClockControl::attach_to_nodes(&mut origins.cluster, &NAMES);
+    let origins = origins.start_nodes().await;
+    origins.publish_parts(&NAMES, 0..1).await;
+    for (index, offset_s) in (1..).zip([30 * DAY_S, -DAY_S / 4, 60 * DAY_S]) {
+        clock.set_offset(offset_s);
+        // Expiry runs every 500 ms.
+        sleep(Duration::from_millis(1200)).await;
+        origins.publish_parts(&NAMES, index..index + 1).await;
+    }
+    for name in NAMES {
+        origins.kill_node(name).await.unwrap();
+    }
+    clock.set_offset(90 * DAY_S);
+    origins.restart_origins(&NAMES).await;
+    sleep(Duration::from_millis(1200)).await;
+    origins.assert_parts_served(&NAMES, 0..4).await;
+
+    let log = origins.spec(NAMES[0]).unwrap().read_log_tail();
+    let entry: serde_json::Value = serde_json::from_str(log.lines().last().unwrap()).unwrap();
+    let logged_at: Timestamp = entry["timestamp"].as_str().unwrap().parse().unwrap();
+    assert!(logged_at.as_second() > Timestamp::now().as_second() + 89 * DAY_S);
 }

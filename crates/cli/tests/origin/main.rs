@@ -1,5 +1,7 @@
 //! Three origin processes, used through the ingest API and the shields' protocol.
 
+#[path = "../support/clock.rs"]
+mod clock;
 mod disks;
 mod failover;
 mod fixture;

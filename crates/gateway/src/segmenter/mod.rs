@@ -31,7 +31,7 @@ pub(crate) struct PartInfo {
     pub independent: bool,
     /// The segment is known to end with this part. Otherwise the next segment closes it.
     pub last: bool,
-    /// Microseconds since the Unix epoch.
+    /// By [`crate::clock`].
     pub received_at_us: i64,
     /// The initialization section, in part 0 only.
     pub init: Option<Bytes>,
