@@ -1,8 +1,8 @@
-//! A shield's admission control for requests below live priority, without I/O and without a clock.
+//! A shield's queue in front of one resource, without I/O and without a clock.
 //!
-//! The bytes in service are limited to what the shield delivers in [`TARGET_DELAY`] at its measured
-//! drain rate, so the limit adapts alike to a shortage of CPU, disk or link. The excess waits in
-//! this queue, where it delays no live part and can still be refused.
+//! A request holds a share of a fixed window for exactly as long as it occupies the resource, so
+//! the queue grows only while that resource is busy. No delay is measured, and a longer path is
+//! therefore never mistaken for a queue. `journal/shield-admission.md` has the alternatives.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -12,60 +12,43 @@ use std::{
 
 use livetier_wire::Priority;
 
-/// The longest wait in the queue. The remainder of the promised 1.5 s is for the first byte.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(750);
-/// The same for a rewind during an overload. An edge can then try a second shield within 1 s.
-const MAX_REWIND_QUEUE_DELAY: Duration = Duration::from_millis(400);
-/// The backlog that admitted requests may build at the bottleneck, ahead of live parts.
-pub const TARGET_DELAY: Duration = Duration::from_millis(60);
+/// An overloaded queue holds at most what it admits in this time. An edge can then try a second
+/// shield within the 1 s that a viewer is promised.
+const OVERLOAD_QUEUE_DURATION: Duration = Duration::from_millis(400);
 
-/// A mean delay in service above this is an overload at once.
-const MAX_SERVICE_DELAY: Duration = Duration::from_millis(550);
-/// The window also covers this multiple of the requests' fixed latency. The excess over 1 keeps a
-/// long path busy although its requests complete in bursts.
-const LATENCY_GAIN: f64 = 1.35;
-/// A queue is a burst until it has lasted this long, and then an overload.
-const OVERLOAD_DELAY: Duration = Duration::from_secs(2);
-/// An overload ends this long after its last refusal.
-const RECOVERY_DELAY: Duration = Duration::from_secs(1);
-/// After this long, a request no longer counts as in service.
-const PERMIT_LIFETIME: Duration = Duration::from_secs(1);
-const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
-/// The window is smaller than this only during an overload.
-const INITIAL_WINDOW_BYTES: f64 = 1.2e6;
-const MAX_GROWTH_FACTOR: f64 = 8.0;
-const SAMPLE_WEIGHT: f64 = 0.3;
-/// The fixed cost of a request, as the bytes that take as long to send.
-const REQUEST_COST_BYTES: u64 = 8 << 10;
-const MAX_OVERDUE_REQUESTS: usize = 2;
-const MIN_CONCURRENCY: usize = 2;
+type QueueKey = (Priority, Arc<str>);
 
 /// The queue and the window. `T` identifies a request.
 pub struct Admission<T> {
+    window: u64,
     /// By priority and caller. No queue is empty.
-    queues: BTreeMap<(Priority, Arc<str>), Queue<T>>,
+    queues: BTreeMap<QueueKey, Queue<T>>,
     refused: VecDeque<T>,
-    /// Oldest first.
-    permits: BTreeMap<PermitId, Permit>,
-    in_service_bytes: u64,
-    in_service_join_bytes: u64,
-    in_service_bytes_by_caller: BTreeMap<Arc<str>, u64>,
-    /// Requests that have left the window unfinished. A caller with too many gets no more.
-    overdue_callers: BTreeMap<PermitId, Arc<str>>,
-    permit_count: u64,
-    /// Bytes per second.
-    drain_rate: f64,
-    /// `drain_rate` is the capacity, not only a lower bound of it.
-    is_saturated: bool,
-    queue_empty_at: Instant,
-    overloaded_until: Instant,
-    mean_latency: Duration,
-    measurement: Measurement,
+    /// The queue and the cost of each waiting or admitted request.
+    requests: BTreeMap<PermitId, (QueueKey, u64)>,
+    request_count: u64,
+    admitted_cost: u64,
+    /// No value is zero.
+    admitted_cost_by_caller: BTreeMap<Arc<str>, u64>,
 }
 
-/// Identifies an admitted request.
+/// What a request needs from the resource.
+#[derive(Clone, Debug)]
+pub struct Demand {
+    pub caller: Arc<str>,
+    pub priority: Priority,
+    /// In the unit of the window.
+    pub cost: u64,
+    /// The request is refused if it still waits at this time.
+    pub deadline: Instant,
+}
+
+/// Identifies a waiting or admitted request. The order is that of the deadlines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PermitId(u64);
+pub struct PermitId {
+    deadline: Instant,
+    serial: u64,
+}
 
 /// The outcome of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,297 +60,150 @@ pub enum Decision {
 }
 
 struct Queue<T> {
-    /// Each with its arrival time and its cost.
-    requests: VecDeque<(T, Instant, u64)>,
-    byte_count: u64,
+    requests: BTreeMap<PermitId, T>,
+    cost: u64,
+    /// The admitted cost, which decays with the time constant [`OVERLOAD_QUEUE_DURATION`].
+    recent_cost: f64,
+    decayed_at: Instant,
+    /// A request has missed its deadline since the queue was last empty.
+    is_overloaded: bool,
     is_refusing: bool,
 }
 
-struct Permit {
-    caller: Arc<str>,
-    admitted_at: Instant,
-    cost: u64,
-    /// Equal to `cost` for a joining viewer, and otherwise 0.
-    join_cost: u64,
-}
-
-struct Measurement {
-    started_at: Instant,
-    began_with_queue: bool,
-    completed_bytes: u64,
-    request_count: u32,
-    total_latency: Duration,
-    /// The time in service beyond the latency.
-    total_delay: Duration,
-}
-
 impl<T> Admission<T> {
-    /// Creates an empty queue.
-    pub fn new(now: Instant) -> Self {
+    /// Creates an empty queue, which admits requests while those in service cost less than `window`.
+    pub fn new(window: u64) -> Self {
         Self {
+            window,
             queues: BTreeMap::new(),
             refused: VecDeque::new(),
-            permits: BTreeMap::new(),
-            in_service_bytes: 0,
-            in_service_join_bytes: 0,
-            in_service_bytes_by_caller: BTreeMap::new(),
-            overdue_callers: BTreeMap::new(),
-            permit_count: 0,
-            drain_rate: INITIAL_WINDOW_BYTES / TARGET_DELAY.as_secs_f64(),
-            is_saturated: false,
-            queue_empty_at: now,
-            overloaded_until: now,
-            mean_latency: Duration::ZERO,
-            measurement: Measurement::new(false, now),
+            requests: BTreeMap::new(),
+            request_count: 0,
+            admitted_cost: 0,
+            admitted_cost_by_caller: BTreeMap::new(),
         }
     }
 
-    /// Returns the limit for the bytes in service.
-    pub fn get_window_bytes(&self) -> u64 {
-        (self.drain_rate * self.get_window_duration().as_secs_f64()) as u64
+    /// Whether a request would be refused on arrival, because its queue is overloaded and full.
+    pub fn is_refusing(&mut self, caller: &Arc<str>, priority: Priority, now: Instant) -> bool {
+        let Some(queue) = self.queues.get_mut(&(priority, caller.clone())) else {
+            return false;
+        };
+        queue.add_recent_cost(0, now);
+        // With hysteresis, the parts of one segment are mostly admitted or refused together.
+        let limit = queue.recent_cost * if queue.is_refusing { 0.6 } else { 1.0 };
+        queue.is_refusing = queue.is_overloaded && queue.cost as f64 > limit;
+        queue.is_refusing
     }
 
-    /// Whether the queue has lasted longer than a burst does.
-    pub fn is_overloaded(&self, now: Instant) -> bool {
-        now < self.overloaded_until
-    }
-
-    /// Returns the cost of all waiting requests.
-    pub fn get_queued_bytes(&self) -> u64 {
-        self.queues.values().map(|queue| queue.byte_count).sum()
-    }
-
-    /// Adds a request of `caller` for `length` bytes. During an overload it is refused at once if,
-    /// at the measured drain rate, it could not start in time.
-    pub fn submit_request(
-        &mut self,
-        request: T,
-        caller: &Arc<str>,
-        priority: Priority,
-        length: u32,
-        now: Instant,
-    ) {
-        let key = (priority, caller.clone());
-        if self.queues.is_empty() {
-            self.queue_empty_at = now;
-        } else if self.is_saturated && now >= self.queue_empty_at + OVERLOAD_DELAY {
-            self.overloaded_until = now + RECOVERY_DELAY;
+    /// Adds a request.
+    pub fn submit_request(&mut self, request: T, demand: Demand, now: Instant) -> PermitId {
+        self.request_count += 1;
+        let id = PermitId {
+            deadline: demand.deadline,
+            serial: self.request_count,
+        };
+        if self.is_refusing(&demand.caller, demand.priority, now) {
+            self.refused.push_back(request);
+            return id;
         }
-        if self.permits.is_empty() && now >= self.measurement.started_at + PERMIT_LIFETIME {
-            // Idle time is no evidence of a low drain rate, and an old estimate is none either.
-            self.measurement = Measurement::new(false, now);
-            self.drain_rate = self.get_initial_rate();
-        }
-        let max_delay = self.get_max_delay(priority, now);
-        let occupancy =
-            self.count_bytes_ahead(&key) as f64 / self.drain_rate / max_delay.as_secs_f64();
-        if let Some(queue) = self.queues.get_mut(&key) {
-            // With hysteresis, the parts of one segment are mostly admitted or refused together.
-            queue.is_refusing = now < self.overloaded_until
-                && occupancy > if queue.is_refusing { 0.5 } else { 0.9 };
-            if queue.is_refusing {
-                self.overloaded_until = now + RECOVERY_DELAY;
-                return self.refused.push_back(request);
-            }
-        }
+        let key = (demand.priority, demand.caller);
+        self.requests.insert(id, (key.clone(), demand.cost));
         let queue = self.queues.entry(key).or_insert_with(|| Queue {
-            requests: VecDeque::new(),
-            byte_count: 0,
+            requests: BTreeMap::new(),
+            cost: 0,
+            recent_cost: 0.0,
+            decayed_at: now,
+            is_overloaded: false,
             is_refusing: false,
         });
-        let cost = u64::from(length) + REQUEST_COST_BYTES;
-        queue.requests.push_back((request, now, cost));
-        queue.byte_count += cost;
+        queue.requests.insert(id, request);
+        queue.cost += demand.cost;
+        id
     }
 
-    /// Ends a request. `latency` is the part of its duration in which it occupied no shared
-    /// resource, such as round trips. `None` means that the request was cancelled or failed.
-    pub fn complete_request(&mut self, permit: PermitId, latency: Option<Duration>, now: Instant) {
-        self.overdue_callers.remove(&permit);
-        let has_queue = self.is_window_full() && !self.queues.is_empty();
-        let Some(Permit {
-            caller,
-            cost,
-            join_cost,
-            admitted_at,
-        }) = self.permits.remove(&permit)
-        else {
+    /// Ends an admitted request or cancels a waiting one. A refused request needs no call.
+    pub fn complete_request(&mut self, id: PermitId) {
+        if self.dequeue_request(id).is_none() {
+            self.set_cost(id, 0);
+        }
+        self.requests.remove(&id);
+    }
+
+    /// Changes the cost of an admitted request.
+    pub fn set_cost(&mut self, id: PermitId, cost: u64) {
+        let Some(((_, caller), current_cost)) = self.requests.get_mut(&id) else {
             return;
         };
-        self.in_service_bytes -= cost;
-        self.in_service_join_bytes -= join_cost;
-        *self.in_service_bytes_by_caller.entry(caller).or_default() -= cost;
-        let Some(latency) = latency else { return };
-        let measurement = &mut self.measurement;
-        measurement.completed_bytes += cost;
-        measurement.request_count += 1;
-        measurement.total_latency += latency;
-        measurement.total_delay += (now - admitted_at).saturating_sub(latency);
-        let mean_latency = measurement.total_latency / measurement.request_count;
-        if now >= measurement.started_at + PERMIT_LIFETIME {
-            // The process was paused, so the rate is not that of any resource.
-            *measurement = Measurement::new(false, now);
-        } else if now >= measurement.started_at + MIN_MEASUREMENT_INTERVAL.max(mean_latency) {
-            // A change of latency alone does not change the window.
-            let previous_duration = self.get_window_duration();
-            self.mean_latency = mean_latency;
-            self.drain_rate *= previous_duration.div_duration_f64(self.get_window_duration());
-            self.update_drain_rate(has_queue, now);
-        }
+        let (caller, previous_cost) = (caller.clone(), std::mem::replace(current_cost, cost));
+        self.admitted_cost = self.admitted_cost + cost - previous_cost;
+        match self.get_admitted_cost(&caller) + cost - previous_cost {
+            0 => self.admitted_cost_by_caller.remove(&caller),
+            total_cost => self.admitted_cost_by_caller.insert(caller, total_cost),
+        };
     }
 
-    /// Returns the next decision. Call it until it returns `None` after each other call, and
-    /// periodically while requests wait.
+    /// Returns the next decision. Call it until it returns `None` after each other call, and at
+    /// the deadline of each waiting request.
     pub fn poll_decision(&mut self, now: Instant) -> Option<(T, Decision)> {
-        while let Some((&id, _)) = self
-            .permits
-            .first_key_value()
-            .filter(|(_, permit)| now >= permit.admitted_at + PERMIT_LIFETIME)
-        {
-            let caller = self.permits[&id].caller.clone();
-            self.complete_request(id, None, now);
-            self.overdue_callers.insert(id, caller);
-        }
         if let Some(request) = self.refused.pop_front() {
             return Some((request, Decision::Refuse));
         }
-        if let Some((key, _)) = self.queues.iter().find(|((priority, _), queue)| {
-            now >= queue.requests[0].1 + self.get_max_delay(*priority, now)
-        }) {
-            return Some((self.pop_request(&key.clone())?.0, Decision::Refuse));
+        let expired_id = self.queues.values_mut().find_map(|queue| {
+            let id = queue.get_first_id().filter(|id| now >= id.deadline)?;
+            queue.is_overloaded = true;
+            Some(id)
+        });
+        if let Some(id) = expired_id {
+            let request = self.dequeue_request(id)?;
+            self.requests.remove(&id);
+            return Some((request, Decision::Refuse));
         }
-
-        // The caller with the least in service goes first, so a slow one cannot occupy the window.
-        let key = self
-            .queues
-            .iter()
-            .filter(|((_, caller), _)| {
-                self.overdue_callers
-                    .values()
-                    .filter(|overdue| *overdue == caller)
-                    .nth(MAX_OVERDUE_REQUESTS)
-                    .is_none()
-            })
-            .min_by_key(|((priority, caller), queue)| {
-                let in_service_bytes = self.in_service_bytes_by_caller.get(caller).unwrap_or(&0);
-                (*priority, *in_service_bytes, queue.requests[0].1)
-            })?
-            .0
-            .clone();
-        // Half of the window is open to joining viewers even while rewinds exceed it.
-        let is_within_reserve =
-            key.0 == Priority::Join && self.in_service_join_bytes < self.get_window_bytes() / 2;
-        if self.is_window_full() && !is_within_reserve {
+        if self.admitted_cost >= self.window {
             return None;
         }
-        let (request, cost) = self.pop_request(&key)?;
-        let join_cost = if key.0 == Priority::Join { cost } else { 0 };
-        self.in_service_join_bytes += join_cost;
-        self.permit_count += 1;
-        self.in_service_bytes += cost;
-        *self
-            .in_service_bytes_by_caller
-            .entry(key.1.clone())
-            .or_default() += cost;
-        self.permits.insert(
-            PermitId(self.permit_count),
-            Permit {
-                caller: key.1,
-                admitted_at: now,
-                cost,
-                join_cost,
-            },
-        );
-        Some((request, Decision::Admit(PermitId(self.permit_count))))
-    }
 
-    fn get_window_duration(&self) -> Duration {
-        TARGET_DELAY + self.mean_latency.mul_f64(LATENCY_GAIN)
-    }
-
-    fn get_initial_rate(&self) -> f64 {
-        INITIAL_WINDOW_BYTES / self.get_window_duration().as_secs_f64()
-    }
-
-    fn get_max_delay(&self, priority: Priority, now: Instant) -> Duration {
-        if priority == Priority::Rewind && now < self.overloaded_until {
-            MAX_REWIND_QUEUE_DELAY
-        } else {
-            MAX_QUEUE_DELAY
-        }
-    }
-
-    fn is_window_full(&self) -> bool {
-        self.permits.len() >= MIN_CONCURRENCY && self.in_service_bytes >= self.get_window_bytes()
-    }
-
-    /// All requests of a higher priority, and as much from each other caller as this one has queued.
-    fn count_bytes_ahead(&self, key: &(Priority, Arc<str>)) -> u64 {
-        let own_bytes = self.queues.get(key).map_or(0, |queue| queue.byte_count);
-        let queues = self
+        // The caller with the least in service goes first, so that callers share equally.
+        let (_, _, id) = self
             .queues
             .iter()
-            .filter(|((priority, _), _)| *priority <= key.0);
-        queues
-            .map(|((priority, _), queue)| {
-                if *priority < key.0 {
-                    queue.byte_count
-                } else {
-                    queue.byte_count.min(own_bytes)
-                }
+            .filter_map(|((priority, caller), queue)| {
+                let admitted_cost = self.get_admitted_cost(caller);
+                Some((*priority, admitted_cost, queue.get_first_id()?))
             })
-            .sum()
+            .min()?;
+        let (key, cost) = self.requests.get(&id)?.clone();
+        self.queues.get_mut(&key)?.add_recent_cost(cost, now);
+        self.admitted_cost += cost;
+        *self.admitted_cost_by_caller.entry(key.1).or_default() += cost;
+        Some((self.dequeue_request(id)?, Decision::Admit(id)))
     }
 
-    fn pop_request(&mut self, key: &(Priority, Arc<str>)) -> Option<(T, u64)> {
+    fn get_admitted_cost(&self, caller: &str) -> u64 {
+        *self.admitted_cost_by_caller.get(caller).unwrap_or(&0)
+    }
+
+    /// Returns `None` if the request does not wait.
+    fn dequeue_request(&mut self, id: PermitId) -> Option<T> {
+        let (key, cost) = self.requests.get(&id)?;
         let queue = self.queues.get_mut(key)?;
-        let (request, _, cost) = queue.requests.pop_front()?;
-        queue.byte_count -= cost;
+        let request = queue.requests.remove(&id)?;
+        queue.cost -= cost;
         if queue.requests.is_empty() {
             self.queues.remove(key);
         }
-        Some((request, cost))
-    }
-
-    fn update_drain_rate(&mut self, has_queue: bool, now: Instant) {
-        let measurement =
-            std::mem::replace(&mut self.measurement, Measurement::new(has_queue, now));
-        let rate =
-            measurement.completed_bytes as f64 / (now - measurement.started_at).as_secs_f64();
-        let headroom = (TARGET_DELAY / 2)
-            .div_duration_f64(measurement.total_delay / measurement.request_count);
-        self.is_saturated = has_queue && headroom < 1.0;
-        let sample = match has_queue || measurement.began_with_queue {
-            true => rate * headroom.sqrt().clamp(1.0, MAX_GROWTH_FACTOR),
-            false => rate.max(self.get_initial_rate()),
-        };
-        // Behind a backlog, requests complete in bursts, so one high sample is no evidence of capacity.
-        let weight = if sample > self.drain_rate && !self.is_saturated {
-            1.0
-        } else {
-            SAMPLE_WEIGHT
-        };
-        self.drain_rate += (sample - self.drain_rate) * weight;
-        if measurement.total_delay / measurement.request_count > MAX_SERVICE_DELAY {
-            self.overloaded_until = now + RECOVERY_DELAY;
-        }
-
-        if now >= self.overloaded_until {
-            // A stalled upstream or a longer path lowers the rate as well, and needs no smaller window.
-            self.drain_rate = self.drain_rate.max(self.get_initial_rate());
-        }
+        Some(request)
     }
 }
 
-impl Measurement {
-    fn new(began_with_queue: bool, started_at: Instant) -> Self {
-        Self {
-            started_at,
-            began_with_queue,
-            completed_bytes: 0,
-            request_count: 0,
-            total_delay: Duration::ZERO,
-            total_latency: Duration::ZERO,
-        }
+impl<T> Queue<T> {
+    fn get_first_id(&self) -> Option<PermitId> {
+        self.requests.keys().next().copied()
+    }
+
+    fn add_recent_cost(&mut self, cost: u64, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
+        let decay = (-elapsed.div_duration_f64(OVERLOAD_QUEUE_DURATION)).exp();
+        self.recent_cost = self.recent_cost * decay + cost as f64;
     }
 }

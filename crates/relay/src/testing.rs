@@ -310,10 +310,7 @@ pub fn connect_in_memory<S: Source>(
     token: CancellationToken,
 ) -> Box<dyn Transport> {
     let (client_end, server_end) = tokio::io::duplex(256 << 10);
-    let caller = Caller {
-        name: "caller".into(),
-        role,
-    };
+    let caller = Caller::new("caller", role);
     tokio::spawn(
         token.run_until_cancelled_owned(server.clone().serve_connection(server_end, caller)),
     );

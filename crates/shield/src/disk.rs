@@ -27,7 +27,7 @@ use tokio::{
 };
 
 const MAX_UNWRITTEN_BYTES: usize = 256 << 20;
-const MAX_CONCURRENT_READS: usize = 16;
+pub(crate) const MAX_CONCURRENT_READS: usize = 16;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const GARBAGE_INTERVAL: Duration = Duration::from_secs(15);
 

@@ -2,6 +2,7 @@
 
 mod disk;
 mod gate;
+mod resources;
 mod source;
 
 use anyhow::Context;

@@ -12,15 +12,15 @@ use livetier_relay::{
 };
 use livetier_timeline::{Part, PartKey, Timeline};
 use livetier_wire::{
-    Backlog, Caller, CallerRole, ClusterId, Commit, DeliveryCallback, FetchError, FetchRequest,
-    PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
+    Backlog, Caller, CallerRole, ClusterId, Commit, FetchError, FetchRequest, FlushGuard, PartBody,
+    Priority, ProbeError, Source, Tier, wait_for_record,
 };
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::{
     DiskCache,
-    gate::{Gate, Permit},
+    resources::{CONNECTION_WINDOW_BYTES, Resources, Ticket},
 };
 
 /// A request that has not started this long after its arrival gets 503, unless its part is known
@@ -29,8 +29,6 @@ pub(crate) const START_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The same for a held request, from the arrival of its part's record.
 const HELD_START_TIMEOUT: Duration = Duration::from_millis(1050);
 const FILL_POLL_INTERVAL: Duration = Duration::from_millis(150);
-/// A queue at the disk delays no live part, so it may be longer than one at the link.
-const MAX_DISK_LATENCY: Duration = Duration::from_millis(120);
 /// The admission cost of a part whose record is not loaded.
 const ASSUMED_PART_BYTES: u32 = 128 << 10;
 
@@ -38,9 +36,8 @@ const ASSUMED_PART_BYTES: u32 = 128 << 10;
 pub struct Shield {
     relay: Relay,
     disk: Option<Arc<DiskCache>>,
-    gate: Arc<Gate>,
+    resources: Resources,
     requests: Counter,
-    shed_requests: Counter,
     unavailable_requests: Counter,
     sent_bytes: Counter,
 }
@@ -51,9 +48,8 @@ impl Shield {
         Arc::new(Self {
             relay,
             disk,
-            gate: Gate::new(),
+            resources: Resources::new(),
             requests: Counter::default(),
-            shed_requests: Counter::default(),
             unavailable_requests: Counter::default(),
             sent_bytes: Counter::default(),
         })
@@ -63,7 +59,7 @@ impl Shield {
         for (counter, name, help) in [
             (&self.requests, "requests", "Fetches received"),
             (
-                &self.shed_requests,
+                &self.resources.shed_requests,
                 "shed_requests",
                 "Fetches refused by admission control",
             ),
@@ -79,38 +75,41 @@ impl Shield {
         context.register_metric(
             "shield_queued_bytes",
             "Bytes that wait for admission",
-            self.gate.queued_bytes.clone(),
+            self.resources.queued_bytes.clone(),
         );
-        context.register_metric(
-            "shield_window_bytes",
-            "The limit for admitted bytes",
-            self.gate.window_bytes.clone(),
-        );
+        context
+            .register_metric(
+                "shield_window_bytes",
+                "The limit for admitted bytes on each connection",
+                Gauge::<i64>::default(),
+            )
+            .set(CONNECTION_WINDOW_BYTES as i64);
         let shield = self.clone();
         context.add_status_source(move |status| {
             status.requests = shield.requests.get();
-            status.shed_requests = shield.shed_requests.get();
+            status.shed_requests = shield.resources.shed_requests.get();
             status.sent_bytes = shield.sent_bytes.get();
         });
     }
 
-    /// Waits for admission. A live request needs none.
-    async fn admit_request(
+    /// Returns the part's fill. With a `ticket`, a new fill first waits for the disk or the upstream.
+    async fn open_fill(
         &self,
-        caller: &Caller,
-        priority: Priority,
+        request: FetchRequest,
+        requester: Requester,
         part: Option<Part>,
-    ) -> Result<Option<Permit>, FetchError> {
-        if priority == Priority::Live {
-            return Ok(None);
+        ticket: Option<&Ticket<'_>>,
+    ) -> Result<Arc<Fill>, FetchError> {
+        let is_miss = || self.relay.find_fill(request.key).is_none();
+        let start_fill = || {
+            self.relay
+                .get_part_for(request.key, request.priority, requester)
+        };
+        match ticket.filter(|_| is_miss()) {
+            None => Ok(start_fill()),
+            Some(ticket) if self.is_on_disk(part) => ticket.start_read(is_miss, start_fill).await,
+            Some(ticket) => ticket.start_fetch(is_miss, start_fill).await,
         }
-        let length = part.map_or(ASSUMED_PART_BYTES, |part| part.length);
-        let permit = self
-            .gate
-            .acquire_permit(&caller.name, priority, length)
-            .await;
-        self.shed_requests.inc_by(permit.is_none().into());
-        permit.map(Some).ok_or(FetchError::UNAVAILABLE)
     }
 
     fn is_on_disk(&self, part: Option<Part>) -> bool {
@@ -154,31 +153,6 @@ impl Shield {
         }
     }
 
-    /// Returns the fill once it has its first bytes.
-    async fn start_fill(
-        &self,
-        caller: &Caller,
-        request: FetchRequest,
-        deadline: Instant,
-    ) -> Result<Arc<Fill>, FillError> {
-        let requester = convert_caller(caller);
-        // Without an origin, this shield's live parts come from a peer, which would be a second hop.
-        if requester == Requester::Peer
-            && request.priority == Priority::Live
-            && self.relay.get_state().direct_freshness.path == PathState::NoPath
-            && !self.relay.contains_part(request.key)
-        {
-            return Err(FillError::Unavailable);
-        }
-        let fill = self
-            .relay
-            .get_part_for(request.key, request.priority, requester);
-        let first_chunk = timeout_at(deadline.into(), fill.create_reader().read_chunk()).await;
-        first_chunk
-            .unwrap_or(Err(FillError::Unavailable))
-            .and(Ok(fill))
-    }
-
     async fn open_body(
         &self,
         caller: &Caller,
@@ -189,34 +163,34 @@ impl Shield {
             result = self.wait_for_commit(caller, request.key) => result?,
             () = self.wait_for_first_bytes(request.key) => (None, read_clock() + START_TIMEOUT),
         };
-        let is_on_disk = self.is_on_disk(part);
-        let upstream_round_trip = self.relay.get_state().upstream_round_trip;
-        if request.priority != Priority::Live
-            && !is_on_disk
+        let requester = convert_caller(caller);
+        // Without an origin, this shield's live parts come from a peer, which would be a second hop.
+        if requester == Requester::Peer
+            && request.priority == Priority::Live
+            && self.relay.get_state().direct_freshness.path == PathState::NoPath
             && !self.relay.contains_part(request.key)
-            && self.gate.has_short_queue(upstream_round_trip)
         {
-            // The round trip to the origin then overlaps the wait for admission.
-            self.relay
-                .get_part_for(request.key, request.priority, convert_caller(caller));
+            return Err(FetchError::UNAVAILABLE);
         }
-        let permit = self.admit_request(caller, request.priority, part).await?;
-        let admitted_at = read_clock();
-
+        let length = part.map_or(ASSUMED_PART_BYTES, |part| part.length);
+        let ticket = (request.priority != Priority::Live)
+            .then(|| {
+                self.resources
+                    .create_ticket(caller, request.priority, length)
+            })
+            .transpose()?;
         let fill = self
-            .start_fill(caller, request, deadline)
+            .open_fill(request, requester, part, ticket.as_ref())
+            .await?;
+        timeout_at(deadline.into(), fill.create_reader().read_chunk())
             .await
+            .unwrap_or(Err(FillError::Unavailable))
             .map_err(convert_error)?;
-        let on_delivery = permit.map(|permit| -> DeliveryCallback {
-            // Any longer wait for the first byte was queueing.
-            let max_latency = if is_on_disk {
-                MAX_DISK_LATENCY
-            } else {
-                upstream_round_trip
-            };
-            let latency = max_latency.min(read_clock() - admitted_at);
-            Box::new(move |round_trip| permit.record_delivery(latency + round_trip))
-        });
+        let header = fill.get_header().ok_or(FetchError::UNAVAILABLE)?;
+        let flush_guard: Option<FlushGuard> = match ticket {
+            Some(ticket) => Some(Box::new(ticket.acquire_connection(header.length).await?)),
+            None => None,
+        };
         let sent_bytes = self.sent_bytes.clone();
         let chunks = fill
             .create_reader()
@@ -225,9 +199,9 @@ impl Shield {
                 sent_bytes.inc_by(chunk.len() as u64);
             });
         Ok(PartBody {
-            header: fill.get_header().ok_or(FetchError::UNAVAILABLE)?,
+            header,
             chunks: chunks.boxed(),
-            on_delivery,
+            flush_guard,
         })
     }
 }

@@ -45,12 +45,12 @@ pub struct PartBody {
     /// The whole part from byte 0; the server skips the request's offset. An error, or an end
     /// before `header.length`, resets the response.
     pub chunks: BoxStream<'static, Result<Bytes, FetchError>>,
-    pub on_delivery: Option<DeliveryCallback>,
+    pub flush_guard: Option<FlushGuard>,
 }
 
-/// Called with the connection's lowest round-trip time when the requester has received the last
-/// byte. It is dropped without a call if the transfer fails.
-pub type DeliveryCallback = Box<dyn FnOnce(Duration) + Send>;
+/// Dropped once the socket has accepted all bytes of the response that are available and within
+/// the requester's flow-control window.
+pub type FlushGuard = Box<dyn Send>;
 
 /// The reason for which a source does not supply a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -128,7 +128,7 @@ impl PartBody {
         Self {
             header: header.into(),
             chunks: stream::iter([Ok(bytes)]).boxed(),
-            on_delivery: None,
+            flush_guard: None,
         }
     }
 }

@@ -8,17 +8,17 @@ mod batcher;
 mod callers;
 pub mod client;
 mod fetch;
+mod flush;
 mod framing;
 mod load;
 mod message;
-mod pinger;
 mod server;
 mod session;
 mod source;
 
 pub use backlog::Backlog;
 pub use batcher::Batcher;
-pub use fetch::{DeliveryCallback, FetchError, FetchRequest, PartBody, PartHeader, Priority};
+pub use fetch::{FetchError, FetchRequest, FlushGuard, PartBody, PartHeader, Priority};
 pub use load::{LoadEntry, LoadReport, MAX_LOAD_REPORT_BYTES};
 pub use message::{
     ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer, ProbeError,

@@ -1,7 +1,8 @@
 //! The listener of an origin or a shield.
 
-use std::{io::ErrorKind, sync::Arc, time::Duration};
+use std::{future::poll_fn, io::ErrorKind, sync::Arc, time::Duration};
 
+use h2::{Ping, PingPong};
 use livetier_node::{Role, tls::NodeTls};
 use parking_lot::Mutex;
 use tokio::{
@@ -14,19 +15,20 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     Caller, CallerRole, Source, Tier, WireError,
     callers::{CallerRegistry, MAX_REQUESTS},
+    flush::{FlushMonitor, MonitoredTransport},
     load::LoadRegistry,
-    pinger::Pinger,
     session::Session,
 };
 
 /// Allows about 4,000 unread probes. The default closes the connection at about 130.
 const SMALL_FRAME_BUDGET_BYTES: usize = 1 << 20;
 const SEND_BUFFER_BYTES: usize = 256 << 10;
-/// Keeps the queue of a slow link in this process, where admission control measures it.
+/// Keeps the queue of a slow link in this process, where a request can still be refused.
 #[cfg(target_os = "linux")]
 const UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves one [`Source`] to the next tier.
@@ -81,6 +83,7 @@ impl<S: Source> Server<S> {
         transport: impl AsyncRead + AsyncWrite + Unpin,
         caller: Caller,
     ) -> Result<(), WireError> {
+        let monitor = Arc::new(FlushMonitor::default());
         let mut connection = h2::server::Builder::new()
             .max_concurrent_streams(MAX_REQUESTS as u32)
             // After a pause, the socket holds many requests that were cancelled meanwhile.
@@ -88,9 +91,12 @@ impl<S: Source> Server<S> {
             .data_frame_budget(SMALL_FRAME_BUDGET_BYTES)
             .max_header_list_size(4 << 10)
             .max_send_buffer_size(SEND_BUFFER_BYTES)
-            .handshake(transport)
+            .handshake(MonitoredTransport {
+                transport,
+                monitor: monitor.clone(),
+            })
             .await?;
-        let pinger = Pinger::new(connection.ping_pong().ok_or(WireError::Closed)?);
+        let ping_pong = connection.ping_pong().ok_or(WireError::Closed)?;
         let closed = CancellationToken::new();
         let _close_guard = closed.drop_guard_ref();
         let request_permits = self
@@ -100,11 +106,16 @@ impl<S: Source> Server<S> {
         let session = Arc::new(Session {
             server: self,
             caller,
-            pinger,
+            flush_monitor: monitor.clone(),
             request_permits,
         });
         let requests = async {
-            while let Some((request, responder)) = connection.accept().await.transpose()? {
+            while let Some(accepted) = poll_fn(|context| {
+                monitor.poll_connection(context, |context| connection.poll_accept(context))
+            })
+            .await
+            {
+                let (request, responder) = accepted?;
                 let session = session.clone();
                 tokio::spawn(async move { session.handle_request(request, responder).await });
             }
@@ -113,7 +124,7 @@ impl<S: Source> Server<S> {
         tokio::select! {
             result = requests => result,
             () = closed.cancelled() => Err(WireError::Closed),
-            () = session.pinger.wait_for_failure() => Err(WireError::Closed),
+            () = wait_for_ping_failure(ping_pong) => Err(WireError::Closed),
         }
     }
 
@@ -144,10 +155,7 @@ impl<S: Source> Server<S> {
         } else {
             CallerRole::Edge
         };
-        let caller = Caller {
-            name: identity.name.as_str().into(),
-            role,
-        };
+        let caller = Caller::new(identity.name.as_str(), role);
         tokio::select! {
             result = self.serve_connection(transport, caller) => result,
             () = tls.wait_until_removed(&identity) => Ok(()),
@@ -160,5 +168,11 @@ impl<S: Source> Server<S> {
             *next_warning_at = Instant::now() + WARNING_INTERVAL;
             tracing::warn!(cause, "refused a caller on the internal listener");
         }
+    }
+}
+
+async fn wait_for_ping_failure(mut ping_pong: PingPong) {
+    while let Ok(Ok(_)) = timeout(KEEPALIVE_INTERVAL, ping_pong.ping(Ping::opaque())).await {
+        sleep(KEEPALIVE_INTERVAL).await;
     }
 }

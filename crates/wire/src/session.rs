@@ -3,7 +3,7 @@
 use std::{future::poll_fn, sync::Arc};
 
 use bytes::{Buf, Bytes};
-use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{Request, Response, StatusCode, header};
 use livetier_timeline::Segment;
@@ -11,14 +11,17 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     CHECKSUM_HEADER, Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest,
-    MAX_LOAD_REPORT_BYTES, PROTOCOL_VERSION, PartBody, Probe, ProbeAnswer, Server, Source, Tier,
-    VERSION_HEADER, WireError,
+    MAX_LOAD_REPORT_BYTES, PROTOCOL_VERSION, PartBody, Priority, Probe, ProbeAnswer, Server,
+    Source, Tier, VERSION_HEADER, WireError,
+    flush::FlushMonitor,
     framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
-    pinger::Pinger,
 };
 
 /// About 160 kB for the reference stream.
 const HISTORY_PAGE_SEGMENTS: usize = 1024;
+/// Responses take turns by frame. With a short first one, a burst of rewinds starts within a few
+/// round trips even while TCP is in slow start.
+const FIRST_FRAME_BYTES: usize = 512;
 const MAX_PENDING_PROBES: usize = 1024;
 
 type Responder = SendResponse<Bytes>;
@@ -27,7 +30,7 @@ pub(crate) struct Session<S> {
     pub(crate) server: Arc<Server<S>>,
     pub(crate) caller: Caller,
     pub(crate) request_permits: Arc<Semaphore>,
-    pub(crate) pinger: Pinger,
+    pub(crate) flush_monitor: Arc<FlushMonitor>,
 }
 
 impl<S: Source> Session<S> {
@@ -200,38 +203,35 @@ impl<S: Source> Session<S> {
             .header(CHECKSUM_HEADER, body.header.checksum.to_string())
             .body(())?;
         let mut stream = responder.send_response(response, false)?;
-        let (_transfer, measurement) = body
-            .on_delivery
-            .is_some()
-            .then(|| self.pinger.begin_transfer())
-            .unzip();
-        let (_, result) = tokio::join!(
-            OptionFuture::from(measurement),
-            send_part(&mut stream, &mut body, offset as usize)
-        );
-        result.inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))?;
-        if let Some(on_delivery) = body.on_delivery
-            && let Some(round_trip) = self.pinger.wait_for_delivery().await
-        {
-            on_delivery(round_trip);
-        }
-        Ok(())
+        let flush_guard = body.flush_guard.take();
+        // The first poll of `send_part` queues the frames that the guard waits for.
+        let (result, ()) = tokio::join!(biased; send_part(&mut stream, &mut body, request), async {
+            if let Some(guard) = flush_guard {
+                self.flush_monitor.hold_until_flush(guard);
+            }
+        });
+        result.inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))
     }
 }
 
 async fn send_part(
     stream: &mut SendStream<Bytes>,
     body: &mut PartBody,
-    offset: usize,
+    request: FetchRequest,
 ) -> Result<(), WireError> {
+    let offset = request.offset as usize;
     let (mut position, length) = (0, body.header.length as usize);
     while position < length {
         let Some(Ok(mut chunk)) = run_until_reset(stream, body.chunks.next()).await? else {
             return Err(WireError::Closed);
         };
         let skipped_count = offset.saturating_sub(position).min(chunk.len());
+        let is_first = position <= offset;
         position += chunk.len();
         chunk.advance(skipped_count);
+        if is_first && request.priority != Priority::Live && chunk.len() >= 2 * FIRST_FRAME_BYTES {
+            send_bytes(stream, chunk.split_to(FIRST_FRAME_BYTES), false).await?;
+        }
         send_bytes(stream, chunk, position == length).await?;
     }
     Ok(())

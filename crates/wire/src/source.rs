@@ -1,6 +1,12 @@
 //! What a server needs from the origin or shield behind it.
 
-use std::{pin::pin, sync::Arc};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 
@@ -44,6 +50,20 @@ pub enum Tier {
 pub struct Caller {
     pub name: Arc<str>,
     pub role: CallerRole,
+    /// Unique within this process.
+    pub connection_id: u64,
+}
+
+impl Caller {
+    /// Describes the caller of a new connection.
+    pub fn new(name: &str, role: CallerRole) -> Self {
+        static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
+        Self {
+            name: name.into(),
+            role,
+            connection_id: CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed),
+        }
+    }
 }
 
 /// The roles that send requests in this protocol.

@@ -9,7 +9,7 @@ use std::{
 use bytes::{Buf, Bytes};
 use livetier_relay::{
     Fill, FillReader, PathState, Priority, Requester,
-    admission::{Admission, Decision, PermitId},
+    admission::{Admission, Decision, Demand, PermitId},
     engine::{Action, AttemptId, Input, UpstreamId},
 };
 use livetier_timeline::{Checksum, PartLookup, Record, Timeline, TrackChange};
@@ -26,6 +26,8 @@ use crate::{
 };
 
 const CHUNK_BYTES: usize = 300;
+const ADMISSION_WINDOW: u64 = 6;
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(750);
 const START_TIMEOUT: Duration = Duration::from_millis(1200);
 
 type FetchId = (Connection, AttemptId);
@@ -48,12 +50,12 @@ struct Fetch {
 }
 
 impl Server {
-    pub fn new(now: Instant) -> Self {
+    pub fn new() -> Self {
         Self {
             feeds: BTreeMap::new(),
             probes: Vec::new(),
             fetches: BTreeMap::new(),
-            admission: Admission::new(now),
+            admission: Admission::new(ADMISSION_WINDOW),
         }
     }
 
@@ -62,19 +64,8 @@ impl Server {
         self.fetches.retain(|id, _| id.0 != connection);
     }
 
-    pub fn handle_delivery(
-        &mut self,
-        connection: Connection,
-        permit: PermitId,
-        environment: &Environment,
-    ) {
-        let round_trip = Duration::from_millis(
-            2 * environment
-                .network
-                .get_delay_ms(connection.client, connection.server),
-        );
-        self.admission
-            .complete_request(permit, Some(round_trip), environment.network.read_clock());
+    pub fn handle_delivery(&mut self, permit: PermitId) {
+        self.admission.complete_request(permit);
     }
 
     pub fn handle_request(
@@ -121,9 +112,12 @@ impl Server {
                 if relay.is_some() && request.priority != Priority::Live {
                     self.admission.submit_request(
                         (connection, attempt),
-                        &connection.client.to_string().into(),
-                        request.priority,
-                        200_000,
+                        Demand {
+                            caller: connection.client.to_string().into(),
+                            priority: request.priority,
+                            cost: 1,
+                            deadline: now + MAX_QUEUE_DELAY,
+                        },
                         now,
                     );
                 }
@@ -134,7 +128,7 @@ impl Server {
                     .remove(&(connection, attempt))
                     .and_then(|fetch| fetch.permit)
                 {
-                    self.admission.complete_request(permit, None, now);
+                    self.admission.complete_request(permit);
                 }
             }
             action => unreachable!("{action:?} is not a request"),
@@ -178,9 +172,7 @@ impl Server {
             match (self.fetches.get_mut(&id), decision) {
                 (Some(fetch), Decision::Admit(permit)) => fetch.permit = Some(permit),
                 (Some(fetch), Decision::Refuse) => fetch.deadline = now,
-                (None, Decision::Admit(permit)) => {
-                    self.admission.complete_request(permit, None, now)
-                }
+                (None, Decision::Admit(permit)) => self.admission.complete_request(permit),
                 (None, Decision::Refuse) => {}
             }
         }

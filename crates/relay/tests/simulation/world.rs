@@ -128,16 +128,14 @@ impl World {
                 server.handle_request(connection, action, relay.as_mut(), environment)
             }
             (Message::Response(_, input), Some(relay), _) => relay.engine.handle_input(input, now),
-            (Message::Delivered(connection, permit), _, Some(server)) => {
-                server.handle_delivery(connection, permit, environment)
-            }
+            (Message::Delivered(_, permit), _, Some(server)) => server.handle_delivery(permit),
             (Message::Dial { server }, Some(_), _) => self.open_connection(node, server),
             (Message::Start, None, None)
                 if !environment.network.has_fault(FaultKind::Kill, node) =>
             {
                 environment.checker.begin_lifetime(node);
                 self.relays[node] = (!ORIGINS.contains(&node)).then(|| RelayNode::new(node, now));
-                self.servers[node] = (!EDGES.contains(&node)).then(|| Server::new(now));
+                self.servers[node] = (!EDGES.contains(&node)).then(Server::new);
             }
             (Message::Kill, relay, server) => {
                 (*relay, *server) = (None, None);

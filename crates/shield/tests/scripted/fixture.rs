@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use livetier_relay::{
-    Priority, Relay, RelayOptions, RelayRole,
+    Priority, Relay, RelayOptions, RelayRole, Transport,
     testing::{
         ScriptedUpstream, build_definition, build_relay_options, connect_in_memory, wait_until,
     },
@@ -64,9 +64,7 @@ impl Fixture {
 
     pub async fn connect_edge(&self) -> Connection {
         let transport = connect_in_memory(&self.server, CallerRole::Edge, CancellationToken::new());
-        let (connection, driver) = Connection::perform_handshake(transport).await.unwrap();
-        tokio::spawn(driver);
-        connection
+        open_connection(transport).await
     }
 
     /// Requests `self.key` on a new connection.
@@ -82,6 +80,12 @@ impl Fixture {
             .map(|origin| origin.count_fetches(self.key))
             .sum()
     }
+}
+
+pub async fn open_connection(transport: Box<dyn Transport>) -> Connection {
+    let (connection, driver) = Connection::perform_handshake(transport).await.unwrap();
+    tokio::spawn(driver);
+    connection
 }
 
 pub async fn fetch_part(

@@ -1,10 +1,12 @@
 //! Exchanges with a shield over real HTTP/2. Tests without a disk run on Tokio's virtual clock.
 
 mod fixture;
+mod load;
+mod path;
 
 use std::time::Duration;
 
-use fixture::{Fixture, fetch_part, read_body, read_chunk};
+use fixture::{Fixture, fetch_part, open_connection, read_body, read_chunk};
 use futures::future::join_all;
 use livetier_relay::{
     PartDisk, Priority,
@@ -13,6 +15,7 @@ use livetier_relay::{
 use livetier_shield::DiskCache;
 use livetier_timeline::{Checksum, PartKey};
 use livetier_wire::{CallerRole, FetchError, PartHeader, ProbeError};
+use path::{Path, PathSpec};
 use tokio::time::timeout;
 
 const PART_LENGTH: usize = 50_000;
@@ -153,9 +156,15 @@ async fn fetch_is_held_only_while_probes_confirm_that_its_part_is_uncommitted() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_window_sheds_rewind_in_time_and_never_live() {
+async fn saturated_connection_sheds_rewinds_in_time_and_delays_no_other() {
     let fixture = Fixture::start(1, LARGE_PART_LENGTH, None).await;
-    let connection = fixture.connect_edge().await;
+    read_body(fixture.open_response().await).await.unwrap();
+    let path = Path::new(PathSpec {
+        bytes_per_s: Some(2e6),
+        ..PathSpec::default()
+    });
+    let transport = connect_in_memory(&fixture.server, CallerRole::Edge, Default::default());
+    let connection = open_connection(path.wrap_transport(transport)).await;
     let requests =
         join_all((0..50).map(|_| fetch_part(&connection, fixture.key, Priority::Rewind)));
     let results = timeout(PROMISED_DELAY, requests).await.unwrap();
@@ -164,12 +173,20 @@ async fn full_window_sheds_rewind_in_time_and_never_live() {
             .iter()
             .filter(|result| matches!(result, Err(FetchError::UNAVAILABLE)))
             .count(),
-        48
+        49
     );
-    let live_body = timeout(Duration::from_millis(10), async {
-        read_body(fixture.open_response().await).await
-    });
-    assert!(live_body.await.unwrap().unwrap() == fixture.bytes);
+    for priority in [Priority::Live, Priority::Rewind] {
+        let body = timeout(Duration::from_millis(10), async {
+            let connection = fixture.connect_edge().await;
+            read_body(
+                fetch_part(&connection, fixture.key, priority)
+                    .await
+                    .unwrap(),
+            )
+            .await
+        });
+        assert!(body.await.unwrap().unwrap() == fixture.bytes);
+    }
 }
 
 #[tokio::test(start_paused = true)]

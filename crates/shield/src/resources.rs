@@ -1,0 +1,197 @@
+//! The resources for which a request below live priority waits, and how long it occupies each.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+use livetier_relay::{Fill, admission::Demand, read_clock};
+use livetier_wire::{Caller, FetchError, Priority};
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    disk::MAX_CONCURRENT_READS,
+    gate::{Gate, Permit},
+};
+
+/// The longest wait in all queues together. The remainder of the promised 1.5 s is for the bytes
+/// that are already in the socket.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
+/// A fetch that began later than this would often be too late for its request.
+const MAX_FETCH_DELAY: Duration = Duration::from_millis(600);
+/// A request that an upstream has delayed may still wait this long for its connection.
+const MIN_CONNECTION_DELAY: Duration = Duration::from_millis(100);
+/// The bytes of one connection's responses that its socket has not accepted yet.
+pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
+/// A fetch counts as one frame until its first byte, so a long path holds many. It then counts in
+/// full, so a slow link holds few. This is about the largest window that TCP reaches by default.
+const UPSTREAM_WINDOW_BYTES: u64 = 3 << 20;
+const FRAME_BYTES: u32 = 16 << 10;
+/// The misses that start in one [`PACING_INTERVAL`]. A timer fires only once the tasks before it
+/// have run, so a shortage of CPU lowers this rate until the runtime keeps up.
+const PACING_WINDOW_BYTES: u64 = 384 << 10;
+const PACING_INTERVAL: Duration = Duration::from_millis(1);
+/// A fill that lasts longer than this is stalled, and no longer occupies its resource.
+const FILL_PERMIT_LIFETIME: Duration = Duration::from_secs(30);
+/// The fixed cost of a request, as the bytes that take as long to send.
+const REQUEST_COST_BYTES: u64 = 2 << 10;
+
+pub(crate) struct Resources {
+    disk: Arc<Gate>,
+    upstream: Arc<Gate>,
+    pacing: Arc<Gate>,
+    /// By [`Caller::connection_id`]. A gate without requests has no state, and is dropped.
+    connections: Mutex<HashMap<u64, Weak<Gate>>>,
+    pub(crate) queued_bytes: Gauge,
+    pub(crate) shed_requests: Counter,
+}
+
+/// One request on its way through the queues.
+pub(crate) struct Ticket<'a> {
+    resources: &'a Resources,
+    connection: Arc<Gate>,
+    caller: Arc<str>,
+    priority: Priority,
+    length: u32,
+    arrived_at: Instant,
+}
+
+impl Resources {
+    pub(crate) fn new() -> Self {
+        Self {
+            // One further read waits for each thread, so that the disk is never idle.
+            disk: Gate::new(2 * MAX_CONCURRENT_READS as u64),
+            upstream: Gate::new(UPSTREAM_WINDOW_BYTES),
+            pacing: Gate::new(PACING_WINDOW_BYTES),
+            connections: Mutex::default(),
+            queued_bytes: Gauge::default(),
+            shed_requests: Counter::default(),
+        }
+    }
+
+    /// Begins a request for `length` bytes. One that its overloaded connection could not carry is
+    /// refused here, before it costs a read or a fetch.
+    pub(crate) fn create_ticket(
+        &self,
+        caller: &Caller,
+        priority: Priority,
+        length: u32,
+    ) -> Result<Ticket<'_>, FetchError> {
+        let connection = self.open_connection_gate(caller.connection_id);
+        if connection.is_refusing(&caller.name, priority) {
+            return Err(self.record_refusal());
+        }
+        self.queued_bytes.inc_by(length.into());
+        Ok(Ticket {
+            resources: self,
+            connection,
+            caller: caller.name.clone(),
+            priority,
+            length,
+            arrived_at: read_clock(),
+        })
+    }
+
+    fn open_connection_gate(&self, connection_id: u64) -> Arc<Gate> {
+        let mut connections = self.connections.lock();
+        if let Some(gate) = connections.get(&connection_id).and_then(Weak::upgrade) {
+            return gate;
+        }
+        let gate = Gate::new(CONNECTION_WINDOW_BYTES);
+        connections.retain(|_, gate| gate.strong_count() > 0);
+        connections.insert(connection_id, Arc::downgrade(&gate));
+        gate
+    }
+
+    fn record_refusal(&self) -> FetchError {
+        self.shed_requests.inc();
+        FetchError::UNAVAILABLE
+    }
+}
+
+impl Ticket<'_> {
+    /// Waits for the disk, which the fill then occupies until it ends, even if its requester
+    /// cancels. `is_miss` becomes false if another request starts the same fill first.
+    pub(crate) async fn start_read(
+        &self,
+        is_miss: impl FnOnce() -> bool,
+        start_fill: impl FnOnce() -> Arc<Fill>,
+    ) -> Result<Arc<Fill>, FetchError> {
+        let permit = self
+            .acquire_permit(&self.resources.disk, 1, MAX_QUEUE_DELAY)
+            .await?;
+        let (is_miss, fill) = (is_miss(), start_fill());
+        if is_miss {
+            let fill = fill.clone();
+            tokio::spawn(timeout(FILL_PERMIT_LIFETIME, async move {
+                let _ = fill.wait_for_result().await;
+                drop(permit);
+            }));
+        }
+        Ok(fill)
+    }
+
+    /// Like [`Self::start_read`], for the link from the upstreams and for the CPU.
+    pub(crate) async fn start_fetch(
+        &self,
+        is_miss: impl FnOnce() -> bool,
+        start_fill: impl FnOnce() -> Arc<Fill>,
+    ) -> Result<Arc<Fill>, FetchError> {
+        let (resources, cost) = (self.resources, compute_cost(self.length));
+        let initial_cost = compute_cost(self.length.min(FRAME_BYTES));
+        let permit = self
+            .acquire_permit(&resources.upstream, initial_cost, MAX_FETCH_DELAY)
+            .await?;
+        let pacing_permit = self
+            .acquire_permit(&resources.pacing, cost, MAX_FETCH_DELAY)
+            .await?;
+        let (is_miss, fill) = (is_miss(), start_fill());
+        if is_miss {
+            let fill = fill.clone();
+            tokio::spawn(timeout(FILL_PERMIT_LIFETIME, async move {
+                sleep(PACING_INTERVAL).await;
+                drop(pacing_permit);
+                let _ = fill.create_reader().read_chunk().await;
+                permit.set_cost(cost);
+                let _ = fill.wait_for_result().await;
+            }));
+        }
+        Ok(fill)
+    }
+
+    /// Hold the permit until the socket has accepted the available bytes of a part of `length`.
+    pub(crate) async fn acquire_connection(self, length: u32) -> Result<Permit, FetchError> {
+        let max_delay = MAX_QUEUE_DELAY.max(read_clock() - self.arrived_at + MIN_CONNECTION_DELAY);
+        self.acquire_permit(&self.connection, compute_cost(length), max_delay)
+            .await
+    }
+
+    async fn acquire_permit(
+        &self,
+        gate: &Arc<Gate>,
+        cost: u64,
+        max_delay: Duration,
+    ) -> Result<Permit, FetchError> {
+        let demand = Demand {
+            caller: self.caller.clone(),
+            priority: self.priority,
+            cost,
+            deadline: self.arrived_at + max_delay,
+        };
+        let permit = gate.acquire_permit(demand).await;
+        permit.ok_or_else(|| self.resources.record_refusal())
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        self.resources.queued_bytes.dec_by(self.length.into());
+    }
+}
+
+fn compute_cost(length: u32) -> u64 {
+    u64::from(length) + REQUEST_COST_BYTES
+}
