@@ -12,7 +12,7 @@ use livetier_http::{Server, ServerConfig, TlsConfig};
 use livetier_node::{NodeContext, read_text_file};
 use livetier_relay::{Event, Relay};
 use parking_lot::Mutex;
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::mpsc::Receiver;
 
 use crate::{
     access_log,
@@ -39,16 +39,12 @@ pub struct Edge {
     shared: Arc<Shared>,
     server: Server<Message>,
     monitor: Monitor,
-    events: UnboundedReceiver<Event>,
+    events: Receiver<Event>,
 }
 
 impl Edge {
     /// Opens the listeners. Requests are held until [`Self::run`] has listed the live tail.
-    pub fn start(
-        context: NodeContext,
-        relay: Relay,
-        events: UnboundedReceiver<Event>,
-    ) -> Result<Self> {
+    pub fn start(context: NodeContext, relay: Relay, events: Receiver<Event>) -> Result<Self> {
         let config = build_server_config(&context)?;
         let monitor = Monitor::new(context.clone(), relay.clone())?;
         let shared = Arc::new(Shared {
@@ -162,7 +158,7 @@ fn build_server_config(context: &NodeContext) -> Result<ServerConfig> {
 async fn publish_listings(
     shared: &Shared,
     server: &Server<Message>,
-    mut receiver: UnboundedReceiver<Event>,
+    mut receiver: Receiver<Event>,
 ) {
     let mut lister = Lister::new(shared.relay.clone(), Instant::now());
     let mut events = Vec::new();

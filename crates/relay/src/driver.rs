@@ -18,7 +18,7 @@ use livetier_wire::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
     time::{sleep_until, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -31,6 +31,12 @@ use crate::{
 };
 
 const MAX_BATCH_INPUTS: usize = 4096;
+/// The engine waits while its owner has this many events to read.
+const MAX_QUEUED_EVENTS: usize = 16_384;
+/// Feeds, probe streams and live parts are not read while this many of their messages are queued.
+const MAX_URGENT_INPUTS: usize = 2048;
+/// The same for the chunks of other parts. A live part waits behind at most these 2 MiB.
+const MAX_BULK_INPUTS: usize = 128;
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -63,9 +69,13 @@ pub trait PartDisk: Send + Sync {
     fn write_part(&self, header: PartHeader, bytes: Bytes);
 }
 
+type QueuedInput = (Input, Option<OwnedSemaphorePermit>);
+
 /// The channels between the driver, its tasks and the handles.
 pub(crate) struct Channels {
-    inputs: mpsc::UnboundedSender<Input>,
+    inputs: mpsc::UnboundedSender<QueuedInput>,
+    urgent_capacity: Arc<Semaphore>,
+    bulk_capacity: Arc<Semaphore>,
     pub(crate) region: Arc<str>,
     pub(crate) is_probe_requested: AtomicBool,
     pub(crate) state: watch::Sender<RelayState>,
@@ -77,9 +87,9 @@ pub(crate) struct Channels {
 
 pub(crate) struct Driver {
     engine: Engine,
-    inputs: mpsc::UnboundedReceiver<Input>,
+    inputs: mpsc::UnboundedReceiver<QueuedInput>,
     channels: Arc<Channels>,
-    events: mpsc::UnboundedSender<Event>,
+    events: mpsc::Sender<Event>,
     connector: Connector,
     disk: Option<Arc<dyn PartDisk>>,
     links: HashMap<UpstreamId, Link>,
@@ -87,8 +97,20 @@ pub(crate) struct Driver {
 }
 
 impl Channels {
+    /// Queues an input of which each fill, fetch, connection or timer causes a fixed number.
     pub(crate) fn send_input(&self, input: Input) {
-        let _ = self.inputs.send(input);
+        let _ = self.inputs.send((input, None));
+    }
+
+    /// Queues a message from an upstream once there is room. Until then, flow control holds the
+    /// upstream back.
+    pub(crate) async fn forward_input(&self, input: Input, priority: Priority) {
+        let capacity = match priority {
+            Priority::Live => &self.urgent_capacity,
+            Priority::Join | Priority::Rewind => &self.bulk_capacity,
+        };
+        let permit = capacity.clone().acquire_owned().await.ok();
+        let _ = self.inputs.send((input, permit));
     }
 }
 
@@ -96,11 +118,13 @@ impl Driver {
     pub(crate) fn new(
         options: RelayOptions,
         shared: Arc<Shared>,
-    ) -> (Self, Arc<Channels>, mpsc::UnboundedReceiver<Event>) {
+    ) -> (Self, Arc<Channels>, mpsc::Receiver<Event>) {
         let (input_sender, inputs) = mpsc::unbounded_channel();
-        let (events, event_receiver) = mpsc::unbounded_channel();
+        let (events, event_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
         let channels = Arc::new(Channels {
             inputs: input_sender,
+            urgent_capacity: Arc::new(Semaphore::new(MAX_URGENT_INPUTS)),
+            bulk_capacity: Arc::new(Semaphore::new(MAX_BULK_INPUTS)),
             region: options.region,
             is_probe_requested: AtomicBool::new(false),
             state: watch::Sender::default(),
@@ -135,7 +159,7 @@ impl Driver {
             // every call of `request_probe` that found the flag set.
             if batch
                 .iter()
-                .any(|input| matches!(input, Input::ProbeRequested))
+                .any(|(input, _)| matches!(input, Input::ProbeRequested))
             {
                 self.channels
                     .is_probe_requested
@@ -144,14 +168,14 @@ impl Driver {
             let now = read_clock();
             batch
                 .drain(..)
-                .for_each(|input| self.engine.handle_input(input, now));
+                .for_each(|(input, _permit)| self.engine.handle_input(input, now));
             self.engine.advance_to(now);
             let state = self.engine.get_state();
             self.channels
                 .state
                 .send_if_modified(|current| std::mem::replace(current, state) != state);
             while let Some(action) = self.engine.poll_action() {
-                self.perform_action(action);
+                self.perform_action(action).await;
             }
             if now >= next_status_at {
                 next_status_at = now + STATUS_INTERVAL;
@@ -161,7 +185,7 @@ impl Driver {
         }
     }
 
-    fn perform_action(&mut self, action: Action) {
+    async fn perform_action(&mut self, action: Action) {
         match action {
             Action::AddUpstream(id, name, delay) => {
                 self.links.insert(
@@ -203,7 +227,7 @@ impl Driver {
                     disk.write_part(header, bytes);
                 }
             }
-            Action::Emit(event) => drop(self.events.send(event)),
+            Action::Emit(event) => drop(self.events.send(event).await),
             Action::PublishLoadTable(entries) => {
                 let table = LoadTable {
                     received_at: read_clock(),
@@ -278,7 +302,8 @@ async fn forward_part(
             .and_then(Result::ok)
             .ok_or(None)?;
         offset += chunk.len();
-        channels.send_input(Input::ChunkReceived(attempt, response.header, chunk));
+        let input = Input::ChunkReceived(attempt, response.header, chunk);
+        channels.forward_input(input, request.priority).await;
     }
     Ok(())
 }

@@ -32,7 +32,7 @@ pub struct Relay {
 
 impl Relay {
     /// Starts a relay on the current runtime. Drop the receiver if the events are not needed.
-    pub fn start(options: RelayOptions) -> (Self, mpsc::UnboundedReceiver<Event>) {
+    pub fn start(options: RelayOptions) -> (Self, mpsc::Receiver<Event>) {
         let shared = Arc::new(Shared::new(options.role, options.cache_bytes));
         let (driver, channels, events) = Driver::new(options, shared.clone());
         let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(driver.run())));
@@ -51,7 +51,7 @@ impl Relay {
     pub fn start_on_node(
         context: &NodeContext,
         options: RelayOptions,
-    ) -> (Self, mpsc::UnboundedReceiver<Event>) {
+    ) -> (Self, mpsc::Receiver<Event>) {
         let (relay, events) = Self::start(options);
         attach_to_node(&relay, context);
         (relay, events)

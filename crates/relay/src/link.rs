@@ -41,6 +41,8 @@ pub type Connector =
 
 /// The driver's handle to the task that keeps one upstream connected.
 pub(crate) struct Link {
+    /// Bounded by the engine: it commands only a connected link, which reads without waiting, and
+    /// it limits the unanswered probes.
     commands: mpsc::UnboundedSender<Command>,
     media: watch::Receiver<Option<MediaConnections>>,
     _task: AbortOnDropHandle<()>,
@@ -155,8 +157,8 @@ impl LinkTask {
         let mut answers: BoxFuture<Result<Connections, WireError>> = Box::pin(async {
             let mut answers = answers.await?;
             loop {
-                self.channels
-                    .send_input(Input::ProbeAnswered(self.id, answers.read_message().await?));
+                let input = Input::ProbeAnswered(self.id, answers.read_message().await?);
+                self.channels.forward_input(input, Priority::Live).await;
             }
         });
         let (mut feed, mut replacement) = (
@@ -189,8 +191,8 @@ impl LinkTask {
     ) -> Result<T, WireError> {
         let mut feed = control.open_feed(cursor).await?;
         loop {
-            self.channels
-                .send_input(Input::FeedReceived(self.id, feed.read_message().await?));
+            let input = Input::FeedReceived(self.id, feed.read_message().await?);
+            self.channels.forward_input(input, Priority::Live).await;
         }
     }
 

@@ -33,6 +33,21 @@ async fn cold_start_fetches_the_newest_parts_first_and_then_loads_history() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn relay_waits_while_its_event_queue_is_full_and_then_catches_up() {
+    let upstream = create_upstream(1, 3);
+    let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&upstream));
+    let (relay, mut events) = Relay::start(options);
+    while events.capacity() > 0 {
+        sleep(Duration::from_secs(1)).await;
+    }
+    publish_parts(&upstream, 3);
+    sleep(Duration::from_secs(1)).await;
+    assert!(!has_timeline_of(&relay, &upstream));
+    tokio::spawn(async move { while events.recv().await.is_some() {} });
+    wait_for_timeline(&relay, &upstream).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn next_parts_of_60_streams_are_held_and_fetched_once() {
     let upstream = ScriptedUpstream::new();
     let streams: Vec<_> = (0..60).map(|index| format!("stream-{index}")).collect();

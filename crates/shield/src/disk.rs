@@ -39,6 +39,7 @@ pub struct DiskCache {
     store: OnceLock<Store>,
     /// Queued parts, which reads must already find.
     unwritten_parts: Mutex<HashMap<Checksum, (Bytes, OwnedSemaphorePermit)>>,
+    /// One entry for each of `unwritten_parts`.
     write_queue: mpsc::UnboundedSender<Checksum>,
     write_capacity: Arc<Semaphore>,
     read_capacity: Arc<Semaphore>,
@@ -249,10 +250,10 @@ impl PartDisk for DiskCache {
             .try_acquire_many_owned(header.length)
         {
             Ok(permit) => {
-                self.unwritten_parts
-                    .lock()
-                    .insert(header.checksum, (bytes, permit));
-                let _ = self.write_queue.send(header.checksum);
+                let mut parts = self.unwritten_parts.lock();
+                if parts.insert(header.checksum, (bytes, permit)).is_none() {
+                    let _ = self.write_queue.send(header.checksum);
+                }
             }
             Err(_) => {
                 self.record_write_error(format!("the disk is {MAX_UNWRITTEN_BYTES} bytes behind"))

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 
+/// Further callers wait for a later run.
+const MAX_BATCH_SIZE: usize = 16_384;
+
 /// Batches calls of an operation whose result is valid only for callers that precede its start,
 /// such as a linearizable read.
 pub struct Batcher<T> {
-    callers: mpsc::UnboundedSender<oneshot::Sender<T>>,
+    callers: mpsc::Sender<oneshot::Sender<T>>,
 }
 
 impl<T: Clone + Send + 'static> Batcher<T> {
@@ -20,10 +23,10 @@ impl<T: Clone + Send + 'static> Batcher<T> {
     where
         F: Future<Output = T> + Send + 'static,
     {
-        let (callers, mut queue) = mpsc::unbounded_channel::<oneshot::Sender<T>>();
+        let (callers, mut queue) = mpsc::channel::<oneshot::Sender<T>>(MAX_BATCH_SIZE);
         tokio::spawn(async move {
             let mut batch = Vec::new();
-            while queue.recv_many(&mut batch, usize::MAX).await > 0 {
+            while queue.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
                 let (batch, run) = (std::mem::take(&mut batch), operation());
                 let task = tokio::spawn(async move {
                     let result = run.await;
@@ -40,7 +43,7 @@ impl<T: Clone + Send + 'static> Batcher<T> {
     /// Returns the result of a run that starts after this call; `None` if the runtime shuts down.
     pub async fn join_next_run(&self) -> Option<T> {
         let (sender, receiver) = oneshot::channel();
-        self.callers.send(sender).ok()?;
+        self.callers.send(sender).await.ok()?;
         receiver.await.ok()
     }
 }
