@@ -1,6 +1,12 @@
 //! A relay between scripted upstreams, over real HTTP/2 and on Tokio's virtual clock.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use livetier_relay::{
@@ -30,6 +36,26 @@ async fn cold_start_fetches_the_newest_parts_first_and_then_loads_history() {
         Vec::from_iter((8994..9002).rev())
     );
     wait_for_timeline(&relay, &upstream).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_is_loaded_within_one_second_although_the_best_upstream_withholds_it() {
+    let upstreams = [create_upstream(1, 6 * 3600), create_upstream(1, 6 * 3600)];
+    let mut options = build_relay_options(RelayRole::Edge, &upstreams);
+    let (connect, best_name) = (options.connector, options.upstreams[0].name.clone());
+    let connection_count = AtomicUsize::new(0);
+    options.connector = Arc::new(move |name| {
+        // The third connection carries the history.
+        if name != best_name || connection_count.fetch_add(1, Ordering::Relaxed) != 2 {
+            return connect(name);
+        }
+        let (client_end, mut server_end) = tokio::io::duplex(1 << 16);
+        tokio::spawn(async move { tokio::io::copy(&mut server_end, &mut tokio::io::sink()).await });
+        Box::pin(async { Ok(Box::new(client_end) as _) })
+    });
+    let (relay, _) = Relay::start(options);
+    let loading = wait_for_timeline(&relay, &upstreams[0]);
+    timeout(Duration::from_secs(1), loading).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

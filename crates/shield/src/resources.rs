@@ -29,14 +29,16 @@ pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
 /// A fetch counts as one frame until its first byte, so a long path holds many. It then counts in
 /// full, so a slow link holds few. This is about the largest window that TCP reaches by default.
 const UPSTREAM_WINDOW_BYTES: u64 = 3 << 20;
-const FRAME_BYTES: u32 = 16 << 10;
+const FRAME_BYTES: u64 = 16 << 10;
+/// The headers of a response, with those of TLS and TCP.
+const FRAMING_BYTES: u64 = 256;
 /// The misses that start in one [`PACING_INTERVAL`]. A timer fires only once the tasks before it
 /// have run, so a shortage of CPU lowers this rate until the runtime keeps up.
 const PACING_WINDOW_BYTES: u64 = 384 << 10;
 const PACING_INTERVAL: Duration = Duration::from_millis(1);
 /// A fill that lasts longer than this is stalled, and no longer occupies its resource.
 const FILL_PERMIT_LIFETIME: Duration = Duration::from_secs(30);
-/// The fixed cost of a request, as the bytes that take as long to send.
+/// The fixed CPU time of a request, as the bytes that take as long to send.
 const REQUEST_COST_BYTES: u64 = 2 << 10;
 
 pub(crate) struct Resources {
@@ -140,13 +142,17 @@ impl Ticket<'_> {
         is_miss: impl FnOnce() -> bool,
         start_fill: impl FnOnce() -> Arc<Fill>,
     ) -> Result<Arc<Fill>, FetchError> {
-        let (resources, cost) = (self.resources, compute_cost(self.length));
-        let initial_cost = compute_cost(self.length.min(FRAME_BYTES));
+        let (resources, cost) = (self.resources, u64::from(self.length) + FRAMING_BYTES);
+        let initial_cost = cost.min(FRAME_BYTES);
         let permit = self
             .acquire_permit(&resources.upstream, initial_cost, MAX_FETCH_DELAY)
             .await?;
         let pacing_permit = self
-            .acquire_permit(&resources.pacing, cost, MAX_FETCH_DELAY)
+            .acquire_permit(
+                &resources.pacing,
+                compute_cost(self.length),
+                MAX_FETCH_DELAY,
+            )
             .await?;
         let (is_miss, fill) = (is_miss(), start_fill());
         if is_miss {
