@@ -100,6 +100,7 @@ fn list_upstreams(config: &Config, node: &NodeConfig) -> Vec<UpstreamSpec> {
             group.rotate_left(rotation);
             group.into_iter().map(move |upstream| UpstreamSpec {
                 name: upstream.name.as_str().into(),
+                region: upstream.region.as_str().into(),
                 is_peer,
                 is_remote,
             })

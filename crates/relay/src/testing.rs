@@ -293,6 +293,7 @@ pub fn build_relay_options(role: RelayRole, upstreams: &[Arc<ScriptedUpstream>])
             .iter()
             .map(|upstream| UpstreamSpec {
                 name: upstream.name.clone(),
+                region: "local".into(),
                 is_peer: false,
                 is_remote: false,
             })

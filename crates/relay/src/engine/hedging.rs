@@ -41,7 +41,7 @@ impl HedgePolicy {
             };
             !best.is_impaired() || job.attempts.iter().all(is_worse)
         });
-        match job.attempts.last() {
+        match job.get_newest_attempt() {
             None if job.is_reading_disk && job.priority == Priority::Live => Some(MIN_HEDGE_DELAY),
             None if job.is_reading_disk => Some(REWIND_HEDGE_DELAY),
             None => Some(RETRY_DELAY),

@@ -45,6 +45,8 @@ pub(super) struct Job {
     pub(super) may_use_peers: bool,
     /// This shield has had the part before, or a failed origin fetch may have carried its bytes.
     pub(super) has_used_origin: bool,
+    /// A redundant attempt has supplied some of the fill's bytes.
+    pub(super) has_redundant_bytes: bool,
 }
 
 pub(super) struct Attempt {
@@ -55,6 +57,8 @@ pub(super) struct Attempt {
     /// The offset in the part of the attempt's next byte.
     pub(super) offset: u32,
     pub(super) checkpoint: Checkpoint,
+    /// It runs beside the other attempts, and neither delays their hedges nor is replaced by one.
+    pub(super) is_redundant: bool,
 }
 
 /// The start of the interval over which an attempt's rate is measured.
@@ -97,6 +101,7 @@ impl Job {
             is_reading_disk: false,
             may_use_peers,
             has_used_origin: false,
+            has_redundant_bytes: false,
         }
     }
 
@@ -146,6 +151,7 @@ impl Job {
             started_at: environment.now,
             offset,
             checkpoint,
+            is_redundant: false,
         });
         self.check_at = None;
         environment.shared.metrics.fetches.inc();
@@ -158,6 +164,64 @@ impl Job {
                 priority,
             },
         ));
+    }
+
+    /// Also holds a prefetch at an edge's standby, or at a shield's redundant peers.
+    pub(super) fn start_parallel_attempts(
+        &mut self,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        if let Some(standby) = upstreams.find_standby(environment) {
+            self.start_attempt(standby, upstreams, environment);
+        }
+        for peer in upstreams.iter_redundant_peers() {
+            if self.attempts.iter().all(|attempt| attempt.upstream != peer) {
+                let index = self.attempts.len();
+                self.start_attempt(peer, upstreams, environment);
+                self.attempts[index].is_redundant = true;
+            }
+        }
+    }
+
+    /// Replaces all but the redundant attempts with one at `target`.
+    pub(super) fn move_attempts(
+        &mut self,
+        target: UpstreamId,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        self.move_count += u32::from(!self.attempts.is_empty());
+        let redundant_attempts = self
+            .attempts
+            .extract_if(.., |attempt| attempt.is_redundant)
+            .collect();
+        self.close_attempts(environment);
+        self.attempts = redundant_attempts;
+        self.start_attempt(target, upstreams, environment);
+    }
+
+    /// Returns the attempt by which the next hedge is timed.
+    pub(super) fn get_newest_attempt(&self) -> Option<&Attempt> {
+        self.attempts
+            .iter()
+            .max_by_key(|attempt| !attempt.is_redundant)
+    }
+
+    /// Returns until when an edge's shield may itself be waiting for this live part. The region's
+    /// other shields then lack it too, so a hedge would only cancel the best fetch.
+    pub(super) fn get_transit_deadline(
+        &self,
+        upstreams: &Upstreams,
+        environment: &Environment,
+    ) -> Option<Instant> {
+        let attempt = self
+            .get_newest_attempt()
+            .filter(|attempt| attempt.priority == Priority::Live && !environment.is_shield())?;
+        upstreams
+            .get(attempt.upstream)?
+            .get_transit_deadline(self.due_at?)
+            .filter(|deadline| environment.now < *deadline)
     }
 
     /// A peer must not wait for a fill that waits only for peers, since they may be the same node.
@@ -183,9 +247,9 @@ impl Job {
         if self.is_reading_disk && self.has_used_origin && !is_peer {
             return;
         }
-        self.slow_upstreams
-            .extend(self.attempts.last().map(|attempt| attempt.upstream));
-        if let Some(index) = self.choose_replaced_attempt(upstreams, environment) {
+        let slow_upstream = self.get_newest_attempt().map(|attempt| attempt.upstream);
+        self.slow_upstreams.extend(slow_upstream);
+        if let Some(index) = self.choose_replaced_attempt(target, upstreams, environment) {
             self.close_attempt(index, environment);
         }
         self.hedge_count += 1;
@@ -223,13 +287,13 @@ impl Job {
         self.tried_upstreams.push(upstream);
     }
 
-    /// Whether no attempt is on an upstream that can be expected to deliver.
+    /// Whether no attempt, except redundant ones, is on an upstream that can be expected to deliver.
     pub(super) fn is_impaired(&self, upstreams: &Upstreams) -> bool {
         !self.is_reading_disk
             && self
                 .attempts
                 .iter()
-                .all(|attempt| upstreams.is_impaired(attempt.upstream))
+                .all(|attempt| attempt.is_redundant || upstreams.is_impaired(attempt.upstream))
     }
 
     /// Whether some attempt has made enough progress since its checkpoint.
@@ -314,14 +378,21 @@ impl Job {
     /// Returns the index of the attempt that a hedge replaces, if any.
     ///
     /// An edge's first hedge replaces the slow fetch and resumes from its offset, so a mistaken
-    /// hedge transfers nothing twice. Later hedges run beside it.
+    /// hedge transfers nothing twice. Later hedges run beside it, and so does a live hedge that
+    /// leaves a working shield for another region, where it meets TCP slow start.
     /// A shield never gives up a fetch from an origin, which it may not repeat.
     fn choose_replaced_attempt(
         &self,
+        target: UpstreamId,
         upstreams: &Upstreams,
         environment: &Environment,
     ) -> Option<usize> {
-        let limit = if self.hedge_count == 0 && !environment.is_shield() {
+        let may_be_slower = self.priority == Priority::Live
+            && !self.is_impaired(upstreams)
+            && upstreams
+                .get(target)
+                .is_some_and(|upstream| upstream.spec.is_remote && upstream.is_distant());
+        let limit = if self.hedge_count == 0 && !environment.is_shield() && !may_be_slower {
             1
         } else {
             MAX_ATTEMPTS
@@ -330,12 +401,17 @@ impl Job {
             !environment.is_shield()
                 || upstreams
                     .get(attempt.upstream)
-                    .is_none_or(|upstream| upstream.spec.is_peer)
+                    .is_none_or(|upstream| upstream.spec.is_peer && !attempt.is_redundant)
         };
+        let attempt_count = self
+            .attempts
+            .iter()
+            .filter(|attempt| !attempt.is_redundant)
+            .count();
         self.attempts
             .iter()
             .position(is_replaceable)
-            .filter(|_| self.attempts.len() >= limit)
+            .filter(|_| attempt_count >= limit)
     }
 
     /// A second origin fetch needs evidence that the first origin is at fault, and not this shield

@@ -22,6 +22,7 @@ pub enum RelayRole {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UpstreamSpec {
     pub name: Arc<str>,
+    pub region: Arc<str>,
     /// Another shield, seen from a shield. Every other upstream is a *parent*.
     pub is_peer: bool,
     /// In another region.

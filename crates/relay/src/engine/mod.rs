@@ -11,6 +11,7 @@ mod history;
 mod job;
 mod job_table;
 mod messages;
+mod overtaken;
 mod prefetch;
 mod retry_budget;
 mod transfers;
@@ -241,6 +242,9 @@ impl Engine {
         self.tick_count += 1;
         self.upstreams
             .send_periodic_probes(self.tick_count, &mut self.environment);
+        self.transfers
+            .overtaken_fetches
+            .cancel_late_fetches(&mut self.upstreams, &mut self.environment);
         if self.tick_count.is_multiple_of(TICKS_PER_SWEEP) {
             let prefetcher = &self.prefetcher;
             self.transfers

@@ -16,6 +16,7 @@ use super::{
     hedging::HedgePolicy,
     job::{IMPAIRED_IDLE_TIMEOUT, Job},
     job_table::JobTable,
+    overtaken::OvertakenFetches,
     retry_budget::RetryBudget,
     upstreams::Upstreams,
 };
@@ -34,6 +35,10 @@ const MIN_DUE_BYTES_LIMIT: u64 = 64 << 20;
 const MAX_EDGE_MOVES: u32 = 2;
 /// An edge runs this many rewind fills at once, which bounds their work ahead of a live part.
 const MAX_EDGE_REWINDS: usize = 256;
+/// Fills that wait for a distant origin do no work. So an edge adds as many as it needs for this
+/// rate, while all fills together stay below [`MAX_EXTRA_REWIND_BYTES`].
+const MAX_EDGE_REWINDS_PER_S: f64 = 12_000.0;
+const MAX_EXTRA_REWIND_BYTES: u64 = 16 << 20;
 /// Further rewinds wait at the edge. New ones are refused beyond this count or this wait.
 const MAX_WAITING_REWINDS: usize = 4096;
 const MAX_REWIND_WAIT: Duration = Duration::from_millis(400);
@@ -41,6 +46,7 @@ const MAX_REWIND_WAIT: Duration = Duration::from_millis(400);
 #[derive(Default)]
 pub(super) struct Transfers {
     jobs: JobTable,
+    pub(super) overtaken_fetches: OvertakenFetches,
     /// Each with its arrival time.
     waiting_rewinds: VecDeque<(Arc<Fill>, Instant)>,
     /// The parts in the window that this shield has had, and so must not fetch from an origin.
@@ -79,13 +85,12 @@ impl Transfers {
                 environment,
             );
         }
-        if let Some(standby) = upstreams.find_standby(environment)
-            && let Some(mut job) = self
-                .jobs
-                .take_jobs(key..=key, |job| job.due_at.is_none())
-                .pop()
+        if let Some(mut job) = self
+            .jobs
+            .take_jobs(key..=key, |job| job.due_at.is_none())
+            .pop()
         {
-            job.start_attempt(standby, upstreams, environment);
+            job.start_parallel_attempts(upstreams, environment);
             self.store_job(job, upstreams, environment.now);
         }
     }
@@ -132,7 +137,7 @@ impl Transfers {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        while self.jobs.rewind_count() < MAX_EDGE_REWINDS
+        while self.has_rewind_capacity(upstreams)
             && let Some((fill, _)) = self.waiting_rewinds.pop_front()
         {
             let is_handled = fill.get_result().is_some() || self.jobs.contains_key(fill.key());
@@ -150,6 +155,17 @@ impl Transfers {
             .is_some_and(|(_, arrived_at)| environment.now >= *arrived_at + MAX_REWIND_WAIT);
         environment.shared.cache.lock().refuses_rewinds =
             is_late || self.waiting_rewinds.len() >= MAX_WAITING_REWINDS;
+    }
+
+    fn has_rewind_capacity(&self, upstreams: &Upstreams) -> bool {
+        let Some(extra_count) = self.jobs.rewind_count().checked_sub(MAX_EDGE_REWINDS) else {
+            return true;
+        };
+        !self.jobs.is_full(MAX_EXTRA_REWIND_BYTES)
+            && upstreams.iter_ranked().next().is_some_and(|(_, best)| {
+                (extra_count as f64)
+                    < best.get_origin_round_trip().as_secs_f64() * MAX_EDGE_REWINDS_PER_S
+            })
     }
 
     fn admit_job(&mut self, job: Job, upstreams: &Upstreams, environment: &mut Environment) {
@@ -271,8 +287,15 @@ impl Transfers {
         upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
+        environment
+            .shared
+            .metrics
+            .fetched_bytes
+            .inc_by(chunk.len() as u64);
         let Some((mut job, index)) = self.jobs.take_attempt(id) else {
-            return;
+            return self
+                .overtaken_fetches
+                .handle_chunk(id, chunk.len(), upstreams, environment);
         };
         let now = environment.now;
         if *job.header.get_or_insert(header) != header {
@@ -281,11 +304,6 @@ impl Transfers {
         }
         job.mark_due(upstreams, now);
         let attempt = &mut job.attempts[index];
-        environment
-            .shared
-            .metrics
-            .fetched_bytes
-            .inc_by(chunk.len() as u64);
         if let Some(upstream) = upstreams
             .get_mut(attempt.upstream)
             .filter(|_| attempt.priority == Priority::Live)
@@ -296,6 +314,7 @@ impl Transfers {
         attempt.offset += chunk.len() as u32;
         if chunk.len() > duplicate_count {
             chunk.advance(duplicate_count);
+            job.has_redundant_bytes |= attempt.is_redundant;
             (job.received_bytes, job.last_progress_at) = (attempt.offset, now);
             job.fill.append_chunk(header, chunk);
         }
@@ -307,13 +326,18 @@ impl Transfers {
                     .record_success(&job, index, upstreams, now);
                 if environment.is_shield() {
                     environment.push_action(Action::WriteDisk(header, bytes));
+                    self.overtaken_fetches
+                        .take_attempts(&mut job, upstreams, now);
                 }
                 self.finish_job(job, true, environment);
             }
             Some(Err(error)) => {
                 if let Some(upstream) = upstreams.get_mut(job.attempts[index].upstream) {
                     tracing::warn!(key = %id.key, upstream = &*upstream.spec.name, "received a corrupt part");
-                    upstream.apply_penalty(now);
+                    // A peer relays bytes before it has verified them. The retry has one source.
+                    if !job.has_redundant_bytes {
+                        upstream.apply_penalty(now);
+                    }
                 }
                 self.abort_job(job, error, environment);
             }
@@ -327,6 +351,7 @@ impl Transfers {
         upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
+        self.overtaken_fetches.close_fetch(id, environment);
         if let Some((job, index)) = self.jobs.take_attempt(id) {
             self.fail_attempt(job, index, error, upstreams, environment);
         }
@@ -357,9 +382,7 @@ impl Transfers {
                 && (environment.is_shield() || job.move_count < MAX_EDGE_MOVES)
                 && job.find_origin_attempt(upstreams, environment).is_none();
             if let Some(target) = target.filter(|_| is_movable || job.attempts.is_empty()) {
-                job.move_count += u32::from(!job.attempts.is_empty());
-                job.close_attempts(environment);
-                job.start_attempt(target, upstreams, environment);
+                job.move_attempts(target, upstreams, environment);
             }
             self.store_job(job, upstreams, environment.now);
         }
@@ -374,7 +397,11 @@ impl Transfers {
         while let Some((_, key)) = self.jobs.get_next_timer().filter(|timer| timer.0 <= now)
             && let Some(mut job) = self.jobs.take_job(key)
         {
-            job.check_at = None;
+            job.check_at = job.get_transit_deadline(upstreams, environment);
+            if job.check_at.is_some() {
+                self.jobs.insert_job(job);
+                continue;
+            }
             let idle_timeout = job
                 .find_origin_attempt(upstreams, environment)
                 .map_or(FILL_IDLE_TIMEOUT, |_| ORIGIN_IDLE_TIMEOUT);

@@ -28,6 +28,12 @@ const MAX_PENDING_PROBES: usize = 256;
 const THROTTLE_DURATION: Duration = Duration::from_millis(100);
 /// Fewer refusals than this come from a fault as well as from an overload.
 const MIN_THROTTLED_REFUSALS: u32 = 200;
+/// Below this round trip, neither a retransmission nor TCP slow start delays a part noticeably.
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(30);
+/// An edge probes a followed shield every 100 ms, and the answer waits up to 50 ms for the shield's.
+const MAX_ANSWER_INTERVAL: Duration = Duration::from_millis(170);
+/// The time for which a paced burst of parts is on a long path, beyond its propagation delay.
+const BURST_DURATION: Duration = Duration::from_millis(80);
 const MIN_PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(64);
 
@@ -60,6 +66,7 @@ pub(super) struct Upstream {
     pub(super) next_report_at: Instant,
     /// All live bytes received from it.
     pub(super) live_byte_count: u64,
+    live_byte_count_at_connect: u64,
     /// The health according to the newest answer, and since when answers have said so.
     answered_health: (Health, Instant),
     newest_answered_id: u64,
@@ -92,6 +99,7 @@ impl Upstream {
             throttled_until: now,
             next_report_at: now,
             live_byte_count: 0,
+            live_byte_count_at_connect: 0,
             answered_health: (Health::Disconnected, now),
             newest_answered_id: 0,
             connected_at: now,
@@ -117,6 +125,7 @@ impl Upstream {
             now,
         );
         self.pending_probes.clear();
+        self.live_byte_count_at_connect = self.live_byte_count;
         (self.connected_at, self.min_round_trip) = (now, None);
         (self.is_followed, self.is_reconnecting) = (false, false);
     }
@@ -136,6 +145,30 @@ impl Upstream {
     /// Whether there is evidence against using it.
     pub(super) fn is_impaired(&self) -> bool {
         self.health > Health::Unknown || self.is_penalized
+    }
+
+    pub(super) fn is_distant(&self) -> bool {
+        self.min_round_trip >= Some(MIN_DISTANT_ROUND_TRIP)
+    }
+
+    /// Returns the live bytes received on the current connection.
+    pub(super) fn count_connection_bytes(&self) -> u64 {
+        self.live_byte_count - self.live_byte_count_at_connect
+    }
+
+    /// Returns how long this shield takes to confirm a probe with an origin.
+    pub(super) fn get_origin_round_trip(&self) -> Duration {
+        self.path_round_trip
+            .mean()
+            .unwrap_or_default()
+            .saturating_sub(self.get_link_round_trip())
+    }
+
+    /// Returns until when a part that was due at `due_at` may still be on its way to this shield.
+    /// A record outruns its part by a round trip to the origins if one packet is lost.
+    pub(super) fn get_transit_deadline(&self, due_at: Instant) -> Option<Instant> {
+        let deadline = due_at + self.get_origin_round_trip() + BURST_DURATION;
+        (!self.is_impaired()).then(|| deadline.min(self.last_answer_at + MAX_ANSWER_INTERVAL))
     }
 
     pub(super) fn needs_first_probe(&self) -> bool {

@@ -26,9 +26,6 @@ const TICKS_PER_WIDE_PROBE: u64 = 5;
 const DIAL_INTERVAL: Duration = Duration::from_millis(120);
 /// Once all upstreams are followed, they stay so for this long.
 const MIN_WIDE_DURATION: Duration = Duration::from_millis(500);
-const HANDOVER_DURATION: Duration = Duration::from_secs(5);
-/// Below this round trip, TCP slow start delays no part noticeably.
-const MIN_HANDOVER_ROUND_TRIP: Duration = Duration::from_millis(30);
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
 const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_millis(190);
@@ -45,9 +42,8 @@ pub(super) struct Upstreams {
     is_urgent_probe_requested: bool,
     next_urgent_probe_at: Instant,
     follows_all_until: Instant,
-    best_since: Instant,
-    /// The previous best upstream, and the end of its overlap with the present one.
-    handover: Option<(UpstreamId, Instant)>,
+    /// See [`Self::select_redundant_peers`].
+    redundant_peers: [Option<UpstreamId>; 2],
     load_report: Option<LoadReport>,
 }
 
@@ -62,8 +58,7 @@ impl Upstreams {
             is_urgent_probe_requested: false,
             next_urgent_probe_at: now,
             follows_all_until: now,
-            best_since: now,
-            handover: None,
+            redundant_peers: [None; 2],
             load_report: None,
         }
     }
@@ -86,35 +81,44 @@ impl Upstreams {
             .filter_map(|&id| Some((id, self.get(id)?)))
     }
 
-    /// Returns a second upstream from which to prefetch live parts, if one is needed.
-    pub(super) fn find_standby(&self, environment: &Environment) -> Option<UpstreamId> {
-        if environment.is_shield() {
-            self.find_handover_peer(environment.now)
-        } else {
-            self.find_remote_standby(environment)
-        }
+    pub(super) fn iter_redundant_peers(&self) -> impl Iterator<Item = UpstreamId> {
+        self.redundant_peers.into_iter().flatten()
     }
 
-    /// A peer also supplies the parts while a long path to a new origin is in TCP slow start.
-    fn find_handover_peer(&self, now: Instant) -> Option<UpstreamId> {
-        let (previous, _) = self.handover.filter(|(_, until)| now < *until)?;
-        let (_, best) = self.iter_ranked().next()?;
-        if best.spec.is_peer
-            || best
-                .min_round_trip
-                .is_some_and(|round_trip| round_trip < MIN_HANDOVER_ROUND_TRIP)
-        {
-            return None;
-        }
-        let peers = self
+    /// Returns a local and a remote peer that also supply every live part, if this is a shield far
+    /// from its origin. There, detecting a fault and then fetching through TCP slow start takes
+    /// longer than players can wait. The remote peer is outside the origin's region if possible.
+    fn select_redundant_peers(&self) -> [Option<UpstreamId>; 2] {
+        let Some((_, origin)) = self
             .iter_ranked()
-            .filter(|(_, upstream)| upstream.spec.is_peer && !upstream.is_impaired());
-        peers.map(|(id, _)| id).min_by_key(|id| *id != previous)
+            .find(|(_, upstream)| !upstream.spec.is_peer && upstream.min_round_trip.is_some())
+            .filter(|(_, origin)| origin.is_distant())
+        else {
+            return [None; 2];
+        };
+        [false, true].map(|is_remote| {
+            let peers = self.iter_ranked().skip(1).filter(|(_, upstream)| {
+                upstream.spec.is_peer
+                    && upstream.spec.is_remote == is_remote
+                    && !upstream.is_impaired()
+            });
+            let best = peers.min_by_key(|(_, peer)| peer.spec.region == origin.spec.region);
+            best.map(|(id, _)| id)
+        })
+    }
+
+    /// Whether the upstream at `rank` is followed and probed at the full rate while nothing fails.
+    fn is_primary(&self, rank: usize) -> bool {
+        let [_, remote_peer] = self.redundant_peers;
+        rank < FOLLOWED_COUNT || remote_peer == Some(self.ranking[rank])
     }
 
     /// When failures have left an edge's region with one shield, returns the remote shield from which
     /// to fetch live parts as well. An idle long path would need about 1 s of TCP slow start.
-    fn find_remote_standby(&self, environment: &Environment) -> Option<UpstreamId> {
+    pub(super) fn find_standby(&self, environment: &Environment) -> Option<UpstreamId> {
+        if environment.is_shield() {
+            return None;
+        }
         let mut ranked = self.iter_ranked();
         let ((_, best), (id, second)) = (ranked.next()?, ranked.next()?);
         let has_local_failure = ranked
@@ -245,7 +249,6 @@ impl Upstreams {
             self.update_health(environment);
         }
         self.is_ranking_stale = false;
-        let previous_best = self.ranking.first().copied();
         let upstreams = &self.upstreams;
         self.ranking.sort_by_key(|id| {
             let upstream = &upstreams[id];
@@ -268,12 +271,6 @@ impl Upstreams {
                 upstream.preference,
             )
         });
-        if let Some(previous) = previous_best.filter(|id| *id != self.ranking[0]) {
-            if environment.now >= self.best_since + STANDBY_DELAY {
-                self.handover = Some((previous, environment.now + HANDOVER_DURATION));
-            }
-            self.best_since = environment.now;
-        }
         let healthy_count = upstreams
             .values()
             .filter(|upstream| upstream.health == Health::Healthy)
@@ -286,7 +283,7 @@ impl Upstreams {
         true
     }
 
-    /// Follows the best two upstreams, or all if a warm node is stale or neither of them works.
+    /// Follows the primary upstreams, or all if a warm node is stale or neither of the best two works.
     pub(super) fn update_feeds(
         &mut self,
         is_warm: bool,
@@ -298,12 +295,13 @@ impl Upstreams {
             self.follows_all_until = environment.now + MIN_WIDE_DURATION;
         }
         let follows_all = environment.now < self.follows_all_until;
+        self.redundant_peers = self.select_redundant_peers();
         for rank in 0..self.ranking.len() {
-            let id = self.ranking[rank];
+            let (id, is_primary) = (self.ranking[rank], self.is_primary(rank));
             let Some(upstream) = self.get_mut(id) else {
                 continue;
             };
-            let is_followed = upstream.is_connected() && (follows_all || rank < FOLLOWED_COUNT);
+            let is_followed = upstream.is_connected() && (follows_all || is_primary);
             match (
                 std::mem::replace(&mut upstream.is_followed, is_followed),
                 is_followed,
@@ -326,7 +324,7 @@ impl Upstreams {
         for rank in 0..self.ranking.len() {
             let upstream = &self.upstreams[&self.ranking[rank]];
             let period = match upstream.is_followed {
-                true if rank >= FOLLOWED_COUNT => TICKS_PER_WIDE_PROBE,
+                true if !self.is_primary(rank) => TICKS_PER_WIDE_PROBE,
                 true if environment.is_shield() => 1,
                 true => FOLLOWED_COUNT as u64,
                 false if self.load_report.is_none() => TICKS_PER_IDLE_PROBE,
@@ -345,8 +343,10 @@ impl Upstreams {
         }
         self.is_urgent_probe_requested = false;
         self.next_urgent_probe_at = environment.now + MIN_URGENT_INTERVAL;
-        for rank in 0..self.ranking.len().min(FOLLOWED_COUNT) {
-            self.send_probe(rank, true, environment);
+        for rank in 0..self.ranking.len() {
+            if self.is_primary(rank) {
+                self.send_probe(rank, true, environment);
+            }
         }
     }
 

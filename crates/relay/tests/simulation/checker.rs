@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use livetier_relay::Event;
+use livetier_relay::{Event, Priority, engine::Action};
 use livetier_timeline::{PartKey, Record};
 
 use crate::{
     network::{Connection, Network},
-    schedule::{EDGES, END_MS, ORIGINS, Schedule},
+    schedule::{EDGES, END_MS, ORIGINS, SHIELDS, Schedule},
 };
 
 /// A player needs a part this long after its commit, not counting the propagation delay.
@@ -38,6 +38,7 @@ pub struct Outcome {
     pub max_delay_ms: u64,
     /// The live bytes that edges received, relative to one copy each.
     pub live_byte_ratio: f64,
+    pub edge_live_fetch_count: u64,
     pub message_count: u64,
 }
 
@@ -68,7 +69,8 @@ impl Checker {
             .retain(|(client, _), _| *client != node);
     }
 
-    /// Counts origin transfers that no fault can have stalled, and without faults every transfer.
+    /// Counts origin transfers that no fault can have stalled, and without faults every transfer
+    /// except the redundant ones from a peer to a distant shield.
     pub fn check_transfer(
         &mut self,
         Connection { client, server, .. }: Connection,
@@ -79,7 +81,12 @@ impl Checker {
         let is_disturbed = [client, server]
             .iter()
             .any(|&node| schedule.is_disturbed(node, now_ms..now_ms + 120));
-        if schedule.faults.is_empty() || (ORIGINS.contains(&server) && !is_disturbed) {
+        let is_redundant = SHIELDS.contains(&client)
+            && SHIELDS.contains(&server)
+            && network.get_delay_ms(ORIGINS.start, client) >= 40;
+        if (schedule.faults.is_empty() && !is_redundant)
+            || (ORIGINS.contains(&server) && !is_disturbed)
+        {
             let count = self.transfer_counts.entry((client, key)).or_default();
             *count += 1;
             let is_first = *count <= 1;
@@ -87,6 +94,11 @@ impl Checker {
                 format!("{client} fetches {key} again from {server} at {now_ms}")
             });
         }
+    }
+
+    pub fn record_action(&mut self, node: usize, action: &Action) {
+        let is_live_fetch = matches!(action, Action::StartFetch(_, _, request) if request.priority == Priority::Live);
+        self.outcome.edge_live_fetch_count += u64::from(is_live_fetch && EDGES.contains(&node));
     }
 
     /// Like a cut transfer, a corrupted one permits one more fetch.

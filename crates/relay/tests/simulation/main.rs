@@ -4,6 +4,7 @@
 //! `LIVETIER_SIMULATION_SEEDS=17..18` replays a range of seeds, and `LIVETIER_SIMULATION_TRACE=1` prints every action.
 
 mod checker;
+mod long_paths;
 mod network;
 mod relay_node;
 mod schedule;

@@ -92,11 +92,18 @@ impl Network {
 
     pub fn send_message(&mut self, sender: usize, receiver: usize, mut message: Message) {
         let delay_ms = self.get_delay_ms(sender, receiver) + self.random.random_range(0..4);
-        let arrival_ms = self
-            .schedule
-            .get_unblocked_time(sender, receiver, self.now_ms + delay_ms);
+        let mut arrival_ms =
+            self.schedule
+                .get_unblocked_time(sender, receiver, self.now_ms + delay_ms);
         let mut transfer_ms = 0;
         if let Message::Response(_, Input::ChunkReceived(_, _, chunk)) = &mut message {
+            if let Some(end_ms) =
+                self.schedule
+                    .find_fault_end(FaultKind::StallMedia, sender, self.now_ms)
+                && is_remote(sender) != is_remote(receiver)
+            {
+                arrival_ms = arrival_ms.max(end_ms + delay_ms);
+            }
             let is_capped = self.has_fault(FaultKind::RateCap, sender);
             transfer_ms = if is_capped {
                 (chunk.len() as f64 / CAPPED_BYTES_PER_MS) as u64

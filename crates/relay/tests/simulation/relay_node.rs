@@ -51,6 +51,7 @@ impl RelayNode {
             .chain(SHIELDS.filter(|shield| *shield != node))
             .map(|server| UpstreamSpec {
                 name: server.to_string().into(),
+                region: if is_remote(server) { "remote" } else { "local" }.into(),
                 is_peer: is_shield && SHIELDS.contains(&server),
                 is_remote: SHIELDS.contains(&server) && is_remote(server) != is_remote(node),
             });
@@ -106,6 +107,7 @@ impl RelayNode {
         let (now, now_ms) = (environment.network.read_clock(), environment.network.now_ms);
         self.engine.advance_to(now);
         while let Some(action) = self.engine.poll_action() {
+            environment.checker.record_action(self.node, &action);
             if environment.is_traced {
                 println!("{now_ms} ms, node {}: {action:?}", self.node);
             }

@@ -47,6 +47,8 @@ pub enum FaultKind {
     Election,
     /// All shields and edges lose their memory caches.
     Evict,
+    /// Media to the other region waits, as in a retransmission or BBR's PROBE_RTT. It is never drawn.
+    StallMedia,
 }
 
 pub fn is_remote(node: usize) -> bool {
