@@ -61,7 +61,10 @@ impl Server {
 
     pub fn close_connection(&mut self, connection: Connection) {
         self.feeds.remove(&connection);
-        self.fetches.retain(|id, _| id.0 != connection);
+        let fetches = self.fetches.extract_if(.., |id, _| id.0 == connection);
+        for permit in fetches.filter_map(|(_, fetch)| fetch.permit) {
+            self.admission.complete_request(permit);
+        }
     }
 
     pub fn handle_delivery(&mut self, permit: PermitId) {
