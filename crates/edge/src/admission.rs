@@ -5,7 +5,7 @@
 //! tolerate, whatever the bitrate and the hardware. See `journal/edge-admission.md`.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     time::{Duration, Instant},
 };
@@ -46,8 +46,13 @@ const MIN_VIEWER_LIMIT: u32 = 100;
 pub struct Admission {
     period: u32,
     period_started_at: Instant,
-    /// The viewers whose last request was in the current period, and in the previous one.
-    viewer_counts: [u32; 2],
+    /// The period of each viewer's last request, by the sequence number of its admission.
+    viewers: BTreeMap<u64, u32>,
+    /// The same for viewers that were shed and have not sent a request since.
+    shed_viewers: BTreeMap<u64, u32>,
+    admission_count: u64,
+    /// Changes whenever every ticket must be looked up again.
+    generation: u32,
     viewer_limit: u32,
     backlog: Option<HandshakeBacklog>,
     /// Whether a viewer was refused since the last sample.
@@ -63,8 +68,10 @@ pub struct Admission {
 /// The admission state of one connection.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Ticket {
-    /// The period of the last request. `None` until the connection is admitted.
-    period: Option<u32>,
+    /// 0 until the connection is admitted.
+    sequence_number: u64,
+    /// [`Admission::generation`] at the last request.
+    generation: u32,
 }
 
 struct HandshakeBacklog {
@@ -88,7 +95,10 @@ impl Admission {
         Self {
             period: 0,
             period_started_at: now,
-            viewer_counts: [0; 2],
+            viewers: BTreeMap::new(),
+            shed_viewers: BTreeMap::new(),
+            admission_count: 0,
+            generation: 1,
             viewer_limit: u32::MAX,
             backlog: None,
             has_refused: false,
@@ -99,7 +109,7 @@ impl Admission {
     }
 
     pub fn viewer_count(&self) -> u32 {
-        self.viewer_counts.iter().sum()
+        self.viewers.len() as u32
     }
 
     /// Whether the thread was at its limit within the last second.
@@ -110,17 +120,16 @@ impl Admission {
     /// Whether the connection with `ticket` may request a playlist or media.
     #[inline]
     pub fn admit_request(&mut self, ticket: &mut Ticket) -> bool {
-        if ticket.period == Some(self.period) {
-            return true;
-        }
-        if ticket.period.is_none() && self.is_full() {
-            self.has_refused = true;
-            return false;
-        }
-        self.release_ticket(*ticket);
-        self.viewer_counts[0] += 1;
-        ticket.period = Some(self.period);
-        true
+        ticket.generation == self.generation || self.renew_ticket(ticket)
+    }
+
+    /// Treats the newest `fraction` of the viewers as new again, so that a full thread refuses them.
+    /// `random_fraction`, from 0 to 1, rounds their number.
+    pub fn shed_viewers(&mut self, fraction: f64, random_fraction: f64) {
+        let shed_count = (fraction * self.viewers.len() as f64 + random_fraction) as usize;
+        let newest = std::iter::from_fn(|| self.viewers.pop_last());
+        self.shed_viewers.extend(newest.take(shed_count));
+        self.generation += 1;
     }
 
     /// Records a request from a player that needs new media once per `interval`.
@@ -130,18 +139,17 @@ impl Admission {
     }
 
     pub fn release_ticket(&mut self, ticket: Ticket) {
-        let age = ticket.period.map(|period| (self.period - period) as usize);
-        if let Some(count) = age.and_then(|age| self.viewer_counts.get_mut(age)) {
-            *count -= 1;
-        }
+        self.viewers.remove(&ticket.sequence_number);
+        self.shed_viewers.remove(&ticket.sequence_number);
     }
 
     /// Recomputes the limit. A `load` that covers time before `running_since` is ignored.
     pub fn handle_load(&mut self, load: Load, running_since: Instant, now: Instant) {
         if now >= self.period_started_at + ACTIVITY_PERIOD {
+            self.viewers.retain(|_, period| *period == self.period);
             self.period += 1;
+            self.generation += 1;
             self.period_started_at = now;
-            self.viewer_counts = [0, self.viewer_counts[0]];
         }
         if std::mem::take(&mut self.has_refused) {
             self.overload.get_or_insert(now..now).end = now;
@@ -179,6 +187,23 @@ impl Admission {
     /// Lowers the limit to `viewer_limit` until the next [`Self::handle_load`].
     pub fn restrict_limit(&mut self, viewer_limit: u32) {
         self.viewer_limit = self.viewer_limit.min(viewer_limit);
+    }
+
+    fn renew_ticket(&mut self, ticket: &mut Ticket) -> bool {
+        if self.shed_viewers.remove(&ticket.sequence_number).is_some() {
+            *ticket = Ticket::default();
+        }
+        if ticket.sequence_number == 0 {
+            if self.is_full() {
+                self.has_refused = true;
+                return false;
+            }
+            self.admission_count += 1;
+            ticket.sequence_number = self.admission_count;
+        }
+        ticket.generation = self.generation;
+        self.viewers.insert(ticket.sequence_number, self.period);
+        true
     }
 
     fn is_full(&self) -> bool {
@@ -405,6 +430,19 @@ mod tests {
         thread.media_interval = 6 * PART_TARGET;
         thread.simulate(2, 0, DELAY_PER_VIEWER);
         assert!(thread.admission.viewer_count() < admitted_count * 3 / 2);
+    }
+
+    #[test]
+    fn shedding_refuses_the_newest_viewers_until_there_is_room() {
+        let mut thread = Thread::new();
+        thread.simulate(1, 100, DELAY_PER_VIEWER);
+        thread.admission.shed_viewers(0.3, 0.5);
+        thread.admission.restrict_limit(0);
+        for (index, ticket) in thread.tickets.iter_mut().enumerate() {
+            assert_eq!(thread.admission.admit_request(ticket), index < 70);
+        }
+        thread.simulate(1, 0, DELAY_PER_VIEWER);
+        assert_eq!(thread.admission.viewer_count(), 100);
     }
 
     #[test]

@@ -7,6 +7,7 @@
 mod access_log;
 mod admission;
 mod heads;
+mod link;
 mod lister;
 mod metrics;
 mod monitor;

@@ -57,6 +57,7 @@ pub struct Metrics {
     connections: Gauge,
     utilization: Gauge<f64, AtomicU64>,
     queue_delay: Gauge<f64, AtomicU64>,
+    link_load: Gauge<f64, AtomicU64>,
 }
 
 impl Metrics {
@@ -87,6 +88,11 @@ impl Metrics {
             queue_delay: context.register_metric(
                 "edge_queue_delay_seconds",
                 "Longest recent wait of a ready response for its worker thread",
+                Gauge::default(),
+            ),
+            link_load: context.register_metric(
+                "edge_link_load_ratio",
+                "Measured load of the path to the viewers; at 1, new viewers are refused",
                 Gauge::default(),
             ),
         };
@@ -127,6 +133,10 @@ impl Metrics {
                 .map(|load| load.queue_delay.as_secs_f64())
                 .fold(0.0, f64::max),
         );
+    }
+
+    pub fn record_link_load(&self, load: f64) {
+        self.link_load.set(load);
     }
 
     fn fill_status(&self, status: &mut NodeStatus) {

@@ -6,16 +6,18 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use livetier_http::Statistics;
+use livetier_http::{DeliveryLoad, Statistics};
 use livetier_node::{Config, NodeContext};
 use livetier_relay::Relay;
 
 use crate::{
+    link::{LinkMeter, LinkSample},
+    metrics::Metrics,
     rules::Confirmation,
-    steering::{Availability, Directory, Health, HealthReports},
+    steering::{Availability, Directory, Health, HealthReports, Reachability},
     token::PlaybackKeys,
     traffic::{TrafficMeter, TrafficSample},
-    worker::{Environment, Shared},
+    worker::{Environment, Shared, WorkerReport},
 };
 
 const KEY_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,8 +34,10 @@ pub struct Monitor {
     keys_loaded_at: Instant,
     health: Health,
     traffic_meter: TrafficMeter,
-    link_viewer_limit: u32,
-
+    link_meter: LinkMeter,
+    link_viewer_limits: Vec<u32>,
+    shedding_count: u32,
+    reachability: Reachability,
     started_at: Instant,
 }
 
@@ -46,10 +50,12 @@ impl Monitor {
             context,
             relay,
             keys_loaded_at: now,
-            health: Health::SILENT,
+            health: Health::MISSING,
             traffic_meter: TrafficMeter::default(),
-            link_viewer_limit: u32::MAX,
-
+            link_meter: LinkMeter::default(),
+            link_viewer_limits: Vec::new(),
+            shedding_count: 0,
+            reachability: Reachability::new(now),
             started_at: now,
         })
     }
@@ -61,14 +67,18 @@ impl Monitor {
     pub fn update(&mut self, shared: &Shared, threads: &[Statistics]) {
         let now = Instant::now();
         let reports: Vec<_> = shared.reports.iter().map(|report| *report.lock()).collect();
-        let viewer_count = reports.iter().map(|report| report.viewer_count).sum();
-        shared.metrics.record_statistics(threads, viewer_count);
-
-        let availability =
-            self.compute_availability(reports.iter().any(|report| report.is_full), now);
-        self.update_health(availability, viewer_count, threads, now);
+        let request_totals = reports.iter().map(|report| report.playback_request_total);
+        let probe_rate = shared
+            .environment
+            .lock()
+            .directory
+            .get_probe_rate(self.context.node());
+        self.reachability
+            .record_sample(request_totals.sum(), probe_rate, now);
+        self.update_health(&reports, threads, &shared.metrics, now);
         self.relay.set_load_report(&self.health.encode());
-        self.context.set_ready(availability != Availability::Down);
+        self.context
+            .set_ready(self.health.availability != Availability::Down);
 
         if now >= self.keys_loaded_at + KEY_RELOAD_INTERVAL
             || !Arc::ptr_eq(&shared.environment.lock().config, &self.context.config())
@@ -97,45 +107,78 @@ impl Monitor {
             config,
             keys: self.keys.clone(),
             directory,
-            link_viewer_limit: self.link_viewer_limit,
+            link_viewer_limits: self.link_viewer_limits.clone(),
+            shedding_count: self.shedding_count,
         })
     }
 
     fn update_health(
         &mut self,
-        availability: Availability,
-        viewer_count: u32,
+        reports: &[WorkerReport],
         threads: &[Statistics],
+        metrics: &Metrics,
         now: Instant,
     ) {
+        let availability =
+            self.compute_availability(reports.iter().any(|report| report.is_full), now);
         if availability != self.health.availability {
             tracing::info!(?availability, "availability changed");
         }
+        let connection_count = reports.iter().map(|report| report.viewer_count).sum();
         let traffic = self.traffic_meter.record_sample(TrafficSample {
             taken_at: now,
             request_total: threads.iter().map(|thread| thread.requests).sum(),
+            steering_request_total: reports
+                .iter()
+                .map(|report| report.steering_request_total)
+                .sum(),
             sent_bytes_total: threads.iter().map(|thread| thread.sent_bytes).sum(),
+            viewer_count: connection_count,
+        });
+        // Behind a proxy, one connection carries many viewers.
+        let viewer_count =
+            connection_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32);
+        let delivery = select_delivery_load(threads);
+        metrics.record_statistics(threads, connection_count);
+        let link = self.link_meter.record_sample(LinkSample {
+            taken_at: now,
+            delivery,
+            connection_count,
             viewer_count,
         });
+        tracing::trace!(
+            connection_count,
+            viewer_count,
+            ?delivery,
+            link.load,
+            link.connection_limit
+        );
+        metrics.record_link_load(link.load);
+        self.shedding_count = link.shedding_count;
+
         let link_mbit_per_s = self.context.config().edge.link_mbit_per_s;
         let link_bits_per_s =
             link_mbit_per_s.map_or(f64::INFINITY, |rate| 1e6 * f64::from(rate.get()));
-        self.link_viewer_limit = traffic
+        let connection_limit = traffic
             .compute_viewer_limit(link_bits_per_s)
-            .div_ceil(threads.len() as u32);
+            .min(link.connection_limit);
+        self.link_viewer_limits = divide_limit(connection_limit, reports);
+        let link_idle_fraction = traffic
+            .compute_idle_fraction(link_bits_per_s)
+            .min(1.0 - link.load);
         let idle_cores: f64 = threads
             .iter()
             .map(|thread| 1.0 - thread.load.utilization)
             .sum();
-        let idle_cores =
-            idle_cores.min(threads.len() as f64 * traffic.compute_idle_fraction(link_bits_per_s));
+        let idle_cores = idle_cores.min(threads.len() as f64 * link_idle_fraction);
         self.health = Health {
             availability,
             // Steps of 10% keep small changes of load from reassigning standby pathways.
             idle_percent: (10.0 * (10.0 * idle_cores).ceil()) as u32,
             capacity_percent: 100 * threads.len() as u32,
-            // Behind a proxy, one connection carries many viewers.
-            viewer_count: viewer_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32),
+            viewer_count,
+            steering_rate: traffic.steering_requests_per_s as u32,
+            is_silent: self.reachability.is_silent(),
         };
     }
 
@@ -152,6 +195,8 @@ impl Monitor {
             Availability::Down
         } else if self.context.shutdown_token().is_cancelled() {
             Availability::Draining
+        } else if self.reachability.is_unreachable() {
+            Availability::Unreachable
         } else if is_full {
             Availability::Full
         } else {
@@ -168,6 +213,28 @@ impl Monitor {
             }
             Err(error) => tracing::error!("the previous playback keys stay in use: {error:#}"),
         }
+    }
+}
+
+/// Returns the measurement of the thread with the median delay.
+fn select_delivery_load(threads: &[Statistics]) -> Option<DeliveryLoad> {
+    let mut loads: Vec<_> = threads
+        .iter()
+        .filter_map(|thread| thread.load.delivery)
+        .collect();
+    loads.sort_by(|left, right| left.delay.total_cmp(&right.delay));
+    loads.get(loads.len() / 2).copied()
+}
+
+/// Gives each thread an equal share of the vacancies below the edge's `viewer_limit`.
+fn divide_limit(viewer_limit: u32, reports: &[WorkerReport]) -> Vec<u32> {
+    let viewer_counts = reports.iter().map(|report| report.viewer_count);
+    let vacancy_count = viewer_limit.saturating_sub(viewer_counts.clone().sum());
+    match vacancy_count.div_ceil(reports.len() as u32) {
+        0 => vec![0; reports.len()],
+        share => viewer_counts
+            .map(|count| count.saturating_add(share))
+            .collect(),
     }
 }
 

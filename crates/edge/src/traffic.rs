@@ -20,6 +20,7 @@ const MIN_MEASURED_VIEWERS: u32 = 50;
 pub struct TrafficSample {
     pub taken_at: Instant,
     pub request_total: u64,
+    pub steering_request_total: u64,
     pub sent_bytes_total: u64,
     pub viewer_count: u32,
 }
@@ -28,6 +29,7 @@ pub struct TrafficSample {
 #[derive(Clone, Copy, Debug)]
 pub struct Traffic {
     pub requests_per_s: f64,
+    pub steering_requests_per_s: f64,
     bits_per_s: f64,
     /// The bitrate of one viewer, without the bursts of joins.
     viewer_bits_per_s: f64,
@@ -67,6 +69,9 @@ impl TrafficMeter {
         }
         Traffic {
             requests_per_s: (last.request_total - first.request_total) as f64 / duration_s,
+            steering_requests_per_s: (last.steering_request_total - first.steering_request_total)
+                as f64
+                / duration_s,
             bits_per_s: bits / duration_s,
             viewer_bits_per_s: self
                 .estimates
@@ -100,6 +105,7 @@ mod tests {
         let mut sample = TrafficSample {
             taken_at: Instant::now(),
             request_total: 0,
+            steering_request_total: 0,
             sent_bytes_total: 0,
             viewer_count: 0,
         };

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use crate::{Chunk, Request, RequestId, ResponseHead};
+use crate::{Chunk, DeliveryLoad, Request, RequestId, ResponseHead};
 
 /// The application logic of one worker thread. No method may block.
 ///
@@ -87,6 +87,10 @@ pub trait Responder {
     /// Call it with a refusal, so that retries do not delay the answers to new clients.
     fn defer_retry(&mut self, id: RequestId);
 
+    /// States that the client of `id` needs new media once per `interval`. Only such connections
+    /// count in [`Load::delivery`].
+    fn set_media_interval(&mut self, id: RequestId, interval: Duration);
+
     /// Reads the monotonic clock. The value is never cached.
     fn now(&self) -> Instant;
 
@@ -133,7 +137,6 @@ pub struct Load {
     pub connection_count: usize,
     /// Connections whose ClientHello waits for the thread.
     pub queued_handshake_count: usize,
-    /// Connections whose socket was full at the last check, which runs once a second. A large share
-    /// means that the link is saturated.
-    pub blocked_connection_count: usize,
+    /// `None` with too little traffic.
+    pub delivery: Option<DeliveryLoad>,
 }

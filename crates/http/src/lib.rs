@@ -8,6 +8,7 @@
 mod acceptor;
 mod batch;
 mod connection;
+mod delivery;
 mod exchange;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
@@ -28,6 +29,7 @@ mod tls;
 mod worker;
 mod writer;
 
+pub use delivery::{DELIVERY_WINDOW, DeliveryLoad};
 pub use handler::{ConnectionInfo, Handler, Load, Responder, SendState};
 pub use http::{HeaderName, HeaderValue, StatusCode, header};
 pub use limits::Limits;

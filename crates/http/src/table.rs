@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use slab::Slab;
 
 use crate::connection::Connection;
+use crate::delivery::{SocketProgress, Transmission};
 use crate::exchange::Exchange;
 use crate::schedule::{Class, Schedule};
 use crate::server::WorkerStatus;
@@ -15,6 +16,8 @@ use crate::{Chunk, ConnectionInfo, Load, RequestId, Responder, ResponseHead, Sen
 /// A joining player needs several round trips before it can play, so the responses to a
 /// connection's first requests do not wait for the fan-out scan.
 const JOIN_REQUEST_COUNT: usize = 24;
+/// A socket can stay full for ever, while each response waits for a limited time.
+const MAX_BACKLOG_AGE: Duration = Duration::from_secs(2);
 
 pub struct ConnectionTable {
     pub slots: Slab<Slot>,
@@ -37,6 +40,10 @@ pub struct Slot {
     pub request_count: usize,
     /// When the connection was scheduled, if it is waiting to be served.
     pub ready_time: Option<Instant>,
+    /// The handler's last value for [`Responder::set_media_interval`].
+    media_interval: Option<Duration>,
+    /// Since when output has been waiting for space in the socket.
+    backlog_time: Option<Instant>,
     /// The last write completed a large response, so the client has media to play.
     pub has_received_large_body: bool,
     /// The handler refused the last request.
@@ -71,6 +78,8 @@ impl ConnectionTable {
             info,
             request_count: 0,
             ready_time: None,
+            media_interval: None,
+            backlog_time: None,
             has_received_large_body: false,
             was_refused: false,
         })
@@ -81,6 +90,17 @@ impl ConnectionTable {
     pub fn is_overdue(&self, index: usize, timeout: Duration) -> bool {
         let ready_time = self.slots.get(index).and_then(|slot| slot.ready_time);
         ready_time.is_none_or(|ready_time| self.step_time - ready_time >= timeout)
+    }
+
+    /// Returns `None` if the connection has closed.
+    pub fn read_progress(&self, connection_id: u64) -> Option<SocketProgress> {
+        let slot = self.slots.get(connection_id as usize % MAX_SLOT_COUNT);
+        SocketProgress::read_from(
+            &slot
+                .filter(|slot| slot.id == connection_id)?
+                .connection
+                .socket,
+        )
     }
 
     /// Returns the exchange of `id` if the handler may still act on it, and schedules a write.
@@ -98,7 +118,6 @@ impl ConnectionTable {
             .filter(|exchange| exchange.is_open())?;
         if slot.ready_time.is_none() {
             slot.ready_time = Some(self.step_time);
-
             self.schedule.push(
                 if is_joining {
                     Class::Interactive
@@ -126,6 +145,20 @@ impl Slot {
         } else {
             Class::Interactive
         }
+    }
+
+    /// Records that the socket accepted `byte_count` bytes, and returns them if they are measured.
+    pub fn record_write(&mut self, byte_count: u64, now: Instant) -> Option<Transmission> {
+        let offer_time = self
+            .backlog_time
+            .map_or(now, |time| time.max(now - MAX_BACKLOG_AGE));
+        self.backlog_time = self.connection.is_blocked().then_some(offer_time);
+        Some(Transmission {
+            connection_id: self.id,
+            byte_count,
+            offer_time,
+            media_interval: self.media_interval?,
+        })
     }
 
     fn is_joining(&self) -> bool {
@@ -192,6 +225,14 @@ impl Responder for ConnectionTable {
         if self.is_open(id) {
             self.slots[to_slot_index(id)].was_refused = true;
             self.refusal_time = Some(self.step_time);
+        }
+    }
+
+    fn set_media_interval(&mut self, id: RequestId, interval: Duration) {
+        if let Some(slot) = self.slots.get_mut(to_slot_index(id))
+            && slot.id == id.connection
+        {
+            slot.media_interval = Some(interval);
         }
     }
 

@@ -9,6 +9,7 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 
 use crate::connection::{Buffers, CloseReason, Connection};
+use crate::delivery::DeliveryMeter;
 use crate::load::{LoadMeter, SAMPLE_INTERVAL};
 use crate::schedule::Class;
 use crate::server::WorkerStatus;
@@ -66,6 +67,7 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
         handler_states: Vec::new(),
         buffers: Buffers::default(),
         meter: LoadMeter::default(),
+        delivery_meter: DeliveryMeter::new(now),
         statistics: Statistics::default(),
         sample_time: now,
         timeout_check_time: now,
@@ -99,6 +101,7 @@ struct Worker<H: Handler> {
     handler_states: Vec<Option<H::Connection>>,
     buffers: Buffers,
     meter: LoadMeter,
+    delivery_meter: DeliveryMeter,
     statistics: Statistics,
     sample_time: Instant,
     timeout_check_time: Instant,
@@ -112,10 +115,13 @@ impl<H: Handler> Worker<H> {
         let start = Instant::now();
         let is_idle = self.table.schedule.is_empty() && !self.has_queued_commands;
         let sample_deadline = self.sample_time + SAMPLE_INTERVAL;
-        let deadline = self
-            .table
-            .timer_deadline
-            .map_or(sample_deadline, |timer| timer.min(sample_deadline));
+        let deadline = [
+            self.table.timer_deadline,
+            self.delivery_meter.get_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(sample_deadline, Instant::min);
         let timeout = if is_idle {
             deadline - start
         } else {
@@ -193,6 +199,8 @@ impl<H: Handler> Worker<H> {
         {
             self.handler.handle_timer(&mut self.table);
         }
+        self.delivery_meter
+            .poll_probes(now, |id| self.table.read_progress(id));
         if now - self.sample_time >= SAMPLE_INTERVAL {
             self.publish_statistics(now);
             self.buffers.context.set_date(SystemTime::now());
@@ -208,6 +216,7 @@ impl<H: Handler> Worker<H> {
         let elapsed = now - std::mem::replace(&mut self.sample_time, now);
         (self.table.load.utilization, self.table.load.queue_delay) =
             self.meter.finish_sample(elapsed);
+        self.table.load.delivery = self.delivery_meter.finish_sample(now);
         self.statistics.load = self.table.get_load();
         self.statistics.sent_bytes = self.buffers.write.sent_bytes;
         self.statistics.protocol_errors = self.buffers.context.protocol_error_count;
@@ -220,12 +229,10 @@ impl<H: Handler> Worker<H> {
     }
 
     fn check_timeouts(&mut self, elapsed: Duration) {
-        self.table.load.blocked_connection_count = 0;
         for index in 0..self.handler_states.len() {
             let Some(slot) = self.table.slots.get_mut(index) else {
                 continue;
             };
-            self.table.load.blocked_connection_count += usize::from(slot.connection.is_blocked());
             let result = slot.connection.advance_time(
                 elapsed,
                 &self.setup.limits,
@@ -355,14 +362,18 @@ impl<H: Handler> Worker<H> {
         let had_pipelined_input = connection.has_pipelined_input();
         let sent_bytes_before = self.buffers.write.sent_bytes;
         let has_more_output = connection.flush(&mut self.buffers)?;
-        slot.has_received_large_body = self.buffers.write.sent_bytes - sent_bytes_before
-            >= LARGE_WRITE_BYTES
-            && !connection.has_unsent_body();
+        let sent_bytes = self.buffers.write.sent_bytes - sent_bytes_before;
+        slot.has_received_large_body =
+            sent_bytes >= LARGE_WRITE_BYTES && !connection.has_unsent_body();
         if has_more_output
             || connection.has_unread_input()
             || (had_pipelined_input && connection.session.is_idle())
         {
             self.table.schedule.push(Class::Interactive, index);
+        }
+        if let Some(transmission) = slot.record_write(sent_bytes, self.table.step_time) {
+            self.delivery_meter
+                .record_transmission(transmission, || self.table.read_progress(connection_id));
         }
         self.notify_handler(connection_id);
         receive_result

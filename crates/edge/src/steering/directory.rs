@@ -11,11 +11,25 @@ use super::{Availability, Health};
 
 /// An edge reports with every probe, so one that was silent for this long has failed.
 const MAX_REPORT_AGE_MS: u16 = 800;
+/// The steering polls per second that the region directs to each silent host.
+const MAX_PROBE_RATE: f64 = 5.0;
+/// A probe takes a viewer's connection to its standby, so few polls may be probes.
+const MAX_PROBE_FRACTION: f64 = 0.05;
+/// With fewer steering requests per second in the region, no host is probed.
+const MIN_PROBING_STEERING_RATE: f64 = 20.0;
+/// The multiple of its provider's mean viewers per thread beyond which a host gets no optional move.
+const MAX_IMBALANCE: f64 = 1.25;
+/// Smaller audiences differ by [`MAX_IMBALANCE`] by chance.
+const MIN_IMBALANCED_VIEWER_COUNT: f64 = 200.0;
 
 /// All providers, ordered by name.
 #[derive(Clone, Debug, Default)]
 pub struct Directory {
     pub providers: Vec<Provider>,
+    /// The silent hosts to which viewers would be sent. See [`super::Reachability`].
+    probed_hosts: Vec<Host>,
+    /// The steering requests per second of the whole region.
+    steering_rate: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -89,9 +103,66 @@ impl Directory {
                 hosts,
             }
         });
-        Self {
-            providers: providers.collect(),
+        Self::from_providers(providers.collect())
+    }
+
+    /// Returns the polls per second that the region directs to `edge` or to its provider's address.
+    pub fn get_probe_rate(&self, edge: &NodeConfig) -> f64 {
+        let names = [Some(&edge.name), edge.provider.as_ref()];
+        match self
+            .probed_hosts
+            .iter()
+            .any(|host| names.contains(&Some(&host.name)))
+        {
+            true => self.compute_probe_rate(),
+            false => 0.0,
         }
+    }
+
+    /// Returns the host that a viewer's next poll probes, if any. `random_fraction` is from 0 to 1.
+    pub fn select_probed_host(&self, random_fraction: f64) -> Option<&Host> {
+        let index = random_fraction * self.steering_rate / self.compute_probe_rate();
+        self.probed_hosts.get(index as usize)
+    }
+
+    fn from_providers(providers: Vec<Provider>) -> Self {
+        let steering_rate = providers
+            .iter()
+            .map(|provider| f64::from(provider.health.steering_rate))
+            .sum();
+        let needs_probes = |host: &&Host| {
+            host.health.is_silent
+                && matches!(
+                    host.health.availability,
+                    Availability::Accepting | Availability::Unreachable
+                )
+        };
+        let probed_hosts = providers
+            .iter()
+            .filter(|provider| provider.share > 0 && steering_rate >= MIN_PROBING_STEERING_RATE)
+            .flat_map(|provider| &provider.hosts)
+            .filter(needs_probes);
+        Self {
+            probed_hosts: probed_hosts.cloned().collect(),
+            providers,
+            steering_rate,
+        }
+    }
+
+    fn compute_probe_rate(&self) -> f64 {
+        MAX_PROBE_RATE.min(MAX_PROBE_FRACTION * self.steering_rate / self.probed_hosts.len() as f64)
+    }
+}
+
+impl Provider {
+    /// Whether `host` has clearly more viewers and less idle time per thread than the other hosts.
+    pub fn is_imbalanced_by(&self, host: &Host) -> bool {
+        let (host, total) = (host.health, self.health);
+        let share = f64::from(host.capacity_percent) / f64::from(total.capacity_percent);
+        let expected_count = share * f64::from(total.viewer_count);
+        f64::from(host.viewer_count)
+            > (MAX_IMBALANCE * expected_count).max(MIN_IMBALANCED_VIEWER_COUNT)
+            && f64::from(host.idle_percent) <= share * f64::from(total.idle_percent)
     }
 }
 
@@ -113,7 +184,7 @@ impl HealthReports<'_> {
             Some(table) => table
                 .iter()
                 .find(|entry| *entry.edge == edge.name && entry.age_ms <= MAX_REPORT_AGE_MS)
-                .map_or(Health::SILENT, |entry| {
+                .map_or(Health::MISSING, |entry| {
                     Health::decode(&entry.payload).unwrap_or(Health::UNKNOWN)
                 }),
         }

@@ -16,8 +16,10 @@ pub enum Availability {
     Full,
     /// It serves, but its viewers should leave.
     Draining,
-    /// It is cold, stale or silent.
+    /// It is cold or stale, or does not report.
     Down,
+    /// It reaches the shields, but viewers do not reach it.
+    Unreachable,
 }
 
 /// The state of one edge.
@@ -29,6 +31,10 @@ pub struct Health {
     pub viewer_count: u32,
     /// The value of `idle_percent` without any viewer.
     pub capacity_percent: u32,
+    /// The steering requests that it answers per second.
+    pub steering_rate: u32,
+    /// It gets no playback request, so it does not know whether viewers can reach it.
+    pub is_silent: bool,
 }
 
 impl Health {
@@ -38,10 +44,13 @@ impl Health {
         idle_percent: 100,
         viewer_count: 0,
         capacity_percent: 100,
+        steering_rate: 0,
+        is_silent: false,
     };
     /// An edge that has stopped reporting.
-    pub const SILENT: Self = Self {
+    pub const MISSING: Self = Self {
         availability: Availability::Down,
+        is_silent: true,
         ..Self::UNKNOWN
     };
 
@@ -54,7 +63,7 @@ impl Health {
             availability: reports
                 .clone()
                 .map(|health| health.availability)
-                .fold(Availability::Down, Ord::min),
+                .fold(Availability::Unreachable, Ord::min),
             capacity_percent: accepting
                 .clone()
                 .map(|health| health.capacity_percent)
@@ -62,6 +71,11 @@ impl Health {
             idle_percent: accepting
                 .map(|health| health.idle_percent)
                 .fold(0, u32::saturating_add),
+            steering_rate: reports
+                .clone()
+                .map(|health| health.steering_rate)
+                .fold(0, u32::saturating_add),
+            is_silent: reports.clone().all(|health| health.is_silent),
             viewer_count: reports
                 .map(|health| health.viewer_count)
                 .fold(0, u32::saturating_add),
@@ -76,16 +90,22 @@ impl Health {
     }
 
     pub fn encode(self) -> Vec<u8> {
-        let numbers =
-            [self.idle_percent, self.viewer_count, self.capacity_percent].map(u32::to_le_bytes);
+        let numbers = [
+            self.idle_percent,
+            self.viewer_count,
+            self.capacity_percent,
+            self.steering_rate,
+        ]
+        .map(u32::to_le_bytes);
         [
             &[FORMAT_VERSION, self.availability as u8],
             numbers.as_flattened(),
+            &[self.is_silent.into()],
         ]
         .concat()
     }
 
-    /// Ignores trailing bytes, so that a later release can add fields.
+    /// Ignores trailing bytes, and defaults the last fields, so that releases can differ during an upgrade.
     pub fn decode(payload: &[u8]) -> Option<Self> {
         let mut fields = payload.strip_prefix(&[FORMAT_VERSION])?;
         Some(Self {
@@ -93,6 +113,8 @@ impl Health {
             idle_percent: fields.try_get_u32_le().ok()?,
             viewer_count: fields.try_get_u32_le().ok()?,
             capacity_percent: fields.try_get_u32_le().ok()?,
+            steering_rate: fields.try_get_u32_le().unwrap_or(0),
+            is_silent: fields.try_get_u8() == Ok(1),
         })
     }
 }

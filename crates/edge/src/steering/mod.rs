@@ -3,6 +3,7 @@
 
 mod directory;
 mod health;
+mod reachability;
 
 use livetier_manifest::{
     Delivery, Pathway, PathwayClone, Span, SteeringManifest, parse_identifier,
@@ -13,6 +14,7 @@ use self::directory::{Host, Provider, parse_hostname};
 pub use self::{
     directory::{Directory, HealthReports},
     health::{Availability, Health},
+    reachability::Reachability,
 };
 use crate::route::find_parameter;
 
@@ -38,6 +40,8 @@ pub struct UrlContext<'a> {
 pub struct Assignment<'a> {
     viewer: u64,
     choices: Vec<Choice<'a>>,
+    /// Gets the viewer's next poll instead of its standby.
+    pub probed_host: Option<&'a Host>,
 }
 
 #[derive(Debug)]
@@ -137,7 +141,11 @@ impl<'a> Assignment<'a> {
 
     fn from_choices(viewer: u64, mut choices: Vec<Choice<'a>>) -> Self {
         choices.sort_by_cached_key(|choice| choice.compute_rank(viewer));
-        Self { viewer, choices }
+        Self {
+            viewer,
+            choices,
+            probed_host: None,
+        }
     }
 
     /// Returns `None` if the viewer has no pathway.
@@ -148,6 +156,14 @@ impl<'a> Assignment<'a> {
             .iter()
             .find_map(|choice| Some((choice.provider, choice.active_host?)));
         let candidate_count = match source {
+            // A host that some viewers could not reach looked idle, and was assigned too many.
+            Some((provider, host))
+                if host.health.availability <= Availability::Full
+                    && provider.share > 0
+                    && target.provider.is_imbalanced_by(target.host) =>
+            {
+                return Some(0.0);
+            }
             Some((provider, host)) if host.health.availability <= Availability::Full => {
                 provider.health.viewer_count
             }
@@ -201,10 +217,9 @@ impl<'a> Assignment<'a> {
             .get(1)
             .filter(is_usable)
             .or(self.choices.first());
-        let base_url = server
-            .map(|choice| choice.format_base_url(context))
-            .unwrap_or_default();
-        format!("{base_url}steering.json?{query}")
+        let host = self.probed_host.or(server.map(|choice| choice.host));
+        let origin = host.map_or("", |host| host.get_origin(context.is_tls));
+        format!("{origin}{}steering.json?{query}", context.stream_path)
     }
 }
 

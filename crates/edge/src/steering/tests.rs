@@ -24,6 +24,8 @@ fn build_directory(shares: [u32; 2], impaired: &[(&str, Availability)]) -> Direc
             age_ms: 0,
             payload: Health {
                 availability,
+                steering_rate: 250,
+                is_silent: availability == Availability::Unreachable,
                 ..Health::UNKNOWN
             }
             .encode()
@@ -231,4 +233,36 @@ fn large_audience_moves_at_the_rate_of_the_idle_capacity_unless_its_edge_is_down
         ]),
         100
     );
+}
+
+#[test]
+fn unreachable_edge_gets_probes_but_no_viewer() {
+    let impaired = [("edge-1", Availability::Unreachable)];
+    let directory = build_directory([50, 50], &impaired);
+    for viewer in 0..VIEWER_COUNT {
+        let choices = Assignment::create(&directory, viewer).choices;
+        assert!(choices.iter().all(|choice| choice.host.name != "edge-1"));
+    }
+    let list_probes = |directory: &Directory| -> Vec<_> {
+        let hosts =
+            (0..1000).filter_map(|poll| directory.select_probed_host(f64::from(poll) / 1e3));
+        hosts.map(|host| host.name.clone()).collect()
+    };
+    assert_eq!(list_probes(&directory), ["edge-1"; 5]);
+    assert!(list_probes(&build_directory([0, 100], &impaired)).is_empty());
+}
+
+#[test]
+fn viewers_do_not_return_to_an_edge_with_far_more_than_its_share() {
+    let find_first_pathway = |shares, viewer_count| {
+        let mut directory = build_directory(shares, &[]);
+        directory.providers[0].hosts[0].health.viewer_count = viewer_count;
+        directory.providers[0].health.viewer_count = viewer_count + 1000;
+        let query = "viewer=0000000000000001&hosts=a.edge-1*b.edge-2&active=b";
+        let assignment = Assignment::revise(&directory, query, 0.0).unwrap();
+        assignment.to_manifest(CONTEXT).priority.remove(0)
+    };
+    assert_eq!(find_first_pathway([10_000, 1], 1200), "a");
+    assert_eq!(find_first_pathway([10_000, 1], 2000), "b");
+    assert_eq!(find_first_pathway([100, 0], 2000), "a");
 }

@@ -120,8 +120,9 @@ impl Worker {
                 Some(stream) => parse_track_request(stream, track_name, file, request, context)
                     .map(|request| {
                         if let TrackFile::Media(file) = file {
-                            self.admission
-                                .record_media_interval(stream.limits.get_media_interval(file));
+                            let interval = stream.limits.get_media_interval(file);
+                            self.admission.record_media_interval(interval);
+                            responder.set_media_interval(request.id, interval);
                         }
                         self.tracks.handle_request(stream, request, now, responder);
                     })

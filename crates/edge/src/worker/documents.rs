@@ -54,7 +54,9 @@ impl DocumentRequest<'_> {
             DocumentKind::Steering => {
                 let is_dvr = find_parameter(self.request.query, "span") == Some("dvr");
                 let span = if is_dvr { Span::Dvr } else { Span::Live };
-                let manifest = self.restore_assignment().to_manifest(create_context(span));
+                let mut assignment = self.restore_assignment();
+                assignment.probed_host = self.directory.select_probed_host(rand::random());
+                let manifest = assignment.to_manifest(create_context(span));
                 ("application/json", manifest.render_json(self.stream, span))
             }
         };

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use livetier_http::{ConnectionInfo, Handler, Mailbox, Method, Request, Responder};
+use livetier_http::{ConnectionInfo, Handler, Load, Mailbox, Method, Request, Responder};
 use livetier_node::Config;
 use livetier_relay::Relay;
 use parking_lot::Mutex;
@@ -33,11 +33,12 @@ use crate::{
     access_log::{self, Sampler},
     admission::{Admission, Ticket},
     heads::Response,
+    link::SHED_FRACTION,
     lister::Publication,
     metrics::Metrics,
     player::PlayerFiles,
     refusal::Refusal,
-    route::{Resource, Route},
+    route::{DocumentKind, Resource, Route},
     steering::Directory,
     token::PlaybackKeys,
 };
@@ -69,8 +70,10 @@ pub struct Environment {
     pub config: Arc<Config>,
     pub keys: Arc<PlaybackKeys>,
     pub directory: Directory,
-    /// The number of viewers per thread that the edge's link can carry.
-    pub link_viewer_limit: u32,
+    /// For each thread, the number of its viewers that the edge's link can carry.
+    pub link_viewer_limits: Vec<u32>,
+    /// See [`crate::link::LinkState::shedding_count`].
+    pub shedding_count: u32,
 }
 
 /// A worker's report about itself.
@@ -78,6 +81,9 @@ pub struct Environment {
 pub struct WorkerReport {
     pub viewer_count: u32,
     pub is_full: bool,
+    /// The requests for a stream since the start, and those of them for a steering manifest.
+    pub playback_request_total: u64,
+    pub steering_request_total: u64,
 }
 
 pub struct Worker {
@@ -89,6 +95,7 @@ pub struct Worker {
     /// Requests for documents and for unknown streams, which wait for a probe.
     deferred: Vec<DeferredRequest>,
     admission: Admission,
+    report: WorkerReport,
     authorizer: Authorizer,
     sampler: Sampler,
     refusals: Refusals,
@@ -117,6 +124,7 @@ impl Worker {
             tracks: TrackService::new(shared.relay.clone(), media, refusals.clone(), now),
             deferred: Vec::new(),
             admission: Admission::new(now),
+            report: WorkerReport::default(),
             authorizer: Authorizer::default(),
             sampler: Sampler::new(shared.access_log.clone(), now),
             refusals,
@@ -161,6 +169,11 @@ impl Worker {
                 return Err(Refusal::InvalidToken);
             }
         }
+        self.report.playback_request_total += 1;
+        self.report.steering_request_total += u64::from(matches!(
+            route.resource,
+            Resource::Document(DocumentKind::Steering)
+        ));
         // Documents are always served: they send the viewer to an edge that has capacity.
         if matches!(route.resource, Resource::Track { .. })
             && !self.admission.admit_request(&mut connection.ticket)
@@ -228,7 +241,21 @@ impl Worker {
             &environment.keys,
             jiff::Timestamp::now().as_second().unsigned_abs(),
         );
+        if environment.shedding_count != self.environment.shedding_count {
+            self.admission.shed_viewers(SHED_FRACTION, rand::random());
+        }
         self.environment = environment;
+    }
+
+    fn update_admission(&mut self, load: Load, now: Instant) {
+        let admission = &mut self.admission;
+        admission.handle_load(load, self.tracks.confirmation.running_since, now);
+        if let Some(&limit) = self.environment.link_viewer_limits.get(self.index) {
+            admission.restrict_limit(limit);
+        }
+        self.report.viewer_count = admission.viewer_count();
+        self.report.is_full = admission.was_full_recently();
+        *self.shared.reports[self.index].lock() = self.report;
     }
 }
 
@@ -288,16 +315,6 @@ impl Handler for Worker {
         self.update_environment();
         self.tracks.handle_timeouts(&mut self.view, now, responder);
         self.retry_deferred(now, responder);
-        self.admission.handle_load(
-            responder.get_load(),
-            self.tracks.confirmation.running_since,
-            now,
-        );
-        self.admission
-            .restrict_limit(self.environment.link_viewer_limit);
-        *self.shared.reports[self.index].lock() = WorkerReport {
-            viewer_count: self.admission.viewer_count(),
-            is_full: self.admission.was_full_recently(),
-        };
+        self.update_admission(responder.get_load(), now);
     }
 }

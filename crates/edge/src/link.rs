@@ -1,0 +1,231 @@
+//! Derives the number of viewers that the path to them can carry from how it delivers their media.
+//!
+//! Each publication is a burst, which a bottleneck delivers at its full rate, so the duty cycle is
+//! the bottleneck's utilization. That it is a shared link, and not the CPU or the viewers' own
+//! links, shows in a delay that grows with the audience. See `journal/edge-link.md`.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use livetier_http::{DELIVERY_WINDOW, DeliveryLoad};
+
+/// The link is full at this duty cycle. The rest is for key frames, joins and retransmissions.
+const DUTY_CYCLE_BUDGET: f64 = 0.68;
+/// A full link also raises the mean delay by this much, in media intervals.
+const DELAY_BUDGET: f64 = 0.12;
+/// The delay grows with this power of the traffic.
+const DELAY_EXPONENT: f64 = 1.5;
+/// A lower load is within the noise of the measurement.
+const MIN_PREDICTIVE_LOAD: f64 = 0.25;
+/// The time from a viewer's admission until its media is delivered, on a full link.
+const MEASUREMENT_LAG: Duration = Duration::from_millis(800);
+/// Beyond both of these viewers stall, and the newest are shed so that the others can play.
+const SHEDDING_DUTY_CYCLE: f64 = 0.8;
+const SHEDDING_DELAY: f64 = 0.27;
+/// The time from there to each shedding. It outlasts the burst after a provider's failure.
+const SHEDDING_INTERVAL: Duration = Duration::from_secs(3);
+pub const SHED_FRACTION: f64 = 0.25;
+/// In a smaller audience, a few slow viewers can have most of the traffic.
+const MIN_VIEWER_COUNT: u32 = 32;
+/// The memory of each mean in [`LinkMeter::delays_by_size`]: about a minute.
+const MAX_AVERAGED_SAMPLE_COUNT: u32 = 1200;
+
+/// The state of a whole edge at one time.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkSample {
+    pub taken_at: Instant,
+    pub delivery: Option<DeliveryLoad>,
+    /// The admitted connections.
+    pub connection_count: u32,
+    /// The viewers on those connections.
+    pub viewer_count: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct LinkState {
+    /// The traffic as a fraction of what the link carries without stalls, or 0 if that is unknown.
+    pub load: f64,
+    pub connection_limit: u32,
+    /// Each increment tells the workers to shed [`SHED_FRACTION`] of their viewers.
+    pub shedding_count: u32,
+}
+
+#[derive(Default)]
+pub struct LinkMeter {
+    /// The samples of the last [`DELIVERY_WINDOW`].
+    samples: VecDeque<LinkSample>,
+    /// The mean delay and its number of samples, by the binary logarithm of the viewer count.
+    delays_by_size: BTreeMap<u32, (f64, u32)>,
+    overloaded_since: Option<Instant>,
+    shedding_count: u32,
+}
+
+impl LinkMeter {
+    pub fn record_sample(&mut self, sample: LinkSample) -> LinkState {
+        let now = sample.taken_at;
+        let shared = self.subtract_base_delay(sample);
+        let load = shared.and_then(compute_load).unwrap_or(0.0);
+        self.update_shedding(shared, now);
+        self.samples
+            .retain(|sample| now < sample.taken_at + DELIVERY_WINDOW);
+        self.samples.push_back(sample);
+        LinkState {
+            load,
+            connection_limit: (self.compute_measured_count(now).max(1.0) / load) as u32,
+            shedding_count: self.shedding_count,
+        }
+    }
+
+    /// Returns the mean number of connections whose traffic the delay at `now` reflects.
+    fn compute_measured_count(&self, now: Instant) -> f64 {
+        let counts = self
+            .samples
+            .iter()
+            .filter(|sample| sample.taken_at + MEASUREMENT_LAG <= now)
+            .map(|sample| f64::from(sample.connection_count));
+        counts.clone().sum::<f64>() / counts.count() as f64
+    }
+
+    /// Subtracts the lowest mean delay at any audience size, which is that of the viewers' own links.
+    fn subtract_base_delay(&mut self, sample: LinkSample) -> Option<DeliveryLoad> {
+        let mut delivery = sample
+            .delivery
+            .filter(|_| sample.viewer_count >= MIN_VIEWER_COUNT)?;
+        let (mean, count) = self
+            .delays_by_size
+            .entry(sample.viewer_count.ilog2())
+            .or_default();
+        *count = MAX_AVERAGED_SAMPLE_COUNT.min(*count + 1);
+        *mean += (delivery.delay - *mean) / f64::from(*count);
+        let means = self.delays_by_size.values().map(|&(mean, _)| mean);
+        delivery.delay -= means.fold(delivery.delay, f64::min);
+        Some(delivery)
+    }
+
+    fn update_shedding(&mut self, shared: Option<DeliveryLoad>, now: Instant) {
+        if shared.is_none_or(|shared| {
+            shared.duty_cycle < SHEDDING_DUTY_CYCLE || shared.delay < SHEDDING_DELAY
+        }) {
+            self.overloaded_since = None;
+        } else if now >= *self.overloaded_since.get_or_insert(now) + SHEDDING_INTERVAL {
+            tracing::warn!(
+                ?shared,
+                "the link to the viewers is saturated; shedding the newest"
+            );
+            self.overloaded_since = Some(now);
+            self.shedding_count += 1;
+        }
+    }
+}
+
+fn compute_load(shared: DeliveryLoad) -> Option<f64> {
+    let delay_load = (shared.delay / DELAY_BUDGET).powf(DELAY_EXPONENT.recip());
+    let load = delay_load.min(shared.duty_cycle / DUTY_CYCLE_BUDGET);
+    (load >= MIN_PREDICTIVE_LOAD).then_some(load)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An edge whose delay is the mean over a window, as the server reports it.
+    struct Simulation {
+        meter: LinkMeter,
+        now: Instant,
+        delays: VecDeque<f64>,
+        viewer_count: u32,
+        shedding_count: u32,
+        own_link_delay: f64,
+        duty_cycle: f64,
+        /// The viewer count at which the shared delay equals the budget.
+        capacity: f64,
+    }
+
+    impl Simulation {
+        fn new(own_link_delay: f64, capacity: f64) -> Self {
+            Self {
+                meter: LinkMeter::default(),
+                now: Instant::now(),
+                delays: vec![own_link_delay; 40].into(),
+                viewer_count: 0,
+                shedding_count: 0,
+                own_link_delay,
+                duty_cycle: 1.0,
+                capacity,
+            }
+        }
+
+        /// Returns the viewer count after `seconds` with `arrival_rate` arrivals per second.
+        fn offer_viewers(&mut self, seconds: u32, arrival_rate: u32) -> u32 {
+            for _ in 0..20 * seconds {
+                self.now += Duration::from_millis(50);
+                let load = f64::from(self.viewer_count) / self.capacity;
+                self.delays.pop_front();
+                self.delays
+                    .push_back(self.own_link_delay + DELAY_BUDGET * load.powf(DELAY_EXPONENT));
+                let state = self.meter.record_sample(LinkSample {
+                    taken_at: self.now,
+                    delivery: Some(DeliveryLoad {
+                        delay: self.delays.iter().sum::<f64>() / 40.0,
+                        duty_cycle: self.duty_cycle,
+                    }),
+                    connection_count: self.viewer_count,
+                    viewer_count: self.viewer_count,
+                });
+                if std::mem::replace(&mut self.shedding_count, state.shedding_count)
+                    != state.shedding_count
+                {
+                    self.viewer_count -= (SHED_FRACTION * f64::from(self.viewer_count)) as u32;
+                }
+                let vacancy_count = state.connection_limit.saturating_sub(self.viewer_count);
+                self.viewer_count += vacancy_count.min(arrival_rate / 20);
+            }
+            self.viewer_count
+        }
+    }
+
+    #[test]
+    fn surge_stops_near_the_capacity_without_shedding() {
+        let mut edge = Simulation::new(0.1, 1000.0);
+        assert_eq!(edge.offer_viewers(5, 100), 500);
+        edge.offer_viewers(5, 0);
+        let viewer_count = edge.offer_viewers(20, 10_000);
+        assert!(
+            (900..1150).contains(&viewer_count),
+            "{viewer_count} viewers"
+        );
+        assert_eq!(edge.shedding_count, 0);
+    }
+
+    #[test]
+    fn ramp_below_the_capacity_is_never_refused() {
+        assert_eq!(Simulation::new(0.0, 1000.0).offer_viewers(4, 160), 640);
+    }
+
+    #[test]
+    fn audience_with_slow_links_of_its_own_is_never_refused() {
+        let mut edge = Simulation::new(0.6, f64::INFINITY);
+        assert_eq!(edge.offer_viewers(5, 100), 500);
+        assert_eq!(edge.offer_viewers(2, 10_000), 20_500);
+    }
+
+    #[test]
+    fn link_that_is_idle_between_bursts_is_not_full() {
+        let mut edge = Simulation::new(0.0, 100.0);
+        edge.duty_cycle = 0.1;
+        assert_eq!(edge.offer_viewers(10, 100), 1000);
+    }
+
+    #[test]
+    fn lost_capacity_sheds_viewers_and_its_return_admits_them() {
+        let mut edge = Simulation::new(0.1, 2000.0);
+        edge.offer_viewers(10, 100);
+        edge.capacity = 400.0;
+        let viewer_count = edge.offer_viewers(15, 100);
+        assert!((300..690).contains(&viewer_count), "{viewer_count} viewers");
+        edge.capacity = 2000.0;
+        assert!(edge.offer_viewers(6, 1000) > 1000);
+    }
+}
