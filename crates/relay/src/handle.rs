@@ -6,7 +6,7 @@ use std::{
 };
 
 use livetier_node::NodeContext;
-use livetier_timeline::PartKey;
+use livetier_timeline::{Epoch, PartKey};
 use livetier_wire::{Cursor, LoadReport, Priority};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -75,6 +75,11 @@ impl Relay {
             self.channels.send_input(input);
         }
         fill
+    }
+
+    /// Prefetches the stream for the next 30 s, and loads its history before that of others.
+    pub fn request_stream(&self, epoch: Epoch) {
+        self.channels.send_input(Input::StreamRequested(epoch));
     }
 
     /// Causes a probe that is sent after this call, within 5 ms. Concurrent calls share it.

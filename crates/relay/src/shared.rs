@@ -72,7 +72,7 @@ impl Shared {
     }
 
     /// Returns the index below which the track's parts may be listed: each has its record, and
-    /// was held complete unless it was older than the live tail or in a prefill. It never decreases.
+    /// was held complete unless it was older than the live tail or not prefetched. It never decreases.
     /// `None` until the track's live tail has been held once.
     pub fn get_held_end(&self, epoch: Epoch, track: TrackId) -> Option<u64> {
         self.cache.lock().get_held_end((epoch, track))

@@ -74,13 +74,13 @@ async fn relay_waits_while_its_event_queue_is_full_and_then_catches_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn next_parts_of_60_streams_are_held_and_fetched_once() {
+async fn next_parts_of_60_requested_streams_are_held_and_fetched_once() {
     let upstream = ScriptedUpstream::new();
     let streams: Vec<_> = (0..60).map(|index| format!("stream-{index}")).collect();
-    for stream in &streams {
-        upstream.create_stream(stream, build_definition(7));
-    }
     let relay = start_warm_edge(&[&upstream]).await;
+    for stream in &streams {
+        relay.request_stream(upstream.create_stream(stream, build_definition(7)));
+    }
     wait_until("all fetches are held", || {
         upstream.get_fetches().len() == 60 * 7 * 2
     })
@@ -95,6 +95,62 @@ async fn next_parts_of_60_streams_are_held_and_fetched_once() {
             (upstream.count_fetches(key), relay.get_complete_part(key)),
             (1, Some(stream.clone().into()))
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_node_beside_1000_idle_streams_prefetches_only_4_and_lists_all() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let (upstream, keys) = create_upstream_with_streams(1000);
+        let relay = start_warm_relay(role, &[&upstream]).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(upstream.get_fetches().len(), 4 * 3);
+        for key in keys {
+            assert_eq!(relay.get_held_end(key.epoch, key.track), Some(1));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_prefetches_a_stream_from_its_request_until_its_idle_timeout() {
+    let (upstream, keys) = create_upstream_with_streams(10);
+    let relay = start_warm_edge(&[&upstream]).await;
+    let index = keys
+        .iter()
+        .position(|&key| !relay.contains_part(key))
+        .unwrap();
+    let is_next_part_prefetched = async || {
+        let key = publish_stream_part(&upstream, index);
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(
+            relay.get_held_end(key.epoch, key.track),
+            Some(key.index + 1)
+        );
+        upstream.count_fetches(key) > 0 && relay.contains_part(key)
+    };
+    assert!(!is_next_part_prefetched().await);
+    relay.request_stream(keys[index].epoch);
+    sleep(Duration::from_secs(29)).await;
+    assert!(relay.contains_part(keys[index]));
+    assert!(is_next_part_prefetched().await);
+    for key in keys.iter().filter(|&&key| key != keys[index]) {
+        relay.request_stream(key.epoch);
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert!(!is_next_part_prefetched().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shield_prefetches_every_published_stream_once_across_idle_periods() {
+    let (upstream, _) = create_upstream_with_streams(10);
+    let relay = start_warm_relay(RelayRole::Shield, &[&upstream]).await;
+    for _ in 0..2 {
+        let keys = Vec::from_iter((0..10).map(|index| publish_stream_part(&upstream, index)));
+        sleep(Duration::from_secs(40)).await;
+        for key in keys {
+            assert!(relay.contains_part(key));
+            assert_eq!(upstream.count_fetches(key), 1);
+        }
     }
 }
 
@@ -276,6 +332,21 @@ fn create_upstream(cluster: u64, part_count: usize) -> Arc<ScriptedUpstream> {
     upstream
 }
 
+/// Also returns the key of the only part of each stream.
+fn create_upstream_with_streams(stream_count: usize) -> (Arc<ScriptedUpstream>, Vec<PartKey>) {
+    let upstream = ScriptedUpstream::new();
+    let create_stream = |index| {
+        upstream.create_stream(&format!("stream-{index}"), build_definition(1));
+        publish_stream_part(&upstream, index)
+    };
+    let keys = (0..stream_count).map(create_stream).collect();
+    (upstream, keys)
+}
+
+fn publish_stream_part(upstream: &ScriptedUpstream, stream_index: usize) -> PartKey {
+    upstream.publish_next_part(&format!("stream-{stream_index}"), "v0", "part".into())
+}
+
 /// Returns the key of the last part.
 fn publish_parts(upstream: &ScriptedUpstream, part_count: usize) -> PartKey {
     (0..part_count)
@@ -285,8 +356,12 @@ fn publish_parts(upstream: &ScriptedUpstream, part_count: usize) -> PartKey {
 }
 
 async fn start_warm_edge(upstreams: &[&Arc<ScriptedUpstream>]) -> Relay {
+    start_warm_relay(RelayRole::Edge, upstreams).await
+}
+
+async fn start_warm_relay(role: RelayRole, upstreams: &[&Arc<ScriptedUpstream>]) -> Relay {
     let upstreams: Vec<_> = upstreams.iter().copied().cloned().collect();
-    let (relay, _) = Relay::start(build_relay_options(RelayRole::Edge, &upstreams));
+    let (relay, _) = Relay::start(build_relay_options(role, &upstreams));
     wait_until("the relay is warm", || relay.get_state().is_warm).await;
     relay
 }

@@ -124,6 +124,7 @@ impl Worker {
                             self.admission.record_media_interval(interval);
                             responder.set_media_interval(request.id, interval);
                         }
+                        stream.report_demand(&self.shared.relay, now);
                         self.tracks.handle_request(stream, request, now, responder);
                     })
                     .map(Poll::Ready),
@@ -151,6 +152,7 @@ impl Worker {
         let Some(stream) = self.view.find_stream(route.stream_name) else {
             return self.refuse_after_barrier(context, now);
         };
+        stream.report_demand(&self.shared.relay, now);
         let confirmation = self.tracks.confirmation;
         let is_fresh =
             stream.listing.ended || confirmation.is_recent(stream.limits.max_confirmation_age, now);

@@ -1,9 +1,14 @@
 //! One worker thread's copy of the published state.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    cell::Cell,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use foldhash::HashMap;
 use livetier_manifest::{Encoding, PlaylistVariant, StreamListing};
+use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
 
 use super::tracks::TrackRequest;
@@ -12,6 +17,9 @@ use crate::{
     lister::StreamUpdate,
     rules::{Confirmation, Situation, StreamLimits, TrackProgress},
 };
+
+/// How often a thread tells the relay that a stream is still being requested.
+const DEMAND_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// All streams.
 #[derive(Default)]
@@ -25,6 +33,7 @@ pub struct StreamView {
     pub limits: StreamLimits,
     pub is_protected: bool,
     pub tracks: Vec<TrackView>,
+    next_demand_report_at: Cell<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -55,6 +64,7 @@ impl View {
                 listing: listing.clone(),
                 limits: StreamLimits::from(&*listing.definition),
                 is_protected,
+                next_demand_report_at: Cell::default(),
                 tracks: listing
                     .tracks
                     .iter()
@@ -88,6 +98,16 @@ impl StreamView {
             }
         }
         has_released
+    }
+
+    /// Makes `relay` prefetch the stream, for which a request arrived at `now`.
+    #[inline]
+    pub fn report_demand(&self, relay: &Relay, now: Instant) {
+        if Some(now) >= self.next_demand_report_at.get() {
+            self.next_demand_report_at
+                .set(Some(now + DEMAND_REPORT_INTERVAL));
+            relay.request_stream(self.listing.epoch);
+        }
     }
 
     pub fn find_track(&self, name: &[u8]) -> Option<TrackId> {

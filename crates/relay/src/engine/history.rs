@@ -8,7 +8,7 @@ use std::{
 use livetier_timeline::{Segment, Timeline};
 use livetier_wire::HistoryRequest;
 
-use super::{Action, Environment, UpstreamId, upstreams::Upstreams};
+use super::{Action, Environment, UpstreamId, demand::Demand, upstreams::Upstreams};
 use crate::{Event, cache::TrackKey};
 
 const MAX_CONCURRENT_PAGES: usize = 8;
@@ -44,11 +44,16 @@ impl HistoryLoader {
         self.upstream_rank += usize::from(std::mem::take(&mut self.has_failure));
     }
 
-    pub(super) fn request_pages(&mut self, upstreams: &Upstreams, environment: &mut Environment) {
+    pub(super) fn request_pages(
+        &mut self,
+        demand: &Demand,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
         if std::mem::take(&mut self.is_scan_due) {
             let requests = environment
                 .shared
-                .read_timeline(|_, timeline| list_requests(timeline))
+                .read_timeline(|_, timeline| list_requests(timeline, demand))
                 .unwrap_or_default();
             self.is_incomplete = !requests.is_empty();
             for request in requests {
@@ -125,8 +130,15 @@ impl PendingPage {
     }
 }
 
-fn list_requests(timeline: &Timeline) -> Vec<HistoryRequest> {
-    let requests = timeline.streams().flat_map(|stream| {
+/// Returns the next pages to load. Those of the streams in `demand` come first.
+fn list_requests(timeline: &Timeline, demand: &Demand) -> Vec<HistoryRequest> {
+    let selected_streams = demand
+        .iter_streams()
+        .filter_map(|epoch| timeline.get_stream(epoch));
+    let other_streams = timeline
+        .streams()
+        .filter(|stream| !demand.contains_stream(stream.epoch));
+    let requests = selected_streams.chain(other_streams).flat_map(|stream| {
         stream.iter_tracks().filter_map(|(track, segments)| {
             let before_msn = segments.get_missing_history()?.end;
             Some(HistoryRequest {
@@ -136,5 +148,5 @@ fn list_requests(timeline: &Timeline) -> Vec<HistoryRequest> {
             })
         })
     });
-    requests.collect()
+    requests.take(MAX_CONCURRENT_PAGES).collect()
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use livetier_timeline::{PartKey, Segment};
+use livetier_timeline::{Epoch, PartKey, Segment};
 use livetier_wire::{
     Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, LoadEntry, LoadReport,
     PartHeader, Priority, Probe, ProbeAnswer,
@@ -62,6 +62,8 @@ pub enum Input {
         priority: Priority,
         requester: Requester,
     },
+    /// A viewer has requested a file of the stream.
+    StreamRequested(Epoch),
     ProbeRequested,
     LoadReported(LoadReport),
     CacheEvicted,

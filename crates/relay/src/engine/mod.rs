@@ -4,6 +4,7 @@
 //! performs every [`Engine::poll_action`], and waits for more input or [`Engine::next_deadline`].
 
 mod burst;
+mod demand;
 mod estimator;
 mod follower;
 mod hedging;
@@ -136,6 +137,7 @@ impl Engine {
                 priority,
                 requester,
             } => transfers.handle_request(fill, priority, requester, upstreams, environment),
+            Input::StreamRequested(epoch) => self.prefetcher.handle_stream_request(epoch, now),
             Input::ProbeRequested => upstreams.request_urgent_probe(),
             Input::LoadReported(report) => upstreams.set_load_report(report),
             Input::CacheEvicted => {
@@ -186,8 +188,11 @@ impl Engine {
         }
         self.prefetcher
             .update_tracks(&mut self.transfers, &self.upstreams, &mut self.environment);
-        self.history
-            .request_pages(&self.upstreams, &mut self.environment);
+        self.history.request_pages(
+            self.prefetcher.demand(),
+            &self.upstreams,
+            &mut self.environment,
+        );
         self.is_warm = self.is_warm || (is_fresh && self.prefetcher.is_tail_held());
         let timeouts = [
             self.upstreams.get_next_deadline(now),
@@ -249,7 +254,7 @@ impl Engine {
             let prefetcher = &self.prefetcher;
             self.transfers
                 .cancel_unread_jobs(|key| prefetcher.contains_key(key), &mut self.environment);
-            self.prefetcher.retry_deferred_tracks();
+            self.prefetcher.sweep_tracks(&self.environment);
             self.history.schedule_scan();
         }
     }
@@ -267,7 +272,7 @@ impl Engine {
             } => {
                 records
                     .iter()
-                    .for_each(|record| self.prefetcher.mark_changed(record));
+                    .for_each(|record| self.prefetcher.mark_changed(record, &self.environment));
                 self.environment.emit_event(Event::RecordsApplied {
                     last_sequence,
                     records,

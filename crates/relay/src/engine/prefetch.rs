@@ -1,15 +1,20 @@
-//! Keeps every track's live tail in memory, and a held fetch open for each of its next parts.
+//! Keeps the live tail of each selected stream in memory, and a held fetch open for each next part.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     time::{Duration, Instant},
 };
 
-use livetier_timeline::{PartKey, PartLookup, Record, Stream, StreamDefinition, Track, TrackId};
+use livetier_timeline::{
+    Epoch, PartKey, PartLookup, Record, Stream, StreamDefinition, Track, TrackId,
+};
 use livetier_wire::{PartHeader, Priority};
 
-use super::{Environment, burst::BurstDetector, transfers::Transfers, upstreams::Upstreams};
+use super::{
+    Environment, burst::BurstDetector, demand::Demand, transfers::Transfers, upstreams::Upstreams,
+};
 use crate::{
     Event,
     cache::{Cache, TrackKey, build_key, build_key_range},
@@ -27,6 +32,7 @@ const MAX_OUTDATED_FETCHES: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
+    demand: Demand,
     tracks: BTreeMap<TrackKey, TrackState>,
     changed_tracks: BTreeSet<TrackKey>,
     /// Tracks in a burst or with a failed fill. They are updated at the next sweep.
@@ -37,8 +43,10 @@ pub(super) struct Prefetcher {
 struct TrackState {
     /// The live tail and the held fetches after it.
     indices: Range<u64>,
-    /// The live tail was complete after the start or the last burst.
+    /// The live tail was complete after prefetching last began.
     is_backfilled: bool,
+    /// Parts are listed as soon as they are committed, and fetched only on request.
+    is_suspended: bool,
     /// The index of the newest part when the backfill began.
     first_live_index: Option<u64>,
     burst: BurstDetector,
@@ -53,22 +61,34 @@ struct Candidate {
 }
 
 impl Prefetcher {
-    pub(super) fn mark_changed(&mut self, record: &Record) {
+    pub(super) fn demand(&self) -> &Demand {
+        &self.demand
+    }
+
+    pub(super) fn handle_stream_request(&mut self, epoch: Epoch, now: Instant) {
+        if self.demand.record_request(epoch, now) {
+            self.mark_stream_changed(epoch);
+        }
+    }
+
+    pub(super) fn mark_changed(&mut self, record: &Record, environment: &Environment) {
         match record {
             Record::TrackChanged { epoch, track, .. } => {
-                self.changed_tracks.extend([(*epoch, *track)])
+                self.changed_tracks.insert((*epoch, *track));
+                if self.demand.record_publication(*epoch, environment) {
+                    self.mark_stream_changed(*epoch);
+                }
             }
             Record::StreamCreated {
                 epoch, definition, ..
             } => {
+                self.demand.record_publication(*epoch, environment);
                 self.changed_tracks
                     .extend(definition.track_ids().map(|track| (*epoch, track)));
             }
             Record::StreamEnded { epoch } | Record::StreamDeleted { epoch } => {
-                let tracks = self
-                    .tracks
-                    .range((*epoch, TrackId(0))..=(*epoch, TrackId(u8::MAX)));
-                self.changed_tracks.extend(tracks.map(|(key, _)| *key));
+                self.demand.remove_stream(*epoch);
+                self.mark_stream_changed(*epoch);
             }
             Record::SteeringChanged(_) => {}
         }
@@ -77,7 +97,12 @@ impl Prefetcher {
     pub(super) fn mark_all_changed(&mut self, environment: &Environment) {
         self.changed_tracks.extend(self.tracks.keys());
         environment.shared.read_timeline(|_, timeline| {
-            for stream in timeline.streams() {
+            let mut streams = Vec::from_iter(timeline.streams());
+            streams.sort_by_cached_key(|stream| Reverse(find_end_date_us(stream)));
+            for stream in streams {
+                if !stream.ended {
+                    self.demand.offer_stream(stream.epoch, environment.now);
+                }
                 self.changed_tracks.extend(
                     stream
                         .definition
@@ -88,8 +113,12 @@ impl Prefetcher {
         });
     }
 
-    pub(super) fn retry_deferred_tracks(&mut self) {
+    /// Retries the deferred tracks, and stops prefetching the streams that have become idle.
+    pub(super) fn sweep_tracks(&mut self, environment: &Environment) {
         self.changed_tracks.append(&mut self.deferred_tracks);
+        for epoch in self.demand.remove_idle_streams(environment) {
+            self.mark_stream_changed(epoch);
+        }
     }
 
     /// After an eviction, fetches each track's newest part again. Requests and time refill the rest.
@@ -168,12 +197,12 @@ impl Prefetcher {
                 };
                 transfers.apply_track(key, track, stream.ended, upstreams, environment);
                 let state = self.tracks.entry(key).or_default();
-                state.update_indices(stream, track, round_trip, environment.now);
+                let is_selected = self.demand.contains_stream(stream.epoch);
+                state.update_indices(stream, track, is_selected, round_trip, environment.now);
                 if state.burst.is_bursting() {
                     self.deferred_tracks.insert(key);
                 }
-                let missing_start =
-                    state.advance_held_end(key, track, stream.ended, transfers, environment);
+                let missing_start = state.advance_held_end(key, track, transfers, environment);
                 if transfers
                     .jobs()
                     .iter_keys(build_key_range(key, 0..state.indices.start), Priority::Live)
@@ -201,6 +230,13 @@ impl Prefetcher {
         }
     }
 
+    fn mark_stream_changed(&mut self, epoch: Epoch) {
+        let tracks = self
+            .tracks
+            .range((epoch, TrackId(0))..=(epoch, TrackId(u8::MAX)));
+        self.changed_tracks.extend(tracks.map(|(key, _)| *key));
+    }
+
     fn remove_track(
         &mut self,
         key: TrackKey,
@@ -208,6 +244,7 @@ impl Prefetcher {
         environment: &mut Environment,
     ) {
         self.tracks.remove(&key);
+        self.demand.remove_stream(key.0);
         transfers.remove_parts(key, 0..u64::MAX, environment);
         environment.shared.cache.lock().remove_track(key);
     }
@@ -220,16 +257,18 @@ impl TrackState {
         &mut self,
         stream: &Stream,
         track: &Track,
+        is_selected: bool,
         round_trip: Duration,
         now: Instant,
     ) {
-        let (end, was_bursting) = (track.part_indices().end, self.burst.is_bursting());
+        let (end, was_suspended) = (track.part_indices().end, self.is_suspended);
         self.burst.record_track_end(track.end_us(), now);
-        if stream.ended || self.burst.is_bursting() {
+        self.is_suspended = !is_selected || stream.ended || self.burst.is_bursting();
+        if self.is_suspended {
             self.indices = end..end;
             return;
         }
-        if was_bursting {
+        if was_suspended {
             (self.is_backfilled, self.first_live_index) = (false, Some(self.indices.end));
         }
         let definition = &stream.definition;
@@ -244,7 +283,6 @@ impl TrackState {
         &mut self,
         key: TrackKey,
         track: &Track,
-        has_ended: bool,
         transfers: &Transfers,
         environment: &mut Environment,
     ) -> u64 {
@@ -254,7 +292,7 @@ impl TrackState {
         let previous = cache.get_held_end(key);
         let start = self.indices.start.max(previous.unwrap_or(0));
         let first_missing = find_first_missing(&mut cache, key, track, start..end);
-        let held_end = if has_ended || self.burst.is_bursting() {
+        let held_end = if self.is_suspended {
             let mut arriving_keys = transfers.jobs().iter_keys(
                 build_key_range(key, previous.unwrap_or(end)..end),
                 Priority::Live,
@@ -302,6 +340,15 @@ impl TrackState {
             },
         }));
     }
+}
+
+/// Returns the program date at which the newest media of `stream` ends.
+fn find_end_date_us(stream: &Stream) -> Option<i64> {
+    let segments = stream
+        .tracks
+        .iter()
+        .filter_map(|track| track.segments().back());
+    segments.map(|segment| segment.end_date_us()).max()
 }
 
 /// Returns the first index in `indices` whose part is not held with its committed checksum.
