@@ -2,7 +2,7 @@
 //! one immutable update for all worker threads.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,13 +18,13 @@ use crate::rules::{Confirmation, TrackProgress};
 const STREAMING_DELAY: Duration = Duration::from_millis(100);
 
 /// Everything that changed since the previous publication.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Publication {
     /// When the newest answered probe was sent.
     pub probe_sent_at: Option<Instant>,
-    /// Streams that no longer exist.
-    pub deleted: Vec<Epoch>,
-    pub changed: Vec<StreamUpdate>,
+    /// Streams that no longer exist. They are removed before `changed` is applied.
+    pub deleted: BTreeSet<Epoch>,
+    pub changed: BTreeMap<Epoch, Arc<StreamUpdate>>,
 }
 
 /// The new state of one stream.
@@ -67,6 +67,23 @@ struct UnlistedPart {
     index: u64,
     committed_at: Instant,
     previous_confirmation: Confirmation,
+}
+
+impl Publication {
+    /// Makes this publication equivalent to itself followed by `later`.
+    pub fn merge_from(&mut self, later: &Self) {
+        self.probe_sent_at = later.probe_sent_at;
+        for epoch in &later.deleted {
+            self.changed.remove(epoch);
+            self.deleted.insert(*epoch);
+        }
+        self.changed.extend(
+            later
+                .changed
+                .iter()
+                .map(|(epoch, update)| (*epoch, update.clone())),
+        );
+    }
 }
 
 impl Lister {
@@ -178,7 +195,7 @@ impl Lister {
 
     fn create_publication(&mut self, timeline: &Timeline) -> Publication {
         self.published_confirmation = self.confirmation;
-        let (mut deleted, mut changed) = (Vec::new(), Vec::new());
+        let (mut deleted, mut changed) = (BTreeSet::new(), BTreeMap::new());
         self.active.retain(|&epoch| {
             let state = self.streams.get(&epoch);
             let Some(update) = timeline
@@ -186,14 +203,14 @@ impl Lister {
                 .and_then(|stream| state?.to_update(stream))
             else {
                 self.streams.remove(&epoch);
-                deleted.push(epoch);
+                deleted.insert(epoch);
                 return false;
             };
             let is_lagging = update
                 .progress
                 .iter()
                 .any(|progress| progress.lagging_confirmation.is_some());
-            changed.push(update);
+            changed.insert(epoch, Arc::new(update));
             is_lagging || state.is_some_and(|state| state.batch_started_at.is_some())
         });
         Publication {

@@ -21,7 +21,7 @@ use crate::{
     monitor::Monitor,
     player::PlayerFiles,
     steering::Availability,
-    worker::{Message, Shared, Worker},
+    worker::{InboxSender, Message, Shared, Worker},
 };
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
@@ -54,6 +54,7 @@ impl Edge {
             access_log: access_log::spawn_writer(),
             environment: Mutex::new(monitor.build_environment()),
             reports: (0..config.thread_count).map(|_| Mutex::default()).collect(),
+            inboxes: (0..config.thread_count).map(|_| Arc::default()).collect(),
         });
         let addresses: Vec<SocketAddr> = config
             .tls
@@ -162,6 +163,12 @@ async fn publish_listings(
 ) {
     let mut lister = Lister::new(shared.relay.clone(), Instant::now());
     let mut events = Vec::new();
+    let pairs = shared
+        .inboxes
+        .iter()
+        .cloned()
+        .zip(server.mailboxes().iter().cloned());
+    let senders = Vec::from_iter(pairs.map(|(inbox, mailbox)| InboxSender { inbox, mailbox }));
     loop {
         let batch_timeout = MAX_BATCH_TIMEOUT
             .mul_f64(shared.metrics.get_utilization())
@@ -175,9 +182,9 @@ async fn publish_listings(
         events
             .drain(..)
             .for_each(|event| lister.handle_event(event, now));
-        if let Some(publication) = lister.poll_publication(batch_timeout, now).map(Arc::new) {
-            for mailbox in server.mailboxes() {
-                mailbox.send(Message::Publication(publication.clone()));
+        if let Some(publication) = lister.poll_publication(batch_timeout, now) {
+            for sender in &senders {
+                sender.send_publication(&publication);
             }
         }
     }

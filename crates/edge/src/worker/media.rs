@@ -13,13 +13,13 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use livetier_http::{Mailbox, Responder};
+use livetier_http::Responder;
 use livetier_manifest::MediaFile;
 use livetier_relay::{FillError, Priority, Relay};
 use livetier_timeline::{Epoch, PartKey, PartLookup, StreamDefinition, Track, TrackId};
 
 use super::{
-    Message, assembly::Assembly, refusals::Refusals, tracks::TrackRequest, view::StreamView,
+    InboxSender, assembly::Assembly, refusals::Refusals, tracks::TrackRequest, view::StreamView,
 };
 use crate::{
     heads::{Caching, MediaHeaders},
@@ -55,7 +55,7 @@ pub enum MediaError {
 
 pub struct MediaStore {
     relay: Relay,
-    mailbox: Mailbox<Message>,
+    sender: InboxSender,
     refusals: Refusals,
     assemblies: HashMap<MediaKey, Assembly>,
     /// The segments in `assemblies` whose length is not known yet.
@@ -78,15 +78,15 @@ enum Layout {
 
 /// Tells a worker that a fill has new bytes.
 struct FillWaker {
-    mailbox: Mailbox<Message>,
+    sender: InboxSender,
     key: MediaKey,
 }
 
 impl MediaStore {
-    pub fn new(relay: Relay, mailbox: Mailbox<Message>, refusals: Refusals) -> Self {
+    pub fn new(relay: Relay, sender: InboxSender, refusals: Refusals) -> Self {
         Self {
             relay,
-            mailbox,
+            sender,
             refusals,
             assemblies: HashMap::default(),
             growing: Vec::new(),
@@ -197,7 +197,7 @@ impl MediaStore {
             },
         };
         let waker = Waker::from(Arc::new(FillWaker {
-            mailbox: self.mailbox.clone(),
+            sender: self.sender.clone(),
             key,
         }));
         let mut assembly = Assembly::new(headers, waker, stream.limits.hold_timeout, now);
@@ -252,7 +252,7 @@ impl MediaKey {
 
 impl Wake for FillWaker {
     fn wake(self: Arc<Self>) {
-        self.mailbox.send(Message::FillProgress(self.key));
+        self.sender.send_progress(self.key);
     }
 }
 

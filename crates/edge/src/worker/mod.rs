@@ -4,6 +4,7 @@ mod access;
 mod assembly;
 mod dispatch;
 mod documents;
+mod inbox;
 mod media;
 mod refusals;
 mod tracks;
@@ -21,10 +22,11 @@ use livetier_relay::Relay;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+pub use self::inbox::{Inbox, InboxSender, Message};
 use self::{
     access::{Authorizer, Grant},
     dispatch::{DeferredRequest, RequestContext},
-    media::{MediaKey, MediaStore},
+    media::MediaStore,
     refusals::Refusals,
     tracks::TrackService,
     view::View,
@@ -48,13 +50,7 @@ const TIMER_INTERVAL: Duration = Duration::from_millis(50);
 /// A thread that did not run for this long was paused, and gives its probes time to recover.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(800);
 
-/// What other threads send to a worker.
-pub enum Message {
-    Publication(Arc<Publication>),
-    FillProgress(MediaKey),
-}
-
-/// What all threads of an edge share. No request takes either lock.
+/// What all threads of an edge share. No request takes these locks.
 pub struct Shared {
     pub relay: Relay,
     pub metrics: Metrics,
@@ -63,6 +59,8 @@ pub struct Shared {
     pub environment: Mutex<Arc<Environment>>,
     /// One for each worker thread.
     pub reports: Vec<Mutex<WorkerReport>>,
+    /// One for each worker thread.
+    pub inboxes: Vec<Arc<Inbox>>,
 }
 
 /// The state that changes slowly. Each worker copies it on its timer.
@@ -115,7 +113,9 @@ impl Worker {
     pub fn new(index: usize, shared: Arc<Shared>, mailbox: Mailbox<Message>) -> Self {
         let now = Instant::now();
         let refusals = Refusals::new(&shared.metrics);
-        let media = MediaStore::new(shared.relay.clone(), mailbox, refusals.clone());
+        let inbox = shared.inboxes[index].clone();
+        let sender = InboxSender { inbox, mailbox };
+        let media = MediaStore::new(shared.relay.clone(), sender, refusals.clone());
         let environment = shared.environment.lock().clone();
         Self {
             index,
@@ -205,7 +205,7 @@ impl Worker {
                 self.refusals.send(Refusal::NotFound, request.id, responder);
             }
         }
-        for update in &publication.changed {
+        for update in publication.changed.values() {
             let is_protected = self
                 .environment
                 .config
@@ -296,15 +296,16 @@ impl Handler for Worker {
         }
     }
 
-    fn handle_message(&mut self, message: Message, responder: &mut dyn Responder) {
-        match message {
-            Message::Publication(publication) => self.apply_publication(&publication, responder),
-            Message::FillProgress(key) => {
-                self.tracks.media.handle_progress(key, responder);
-                self.tracks
-                    .release_rewind_queue(&mut self.view, responder.now(), responder);
-            }
+    fn handle_message(&mut self, _: Message, responder: &mut dyn Responder) {
+        let updates = self.shared.inboxes[self.index].take_updates();
+        if let Some(publication) = updates.publication {
+            self.apply_publication(&publication, responder);
         }
+        for key in updates.progressed_files {
+            self.tracks.media.handle_progress(key, responder);
+        }
+        self.tracks
+            .release_rewind_queue(&mut self.view, responder.now(), responder);
     }
 
     fn handle_timer(&mut self, responder: &mut dyn Responder) {
