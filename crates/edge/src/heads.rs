@@ -1,6 +1,6 @@
 //! The headers of every response.
 
-use std::ops::Range;
+use std::{cell::RefCell, ops::Range};
 
 use bytes::Bytes;
 use livetier_http::{
@@ -38,10 +38,17 @@ pub enum Caching {
 }
 
 /// The headers that all responses for one media file share.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct MediaHeaders {
     pub kind: TrackKind,
     pub caching: Caching,
+}
+
+/// Identifies the heads of 200 responses that differ only in their length.
+#[derive(PartialEq)]
+enum HeadKey {
+    Document(&'static str, Encoding, Caching),
+    Media(MediaHeaders),
 }
 
 impl Response {
@@ -52,14 +59,17 @@ impl Response {
         encoding: Encoding,
         caching: Caching,
     ) -> Self {
-        let mut headers = create_headers(content_type, caching);
-        if caching != Caching::Never {
-            headers.push((header::VARY, HeaderValue::from_static("accept-encoding")));
-        }
-        if encoding == Encoding::Gzip {
-            headers.push((header::CONTENT_ENCODING, HeaderValue::from_static("gzip")));
-        }
-        Self::new(StatusCode::OK, headers, document.to_chunks(encoding))
+        let head = get_or_create_head(HeadKey::Document(content_type, encoding, caching), || {
+            let mut headers = create_headers(content_type, caching);
+            if caching != Caching::Never {
+                headers.push((header::VARY, HeaderValue::from_static("accept-encoding")));
+            }
+            if encoding == Encoding::Gzip {
+                headers.push((header::CONTENT_ENCODING, HeaderValue::from_static("gzip")));
+            }
+            ResponseHead::new(StatusCode::OK, headers, None)
+        });
+        Self::new(&head, document.to_chunks(encoding))
     }
 
     pub fn from_refusal(refusal: Refusal) -> Self {
@@ -74,7 +84,10 @@ impl Response {
         } else if status == StatusCode::METHOD_NOT_ALLOWED {
             headers.push((header::ALLOW, HeaderValue::from_static(ALLOWED_METHODS)));
         }
-        Self::new(status, headers, vec![message.into()])
+        Self::new(
+            &ResponseHead::new(status, headers, None),
+            vec![message.into()],
+        )
     }
 
     /// Creates the answer to OPTIONS, which allows `Range` and the CMCD headers.
@@ -90,17 +103,20 @@ impl Response {
             (header::ACCESS_CONTROL_MAX_AGE, "86400"),
         ];
         let headers = headers.map(|(name, value)| (name, HeaderValue::from_static(value)));
-        Self::new(StatusCode::OK, headers.into(), Vec::new())
+        Self::new(
+            &ResponseHead::new(StatusCode::OK, headers, None),
+            Vec::new(),
+        )
     }
 
     pub fn send(&self, id: RequestId, responder: &mut dyn Responder) -> bool {
         responder.respond(id, &self.head, &self.body)
     }
 
-    fn new(status: StatusCode, headers: Headers, body: Vec<Bytes>) -> Self {
+    fn new(head: &ResponseHead, body: Vec<Bytes>) -> Self {
         let length = body.iter().map(|chunk| chunk.len() as u64).sum();
         Self {
-            head: ResponseHead::new(status, headers, Some(length)),
+            head: head.with_content_length(Some(length)),
             body: body.into_iter().map(Chunk::from).collect(),
         }
     }
@@ -109,7 +125,10 @@ impl Response {
 impl MediaHeaders {
     /// Creates the head of a 200 response. A growing segment has no `length`.
     pub fn create_full_head(self, length: Option<u64>) -> ResponseHead {
-        self.create_head(StatusCode::OK, None, length)
+        get_or_create_head(HeadKey::Media(self), || {
+            self.create_head(StatusCode::OK, None, None)
+        })
+        .with_content_length(length)
     }
 
     /// Creates the head of a 206 response for `range` of an object of `length` bytes.
@@ -166,6 +185,23 @@ impl MediaHeaders {
         }
         ResponseHead::new(status, headers, length)
     }
+}
+
+/// Encodes each kind of head once per thread, instead of once for each part and playlist.
+fn get_or_create_head(key: HeadKey, create_head: impl FnOnce() -> ResponseHead) -> ResponseHead {
+    thread_local! {
+        static HEADS: RefCell<Vec<(HeadKey, ResponseHead)>> = RefCell::default();
+    }
+    HEADS.with_borrow_mut(|heads| {
+        let index = heads
+            .iter()
+            .position(|entry| entry.0 == key)
+            .unwrap_or_else(|| {
+                heads.push((key, create_head()));
+                heads.len() - 1
+            });
+        heads[index].1.clone()
+    })
 }
 
 fn create_headers(content_type: &'static str, caching: Caching) -> Headers {

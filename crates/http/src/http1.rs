@@ -191,14 +191,17 @@ impl Session {
         };
         self.is_head_sent = true;
         self.is_chunked = needs_framing && !self.is_http10;
+        let length = match needs_framing {
+            true => Some(exchange.count_sendable_bytes() as u64),
+            false => head.get_length_header(),
+        };
         batch.push_bytes(head.as_http1());
         if self.is_chunked {
             batch.push_bytes(b"transfer-encoding: chunked\r\n");
-        } else if needs_framing {
-            push_formatted(
-                batch,
-                format_args!("content-length: {}\r\n", exchange.count_sendable_bytes()),
-            );
+        } else if let Some(length) = length {
+            batch.push_bytes(b"content-length: ");
+            batch.push_bytes(itoa::Buffer::new().format(length).as_bytes());
+            batch.push_bytes(b"\r\n");
         }
         if self.is_last_request {
             batch.push_bytes(b"connection: close\r\n");
@@ -206,7 +209,7 @@ impl Session {
             batch.push_bytes(b"connection: keep-alive\r\n");
         }
         batch.push_bytes(b"date: ");
-        batch.push_bytes(context.date.as_bytes());
+        batch.push_bytes(context.date.text.as_bytes());
         batch.push_bytes(b"\r\n\r\n");
     }
 }

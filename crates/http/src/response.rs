@@ -6,12 +6,15 @@ use std::rc::Rc;
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, StatusCode};
 
-use crate::http2::hpack;
+use crate::http2::encoder::FieldId;
 
-/// A status and headers, encoded once for both HTTP versions. Cloning is free of allocation and
+/// A status and headers, prepared once for both HTTP versions. Cloning is free of allocation and
 /// of atomic operations, so build one per thread and object, not one per request.
 #[derive(Clone, Debug)]
-pub struct ResponseHead(Rc<EncodedHead>);
+pub struct ResponseHead {
+    fields: Rc<Fields>,
+    content_length: Option<u64>,
+}
 
 /// A piece of a body. Cloning and slicing are free of allocation and of atomic operations, so
 /// build one per thread and object, not one per request.
@@ -22,14 +25,13 @@ pub struct Chunk {
 }
 
 #[derive(Debug)]
-struct EncodedHead {
+struct Fields {
     status: StatusCode,
     headers: Vec<(HeaderName, HeaderValue)>,
-    content_length: Option<u64>,
+    /// One for each of `headers`.
+    ids: Vec<Option<FieldId>>,
     /// The status line and header lines.
     http1: Vec<u8>,
-    /// A header block that does not depend on the connection.
-    http2: Vec<u8>,
 }
 
 impl ResponseHead {
@@ -43,55 +45,70 @@ impl ResponseHead {
         let headers: Vec<_> = headers.into_iter().collect();
         let reason = status.canonical_reason().unwrap_or_default();
         let mut http1 = format!("HTTP/1.1 {} {reason}\r\n", status.as_str()).into_bytes();
-        let mut http2 = Vec::new();
-        hpack::encode_field(":status", status.as_str().as_bytes(), &mut http2);
-        let length_header = content_length
-            .filter(|_| status != StatusCode::NO_CONTENT)
-            .map(|length| (http::header::CONTENT_LENGTH, length.into()));
-        for (name, value) in headers.iter().chain(&length_header) {
+        for (name, value) in &headers {
             let value = value.as_bytes().trim_ascii();
             for piece in [name.as_ref(), b": ".as_slice(), value, b"\r\n"] {
                 http1.extend_from_slice(piece);
             }
-            hpack::encode_field(name.as_str(), value, &mut http2);
         }
-        Self(Rc::new(EncodedHead {
+        let ids = headers
+            .iter()
+            .map(|(name, value)| FieldId::assign(name, value))
+            .collect();
+        let fields = Rc::new(Fields {
             status,
             headers,
-            content_length,
+            ids,
             http1,
-            http2,
-        }))
+        });
+        Self {
+            fields,
+            content_length,
+        }
+    }
+
+    /// Returns the same head for a body of another length, at the cost of a clone.
+    pub fn with_content_length(&self, content_length: Option<u64>) -> Self {
+        Self {
+            fields: self.fields.clone(),
+            content_length,
+        }
     }
 
     /// The status code.
     pub fn status(&self) -> StatusCode {
-        self.0.status
+        self.fields.status
     }
 
     /// The headers given to [`ResponseHead::new`].
     pub fn headers(&self) -> &[(HeaderName, HeaderValue)] {
-        &self.0.headers
+        &self.fields.headers
     }
 
     /// The declared length of the body.
     pub fn content_length(&self) -> Option<u64> {
-        self.0.content_length
+        self.content_length
     }
 
     pub(crate) fn allows_body(&self) -> bool {
         !matches!(
-            self.0.status,
+            self.fields.status,
             StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED
         )
     }
 
     pub(crate) fn as_http1(&self) -> &[u8] {
-        &self.0.http1
+        &self.fields.http1
     }
 
-    pub(crate) fn as_http2(&self) -> &[u8] {
-        &self.0.http2
+    pub(crate) fn field_ids(&self) -> &[Option<FieldId>] {
+        &self.fields.ids
+    }
+
+    /// Returns the value of the `Content-Length` header, if the response has one.
+    pub(crate) fn get_length_header(&self) -> Option<u64> {
+        self.content_length
+            .filter(|_| self.status() != StatusCode::NO_CONTENT)
     }
 }
 

@@ -27,9 +27,16 @@ pub struct SessionContext {
     /// Streams whose full response has drained.
     pub writable_streams: Vec<u32>,
     pub protocol_error_count: u64,
-    /// The value of the `Date` header.
-    pub date: String,
+    pub date: Date,
     pub field_buffers: http2::FieldBuffers,
+}
+
+/// The value of the `Date` header.
+#[derive(Default)]
+pub struct Date {
+    pub text: String,
+    /// Since the Unix epoch.
+    pub second: u64,
 }
 
 /// The client has not read its responses within the [`Limits`].
@@ -38,7 +45,13 @@ pub struct SlowReader;
 
 impl SessionContext {
     pub fn set_date(&mut self, now: SystemTime) {
-        self.date = httpdate::fmt_http_date(now.max(SystemTime::UNIX_EPOCH));
+        let elapsed = now
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default();
+        self.date = Date {
+            text: httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + elapsed),
+            second: elapsed.as_secs(),
+        };
     }
 }
 

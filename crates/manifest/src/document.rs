@@ -127,7 +127,7 @@ fn collect_blocks(fragments: &[Arc<Fragment>]) -> (Vec<Bytes>, crc32fast::Hasher
 fn compress_text(text: &[u8]) -> CompressedText {
     thread_local! {
         // Allocating a compressor costs more than compressing a playlist.
-        static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(4), false));
+        static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(6), false));
     }
     // The capacity exceeds the worst expansion of DEFLATE, so one call consumes all of `text`.
     let mut blocks = Vec::with_capacity(text.len() + text.len() / 4 + 128);

@@ -87,9 +87,11 @@ impl Encoder {
 /// Decodes response header blocks.
 #[derive(Default)]
 pub struct Decoder {
-    /// Newest first. Indexes count from the newest entry, so keeping evicted entries is harmless,
-    /// and their decoded sizes are never needed.
-    table: VecDeque<Option<(HeaderName, Box<[u8]>)>>,
+    /// The entries whose headers are read, each with the `insertion_count` after it, newest first.
+    /// Indexes count from the newest entry, so keeping evicted entries is harmless, and their decoded
+    /// sizes are never needed.
+    table: VecDeque<(usize, HeaderName, Box<[u8]>)>,
+    insertion_count: usize,
     value: Vec<u8>,
 }
 
@@ -102,9 +104,13 @@ impl Decoder {
                 0x80.. => self.apply_indexed(decode_integer(&mut block, 0x7f)?, &mut head)?,
                 0x40.. => {
                     let name = self.apply_literal(&mut block, 0x3f, &mut head)?;
-                    self.table.truncate(MAX_TABLE_ENTRIES - 1);
-                    self.table
-                        .push_front(name.map(|name| (name, self.value[..].into())));
+                    self.insertion_count += 1;
+                    if let Some(name) = name {
+                        self.table
+                            .retain(|entry| self.insertion_count - entry.0 < MAX_TABLE_ENTRIES);
+                        self.table
+                            .push_front((self.insertion_count, name, self.value[..].into()));
+                    }
                 }
                 0x20.. => _ = decode_integer(&mut block, 0x1f)?,
                 _ => _ = self.apply_literal(&mut block, 0x0f, &mut head)?,
@@ -118,13 +124,23 @@ impl Decoder {
             0 => return None,
             8..=14 => head.status = [200, 204, 206, 304, 400, 404, 500][index - 8],
             FIRST_DYNAMIC_INDEX.. => {
-                if let Some((name, value)) = self.table.get(index - FIRST_DYNAMIC_INDEX)? {
-                    head.set_header(*name, value);
+                if let Some((name, value)) = self.find_entry(index)? {
+                    head.set_header(name, value);
                 }
             }
             _ => {}
         }
         Some(())
+    }
+
+    /// Returns `None` if `index` is invalid, and `Some(None)` if its header is not read.
+    fn find_entry(&self, index: usize) -> Option<Option<(HeaderName, &[u8])>> {
+        let position = index - FIRST_DYNAMIC_INDEX;
+        (position < self.insertion_count.min(MAX_TABLE_ENTRIES)).then(|| {
+            let number = self.insertion_count - position;
+            let (_, name, value) = self.table.iter().find(|entry| entry.0 == number)?;
+            Some((*name, &value[..]))
+        })
     }
 
     /// Returns the header's name if `head` holds it, and then leaves its value in `self.value`.
@@ -145,11 +161,7 @@ impl Decoder {
             30 => Some(HeaderName::ContentRange),
             46 => Some(HeaderName::Location),
             53 => Some(HeaderName::RetryAfter),
-            index @ FIRST_DYNAMIC_INDEX.. => self
-                .table
-                .get(index - FIRST_DYNAMIC_INDEX)?
-                .as_ref()
-                .map(|entry| entry.0),
+            index @ FIRST_DYNAMIC_INDEX.. => self.find_entry(index)?.map(|entry| entry.0),
             _ => None,
         };
         let (bytes, is_huffman) = split_string(block)?;

@@ -1,20 +1,20 @@
 //! Header compression (RFC 7541).
 //!
-//! The decoder stores names as a [`Name`], and only the values that the server uses. The encoder
-//! never uses the dynamic table, so that one encoded block is valid on every connection.
+//! The decoder stores names as a [`Name`], and only the values that the server uses. The state of
+//! the encoder is in [`super::encoder`].
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
 
+use http::StatusCode;
+
 use super::fields::{Field, Name};
 use super::huffman;
 
-/// A dynamic table size update to 0.
-pub const DISABLE_DYNAMIC_TABLE: u8 = 0x20;
-
 /// The default SETTINGS_HEADER_TABLE_SIZE, which this server never changes.
-const MAX_TABLE_SIZE: usize = 4096;
-const DATE_INDEX: usize = 33;
+pub const MAX_TABLE_SIZE: usize = 4096;
+const STATUS_OK_INDEX: usize = 8;
+const CONTENT_LENGTH_INDEX: usize = 28;
 
 /// A header block that cannot be decoded.
 #[derive(Debug, PartialEq, Eq)]
@@ -44,20 +44,37 @@ pub fn encode_field(name: &str, value: &[u8], output: &mut Vec<u8>) {
     {
         return encode_integer(0x80, 7, position + 1, output);
     }
-    match STATIC_FIELDS.iter().position(|field| field.0 == name) {
-        Some(position) => encode_integer(0, 4, position + 1, output),
-        None => {
-            output.push(0);
-            encode_string(name.as_bytes(), output);
-        }
-    }
-    encode_string(value, output);
+    encode_literal(0, 4, name, value, output);
 }
 
-/// Like [`encode_field`] for `date`, without the search of the static table.
-pub fn encode_date(date: &str, output: &mut Vec<u8>) {
-    encode_integer(0, 4, DATE_INDEX, output);
-    encode_string(date.as_bytes(), output);
+/// Appends a field that the decoder adds to its dynamic table.
+pub fn encode_inserted_field(name: &str, value: &[u8], output: &mut Vec<u8>) {
+    encode_literal(0x40, 6, name, value, output);
+}
+
+/// Appends a reference to the dynamic table, in which the newest entry has `position` 0.
+#[inline]
+pub fn encode_dynamic_index(position: usize, output: &mut Vec<u8>) {
+    encode_integer(0x80, 7, STATIC_FIELDS.len() + 1 + position, output);
+}
+
+/// Appends a dynamic table size update.
+pub fn encode_size_update(size: usize, output: &mut Vec<u8>) {
+    encode_integer(0x20, 5, size, output);
+}
+
+/// Like [`encode_field`] for `:status`, without the search of the static table for 200.
+pub fn encode_status(status: StatusCode, output: &mut Vec<u8>) {
+    match status {
+        StatusCode::OK => encode_integer(0x80, 7, STATUS_OK_INDEX, output),
+        _ => encode_field(":status", status.as_str().as_bytes(), output),
+    }
+}
+
+/// Like [`encode_field`] for `content-length`, without the search of the static table.
+pub fn encode_content_length(length: u64, output: &mut Vec<u8>) {
+    encode_integer(0, 4, CONTENT_LENGTH_INDEX, output);
+    encode_string(itoa::Buffer::new().format(length).as_bytes(), output);
 }
 
 impl Default for Decoder {
@@ -205,6 +222,7 @@ fn decode_string<'a, 'input: 'a>(
     }
 }
 
+#[inline]
 fn encode_integer(first_byte: u8, prefix_bits: u32, value: usize, output: &mut Vec<u8>) {
     let mask = (1 << prefix_bits) - 1;
     output.push(first_byte | value.min(mask) as u8);
@@ -215,6 +233,23 @@ fn encode_integer(first_byte: u8, prefix_bits: u32, value: usize, output: &mut V
         }
         output.push(rest as u8);
     }
+}
+
+fn encode_literal(
+    first_byte: u8,
+    prefix_bits: u32,
+    name: &str,
+    value: &[u8],
+    output: &mut Vec<u8>,
+) {
+    match STATIC_FIELDS.iter().position(|field| field.0 == name) {
+        Some(position) => encode_integer(first_byte, prefix_bits, position + 1, output),
+        None => {
+            output.push(first_byte);
+            encode_string(name.as_bytes(), output);
+        }
+    }
+    encode_string(value, output);
 }
 
 fn encode_string(bytes: &[u8], output: &mut Vec<u8>) {

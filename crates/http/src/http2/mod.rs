@@ -1,5 +1,6 @@
 //! The server side of HTTP/2 (RFC 9113), for requests whose bodies are discarded.
 
+pub mod encoder;
 pub mod fields;
 pub mod frame;
 pub mod hpack;
@@ -51,8 +52,7 @@ pub struct Session {
     control_frames: Vec<u8>,
     send_window: i32,
     initial_stream_window: i32,
-    /// The next header block must acknowledge a SETTINGS_HEADER_TABLE_SIZE.
-    needs_table_size_update: bool,
+    encoder: encoder::Encoder,
     credit: u32,
 }
 
@@ -97,7 +97,7 @@ impl Default for Session {
             control_frames: Vec::new(),
             send_window: frame::DEFAULT_WINDOW,
             initial_stream_window: frame::DEFAULT_WINDOW,
-            needs_table_size_update: false,
+            encoder: encoder::Encoder::default(),
             credit: MAX_CREDIT,
         };
         let settings = [

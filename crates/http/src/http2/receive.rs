@@ -302,7 +302,7 @@ impl Session {
 
     fn apply_setting(&mut self, identifier: u16, value: u32) -> FrameResult {
         match identifier {
-            setting::HEADER_TABLE_SIZE => self.needs_table_size_update = true,
+            setting::HEADER_TABLE_SIZE => self.encoder.limit_table_size(value),
             setting::ENABLE_PUSH => require(value <= 1, ErrorCode::Protocol)?,
             setting::MAX_FRAME_SIZE => {
                 require((1 << 14..1 << 24).contains(&value), ErrorCode::Protocol)?

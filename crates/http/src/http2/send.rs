@@ -1,7 +1,7 @@
 //! Turns queued responses into frames.
 
 use super::frame::{ErrorCode, Header, MAX_PAYLOAD_BYTES, flag, kind};
-use super::{CREDIT_PER_RESPONSE, SENT_BYTES_PER_CREDIT, Session, Stream, hpack};
+use super::{CREDIT_PER_RESPONSE, SENT_BYTES_PER_CREDIT, Session, Stream};
 use crate::batch::{Batch, MAX_RECORD_BYTES};
 use crate::exchange::Phase;
 use crate::session::SessionContext;
@@ -53,11 +53,7 @@ impl Session {
         if let Some(head) = stream.exchange.take_head() {
             let block = &mut context.field_buffers.response_block;
             block.clear();
-            if std::mem::take(&mut self.needs_table_size_update) {
-                block.push(hpack::DISABLE_DYNAMIC_TABLE);
-            }
-            block.extend_from_slice(head.as_http2());
-            hpack::encode_date(&context.date, block);
+            self.encoder.encode_head(&head, &context.date, block);
             stream.write_header_block(block, batch);
             earned_credit = CREDIT_PER_RESPONSE;
         }

@@ -2,9 +2,12 @@
 
 use proptest::prelude::*;
 
+use crate::http2::encoder::Encoder;
 use crate::http2::fields::{Field, Name};
-use crate::http2::hpack::{self, CompressionError, Decoder};
+use crate::http2::hpack::{CompressionError, Decoder};
 use crate::http2::huffman;
+use crate::session::Date;
+use crate::{ResponseHead, StatusCode};
 
 fn assert_decodes_to(decoder: &mut Decoder, block: &[u8], fields: &[(&str, &str)]) {
     let mut expected = fields.iter().map(|(name, value)| {
@@ -81,6 +84,42 @@ fn invalid_blocks_are_rejected() {
     }
 }
 
+#[test]
+fn repeated_response_needs_one_byte_for_each_shared_field() {
+    let head = create_head(200, [("content-type", "a"), ("vary", "b")], None);
+    let (mut encoder, mut block) = (Encoder::default(), Vec::new());
+    encoder.encode_head(&head, &Date::default(), &mut Vec::new());
+    encoder.encode_head(&head, &Date::default(), &mut block);
+    assert_eq!(block, [8, 64, 63, 62].map(|index| 0x80 | index));
+}
+
+fn create_head<T: AsRef<str>>(
+    status: u16,
+    fields: impl IntoIterator<Item = (T, T)>,
+    length: Option<u64>,
+) -> ResponseHead {
+    let headers = fields.into_iter().map(|(name, value)| {
+        (
+            name.as_ref().parse().unwrap(),
+            value.as_ref().parse().unwrap(),
+        )
+    });
+    ResponseHead::new(StatusCode::from_u16(status).unwrap(), headers, length)
+}
+
+fn generate_head() -> impl Strategy<Value = ResponseHead> {
+    let name = prop::sample::select(&["content-type", "vary", "cache-control", "x-a"])
+        .prop_map(String::from);
+    let value = (0..9usize).prop_map(|count| "v".repeat(count.pow(3)));
+    let status = prop::sample::select(&[200, 206, 503]);
+    (
+        status,
+        prop::collection::vec((name, value), 0..5),
+        any::<Option<u64>>(),
+    )
+        .prop_map(|(status, fields, length)| create_head(status, fields, length))
+}
+
 fn generate_fields() -> impl Strategy<Value = Vec<(String, String)>> {
     prop::collection::vec(
         (":path|range|cookie|date|x-[ab]", "[ab]?|[ -~]{0,1500}"),
@@ -120,14 +159,22 @@ proptest! {
     }
 
     #[test]
-    fn reference_decoder_inverts_the_encoder(fields in generate_fields()) {
-        let mut block = vec![hpack::DISABLE_DYNAMIC_TABLE];
-        hpack::encode_date("now", &mut block);
-        let mut expected = vec![(b"date".to_vec(), b"now".to_vec())];
-        for (name, value) in fields {
-            hpack::encode_field(&name, value.as_bytes(), &mut block);
-            expected.push((name.into_bytes(), value.into_bytes()));
+    fn reference_decoder_inverts_the_encoder_through_evictions_and_size_changes(
+        responses in prop::collection::vec((generate_head(), 0..3u64, prop::option::weighted(0.01, 0..5000u32)), 1..200),
+    ) {
+        let (mut encoder, mut decoder) = (Encoder::default(), loona_hpack::Decoder::new());
+        for (head, second, table_size) in responses {
+            if let Some(size) = table_size {
+                encoder.limit_table_size(size);
+                decoder.set_max_allowed_table_size(size as usize);
+            }
+            let (date, mut block) = (Date { text: second.to_string(), second }, Vec::new());
+            encoder.encode_head(&head, &date, &mut block);
+            let mut expected = vec![(":status".into(), head.status().as_str().into())];
+            expected.extend(head.headers().iter().map(|(name, value)| (name.as_str().into(), value.as_bytes().into())));
+            expected.extend(head.content_length().map(|length| ("content-length".into(), length.to_string().into())));
+            expected.push(("date".into(), date.text.into()));
+            prop_assert_eq!(decoder.decode(&block).unwrap(), expected);
         }
-        prop_assert_eq!(loona_hpack::Decoder::new().decode(&block).unwrap(), expected);
     }
 }
