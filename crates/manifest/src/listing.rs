@@ -284,6 +284,17 @@ impl Block {
     }
 }
 
+impl Entry {
+    /// Whether this segment's printed date plus its duration is exactly the printed date of `next`.
+    /// Dates are printed in milliseconds, so any other duration would add a rounding error that
+    /// depends on where the playlist starts.
+    pub fn implies_date_of(self, next: Self) -> bool {
+        self.duration_us.is_multiple_of(1000)
+            && self.header.date_us + i64::from(self.duration_us) == next.header.date_us
+            && self.header.discontinuity_sequence == next.header.discontinuity_sequence
+    }
+}
+
 impl From<&Segment> for Entry {
     fn from(segment: &Segment) -> Self {
         Self {

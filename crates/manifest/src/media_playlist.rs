@@ -54,9 +54,15 @@ pub(crate) fn render_playlist(
         Span::Live => definition.live_window_us(),
         Span::Dvr => definition.window_us(),
     });
+    let kept_us = SKIP_BOUNDARY * target_duration_us + listing.open_duration_us();
+    let mut next_msn = match variant.is_delta {
+        true => listing.find_window(kept_us).start.max(window.start),
+        false => window.start,
+    };
     let writer = SegmentWriter {
         listing,
         first_msn: window.start,
+        first_written_msn: next_msn,
         first_msn_with_parts: listing.find_window(PART_WINDOW * target_duration_us).start,
     };
     let mut text = String::with_capacity(4096);
@@ -68,10 +74,7 @@ pub(crate) fn render_playlist(
     );
 
     let mut fragments = Vec::new();
-    let mut next_msn = window.start;
     if variant.is_delta {
-        let kept_us = SKIP_BOUNDARY * target_duration_us + listing.open_duration_us();
-        next_msn = listing.find_window(kept_us).start.max(window.start);
         if next_msn > window.start {
             writer.write_skip(&mut text, next_msn);
         }
@@ -134,6 +137,8 @@ struct SegmentWriter<'a> {
     listing: &'a TrackListing,
     /// The first segment of the full playlist.
     first_msn: u64,
+    /// The first segment that is not skipped.
+    first_written_msn: u64,
     first_msn_with_parts: u64,
 }
 
@@ -186,6 +191,8 @@ impl SegmentWriter<'_> {
     }
 
     fn write_segment(&self, text: &mut String, entry: Entry, previous: Option<Entry>) {
+        let is_date_implied = entry.header.msn != self.first_written_msn
+            && previous.is_some_and(|previous| previous.implies_date_of(entry));
         let (header, previous) = (entry.header, previous.map(|entry| entry.header));
         for _ in previous.unwrap_or(header).discontinuity_sequence..header.discontinuity_sequence {
             text.push_str("#EXT-X-DISCONTINUITY\n");
@@ -195,8 +202,9 @@ impl SegmentWriter<'_> {
         {
             append!(text, "#EXT-X-MAP:URI=\"{}\"\n", MediaFile::Init(init));
         }
-        // With a date on every segment, no player derives one by summing from a start that moves.
-        append!(text, "#EXT-X-PROGRAM-DATE-TIME:{}\n", Date(header.date_us));
+        if !is_date_implied {
+            append!(text, "#EXT-X-PROGRAM-DATE-TIME:{}\n", Date(header.date_us));
+        }
         if header.msn >= self.first_msn_with_parts {
             self.write_parts(text, header.msn);
         }

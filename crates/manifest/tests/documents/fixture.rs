@@ -14,6 +14,7 @@ const START_DATE_US: i64 = 1_800_000_000_000_000;
 pub struct Fixture {
     pub sequencer: Sequencer,
     pub first_msn: u64,
+    pub part_duration_us: u32,
     /// Extended by every call of [`Self::extend_listing`], as on a running edge.
     listings: Vec<Arc<TrackListing>>,
 }
@@ -38,6 +39,7 @@ impl Fixture {
         let mut fixture = Self {
             sequencer: Sequencer::default(),
             first_msn: 100,
+            part_duration_us: 1_000_000,
             listings,
         };
         let definition = serde_json::from_value(definition).unwrap();
@@ -79,7 +81,7 @@ impl Fixture {
             let upload = PartUpload {
                 position,
                 part: Part {
-                    duration_us: 1_000_000,
+                    duration_us: self.part_duration_us,
                     length: 1,
                     checksum: Checksum([0; 16]),
                     independent: position.part == 0,

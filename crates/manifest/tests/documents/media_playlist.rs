@@ -1,3 +1,4 @@
+use jiff::{SignedDuration, Timestamp};
 use livetier_manifest::{Encoding, PlaylistVariant, Span};
 use livetier_timeline::{InitId, TrackId};
 use proptest::{prelude::*, test_runner::RngSeed};
@@ -28,7 +29,6 @@ fn playlist_shows_gap_discontinuity_hint_and_rendition_report() {
 #EXT-X-PART:DURATION=1.000,URI="p1.m4s"
 #EXTINF:2.000,
 s100.m4s
-#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:02.000Z
 #EXT-X-GAP
 #EXTINF:2.000,
 s101.m4s
@@ -44,6 +44,17 @@ s101.m4s
         render_playlist(&fixture.extend_listing(1), Span::Live, false).unwrap(),
         expected
     );
+}
+
+#[test]
+fn date_is_omitted_only_if_summing_the_durations_is_exact() {
+    for (part_duration_us, date_count) in [(999_500, 1), (981_333, 5)] {
+        let mut fixture = Fixture::new(&["v0"], 7200);
+        fixture.part_duration_us = part_duration_us;
+        fixture.publish_parts("v0", 10);
+        let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+        assert_eq!(playlist.matches("DATE-TIME").count(), date_count);
+    }
 }
 
 #[test]
@@ -92,6 +103,28 @@ fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
     });
     assert_eq!(before[1].as_ptr(), after[1].as_ptr());
     assert!(after[0].len() + after[2].len() < after[1].len() / 10);
+    assert!(after.concat().len() < 11_000);
+}
+
+/// Removes each date that equals the previous one plus the durations since, without a discontinuity.
+fn remove_implied_dates(playlist: &str) -> String {
+    let mut next_date: Option<Timestamp> = None;
+    let lines = playlist.split_inclusive('\n').filter(|line| {
+        match line.trim_end().split_once(':') {
+            Some(("#EXT-X-PROGRAM-DATE-TIME", text)) => {
+                let date = text.parse().unwrap();
+                return next_date.replace(date) != Some(date);
+            }
+            Some(("#EXTINF", text)) => {
+                let duration: SignedDuration = text.replace(',', "s").parse().unwrap();
+                next_date = Some(next_date.expect("the segment has no date") + duration);
+            }
+            None if *line == "#EXT-X-DISCONTINUITY\n" => next_date = None,
+            _ => {}
+        }
+        true
+    });
+    lines.collect()
 }
 
 /// Replaces `EXT-X-SKIP` in `delta` by the skipped lines of `full`.
@@ -104,6 +137,7 @@ fn merge_delta(delta: &str, full: &str) -> String {
         kept.matches("#EXTINF").count() >= 6,
         "the delta skips past CAN-SKIP-UNTIL"
     );
+    assert!(kept.split("#EXTINF").next().unwrap().contains("DATE-TIME"));
     let skipped = full[header.len()..]
         .split_inclusive(".m4s\n")
         .take(count.parse().unwrap());
@@ -147,7 +181,7 @@ proptest! {
                 let cold_playlist = render_playlist(&cold, span, false);
                 prop_assert!(cold_playlist == full || (span == Span::Dvr && cold_playlist.is_none()));
                 if let Some((delta, full)) = render_playlist(&running, span, true).zip(full) {
-                    prop_assert_eq!(merge_delta(&delta, &full), full);
+                    prop_assert_eq!(remove_implied_dates(&merge_delta(&delta, &full)), full);
                 }
             }
         }
