@@ -29,9 +29,10 @@ use crate::{
 
 /// The complete files are dropped from the table whenever it has gained this many bytes.
 const MAX_TABLE_GROWTH_BYTES: u64 = 64 << 20;
-/// The number of rewind files that one thread fetches at a time. It bounds their memory, and the
-/// work that can be ahead of a live part in the relay and in the shields.
-const MAX_REWIND_MISSES: usize = 48;
+/// One thread starts no rewind fetch while this many files, or files of this total length, are being
+/// fetched. That bounds their memory, and the work ahead of a live part in the relay and the shields.
+const MAX_REWIND_MISSES: usize = 512;
+const MAX_REWIND_MISS_BYTES: u64 = 24 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct MediaKey {
@@ -60,8 +61,9 @@ pub struct MediaStore {
     assemblies: HashMap<MediaKey, Assembly>,
     /// The segments in `assemblies` whose length is not known yet.
     growing: Vec<MediaKey>,
-    /// The rewind files in `assemblies` that are being fetched.
-    rewind_misses: Vec<MediaKey>,
+    /// The rewind files in `assemblies` that are being fetched, with their lengths.
+    rewind_misses: HashMap<MediaKey, u64>,
+    rewind_miss_bytes: u64,
     table_growth_bytes: u64,
 }
 
@@ -90,13 +92,15 @@ impl MediaStore {
             refusals,
             assemblies: HashMap::default(),
             growing: Vec::new(),
-            rewind_misses: Vec::new(),
+            rewind_misses: HashMap::default(),
+            rewind_miss_bytes: 0,
             table_growth_bytes: 0,
         }
     }
 
     pub fn can_fetch_rewind(&self) -> bool {
         self.rewind_misses.len() < MAX_REWIND_MISSES
+            && self.rewind_miss_bytes < MAX_REWIND_MISS_BYTES
     }
 
     /// Sends `file`, at once or as its bytes arrive.
@@ -130,7 +134,7 @@ impl MediaStore {
         };
         let result = entry.get_mut().forward_bytes(responder);
         if result.is_err() || entry.get().is_complete() {
-            self.rewind_misses.retain(|miss| *miss != key);
+            self.rewind_miss_bytes -= self.rewind_misses.remove(&key).unwrap_or(0);
         }
         let refusal = match result {
             Ok(()) => return,
@@ -165,9 +169,10 @@ impl MediaStore {
         self.assemblies.retain(|_, assembly| {
             assembly.handle_timeouts(is_stale, now, &self.refusals, responder)
         });
-        for keys in [&mut self.growing, &mut self.rewind_misses] {
-            keys.retain(|key| self.assemblies.contains_key(key));
-        }
+        self.growing.retain(|key| self.assemblies.contains_key(key));
+        self.rewind_misses
+            .retain(|key, _| self.assemblies.contains_key(key));
+        self.rewind_miss_bytes = self.rewind_misses.values().sum();
     }
 
     fn create_assembly(
@@ -177,11 +182,12 @@ impl MediaStore {
         now: Instant,
     ) -> Result<&mut Assembly, MediaError> {
         let layout = self.read_layout(stream, key)?;
-        if self.is_rewind_miss(&layout, key) {
+        if let Some(length) = self.find_rewind_miss_length(&layout, key) {
             if !self.can_fetch_rewind() {
                 return Err(MediaError::Busy);
             }
-            self.rewind_misses.push(key);
+            self.rewind_misses.insert(key, length);
+            self.rewind_miss_bytes += length;
         }
         if self.table_growth_bytes > MAX_TABLE_GROWTH_BYTES {
             self.assemblies
@@ -223,20 +229,22 @@ impl MediaStore {
         layout.unwrap_or(Err(MediaError::NotLoaded))
     }
 
-    fn is_rewind_miss(&self, layout: &Layout, key: MediaKey) -> bool {
+    /// Returns the file's length if it is a rewind with a part that is not cached.
+    fn find_rewind_miss_length(&self, layout: &Layout, key: MediaKey) -> Option<u64> {
         let Layout::Parts {
             indices,
+            length,
             priority: Priority::Rewind,
-            ..
         } = layout
         else {
-            return false;
+            return None;
         };
-        indices.clone().any(|index| {
+        let is_miss = indices.clone().any(|index| {
             self.relay
                 .get_complete_part(key.to_part_key(index))
                 .is_none()
-        })
+        });
+        is_miss.then(|| length.unwrap_or(0))
     }
 }
 
