@@ -112,7 +112,7 @@ impl Evidence {
     fn validate(&self) -> Result<()> {
         ensure!(
             !self.history.workers.is_empty() || !self.publication.tracks.is_empty(),
-            "found no history of a fleet (*.history) and no record of a publisher (uploads-*.jsonl)"
+            "found no history of a fleet (*.history) and no record of a publisher (uploads-*.jsonl.gz)"
         );
         let mut threads = BTreeSet::new();
         for worker in &self.history.workers {

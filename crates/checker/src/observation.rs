@@ -162,7 +162,7 @@ impl ObservationWriter {
         let file = fs::create_dir_all(directory)
             .and_then(|()| File::create_new(directory.join(name)))
             .with_context(|| format!("cannot create a file in {}", directory.display()))?;
-        let mut encoder = GzEncoder::new(file, Compression::fast());
+        let mut encoder = GzEncoder::new(file, Compression::new(4));
         writeln!(encoder, "{VERSION_LINE}")?;
         Ok(Self(encoder))
     }

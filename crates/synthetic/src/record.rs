@@ -1,4 +1,5 @@
-//! The publisher's record of its uploads: `uploads-*.jsonl` files with one event per line.
+//! The publisher's record of its uploads: `uploads-*.jsonl.gz` files with one event per line.
+//! Uncompressed `uploads-*.jsonl` files are read too.
 //!
 //! All times are in microseconds since the Unix epoch.
 
@@ -9,6 +10,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
+use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +18,8 @@ use serde::{Deserialize, Serialize};
 pub const RECORD_VERSION: u32 = 1;
 
 const FILE_PREFIX: &str = "uploads-";
-const FILE_SUFFIX: &str = ".jsonl";
+const FILE_SUFFIX: &str = ".jsonl.gz";
+const UNCOMPRESSED_SUFFIX: &str = ".jsonl";
 
 /// One line of the record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,10 +112,10 @@ pub struct Upload {
     pub location: Option<String>,
 }
 
-/// Appends events to a new file. Each event is one write, so it survives a killed process.
+/// Appends events to a new file. Each event is flushed, so it survives a killed process.
 #[derive(Debug)]
 pub struct UploadRecorder {
-    file: Mutex<File>,
+    file: Mutex<GzEncoder<File>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -139,7 +142,9 @@ pub fn read_upload_events(directory: &Path) -> io::Result<Vec<UploadEvent>> {
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        if name.starts_with(FILE_PREFIX) && name.ends_with(FILE_SUFFIX) {
+        if name.starts_with(FILE_PREFIX)
+            && (name.ends_with(FILE_SUFFIX) || name.ends_with(UNCOMPRESSED_SUFFIX))
+        {
             paths.push(entry.path());
         }
     }
@@ -172,7 +177,7 @@ impl UploadRecorder {
         let (time_us, process_id) = (get_unix_time_us(), std::process::id());
         let path = directory.join(format!("{FILE_PREFIX}{time_us}-{process_id}{FILE_SUFFIX}"));
         let recorder = Self {
-            file: Mutex::new(File::create_new(path)?),
+            file: Mutex::new(GzEncoder::new(File::create_new(path)?, Compression::new(3))),
         };
         recorder.append_line(&FileHeader {
             version: RECORD_VERSION,
@@ -188,16 +193,26 @@ impl UploadRecorder {
     fn append_line(&self, value: &impl Serialize) -> io::Result<()> {
         let mut line = serde_json::to_vec(value)?;
         line.push(b'\n');
-        self.file.lock().write_all(&line)
+        let mut file = self.file.lock();
+        file.write_all(&line)?;
+        file.flush()
     }
 }
 
 fn read_file(path: &Path, events: &mut Vec<UploadEvent>) -> io::Result<()> {
-    let mut reader = BufReader::new(File::open(path)?);
+    let file = File::open(path)?;
+    let mut reader: Box<dyn BufRead> = match path.to_string_lossy().ends_with(FILE_SUFFIX) {
+        true => Box::new(BufReader::new(GzDecoder::new(file))),
+        false => Box::new(BufReader::new(file)),
+    };
     let mut line = String::new();
     for line_number in 1.. {
         line.clear();
-        reader.read_line(&mut line)?;
+        if let Err(error) = reader.read_line(&mut line)
+            && error.kind() != io::ErrorKind::UnexpectedEof
+        {
+            return Err(error);
+        }
         if !line.ends_with('\n') {
             break;
         }
@@ -229,9 +244,16 @@ mod tests {
             msn: u64::MAX,
             ..Upload::default()
         });
-        recorder.append_event(&event).unwrap();
+        for count in 1..=100 {
+            recorder.append_event(&event).unwrap();
+            assert_eq!(read_upload_events(directory.path()).unwrap().len(), count);
+        }
         recorder.file.lock().write_all(b"{\"upl").unwrap();
-        assert_eq!(read_upload_events(directory.path()).unwrap(), [event]);
+        recorder.file.lock().flush().unwrap();
+        assert_eq!(
+            read_upload_events(directory.path()).unwrap(),
+            vec![event; 100]
+        );
     }
 
     #[test]
