@@ -4,7 +4,7 @@
 
 In `scenarios/edge-overload.toml`, 9,000 players arrive at one thread in 5 s. The time from a request to
 its 503 looked good, 200 ms at p99, but it starts after the handshake. Counted from a player's arrival
-(`experiments/edge-variants/first-refusal.patch`), the first 503 took 7 s at p50 and 17 s at p99.
+(now the metric `first_refusal_p99_ms`), the first 503 took 7 s at p50 and 17 s at p99.
 Steered viewers waited in the same queue until their 2 s timeout.
 
 A log of the thread's time by class showed why. A refused player costs about 0.3 ms for its handshake,

@@ -77,6 +77,8 @@ define_metrics! {
     JoinedViewers, AtLeast, None, "Viewers who started playing";
     MovedViewers, AtLeast, None, "Changes of edge without a failure";
     RefusedViewers, AtMost, None, "Viewers who were refused and never played";
+    FirstRefusalP50Ms, AtMost, None, "Time from a viewer's arrival to its first 503, p50";
+    FirstRefusalP99Ms, AtMost, None, "Time from a viewer's arrival to its first 503, p99";
     RefusalP99Ms, AtMost, None, "Time from a viewer's request to its 503, p99";
     PlaylistTrailParts, AtMost, None, "Most parts by which a playlist trailed the live edge";
     EdgeReadyMs, AtMost, None, "Longest time from an edge's start to its readiness";

@@ -209,6 +209,29 @@ async fn stand_alone_taps_and_audit_supply_their_evidence() {
     }
 }
 
+/// Both fixtures come from the release that wrote version 2: a history, and its report on it.
+#[tokio::test]
+async fn history_of_version_2_gets_the_same_report() {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/history-2");
+    let output_directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(["check", "--json", "--output-dir"])
+        .arg(output_directory.path())
+        .arg(&fixtures);
+    let report: Value = serde_json::from_slice(&command.output().await.unwrap().stdout).unwrap();
+    let expected: Value =
+        serde_json::from_slice(&fs::read(fixtures.join("expected.json")).unwrap()).unwrap();
+    assert_eq!(find_result(&report, "P2a"), find_result(&expected, "P2a"));
+    for (metric, value) in expected["measurements"].as_object().unwrap() {
+        assert_eq!(
+            report["measurements"][metric].as_f64(),
+            value.as_f64(),
+            "{metric}"
+        );
+    }
+}
+
 async fn start_proxy(cluster: &TestCluster, name: &str, defect: Defect) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());

@@ -1,5 +1,6 @@
 //! What a fleet plays, and with which audience.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -34,6 +35,8 @@ pub struct FleetConfig {
     pub source_addresses: Vec<std::net::IpAddr>,
     /// The number of viewers, over all shards, whose every request is kept.
     pub sampled_viewers: u64,
+    /// How often old evidence is moved from memory to a temporary file.
+    pub spool_interval_s: NonZeroU32,
     /// Ends the run with an error if no viewer has loaded a media playlist after this long.
     pub setup_timeout_s: Option<f64>,
 }
@@ -188,6 +191,7 @@ impl Default for FleetConfig {
             ca_certificate: None,
             source_addresses: Vec::new(),
             sampled_viewers: 8,
+            spool_interval_s: const { NonZeroU32::new(600).unwrap() },
             setup_timeout_s: None,
         }
     }

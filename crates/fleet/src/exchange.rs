@@ -86,6 +86,8 @@ pub struct MediaBody {
     pub prefix: Fingerprint,
     /// The complete synthetic payloads so far.
     pub payloads: Option<PayloadRun>,
+    /// The headers before the last of `payloads`, which only a segment has.
+    pub earlier_headers: Vec<PayloadHeader>,
     /// Why the bytes are not synthetic payloads.
     error: Option<PayloadError>,
     verifier: Verifier,
@@ -235,6 +237,8 @@ impl MediaBody {
         self.fingerprint.append_bytes(bytes);
         if self.error.is_none() {
             let add_payload = |header: &PayloadHeader| {
+                self.earlier_headers
+                    .extend(self.payloads.map(|run| run.last));
                 self.payloads = Some(PayloadRun::append_payload(self.payloads, *header))
             };
             self.error = self.verifier.verify_chunk(bytes, add_payload).err();

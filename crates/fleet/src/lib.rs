@@ -15,6 +15,7 @@ mod player;
 mod playlist;
 mod run;
 mod site;
+mod spool;
 mod worker;
 
 pub use config::{Endpoint, FleetConfig, Group, HttpVersion};

@@ -1,7 +1,7 @@
 //! Runs the threads of one worker process and merges their histories.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fmt, fs, thread};
 
@@ -13,6 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::clock::{Clock, SECOND_US, to_microseconds};
 use crate::judge::Judge;
 use crate::net::TlsConfigs;
+use crate::spool::spool_histories;
 use crate::worker::run_worker;
 use crate::{FleetConfig, Group};
 
@@ -47,20 +48,32 @@ pub fn run_fleet(
 ) -> anyhow::Result<History> {
     config.validate()?;
     let run = &Run::new(config)?;
+    let compact_history = |history: &mut History| {
+        if config.shard_count > 1 {
+            history.compact_evidence();
+        }
+    };
     let results: Vec<_> = thread::scope(|scope| {
-        let spawn_worker = |index| {
+        let (sender, receiver) = mpsc::channel();
+        let spawn_worker = |(index, sender)| {
             scope.spawn(move || {
-                run_worker(run, index)
+                run_worker(run, index, sender)
                     .inspect_err(|_| run.is_stopping.store(true, Ordering::Relaxed))
             })
         };
-        let workers: Vec<_> = (0..run.thread_count).map(spawn_worker).collect();
+        let senders = std::iter::repeat_n(sender, run.thread_count);
+        let workers: Vec<_> = senders.enumerate().map(spawn_worker).collect();
+        let spooler = scope.spawn(|| {
+            spool_histories(receiver, run.thread_count, compact_history)
+                .context("cannot read the evidence back from its temporary file")
+        });
         run.supervise_threads(
             || should_stop() || workers.iter().all(|worker| worker.is_finished()),
             report_progress,
         );
         workers
             .into_iter()
+            .chain([spooler])
             .map(|worker| {
                 worker
                     .join()
@@ -72,6 +85,7 @@ pub fn run_fleet(
     for result in results {
         history.merge_from(result?);
     }
+    compact_history(&mut history);
     let status = run.status.lock();
     if config.setup_timeout_s.is_some() && !status.has_playlist && !history.cohorts.is_empty() {
         bail!(

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -25,8 +26,12 @@ const COMPACTION_INTERVAL_S: u64 = 10;
 /// A single process keeps this much freshness evidence even where it can show no violation.
 const UNSHARDED_RETENTION_US: u64 = 120 * SECOND_US;
 
-/// Plays the viewers of thread `thread_index`, and returns their history.
-pub fn run_worker(run: &Run, thread_index: usize) -> anyhow::Result<History> {
+/// Plays the viewers of thread `thread_index`, and returns the history that it has not sent to `spool`.
+pub fn run_worker(
+    run: &Run,
+    thread_index: usize,
+    spool: Sender<History>,
+) -> anyhow::Result<History> {
     let config = run.config;
     let record = Worker {
         shard_index: config.shard_index,
@@ -61,6 +66,7 @@ pub fn run_worker(run: &Run, thread_index: usize) -> anyhow::Result<History> {
         run,
         driver,
         record,
+        spool,
         probe_us: run.start_us,
         second: run.start_us / SECOND_US + 1,
         initial_cpu_us: None,
@@ -73,6 +79,7 @@ struct EventLoop<'a> {
     run: &'a Run<'a>,
     driver: Driver,
     record: Worker,
+    spool: Sender<History>,
     /// When the next probe of the scheduling lag is due.
     probe_us: u64,
     /// The next second at whose start viewers are counted.
@@ -190,8 +197,17 @@ impl EventLoop<'_> {
                 &self.driver.judge,
                 now_us,
             );
-            if self.second.is_multiple_of(COMPACTION_INTERVAL_S) {
+            let elapsed_s = self.second - self.run.start_us / SECOND_US;
+            let should_spool =
+                elapsed_s.is_multiple_of(self.run.config.spool_interval_s.get().into());
+            if should_spool || elapsed_s.is_multiple_of(COMPACTION_INTERVAL_S) {
                 self.compact_state(now_us);
+            }
+            if should_spool {
+                let history = self.driver.judge.take_old_evidence(now_us);
+                self.spool
+                    .send(history)
+                    .expect("the spool outlives the workers");
             }
             self.second += 1;
         }

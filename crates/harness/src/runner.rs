@@ -28,12 +28,13 @@ use crate::{
 
 /// Marks a directory whose contents an earlier run wrote, and the next may replace.
 const MARKER_FILE_NAME: &str = ".livetier-scenario";
-const OUTPUT_NAMES: [&str; 5] = [
+const OUTPUT_NAMES: [&str; 6] = [
     "evidence",
     "logs",
     RUN_FILE_NAME,
     "report.json",
     "report.html",
+    "violations.txt.gz",
 ];
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);

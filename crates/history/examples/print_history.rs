@@ -10,7 +10,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .ok_or("usage: print_history DIRECTORY")?;
     let history = History::read_directory(directory.as_ref())?;
     let mut output = std::io::stdout().lock();
-    for (key, failures) in &history.failures {
+    for (key, failures) in history.failures.iter().chain(&history.unjudged_failures) {
         writeln!(
             output,
             "{} x {:?} {:?}, such as {}",

@@ -75,6 +75,8 @@ define_counters! {
         resume_after_silence_us: Histogram,
         /// From sending a request to its 503.
         refusal_us: Histogram,
+        /// From a viewer's scheduled arrival to its first 503, so including the TLS handshake.
+        first_refusal_us: Histogram,
         /// Counters by second.
         seconds: BTreeMap<u64, CohortSecond>,
         /// Due parts that arrived over 1 s after their scheduled send. D3 counts from the
@@ -125,7 +127,6 @@ pub struct LatePart {
     /// The scheduled send, whose second holds these deliveries in [`Cohort::seconds`].
     pub scheduled_us: u64,
     /// The number of deliveries by end time, rounded up by at most 3% of the lag.
-    #[serde(with = "crate::delta")]
     pub ends_us: BTreeMap<u64, u64>,
 }
 

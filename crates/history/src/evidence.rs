@@ -12,10 +12,8 @@ use crate::{IntervalSet, Merge, ObjectKey, Position, RequestClass, RequestRecord
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TrackEvidence {
     /// Every object that a playlist named.
-    #[serde(with = "crate::delta")]
     pub objects: BTreeMap<ObjectKey, ObjectEvidence>,
     /// For each position in a rendition report about this track, when it was first received.
-    #[serde(with = "crate::delta")]
     pub first_reported_us: BTreeMap<Position, u64>,
     /// Playlist freshness by edge name.
     pub freshness: BTreeMap<String, EdgeFreshness>,
@@ -63,7 +61,9 @@ pub struct Delivery {
 }
 
 /// The length and CRC-64/NVME of a byte string. The default is that of the empty string.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Fingerprint {
     /// The length in bytes.
     pub length: u64,
@@ -77,11 +77,9 @@ pub struct Fingerprint {
 pub struct EdgeFreshness {
     /// By `last(q)`, the send times of the requests that got such a 200 playlist. Each interval
     /// starts and ends at a real send time, and joins those at most 100 ms apart.
-    #[serde(with = "crate::delta")]
     pub sent: BTreeMap<Position, IntervalSet>,
     /// By the newest part that this edge had told a viewer of, the times at which such a viewer
     /// had its next reload open.
-    #[serde(with = "crate::delta")]
     pub waiting: BTreeMap<Position, IntervalSet>,
 }
 
@@ -92,7 +90,7 @@ pub struct FailureKey {
     pub edge: String,
     /// The second in which the requests ended.
     pub second: u64,
-    /// The track, for media and media playlists.
+    /// The track, for media and media playlists. [`crate::History::compact_evidence`] merges tracks.
     pub track: Option<TrackId>,
     /// Why the requests were sent.
     pub class: RequestClass,
@@ -135,7 +133,7 @@ pub struct Failures {
     pub last_sent_us: u64,
     /// The lowest position that any of them asked for.
     pub lowest_position: Option<Position>,
-    /// A request for that position.
+    /// The request for that position that ended first.
     pub example: RequestRecord,
 }
 
@@ -242,7 +240,9 @@ impl Merge for Failures {
         self.count += other.count;
         self.first_end_us = self.first_end_us.min(other.first_end_us);
         self.last_sent_us = self.last_sent_us.max(other.last_sent_us);
-        if other.lowest_position < self.lowest_position {
+        if (other.lowest_position, other.example.end_us)
+            < (self.lowest_position, self.example.end_us)
+        {
             (self.lowest_position, self.example) = (other.lowest_position, other.example);
         }
     }

@@ -1,20 +1,18 @@
-//! The file format: a version line, then a gzip-compressed postcard encoding of [`History`].
+//! The file format: a version line, the columns of a [`History`], and their CRC-64.
 
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
-use flate2::Compression;
-use flate2::read::GzDecoder;
-use flate2::write::GzEncoder;
 use rayon::prelude::*;
 
-use crate::{History, Merge};
+use crate::{Fingerprint, History, Merge, columns, version2};
 
 /// The extension of history files.
 pub const FILE_EXTENSION: &str = "history";
 
-const VERSION_LINE: &[u8] = b"livetier history 2\n";
+const VERSION_LINE: &[u8] = b"livetier history 3\n";
+const VERSION_2_LINE: &[u8] = b"livetier history 2\n";
 
 /// A history file or directory that cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -66,25 +64,58 @@ impl History {
 
     /// Encodes the contents of a history file.
     pub fn to_bytes(&self) -> io::Result<Vec<u8>> {
-        let mut encoder = GzEncoder::new(VERSION_LINE.to_vec(), Compression::default());
-        encoder.write_all(&postcard::to_vec(self).map_err(io::Error::other)?)?;
-        encoder.finish()
+        let table = columns::encode_value(self)?;
+        Ok([VERSION_LINE, &table, &compute_checksum(&table)].concat())
     }
 
     /// Decodes the contents of a history file.
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
-        let compressed = bytes
-            .strip_prefix(VERSION_LINE)
-            .ok_or_else(|| io::Error::other("not a history file of version 2"))?;
-        let mut encoded = Vec::new();
-        GzDecoder::new(compressed).read_to_end(&mut encoded)?;
-        postcard::from_bytes(&encoded).map_err(io::Error::other)
+        match bytes.strip_prefix(VERSION_2_LINE) {
+            Some(compressed) => version2::decode_history(compressed),
+            None => columns::decode_value(extract_table(bytes)?),
+        }
     }
+}
+
+/// Returns the path and the size in bytes of each field in the contents of a history file.
+pub fn measure_columns(bytes: &[u8]) -> io::Result<Vec<(String, usize)>> {
+    columns::measure_columns(extract_table(bytes)?)
+}
+
+fn extract_table(bytes: &[u8]) -> io::Result<&[u8]> {
+    let contents = bytes
+        .strip_prefix(VERSION_LINE)
+        .ok_or_else(|| io::Error::other("not a history file of version 2 or 3"))?;
+    match contents.split_last_chunk() {
+        Some((table, checksum)) if *checksum == compute_checksum(table) => Ok(table),
+        _ => Err(io::Error::other("the file is truncated or corrupt")),
+    }
+}
+
+fn compute_checksum(table: &[u8]) -> [u8; 8] {
+    Fingerprint::from_bytes(table).checksum.to_le_bytes()
 }
 
 fn add_path(path: &Path) -> impl FnOnce(io::Error) -> FileError {
     move |cause| FileError {
         path: path.to_owned(),
         cause,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn truncated_or_altered_file_is_rejected() {
+        let mut bytes = History::default().to_bytes().unwrap();
+        assert_eq!(History::from_bytes(&bytes).unwrap(), History::default());
+        for index in 0..bytes.len() {
+            assert!(History::from_bytes(&bytes[..index]).is_err());
+            bytes[index] ^= 1;
+            assert!(History::from_bytes(&bytes).is_err());
+            bytes[index] ^= 1;
+        }
     }
 }

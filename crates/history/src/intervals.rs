@@ -30,6 +30,27 @@ impl IntervalSet {
         intervals.drain(first + 1..after);
     }
 
+    /// Keeps the intervals for which `should_keep(start_us, end_us)` is true.
+    pub fn retain(&mut self, mut should_keep: impl FnMut(u64, u64) -> bool) {
+        self.intervals
+            .retain(|&(start, length)| should_keep(start, start + length));
+    }
+
+    /// Whether the set has no interval.
+    pub fn is_empty(&self) -> bool {
+        self.intervals.is_empty()
+    }
+
+    /// Whether the set contains all of `start_us..=end_us`.
+    pub fn covers(&self, start_us: u64, end_us: u64) -> bool {
+        let count = self
+            .intervals
+            .partition_point(|(start, _)| *start <= start_us);
+        self.intervals[..count]
+            .last()
+            .is_some_and(|(start, length)| end_us <= start + length)
+    }
+
     /// Iterates over `(start_us, end_us)`.
     pub fn iter(&self) -> impl Iterator<Item = (u64, u64)> + '_ {
         self.intervals

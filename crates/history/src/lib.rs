@@ -7,12 +7,14 @@
 //! Every time is in microseconds since the Unix epoch, and every `second` is a Unix time.
 
 mod cohort;
-mod delta;
+mod columns;
+mod compaction;
 mod evidence;
 mod file;
 mod histogram;
 mod intervals;
 mod request;
+mod version2;
 mod violation;
 
 use std::collections::BTreeMap;
@@ -25,7 +27,7 @@ pub use evidence::{
     Delivery, EdgeFreshness, FailureKey, FailureKind, Failures, Fingerprint, Listing,
     ObjectEvidence, TrackEvidence,
 };
-pub use file::{FILE_EXTENSION, FileError};
+pub use file::{FILE_EXTENSION, FileError, measure_columns};
 pub use histogram::Histogram;
 pub use intervals::IntervalSet;
 pub use request::{MediaKind, ObjectKey, Position, RequestClass, RequestRecord, TrackId};
@@ -50,6 +52,9 @@ pub struct History {
     pub tracks: BTreeMap<TrackId, TrackEvidence>,
     /// Every request that failed or was slow, except those that a player's own behaviour spoiled.
     pub failures: BTreeMap<FailureKey, Failures>,
+    /// The failures on which no predicate depends, once [`Self::compact_evidence`] has moved them
+    /// here. Each `second` is the start of a period of 10 s.
+    pub unjudged_failures: BTreeMap<FailureKey, Failures>,
     /// Violations that no fault can excuse.
     pub violations: Violations,
     /// Every request of a sample of viewers, by viewer.
@@ -113,6 +118,7 @@ impl Merge for History {
         self.edges.merge_from(other.edges);
         self.tracks.merge_from(other.tracks);
         self.failures.merge_from(other.failures);
+        self.unjudged_failures.merge_from(other.unjudged_failures);
         self.violations.merge_from(other.violations);
         self.samples.extend(other.samples);
     }

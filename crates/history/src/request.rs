@@ -80,7 +80,7 @@ pub enum RequestClass {
 }
 
 /// One request and its response.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestRecord {
     /// The viewer, unique across the shards of a run.
     pub viewer: u64,

@@ -1,6 +1,6 @@
 //! Broken promises and the requests that prove them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -48,8 +48,8 @@ pub enum Predicate {
     D5,
 }
 
-/// One counter-example.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One counter-example. Those of one predicate are ordered by time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Violation {
     /// The predicate that it breaks.
     pub predicate: Predicate,
@@ -61,18 +61,18 @@ pub struct Violation {
     pub requests: Vec<RequestRecord>,
 }
 
-/// Exact counts of violations, with the earliest proofs of each predicate.
+/// Exact counts of violations, with their proofs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violations {
     /// The number of violations by predicate.
     pub counts: BTreeMap<Predicate, u64>,
     /// Up to [`Violations::MAX_PROOFS`] proofs by predicate, oldest first.
-    pub proofs: BTreeMap<Predicate, Vec<Violation>>,
+    pub proofs: BTreeMap<Predicate, BTreeSet<Violation>>,
 }
 
 impl Violations {
-    /// The number of proofs kept for each predicate.
-    pub const MAX_PROOFS: usize = 100;
+    /// The number of proofs kept for each predicate. It bounds the memory of a wholly broken run.
+    pub const MAX_PROOFS: usize = 100_000;
 
     /// Counts `violation`, and keeps it if it is among the earliest of its predicate.
     pub fn record(&mut self, violation: Violation) {
@@ -87,9 +87,10 @@ impl Violations {
 
     fn insert_proof(&mut self, violation: Violation) {
         let proofs = self.proofs.entry(violation.predicate).or_default();
-        let index = proofs.partition_point(|proof| proof.time_us <= violation.time_us);
-        proofs.insert(index, violation);
-        proofs.truncate(Self::MAX_PROOFS);
+        proofs.insert(violation);
+        if proofs.len() > Self::MAX_PROOFS {
+            proofs.pop_last();
+        }
     }
 }
 
@@ -114,5 +115,29 @@ impl fmt::Display for Violation {
         self.requests
             .iter()
             .try_for_each(|request| write!(formatter, "\n  {request}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn beyond_the_limit_the_earliest_proofs_and_the_exact_count_remain() {
+        let mut violations = Violations::default();
+        let count = Violations::MAX_PROOFS as u64 + 5;
+        for time_us in (0..count).rev() {
+            violations.record(Violation {
+                predicate: Predicate::P1a,
+                time_us,
+                message: String::new(),
+                requests: Vec::new(),
+            });
+        }
+        let times_us = violations.proofs[&Predicate::P1a]
+            .iter()
+            .map(|proof| proof.time_us);
+        assert!(times_us.eq(0..count - 5));
+        assert_eq!(violations.get_total(), count);
     }
 }

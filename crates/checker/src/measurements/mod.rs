@@ -122,6 +122,14 @@ pub fn measure_cohort(cohort: &Cohort) -> MetricValues {
             Metric::RefusalP99Ms,
             get_quantile_ms(&cohort.refusal_us, 0.99),
         ),
+        (
+            Metric::FirstRefusalP50Ms,
+            get_quantile_ms(&cohort.first_refusal_us, 0.5),
+        ),
+        (
+            Metric::FirstRefusalP99Ms,
+            get_quantile_ms(&cohort.first_refusal_us, 0.99),
+        ),
     ])
 }
 

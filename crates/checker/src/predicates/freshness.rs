@@ -1,6 +1,6 @@
 //! P3b: playlists trail the live edge by at most three parts.
 
-use livetier_history::{EdgeFreshness, FailureKind, Position, Predicate, RequestClass};
+use livetier_history::{EdgeFreshness, Position, Predicate};
 
 use super::{Context, Findings, GRACE_US};
 use crate::{
@@ -148,13 +148,23 @@ impl EdgeConditions {
     ) -> Option<(usize, u64)> {
         let instants = times
             .flat_map(|interval| exceptions.find_gaps(interval))
-            .map(|gap| gap.end_us);
+            .flat_map(|gap| self.list_candidate_instants(gap));
         let count_parts = |time_us: u64| {
             track.count_acknowledged_parts(time_us.saturating_sub(self.compute_delay_us(time_us)))
         };
         instants
             .map(|time_us| (count_parts(time_us), time_us))
             .max()
+    }
+
+    /// Iterates over the instants of `interval` at which `t - d` can be highest: its end, and just
+    /// before each injected delay.
+    fn list_candidate_instants(&self, interval: Interval) -> impl Iterator<Item = u64> {
+        let delays = self.path_delays.iter().chain(&self.viewer_delays);
+        delays
+            .map(|(delayed, _)| delayed.start_us.saturating_sub(1))
+            .filter(move |time_us| (interval.start_us..interval.end_us).contains(time_us))
+            .chain([interval.end_us])
     }
 
     /// Returns `d`. An injected delay counts until the last delayed byte has arrived.
@@ -174,13 +184,8 @@ impl EdgeConditions {
 /// Returns the seconds of a scheduled overload in which `edge` refused reloads, with their Retry-After.
 fn list_overload_refusals(context: &Context, edge: &str) -> Vec<Interval> {
     let overloads = context.find_overload_times(edge);
-    let refusals = context.evidence.history.failures.iter().filter(|(key, _)| {
-        let is_reload = matches!(
-            key.class,
-            RequestClass::PlainReload | RequestClass::BlockingReload
-        );
-        key.edge == edge && key.kind == FailureKind::Refused && is_reload
-    });
+    let failures = context.evidence.history.failures.iter();
+    let refusals = failures.filter(|(key, _)| key.is_refused_reload() && key.edge == edge);
     let intervals = refusals.map(|(key, failures)| {
         let retry_after_s = u64::from(failures.example.retry_after_s.unwrap_or(0));
         Interval::new(

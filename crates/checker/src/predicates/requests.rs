@@ -10,9 +10,6 @@ use crate::{
     time::{Interval, IntervalSet, SECOND},
 };
 
-/// Named media must start within this time.
-const START_LIMIT_US: u64 = SECOND;
-
 /// When the failures of one edge are excused.
 struct Excuses {
     unreachable: IntervalSet,
@@ -31,7 +28,7 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
     }
     // Without the list of nodes the faults are unknown, so most failures prove nothing either way.
     let are_faults_known = !context.evidence.run.nodes.is_empty();
-    if are_faults_known || !history.failures.keys().any(is_named_media) {
+    if are_faults_known || !history.failures.keys().any(FailureKey::is_named_media) {
         let objects = history
             .tracks
             .values()
@@ -134,10 +131,6 @@ fn judge_status(
     }
 }
 
-fn is_named_media(key: &FailureKey) -> bool {
-    matches!(key.class, RequestClass::Named | RequestClass::Rewind)
-}
-
 fn judge_failure(
     key: &FailureKey,
     failures: &Failures,
@@ -145,8 +138,14 @@ fn judge_failure(
 ) -> Option<(Predicate, &'static str)> {
     let example = Interval::new(failures.example.sent_us, failures.example.end_us);
     let latest = Interval::new(failures.last_sent_us, (key.second + 1) * SECOND);
-    let is_excused_by = |times: &IntervalSet| times.overlaps(example) && times.overlaps(latest);
-    if is_excused_by(&excuses.unreachable) {
+    let is_excused_by = |times: &IntervalSet| match key.track {
+        Some(_) => times.overlaps(example) && times.overlaps(latest),
+        // The example of merged tracks ended first, so such an interval overlaps every request.
+        None => times
+            .iter()
+            .any(|time| time.overlaps(example) && time.overlaps(latest)),
+    };
+    if !key.is_judged(&failures.example) || is_excused_by(&excuses.unreachable) {
         return None;
     }
 
@@ -157,7 +156,7 @@ fn judge_failure(
         FailureKind::ResetBeforeHeaders => {
             return Some((Predicate::P2d, "reset a request instead of answering 503"));
         }
-        _ if !is_named_media(key) || is_excused_by(&excuses.no_path) => return None,
+        _ if !key.is_named_media() || is_excused_by(&excuses.no_path) => return None,
         // A reset is the only way to shed a segment whose first parts were already sent.
         FailureKind::Refused | FailureKind::ResetAfterHeaders
             if is_excused_by(&excuses.overload) =>
@@ -169,12 +168,6 @@ fn judge_failure(
         }
         FailureKind::ResetAfterHeaders | FailureKind::Connection => {
             "did not deliver media that it had named, although it had a path"
-        }
-        FailureKind::Timeout
-            if failures.example.first_byte_us.is_some()
-                || example.length_us() <= START_LIMIT_US =>
-        {
-            return None;
         }
         FailureKind::SlowStart | FailureKind::Timeout => {
             "took over 1 s to start media that it had named"

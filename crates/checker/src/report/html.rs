@@ -115,7 +115,7 @@ fn render_violations(report: &Report) -> Markup {
     html! {
         @for promise in report.promises.iter().filter(|promise| !promise.proofs.is_empty()) {
             details id=(promise.id) open[promise.required] {
-                summary { "Earliest violations of " (promise.id) }
+                summary { "Earliest violations of " (promise.id) "; all are in " (super::proofs::FILE_NAME) }
                 @for proof in &promise.proofs { pre { b { (format!("{:.2} s", proof.time_s)) } " " (proof.text) } }
             }
         }

@@ -3,12 +3,13 @@
 mod charts;
 mod html;
 mod plot;
+mod proofs;
 mod text;
 
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context as _, Result};
-use livetier_history::Predicate;
+use livetier_history::{Merge, Predicate, Violations};
 use serde::Serialize;
 
 pub use self::charts::{Chart, Series};
@@ -23,6 +24,7 @@ use crate::{
 };
 
 const REPORT_VERSION: u32 = 1;
+/// The proofs of each predicate in `report.json` and `report.html`.
 const MAX_PROOFS: usize = 10;
 
 const PREDICATE_TITLES: [(Predicate, &str); 18] = [
@@ -72,6 +74,9 @@ pub struct Report {
     pub processes: Vec<ProcessUsage>,
     pub faults: Vec<Fault>,
     pub charts: Vec<Chart>,
+    /// Every proof.
+    #[serde(skip)]
+    pub violations: Violations,
 }
 
 /// The outcome of a promise, a gate or a run.
@@ -159,7 +164,9 @@ impl Report {
             processes,
             faults: run.faults.clone(),
             charts: charts::build_charts(&context),
+            violations: findings.violations,
         };
+        report.violations.merge_from(findings.timing_violations);
         report.verdict = report.decide_verdict(evidence.is_void() && !run.promises_only);
         report
     }
@@ -173,7 +180,7 @@ impl Report {
                 && !self.promises.iter().any(is_violated))
     }
 
-    /// Writes `report.json` and `report.html` in `directory`.
+    /// Writes `report.json`, `report.html` and, if there are any, all proofs in `directory`.
     pub fn write_files(&self, directory: &Path) -> Result<()> {
         let json = serde_json::to_string(self)?;
         for (name, contents) in [
@@ -185,7 +192,9 @@ impl Report {
                 .and_then(|()| fs::write(&path, contents))
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        Ok(())
+        let path = directory.join(proofs::FILE_NAME);
+        proofs::write_file(&self.violations, &path)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn decide_verdict(&self, is_void: bool) -> Status {

@@ -181,18 +181,24 @@ impl Fixture {
         Report::from_evidence(&self.evidence)
     }
 
+    /// Asserts the verdict, and that compacting the evidence does not change it.
     #[track_caller]
     pub fn assert_broken(&mut self, expected: &[Predicate]) {
-        let report = self.build_report();
-        let broken = report
-            .promises
-            .iter()
-            .filter(|promise| promise.status == Status::Failed);
-        assert_eq!(
-            Vec::from_iter(broken.map(|promise| promise.id)),
-            expected,
-            "{report}"
-        );
+        let mut compacted = self.evidence.history.clone();
+        compacted.compact_evidence();
+        for history in [compacted, self.evidence.history.clone()] {
+            self.evidence.history = history;
+            let report = self.build_report();
+            let broken = report
+                .promises
+                .iter()
+                .filter(|promise| promise.status == Status::Failed);
+            assert_eq!(
+                Vec::from_iter(broken.map(|promise| promise.id)),
+                expected,
+                "{report}"
+            );
+        }
     }
 }
 

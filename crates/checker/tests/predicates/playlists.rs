@@ -41,6 +41,34 @@ fn only_delay_on_every_path_extends_the_limit() {
 }
 
 #[test]
+fn delay_does_not_excuse_the_time_before_it() {
+    let mut fixture = wait_at_part_ten(STALE_MS + 79);
+    fixture
+        .add_fault(FaultKind::Delay, "edge-1", [STALE_MS + 10, 9000])
+        .delay_ms = Some(80.0);
+    fixture.assert_broken(&[P3b]);
+}
+
+#[test]
+fn refusal_between_two_excused_ones_is_reported_when_tracks_are_merged() {
+    let mut fixture = Fixture::new();
+    fixture.add_failure(RequestClass::Named, FailureKind::Refused, 3);
+    let all_failures = &mut fixture.evidence.history.failures;
+    for _ in 0..2 {
+        let (mut key, mut failures) = all_failures.clone().pop_last().unwrap();
+        key.track.as_mut().unwrap().index += 1;
+        failures.last_sent_us += 400_000;
+        failures.first_end_us += 400_000;
+        failures.example.sent_us = failures.last_sent_us;
+        failures.example.end_us = failures.first_end_us;
+        all_failures.insert(key, failures);
+    }
+    fixture.add_fault(FaultKind::Kill, "shields", [4000, 4100]);
+    fixture.add_fault(FaultKind::Kill, "shields", [5700, 5900]);
+    fixture.assert_broken(&[P3a]);
+}
+
+#[test]
 fn path_may_pass_two_shields_but_not_three() {
     let mut fixture = wait_at_part_ten(5000);
     fixture.cut_link("edge-1", "shield-2, shield-3", [3000, 6000]);

@@ -143,6 +143,38 @@ fn page_shows_the_proving_request_as_text() {
 }
 
 #[test]
+fn every_violation_has_a_proof_in_the_output_directory() {
+    let mut fixture = Fixture::new();
+    for time_us in 0..5000 {
+        fixture.evidence.history.violations.record(Violation {
+            predicate: P2a,
+            time_us,
+            message: "gap".into(),
+            requests: Vec::new(),
+        });
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("violations.txt.gz");
+    fixture
+        .build_report()
+        .write_files(directory.path())
+        .unwrap();
+    let decoder = flate2::read::GzDecoder::new(fs::File::open(&path).unwrap());
+    assert_eq!(
+        std::io::read_to_string(decoder)
+            .unwrap()
+            .matches("P2a: gap")
+            .count(),
+        5000
+    );
+    Fixture::new()
+        .build_report()
+        .write_files(directory.path())
+        .unwrap();
+    assert!(!path.exists());
+}
+
+#[test]
 fn observations_survive_a_killed_writer() {
     let directory = tempfile::tempdir().unwrap();
     let mut writer = ObservationWriter::create(directory.path(), "tap").unwrap();

@@ -5,7 +5,7 @@ use crate::clock::SECOND_US;
 use crate::exchange::{Exchange, PlaylistReceipt};
 
 /// A playlist may trail the live edge by this many parts.
-const MAX_TRAILING_PARTS: usize = 3;
+const MAX_TRAILING_PARTS: u64 = 3;
 /// Send times this close together are recorded as one interval.
 const MAX_SEND_GAP_US: u64 = 100_000;
 /// Evidence is kept if a clock error of this size could make it a violation.
@@ -65,12 +65,13 @@ impl Track {
     pub(super) fn prune_freshness(&mut self, before_us: u64) {
         let find_stale_time_us = |position| {
             let (index, _) = self.schedule.get(&position)?;
-            let (_, &(later_index, scheduled_us)) = self
-                .schedule
-                .range(position..)
-                .nth(MAX_TRAILING_PARTS + 1)?;
-            (later_index.wrapping_sub(*index) == MAX_TRAILING_PARTS as u64 + 1)
-                .then_some(scheduled_us)
+            let later = self.schedule.range(position..).map(|(_, entry)| entry);
+            later
+                .take_while(|(later_index, _)| {
+                    later_index.wrapping_sub(*index) <= MAX_TRAILING_PARTS + 1
+                })
+                .last()
+                .map(|(_, scheduled_us)| *scheduled_us)
         };
         for map in self
             .freshness
@@ -78,10 +79,11 @@ impl Track {
             .flat_map(|edge| [&mut edge.sent, &mut edge.waiting])
         {
             map.retain(|position, intervals| {
-                let end_us = intervals.iter().last().map_or(0, |(_, end_us)| end_us);
-                end_us >= before_us
-                    || find_stale_time_us(*position)
-                        .is_none_or(|time_us| end_us + CLOCK_MARGIN_US >= time_us)
+                let is_old = intervals.iter().all(|(_, end_us)| end_us < before_us);
+                if is_old && let Some(stale_us) = find_stale_time_us(*position) {
+                    intervals.retain(|_, end_us| end_us + CLOCK_MARGIN_US >= stale_us);
+                }
+                !intervals.is_empty()
             });
         }
         while self.schedule.len() > MAX_SCHEDULE_ENTRIES {

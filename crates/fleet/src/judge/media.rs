@@ -1,6 +1,6 @@
 //! Media responses: P1a, P1b, P1c and P2a.
 
-use livetier_history::{Delivery, Fingerprint, ObjectKey, Predicate};
+use livetier_history::{Delivery, Fingerprint, ObjectKey, Position, Predicate};
 use livetier_synthetic::{PayloadError, PayloadHeader};
 
 use super::Judge;
@@ -91,7 +91,9 @@ impl Judge {
                 first_end_us: exchange.end_us,
                 edge,
             });
-            if let (ObjectKey::Part(position), Some(header)) = (key, header) {
+            let headers = exchange.get_media().earlier_headers.iter().chain(header);
+            for header in headers.filter(|header| !header.init && !header.prefill) {
+                let position = Position::new(header.msn, header.part.into());
                 track
                     .schedule
                     .insert(position, (header.index, header.scheduled_us));

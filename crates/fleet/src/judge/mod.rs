@@ -1,5 +1,6 @@
 //! Judges every response before its player sees it, and records one thread's history.
 
+mod archive;
 mod failures;
 mod freshness;
 mod media;
@@ -60,6 +61,7 @@ struct Track {
     /// The encoder's index and the scheduled send of recent synthetic parts.
     schedule: BTreeMap<Position, (u64, u64)>,
     target_duration_us: Option<u64>,
+    listed: archive::ListedRange,
 }
 
 /// What a finished exchange means for its player.
@@ -181,46 +183,6 @@ impl Judge {
         self.tracks
             .iter_mut()
             .for_each(|track| track.prune_freshness(before_us));
-    }
-
-    /// Returns everything that was recorded.
-    pub fn finish_history(mut self) -> History {
-        let get_name = |edge: EdgeId| self.sites.edge_names[edge].clone();
-        for (key, index) in self.cohort_indexes {
-            self.history
-                .cohorts
-                .insert(key, std::mem::take(&mut self.cohorts[index]));
-        }
-        // Two addresses may have the same configured name.
-        for (edge, seconds) in self
-            .traffic
-            .into_iter()
-            .enumerate()
-            .filter(|(_, seconds)| !seconds.is_empty())
-        {
-            self.history
-                .edges
-                .entry(get_name(edge))
-                .or_default()
-                .merge_from(seconds);
-        }
-        for Track {
-            id,
-            mut evidence,
-            freshness,
-            ..
-        } in self.tracks
-        {
-            for (edge, freshness) in freshness {
-                evidence
-                    .freshness
-                    .entry(get_name(edge))
-                    .or_default()
-                    .merge_from(freshness);
-            }
-            self.history.tracks.insert(id, evidence);
-        }
-        self.history
     }
 
     fn record_sample(&mut self, exchange: &Exchange, outcome: &Outcome) {

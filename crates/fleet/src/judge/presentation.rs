@@ -157,7 +157,7 @@ impl Judge {
             .iter()
             .position(|track| track.id == id)
             .unwrap_or_else(|| {
-                let (evidence, freshness, segments, schedule, target_duration_us) =
+                let (evidence, freshness, segments, schedule, target_duration_us, listed) =
                     Default::default();
                 self.tracks.push(Track {
                     id,
@@ -166,6 +166,7 @@ impl Judge {
                     segments,
                     schedule,
                     target_duration_us,
+                    listed,
                 });
                 self.tracks.len() - 1
             });

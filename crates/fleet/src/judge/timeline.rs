@@ -35,6 +35,7 @@ impl Judge {
         let track = &mut self.tracks[track_index];
         track.target_duration_us = Some(playlist.target_duration_us);
         track.complete_delta(playlist);
+        track.listed.include_playlist(playlist);
         let edge = self.sites.edge_names[exchange.request.site.edge].clone();
         let mut recorder = ListingRecorder {
             track,

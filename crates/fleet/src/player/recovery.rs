@@ -202,7 +202,9 @@ impl Player {
     fn begin_outage(&mut self, failure: &Failure, context: &mut Context) -> &mut Outage {
         let had_joined = self.session.has_joined();
         let is_refused_join = !had_joined && matches!(failure, Failure::Refusal(_));
-        self.session.was_refused |= is_refused_join;
+        if is_refused_join {
+            self.session.record_refused_join(context);
+        }
         if self.outage.is_none() && !is_refused_join {
             self.session
                 .set_failed_edge(Some(self.session.site.edge), context.judge);

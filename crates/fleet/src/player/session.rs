@@ -151,6 +151,16 @@ impl Session {
         }
     }
 
+    /// Records that the viewer got a 503 while joining.
+    pub fn record_refused_join(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.was_refused, true)
+            && let Playout::Waiting { since_us, .. } = self.playout
+        {
+            let wait_us = context.now_us - since_us;
+            self.get_cohort(context).first_refusal_us.record(wait_us);
+        }
+    }
+
     /// Records the wait that the viewer's departure or a new seek cuts short.
     pub fn abandon_wait(&self, context: &mut Context) {
         let Playout::Waiting {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hyper::Version;
 use livetier_fleet::{FleetConfig, Group, Progress, run_fleet};
-use livetier_history::{Cohort, CohortSecond, History, RequestClass};
+use livetier_history::{Cohort, CohortSecond, History, RequestClass, RequestRecord};
 
 use crate::server::{Call, Kind, Reply, Server};
 use crate::stream::Stream;
@@ -108,6 +108,48 @@ fn match_audience_plays_over_tls_and_its_history_survives_a_file() {
         .write_to_directory(&directory.path().join("machine-1"))
         .unwrap();
     assert_eq!(History::read_directory(directory.path()).unwrap(), history);
+}
+
+#[test]
+fn spooled_evidence_is_complete() {
+    let server = Server::start("edge", Stream::new(), |_, _| {});
+    let config = FleetConfig {
+        spool_interval_s: std::num::NonZeroU32::MIN,
+        threads: 2,
+        ..create_config(&[&server], create_group(4))
+    };
+    let (history, audience) = play_without_violations(&config, |progress| {
+        progress.elapsed_s >= 8 && has_due_parts(progress, 4)
+    });
+    let is_response = |request: &&RequestRecord| request.complete && request.status == Some(200);
+    let seconds = history.edges["edge"].values();
+    assert_eq!(
+        seconds.map(|second| second.responses).sum::<u64>(),
+        history
+            .samples
+            .values()
+            .flatten()
+            .filter(is_response)
+            .count() as u64
+    );
+    assert_eq!(
+        sum_seconds(&audience, |second| second.lag_us.get_count()),
+        audience.lag_us.get_count()
+    );
+    let objects = history
+        .tracks
+        .values()
+        .flat_map(|track| track.objects.values());
+    let paths: BTreeSet<_> = objects
+        .filter(|object| !object.deliveries.is_empty())
+        .map(|object| &object.listings[0].path)
+        .collect();
+    for request in history.samples.values().flatten().filter(is_response) {
+        assert!(
+            request.class != RequestClass::Named || paths.contains(&request.url),
+            "{request}"
+        );
+    }
 }
 
 #[test]

@@ -328,7 +328,11 @@ fn older_plain_playlist_on_another_edge_breaks_p2c() {
     let history = play_until(&create_config(&[&fresh, &stale], group), |progress| {
         progress.violations > 0
     });
-    let [earlier, later] = &history.violations.proofs[&Predicate::P2c][0].requests[..] else {
+    let [earlier, later] = &history.violations.proofs[&Predicate::P2c]
+        .first()
+        .unwrap()
+        .requests[..]
+    else {
         panic!("expected two requests")
     };
     assert!(later.edge == "stale" && later.last < earlier.last && later.sent_us >= earlier.end_us);
