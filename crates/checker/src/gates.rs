@@ -93,6 +93,8 @@ define_metrics! {
     ShedRequests, AtLeast, None, "Requests that shields refused";
     ShedLiveRequests, AtMost, None, "Live requests that shields refused in a scheduled overload";
     OverloadGoodputMbitPerS, AtLeast, None, "Completed transfers of the overloaded shields";
+    OverloadOfferedMbitPerS, AtLeast, None, "Parts requested from the overloaded shields, each once per edge and second";
+    OverloadFactor, AtLeast, None, "That offered rate over the goodput";
     RefusalsAfterOverloadMs, AtMost, None, "Time from the end of the last scheduled overload to a shield's last refusal";
     MeanViewers, AtLeast, None, "Concurrent viewers after the warm-up";
     EdgeGbitPerS, AtLeast, None, "Response bodies received by viewers";

@@ -59,6 +59,37 @@ async fn history_is_loaded_within_one_second_although_the_best_upstream_withhold
 }
 
 #[tokio::test(start_paused = true)]
+async fn rewinds_are_spread_and_not_hedged_while_a_shield_sheds_load() {
+    let upstreams = [create_upstream(1, 0), create_upstream(1, 0)];
+    let [key, _] = upstreams
+        .each_ref()
+        .map(|upstream| publish_parts(upstream, 300));
+    let relay = start_warm_edge(&upstreams.each_ref()).await;
+    let _refused_fills = Vec::from_iter((0..200).map(|index| {
+        let key = PartKey { index, ..key };
+        upstreams[0].script_refusal(key, FetchError::UNAVAILABLE);
+        relay.get_part(key, Priority::Rewind)
+    }));
+    sleep(Duration::from_millis(300)).await;
+    let keys = (200..220).map(|index| PartKey { index, ..key });
+    let _stalled_fills = Vec::from_iter(keys.clone().map(|key| {
+        let scripts = upstreams
+            .each_ref()
+            .map(|upstream| upstream.script_fetch(key));
+        (scripts, relay.get_part(key, Priority::Rewind))
+    }));
+    sleep(Duration::from_secs(1)).await;
+    for upstream in upstreams {
+        assert_eq!(
+            keys.clone()
+                .map(|key| upstream.count_fetches(key))
+                .sum::<usize>(),
+            10
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn relay_waits_while_its_event_queue_is_full_and_then_catches_up() {
     let upstream = create_upstream(1, 3);
     let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&upstream));

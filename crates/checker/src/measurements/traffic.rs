@@ -1,12 +1,14 @@
 //! The metrics of the tapped traffic between tiers.
 
+use std::collections::HashSet;
+
 use super::{Candidates, to_milliseconds};
 use crate::{
     gates::Metric,
     observation::{Priority, Transfer, TransferOutcome},
     predicates::{Context, group_origin_fetches},
     run::{FaultKind, Role},
-    time::{Interval, convert_to_seconds},
+    time::{Interval, SECOND, convert_to_seconds},
 };
 
 pub(super) fn measure_upstream(context: &Context) -> Candidates {
@@ -90,6 +92,7 @@ pub(super) fn measure_overload(context: &Context) -> Candidates {
         return Vec::new();
     }
     let (mut longest_wait_us, mut shed_live_count) = (0, 0.0);
+    let (mut demands, mut offered_rate) = (HashSet::new(), 0.0);
     for transfer in transfers {
         let Some(part) = context.find_part(&transfer.part) else {
             continue;
@@ -99,6 +102,18 @@ pub(super) fn measure_overload(context: &Context) -> Candidates {
             longest_wait_us.max(response_us.saturating_sub(transfer.arrival_us.max(part.ack_us)));
         let is_live = transfer.priority == Priority::Live && part.ack_us < transfer.end_us;
         shed_live_count += f64::from(is_live && transfer.is_refused());
+        if demands.insert((
+            &transfer.client,
+            &transfer.part,
+            transfer.arrival_us / SECOND,
+        )) {
+            let length = part
+                .part
+                .acknowledged_bodies
+                .first()
+                .map_or(0, |body| body.length);
+            offered_rate += to_megabits(length) / convert_to_seconds(overload_us);
+        }
         if transfer.outcome == TransferOutcome::Complete {
             goodput += to_megabits(transfer.byte_count) / convert_to_seconds(overload_us);
         }
@@ -119,6 +134,11 @@ pub(super) fn measure_overload(context: &Context) -> Candidates {
         ),
         (Metric::ShedLiveRequests, Some(shed_live_count)),
         (Metric::OverloadGoodputMbitPerS, Some(goodput)),
+        (Metric::OverloadOfferedMbitPerS, Some(offered_rate)),
+        (
+            Metric::OverloadFactor,
+            (goodput > 0.0).then(|| offered_rate / goodput),
+        ),
         (
             Metric::RefusalsAfterOverloadMs,
             Some(to_milliseconds(last_refusal_us.saturating_sub(end_us))),

@@ -52,6 +52,7 @@ pub(super) struct Job {
 pub(super) struct Attempt {
     pub(super) serial: u64,
     pub(super) upstream: UpstreamId,
+    _rewind_token: Option<Arc<()>>,
     pub(super) priority: Priority,
     pub(super) started_at: Instant,
     /// The offset in the part of the attempt's next byte.
@@ -147,6 +148,10 @@ impl Job {
         self.attempts.push(Attempt {
             serial,
             upstream,
+            _rewind_token: upstreams
+                .get(upstream)
+                .filter(|_| priority == Priority::Rewind)
+                .map(|upstream| upstream.rewind_token.clone()),
             priority,
             started_at: environment.now,
             offset,
@@ -241,6 +246,11 @@ impl Job {
         let Some(target) = self.choose_upstream(upstreams, environment) else {
             return;
         };
+        if self.is_rewind_in_overload(upstreams, environment)
+            && self.has_answering_upstream(upstreams)
+        {
+            return;
+        }
         let is_peer = upstreams
             .get(target)
             .is_some_and(|upstream| upstream.spec.is_peer);
@@ -319,6 +329,24 @@ impl Job {
         })
     }
 
+    /// While a shield sheds load, an edge spreads its rewinds over the region's shields, also those
+    /// whose live parts are slow. It does not hedge them, which would only move them between queues.
+    fn is_rewind_in_overload(&self, upstreams: &Upstreams, environment: &Environment) -> bool {
+        self.priority == Priority::Rewind
+            && !environment.is_shield()
+            && upstreams
+                .iter_ranked()
+                .any(|(_, upstream)| environment.now < upstream.overloaded_until)
+    }
+
+    fn has_answering_upstream(&self, upstreams: &Upstreams) -> bool {
+        let mut used = self
+            .attempts
+            .iter()
+            .filter_map(|attempt| upstreams.get(attempt.upstream));
+        used.any(|upstream| upstream.health <= Health::Leaderless)
+    }
+
     /// Whether an edge refuses this rewind itself, because even its best shield has just refused one.
     pub(super) fn is_throttled(&self, upstreams: &Upstreams, environment: &Environment) -> bool {
         self.priority == Priority::Rewind
@@ -363,11 +391,18 @@ impl Job {
                 && (may_use_remote || !upstream.spec.is_remote)
                 && self.attempts.iter().all(|attempt| attempt.upstream != *id)
         });
+        let is_spread = self.is_rewind_in_overload(upstreams, environment);
         let best = candidates.min_by_key(|(id, upstream)| {
             (
                 self.tried_upstreams.contains(id) || upstream.health >= Health::Failing,
                 self.tried_upstreams.iter().position(|tried| tried == id),
                 prefers_peers && !upstream.spec.is_peer,
+                is_spread.then(|| {
+                    (
+                        now < upstream.throttled_until,
+                        Arc::strong_count(&upstream.rewind_token),
+                    )
+                }),
                 (self.priority != Priority::Live && !environment.is_shield())
                     .then(|| upstream.refuses_until.max(now)),
             )

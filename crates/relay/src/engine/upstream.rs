@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -34,6 +35,8 @@ const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(30);
 const MAX_ANSWER_INTERVAL: Duration = Duration::from_millis(170);
 /// The time for which a paced burst of parts is on a long path, beyond its propagation delay.
 const BURST_DURATION: Duration = Duration::from_millis(80);
+/// An overload ends this long after its last refusal.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(1500);
 const MIN_PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(64);
 
@@ -63,6 +66,9 @@ pub(super) struct Upstream {
     /// The end of its last `Retry-After`.
     pub(super) refuses_until: Instant,
     pub(super) throttled_until: Instant,
+    pub(super) overloaded_until: Instant,
+    /// Each open rewind fetch holds a clone, so its reference count is their number plus one.
+    pub(super) rewind_token: Arc<()>,
     pub(super) next_report_at: Instant,
     /// All live bytes received from it.
     pub(super) live_byte_count: u64,
@@ -97,6 +103,8 @@ impl Upstream {
             is_reconnecting: false,
             refuses_until: now,
             throttled_until: now,
+            overloaded_until: now,
+            rewind_token: Arc::default(),
             next_report_at: now,
             live_byte_count: 0,
             live_byte_count_at_connect: 0,
@@ -300,6 +308,9 @@ impl Upstream {
         self.refuses_until = now + retry_after;
         if priority == Priority::Rewind && self.refusal_count >= MIN_THROTTLED_REFUSALS {
             self.throttled_until = now + THROTTLE_DURATION;
+        }
+        if now < self.throttled_until.max(self.overloaded_until) {
+            self.overloaded_until = now + OVERLOAD_DURATION;
         }
     }
 
