@@ -1,46 +1,34 @@
 """Measures the servers alternately and prints their capacities and ratios."""
 
-import statistics
-
-from .search import confirm_capacity, estimate_capacity
+from .search import confirm_capacity, run_valid_trial, search_capacity
 from .servers import PEERS, install_nginx
 from .settings import Settings, parse_settings
-from .trial import Trial, run_roofline, run_trial
+from .summary import LEGEND, format_summary
+from .trial import Trial, run_roofline
 
 
 def measure_workload(settings: Settings, workload: str) -> list[list[Trial]]:
     """Returns each server's results. Servers alternate, so that machine noise affects all."""
-    estimates: dict[str, int] = {}
+    estimates: dict[str, Trial] = {}
 
     def measure_server(server: str) -> Trial:
         if server == "roofline":
             return run_roofline(settings, workload)
         if settings.viewers:
-            return run_trial(
+            return run_valid_trial(
                 settings, server, workload, settings.viewers, settings.duration
             )
         if server not in estimates:
-            estimates[server] = estimate_capacity(settings, server, workload)
-        return confirm_capacity(settings, server, workload, estimates[server])
+            estimates[server] = search_capacity(settings, server, workload)
+            if settings.search_duration >= settings.duration:
+                return estimates[server]
+        return confirm_capacity(settings, server, workload, estimates[server].load)
 
     rounds = [
         [measure_server(server) for server in settings.servers]
         for _ in range(settings.repeats)
     ]
     return [list(trials) for trials in zip(*rounds, strict=True)]
-
-
-def print_summary(results: list[list[Trial]]) -> None:
-    medians = [
-        statistics.median(trial.viewers_per_core for trial in trials)
-        for trials in results
-    ]
-    for trials, median in zip(results, medians, strict=True):
-        print(*trials, sep="\n")
-        if median != medians[0]:
-            print(
-                f"  {results[0][0].server} / {trials[0].server}: {medians[0] / median:.2f}"
-            )
 
 
 def main() -> None:
@@ -50,9 +38,10 @@ def main() -> None:
     if settings.install_only:
         return
     results = [measure_workload(settings, workload) for workload in settings.workloads]
-    print("\nResults (µs: CPU time per viewer and part interval; lag: p50/p99)")
+    print(f"\nResults ({LEGEND})")
     for workload_results in results:
-        print_summary(workload_results)
+        for trials in workload_results:
+            print(format_summary(trials, workload_results[0]))
 
 
 if __name__ == "__main__":

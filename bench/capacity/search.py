@@ -1,48 +1,70 @@
-"""Finds the largest audience for which every gate holds."""
+"""Finds the largest load for which every gate holds."""
 
 import math
 
 from .settings import MAX_CONNECTIONS, Settings
-from .trial import PART_INTERVAL_US, Trial, run_trial
+from .trial import Trial, run_trial
 from .workloads import WORKLOADS
 
-INITIAL_VIEWERS_PER_CORE = 400
+INITIAL_LOAD_PER_CORE = 400
 RESOLUTION = 1.05
-# A server that fails with this few viewers is not limited by its capacity.
-MIN_VIEWERS = 100
+# A server that fails with this load is not limited by its capacity.
+MIN_LOAD = 50
 MAX_CONFIRMATIONS = 6
+# Without an initial load, the second trial aims at this CPU utilization.
+TARGET_UTILIZATION = 0.9
 
 
-def estimate_capacity(settings: Settings, server: str, workload: str) -> int:
-    """Brackets the capacity with short trials, and returns the largest audience that passed."""
-    core_count = len(settings.server_cpus)
-    passed, failed = MIN_VIEWERS, math.inf
-    max_viewers = int(MAX_CONNECTIONS / WORKLOADS[workload].connections_per_viewer)
-    initial_viewers = dict(
-        zip(settings.servers, settings.initial_viewers, strict=False)
-    )
-    viewers = initial_viewers.get(server, INITIAL_VIEWERS_PER_CORE * core_count)
-    while failed > passed * RESOLUTION + 1 and passed < max_viewers:
-        trial = run_trial(settings, server, workload, viewers, settings.search_duration)
+def search_capacity(settings: Settings, server: str, workload: str) -> Trial:
+    """Brackets the capacity with growing steps, and then bisects. Returns the trial with the
+    largest load that passed, or the last trial if none did."""
+    max_load = int(MAX_CONNECTIONS / WORKLOADS[workload].connections_per_viewer)
+    if WORKLOADS[workload].is_load_join_rate:
+        max_load = settings.get_base_viewers(server)
+    initial_loads = dict(zip(settings.servers, settings.initial_viewers, strict=False))
+    load = initial_loads.get(server, INITIAL_LOAD_PER_CORE * len(settings.server_cpus))
+    passed, failed_load, step = None, math.inf, RESOLUTION
+    while True:
+        load = min(load, max_load)
+        trial = run_valid_trial(
+            settings, server, workload, load, settings.search_duration
+        )
         if trial.failures:
-            failed = viewers
+            failed_load = load
         else:
-            passed = viewers
-        if failed == math.inf:
-            saturation = core_count * PART_INTERVAL_US / trial.cpu_us
-            viewers = min(round(max(0.9 * saturation, 1.1 * passed)), max_viewers)
+            passed = trial
+        if passed is None:
+            load = math.ceil(load / step)
+            if load < MIN_LOAD:
+                return trial
+        elif passed.load == max_load or failed_load <= passed.load * RESOLUTION + 1:
+            return passed
+        elif failed_load < math.inf:
+            load = round(math.sqrt(passed.load * failed_load))
+        elif server in initial_loads:
+            load = int(load * step)
         else:
-            viewers = round(max((passed + failed) / 2, 0.8 * failed))
-    return passed
+            load = int(load * max(step, TARGET_UTILIZATION / trial.utilization))
+        step *= step
 
 
 def confirm_capacity(
-    settings: Settings, server: str, workload: str, viewers: int
+    settings: Settings, server: str, workload: str, load: int
 ) -> Trial:
-    """Lowers the audience from `viewers` until the gates hold for the full duration."""
+    """Lowers `load` until the gates hold for the full duration."""
     for attempt in range(1, MAX_CONFIRMATIONS + 1):
-        trial = run_trial(settings, server, workload, viewers, settings.duration)
-        if not trial.failures:
+        trial = run_valid_trial(settings, server, workload, load, settings.duration)
+        load = int(load / RESOLUTION**attempt)
+        if not trial.failures or load < MIN_LOAD:
             break
-        viewers = int(viewers / RESOLUTION**attempt)
+    return trial
+
+
+def run_valid_trial(
+    settings: Settings, server: str, workload: str, load: int, duration_s: float
+) -> Trial:
+    """Repeats a void trial once, because the fleet's own lag says nothing about the server."""
+    trial = run_trial(settings, server, workload, load, duration_s)
+    if "void" in trial.failures:
+        return run_trial(settings, server, workload, load, duration_s)
     return trial

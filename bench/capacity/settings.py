@@ -28,12 +28,18 @@ class Settings:
     search_duration: float
     viewers: int | None
     initial_viewers: list[int]
+    base_viewers: list[int]
+    peer_gates: list[str]
     fleet_arguments: list[str]
     publish_arguments: list[str]
     fleet_prefix: list[str]
     install_only: bool
     base_port: int
     output: Path | None
+
+    def get_base_viewers(self, server: str) -> int:
+        """The last value of `base_viewers` also applies to the remaining servers."""
+        return self.base_viewers[: self.servers.index(server) + 1][-1]
 
 
 def parse_cpus(text: str) -> list[int]:
@@ -87,6 +93,19 @@ def parse_settings() -> Settings:
         type=int,
         default=[],
         help="the load at which the search starts, for each server in turn",
+    )
+    add(
+        "--base-viewers",
+        nargs="+",
+        type=int,
+        default=[4000],
+        help="the constant audience of the workloads whose load is joins per second, for each server in turn",
+    )
+    add(
+        "--peer-gates",
+        nargs="+",
+        default=[],
+        help="judge the peers by these gates and promises only, such as on_time_percent P1",
     )
     add(
         "--fleet-arguments",

@@ -16,6 +16,8 @@ class Workload:
     """Stream k of several gets a share of the viewers in proportion to 1/k."""
     is_cleartext: bool = False
     connections_per_viewer: float = 1
+    is_load_join_rate: bool = False
+    """The load is the number of viewers that are replaced each second, in a constant audience."""
     scenario: str | None = None
     """A file in scenarios/ that replaces all of the above. Peers cannot run it."""
 
@@ -28,6 +30,10 @@ WORKLOADS = {
     "match": Workload(scenario="match.toml", connections_per_viewer=1.3),
     "multiplexed": Workload(
         THIN_SIZE_SCALE, {"players_per_connection": 25}, connections_per_viewer=1 / 25
+    ),
+    # `steady` for more viewers than the open-file limit allows.
+    "paired": Workload(
+        audience={"players_per_connection": 2}, connections_per_viewer=1 / 2
     ),
     "http1": HTTP1,
     "cleartext": dataclasses.replace(HTTP1, is_cleartext=True),
@@ -50,6 +56,8 @@ WORKLOADS = {
         stream_count=50,
     ),
     "churn": Workload(audience={"churn_per_s": 0.4}),
+    "joins": Workload(is_load_join_rate=True),
+    "thin-joins": Workload(THIN_SIZE_SCALE, is_load_join_rate=True),
     "slow": Workload(
         audience={"limited_share": 1, "limited_rate_factor": 3, "link_delay_ms": 20}
     ),
