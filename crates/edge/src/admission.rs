@@ -21,8 +21,13 @@ const BUSY_UTILIZATION: f64 = 0.8;
 /// Whatever the delay, viewers are admitted until the second with a key frame is this busy. Otherwise
 /// one slow key frame would start an overload that never ends.
 const PEAK_UTILIZATION: f64 = 0.95;
-/// The tolerated queue delay, in media intervals. A player stalls at a variation of 2.
+/// The tolerated queue delay, in media intervals. The last players of a scan stall at 3.
 const DELAY_BUDGET: f64 = 1.6;
+/// An audience within this multiple of its mean over [`LOAD_WINDOW`] cannot overshoot, so it may use
+/// the next two limits, except in a sustained overload.
+const GRADUAL_GROWTH: f64 = 1.02;
+const GRADUAL_DELAY_BUDGET: f64 = 2.4;
+const GRADUAL_UTILIZATION: f64 = 0.98;
 /// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
 /// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
 const OVERLOAD_DELAY_BUDGET: f64 = 0.9;
@@ -256,8 +261,21 @@ impl Admission {
         let peak_utilization = samples()
             .map(|sample| sample.utilization)
             .fold(0.0, f64::max);
+        // The oldest sample covers the window before the current one.
+        let mean_utilization = samples()
+            .next()
+            .map_or(0.0, |oldest| oldest.utilization)
+            .midpoint(load.utilization);
+        let gradual_growth = if is_sustained {
+            0.0
+        } else {
+            GRADUAL_GROWTH
+                .min(GRADUAL_DELAY_BUDGET * headroom)
+                .min(GRADUAL_UTILIZATION / mean_utilization)
+        };
         let growth = (budget * headroom)
             .min(max_growth)
+            .max(gradual_growth)
             .max(BUSY_UTILIZATION / load.utilization)
             .max(PEAK_UTILIZATION / peak_utilization);
         ((mean_viewer_count * growth) as u32).max(MIN_VIEWER_LIMIT)
@@ -407,6 +425,28 @@ mod tests {
         let admission = &mut thread.admission;
         admission.handle_load(load, thread.started_at, thread.now);
         assert!(admission.admit_request(&mut Ticket::default()));
+    }
+
+    #[test]
+    fn audience_grows_gradually_until_the_thread_saturates_or_is_late() {
+        for (utilization, delay_ms, expected_count) in
+            [(0.96, 700, 20), (0.99, 700, 0), (0.96, 850, 0)]
+        {
+            let mut thread = Thread::new();
+            thread.simulate(5, 200, DELAY_PER_VIEWER);
+            let load = Load {
+                utilization,
+                queue_delay: Duration::from_millis(delay_ms),
+                ..Load::default()
+            };
+            let admission = &mut thread.admission;
+            admission.record_media_interval(PART_TARGET);
+            admission.handle_load(load, thread.started_at, thread.now + LOAD_WINDOW);
+            let admitted_count = (0..100)
+                .filter(|_| admission.admit_request(&mut Ticket::default()))
+                .count();
+            assert_eq!(admitted_count, expected_count);
+        }
     }
 
     #[test]
