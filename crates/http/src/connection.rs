@@ -123,6 +123,13 @@ impl Connection {
         self.writer.is_blocked
     }
 
+    /// Prefetches the state that is stored outside this structure.
+    pub fn prefetch_state(&mut self) {
+        if let Session::Http2(session) = &mut self.session {
+            session.prefetch_state(self.is_readable);
+        }
+    }
+
     /// Records the socket's readiness. Returns whether the connection now has work to do.
     pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
         self.has_pending_eof |= event.is_read_closed() || event.is_error();
@@ -343,11 +350,6 @@ impl Connection {
         if let Some(record_layer) = &mut record_layer {
             record_layer.update_key_if_due(&mut self.writer.encoded)?;
         }
-        self.writer
-            .write_encoded(&mut self.socket, &mut buffers.write)?;
-        if self.writer.is_blocked {
-            return Ok(true);
-        }
         let batch = &mut buffers.write.batch;
         let target_length = self.writer.start_batch(batch, burst_bytes);
         if batch.len() < target_length {
@@ -355,7 +357,10 @@ impl Connection {
                 .write_output(batch, target_length, &mut buffers.context);
         }
         let is_full = batch.len() >= target_length;
-        if !batch.is_empty() {
+        if batch.is_empty() {
+            self.writer
+                .write_encoded(&mut self.socket, &mut buffers.write)?;
+        } else {
             self.writer
                 .write_batch(&mut self.socket, record_layer, &mut buffers.write)?;
         }

@@ -91,6 +91,13 @@ pub trait Responder {
     /// count in [`Load::delivery`].
     fn set_media_interval(&mut self, id: RequestId, interval: Duration);
 
+    /// Sets when the connection of `id` is served among those that one event releases: first at
+    /// `position` 0, which is the default, and last at 1 or more. Call it before answering `id`.
+    fn set_scan_position(&mut self, id: RequestId, position: f64);
+
+    /// Loads the state of `ids` into the processor's cache, which makes answering them faster.
+    fn prefetch_requests(&mut self, ids: &[RequestId]);
+
     /// Reads the monotonic clock. The value is never cached.
     fn now(&self) -> Instant;
 

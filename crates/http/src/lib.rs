@@ -17,6 +17,7 @@ mod http1;
 mod http2;
 mod limits;
 mod load;
+mod prefetch;
 mod request;
 mod response;
 mod schedule;

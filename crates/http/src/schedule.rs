@@ -5,13 +5,15 @@ use std::collections::VecDeque;
 /// A longer queue is served newest first. In arrival order, every client of an overloaded thread
 /// would wait until it had timed out.
 const MAX_FIFO_HANDSHAKES: usize = 1024;
+/// The resolution of a position in the fan-out scan.
+const RANK_COUNT: usize = 16;
 
 /// Why a connection has work. Each class gets its own time slice in every turn of the event loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     /// The client sent something or read something, or has only just connected. First in, first out.
     Interactive,
-    /// The handler released held requests. A cyclic scan by slot index serves them, so each viewer
+    /// The handler released held requests. A cyclic [`Scan`] serves them, so each viewer
     /// has the same position after every publication, and sees a constant delay instead of jitter.
     FanOut,
     /// A ClientHello. First in, first out, up to [`MAX_FIFO_HANDSHAKES`].
@@ -26,8 +28,18 @@ pub struct Schedule {
     interactive: Queue,
     handshakes: Queue,
     retries: Queue,
-    fan_out: SlotSet,
-    scan_position: usize,
+    fan_out: Scan,
+}
+
+/// Visits its members by rank, and within a rank by slot index.
+#[derive(Default)]
+struct Scan {
+    members_by_rank: [SlotSet; RANK_COUNT],
+    member_count: usize,
+    /// The rank of each slot. Slots beyond the end have rank 0.
+    ranks: Vec<u8>,
+    /// The rank and the slot index from which the scan continues.
+    cursor: (usize, usize),
 }
 
 #[derive(Default)]
@@ -39,7 +51,6 @@ struct Queue {
 #[derive(Default)]
 struct SlotSet {
     words: Vec<u64>,
-    count: usize,
 }
 
 impl Schedule {
@@ -48,9 +59,7 @@ impl Schedule {
     }
 
     pub fn has_only_retries(&self) -> bool {
-        self.interactive.order.is_empty()
-            && self.handshakes.order.is_empty()
-            && self.fan_out.count == 0
+        self.interactive.order.is_empty() && self.handshakes.order.is_empty() && !self.is_scanning()
     }
 
     pub fn count_handshakes(&self) -> usize {
@@ -74,7 +83,13 @@ impl Schedule {
     }
 
     pub fn is_scanning(&self) -> bool {
-        self.fan_out.count > 0
+        self.fan_out.member_count > 0
+    }
+
+    /// `position` runs from 0, the start of the fan-out scan, to 1. Other values are clamped.
+    pub fn set_scan_position(&mut self, index: usize, position: f64) {
+        let rank = ((position * RANK_COUNT as f64) as usize).min(RANK_COUNT - 1);
+        self.fan_out.set_rank(index, rank as u8);
     }
 
     pub fn push(&mut self, class: Class, index: usize) {
@@ -82,7 +97,20 @@ impl Schedule {
             Class::Interactive => self.interactive.push(index),
             Class::Handshake => self.handshakes.push(index),
             Class::Retry => self.retries.push(index),
-            Class::FanOut => _ = self.fan_out.insert(index),
+            Class::FanOut => self.fan_out.push(index),
+        }
+    }
+
+    /// Returns the slot that [`Schedule::pop`] would return.
+    pub fn peek(&self, class: Class) -> Option<usize> {
+        match class {
+            Class::Interactive => self.interactive.order.front().copied(),
+            Class::Handshake if self.is_serving_newest_handshakes() => {
+                self.handshakes.order.back().copied()
+            }
+            Class::Handshake => self.peek_oldest_handshake(),
+            Class::Retry => self.peek_oldest_retry(),
+            Class::FanOut => self.fan_out.peek_next().map(|(_, index)| index),
         }
     }
 
@@ -92,21 +120,50 @@ impl Schedule {
             Class::Handshake if self.is_serving_newest_handshakes() => self.handshakes.pop_newest(),
             Class::Handshake => self.handshakes.pop_oldest(),
             Class::Retry => self.retries.pop_oldest(),
-            Class::FanOut if self.fan_out.count == 0 => None,
-            Class::FanOut => {
-                let index = self
-                    .fan_out
-                    .find_from(self.scan_position)
-                    .or_else(|| self.fan_out.find_from(0))?;
-                self.fan_out.remove(index);
-                self.scan_position = if self.fan_out.count == 0 {
-                    0
-                } else {
-                    index + 1
-                };
-                Some(index)
+            Class::FanOut => self.fan_out.pop_next(),
+        }
+    }
+}
+
+impl Scan {
+    fn get_rank_members(&mut self, index: usize) -> &mut SlotSet {
+        let rank = self.ranks.get(index).copied().unwrap_or(0);
+        &mut self.members_by_rank[usize::from(rank)]
+    }
+
+    fn set_rank(&mut self, index: usize, rank: u8) {
+        let was_member = self.get_rank_members(index).remove(index);
+        self.ranks.resize(self.ranks.len().max(index + 1), 0);
+        self.ranks[index] = rank;
+        if was_member {
+            self.get_rank_members(index).insert(index);
+        }
+    }
+
+    fn push(&mut self, index: usize) {
+        self.member_count += usize::from(self.get_rank_members(index).insert(index));
+    }
+
+    /// Returns the rank and the slot index of the next member.
+    fn peek_next(&self) -> Option<(usize, usize)> {
+        let (mut rank, mut start) = Some(self.cursor).filter(|_| self.member_count > 0)?;
+        loop {
+            match self.members_by_rank[rank].find_from(start) {
+                Some(index) => return Some((rank, index)),
+                None => (rank, start) = ((rank + 1) % RANK_COUNT, 0),
             }
         }
+    }
+
+    fn pop_next(&mut self) -> Option<usize> {
+        let (rank, index) = self.peek_next()?;
+        self.members_by_rank[rank].remove(index);
+        self.member_count -= 1;
+        self.cursor = match self.member_count {
+            0 => (0, 0),
+            _ => (rank, index + 1),
+        };
+        Some(index)
     }
 }
 
@@ -120,13 +177,13 @@ impl Queue {
     fn pop_newest(&mut self) -> Option<usize> {
         self.order
             .pop_back()
-            .inspect(|&index| self.members.remove(index))
+            .inspect(|&index| _ = self.members.remove(index))
     }
 
     fn pop_oldest(&mut self) -> Option<usize> {
         self.order
             .pop_front()
-            .inspect(|&index| self.members.remove(index))
+            .inspect(|&index| _ = self.members.remove(index))
     }
 }
 
@@ -138,14 +195,15 @@ impl SlotSet {
         }
         let is_absent = self.words[index / 64] & (1 << (index % 64)) == 0;
         self.words[index / 64] |= 1 << (index % 64);
-        self.count += usize::from(is_absent);
         is_absent
     }
 
-    /// Removes `index`, which must be a member.
-    fn remove(&mut self, index: usize) {
-        self.words[index / 64] &= !(1 << (index % 64));
-        self.count -= 1;
+    /// Returns whether `index` was a member.
+    fn remove(&mut self, index: usize) -> bool {
+        let bit = 1 << (index % 64);
+        self.words
+            .get_mut(index / 64)
+            .is_some_and(|word| std::mem::replace(word, *word & !bit) & bit != 0)
     }
 
     /// Returns the lowest member that is at least `start`.
@@ -195,6 +253,20 @@ mod tests {
             push_and_drain(&mut schedule, Class::FanOut, &[0, 1]),
             [70, 0, 1]
         );
+    }
+
+    #[test]
+    fn scan_position_precedes_slot_index_even_if_set_while_queued() {
+        let mut schedule = Schedule::default();
+        schedule.push(Class::FanOut, 1);
+        for (index, position) in [(1, 7.0), (2, 0.5), (90, 0.25), (91, f64::NAN)] {
+            schedule.set_scan_position(index, position);
+        }
+        assert_eq!(
+            push_and_drain(&mut schedule, Class::FanOut, &[1, 2, 90, 91, 300]),
+            [91, 300, 90, 2, 1]
+        );
+        assert!(schedule.is_empty());
     }
 
     #[test]

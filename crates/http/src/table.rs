@@ -9,6 +9,7 @@ use slab::Slab;
 use crate::connection::Connection;
 use crate::delivery::{SocketProgress, Transmission};
 use crate::exchange::Exchange;
+use crate::prefetch::prefetch_value;
 use crate::schedule::{Class, Schedule};
 use crate::server::WorkerStatus;
 use crate::{Chunk, ConnectionInfo, Load, RequestId, Responder, ResponseHead, SendState};
@@ -71,7 +72,9 @@ impl ConnectionTable {
     /// Returns the index of the new slot.
     pub fn insert(&mut self, connection: Connection, info: ConnectionInfo) -> usize {
         self.generation += 1;
-        let id = self.generation << INDEX_BITS | self.slots.vacant_key() as u64;
+        let index = self.slots.vacant_key();
+        self.schedule.set_scan_position(index, 0.0);
+        let id = self.generation << INDEX_BITS | index as u64;
         self.slots.insert(Slot {
             id,
             connection,
@@ -101,6 +104,12 @@ impl ConnectionTable {
                 .connection
                 .socket,
         )
+    }
+
+    pub fn prefetch_slot(&self, index: usize) {
+        if let Some(slot) = self.slots.get(index) {
+            prefetch_value(slot);
+        }
     }
 
     /// Returns the exchange of `id` if the handler may still act on it, and schedules a write.
@@ -233,6 +242,24 @@ impl Responder for ConnectionTable {
             && slot.id == id.connection
         {
             slot.media_interval = Some(interval);
+        }
+    }
+
+    fn set_scan_position(&mut self, id: RequestId, position: f64) {
+        if self.is_open(id) {
+            self.schedule.set_scan_position(to_slot_index(id), position);
+        }
+    }
+
+    fn prefetch_requests(&mut self, ids: &[RequestId]) {
+        // Two passes, so that the cache misses of each pass overlap.
+        for &id in ids {
+            self.prefetch_slot(to_slot_index(id));
+        }
+        for &id in ids {
+            if let Some(slot) = self.slots.get_mut(to_slot_index(id)) {
+                slot.connection.prefetch_state();
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use mio::{Events, Interest, Poll, Token};
 use crate::connection::{Buffers, CloseReason, Connection};
 use crate::delivery::DeliveryMeter;
 use crate::load::{LoadMeter, SAMPLE_INTERVAL};
+use crate::prefetch::prefetch_value;
 use crate::schedule::Class;
 use crate::server::WorkerStatus;
 use crate::table::ConnectionTable;
@@ -305,10 +306,16 @@ impl<H: Handler> Worker<H> {
             && let Some(index) = self.table.schedule.pop(class)
         {
             // The connection may have closed, and its slot been reused, since it was scheduled.
-            let Some(slot) = self.table.slots.get(index) else {
+            let Some(slot) = self.table.slots.get_mut(index) else {
                 continue;
             };
-            let result = if slot.connection.is_handshaking() {
+            slot.connection.prefetch_state();
+            let is_handshaking = slot.connection.is_handshaking();
+            if let Some(next_index) = self.table.schedule.peek(class) {
+                prefetch_value(&self.handler_states[next_index]);
+                self.table.prefetch_slot(next_index);
+            }
+            let result = if is_handshaking {
                 self.serve_handshake(index)
             } else {
                 self.serve_connection(index)

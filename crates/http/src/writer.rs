@@ -1,6 +1,7 @@
 //! Writes batches to a non-blocking socket, and keeps what the socket does not take.
 
 use std::io::{self, IoSlice, Write};
+use std::iter;
 
 use crate::batch::{Batch, ChunkQueue};
 use crate::connection::CloseReason;
@@ -94,7 +95,8 @@ impl Writer {
         };
     }
 
-    /// Encrypts `buffers.batch` if there is a `record_layer`, and writes it with one system call.
+    /// Encrypts `buffers.batch` if there is a `record_layer`, and writes it after
+    /// [`Writer::encoded`], with one system call.
     pub fn write_batch(
         &mut self,
         socket: &mut impl Write,
@@ -107,34 +109,30 @@ impl Writer {
             ciphertext,
             scratch,
         } = buffers;
-
+        let prefix = std::mem::take(&mut self.encoded);
         if let Some(record_layer) = record_layer {
-            ciphertext.clear();
+            prefix.clone_into(ciphertext);
             record_layer.seal_batch(batch, scratch, ciphertext)?;
             let count = count_written(socket.write(ciphertext), sent_bytes)?;
             if count < ciphertext.len() {
+                let overhead = record_layer.get_record_overhead();
                 let (record_count, end) =
-                    find_record_boundary(batch, record_layer.get_record_overhead(), count);
+                    find_record_boundary(batch, prefix.len(), overhead, count);
                 self.encoded = ciphertext[count..end].to_vec();
                 record_layer.discard_unsent_records(batch.iter_records().len() - record_count);
                 self.handle_short_write(batch, record_count);
             }
         } else {
-            let slices: Vec<_> = batch
-                .iter_records()
-                .flatten()
+            let slices: Vec<_> = iter::once(prefix.as_slice())
+                .chain(batch.iter_records().flatten())
                 .filter(|slice| !slice.is_empty())
                 .map(IoSlice::new)
                 .collect();
             let count = count_written(socket.write_vectored(&slices), sent_bytes)?;
-            if count < batch.len() {
-                let (record_count, end) = find_record_boundary(batch, 0, count);
-                let record = batch
-                    .iter_records()
-                    .take(record_count)
-                    .last()
-                    .unwrap_or_default()
-                    .concat();
+            if count < prefix.len() + batch.len() {
+                let (record_count, end) = find_record_boundary(batch, prefix.len(), 0, count);
+                let last_record = batch.iter_records().take(record_count).last();
+                let record = last_record.map_or(prefix, |slices| slices.concat());
                 self.encoded = record[record.len() - (end - count)..].to_vec();
                 self.handle_short_write(batch, record_count);
             }
@@ -145,19 +143,19 @@ impl Writer {
 
     fn handle_short_write(&mut self, batch: &mut Batch, started_records: usize) {
         batch.requeue_records(started_records, &mut self.backlog);
-
         self.is_blocked = true;
     }
 }
 
 /// Returns the number of records that start within the first `written_bytes` on the wire, and the
-/// offset at which the last of them ends.
+/// offset at which the last of them ends. The first record starts at `start_offset`.
 fn find_record_boundary(
     batch: &Batch,
+    start_offset: usize,
     record_overhead: usize,
     written_bytes: usize,
 ) -> (usize, usize) {
-    let (mut record_count, mut end) = (0, 0);
+    let (mut record_count, mut end) = (0, start_offset);
     for [first, second] in batch.iter_records() {
         if end >= written_bytes {
             break;
@@ -176,4 +174,37 @@ fn count_written(result: io::Result<usize>, total: &mut u64) -> io::Result<usize
     };
     *total += count as u64;
     Ok(count)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(crate::testing::build_proptest_config())]
+
+        #[test]
+        fn short_writes_preserve_the_byte_stream(
+            prefix_length in 0..600usize,
+            socket_capacities in prop::collection::vec(prop_oneof![0..700usize, 0..40_000usize], 0..12),
+        ) {
+            let expected: Bytes = (0..100_000).map(|offset| (offset % 251) as u8).collect();
+            let (mut writer, mut buffers) = (Writer::default(), WriteBuffers::default());
+            writer.encoded = expected[..prefix_length].to_vec();
+            writer.backlog.push_back(expected.slice(prefix_length..).into());
+            let mut actual = Vec::new();
+            let mut socket_capacities = socket_capacities.into_iter();
+            while !writer.is_empty() {
+                let space = vec![0; socket_capacities.next().unwrap_or(50_000)];
+                let mut socket = io::Cursor::new(space.into_boxed_slice());
+                writer.start_batch(&mut buffers.batch, 0);
+                writer.write_batch(&mut socket, None, &mut buffers).unwrap();
+                actual.extend_from_slice(&socket.get_ref()[..socket.position() as usize]);
+            }
+            prop_assert!(actual == expected);
+        }
+    }
 }

@@ -212,7 +212,7 @@ impl Worker {
                 .edge
                 .is_protected(&update.listing.name);
             let stream = self.view.get_or_insert(&update.listing, is_protected);
-            if stream.apply_update(update) {
+            if stream.apply_update(update, now) {
                 self.tracks.media.extend_segments(stream, responder);
                 for track in update.listing.definition.track_ids() {
                     self.tracks.release_waiters(stream, track, now, responder);

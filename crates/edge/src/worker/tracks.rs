@@ -24,6 +24,8 @@ use crate::{
 /// A rewind miss waits this long for its turn, which leaves its fetch the rest of [`MEDIA_START_TIMEOUT`].
 const REWIND_QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
 const MAX_REWIND_QUEUE_LENGTH: usize = 16_384;
+/// The number of released requests whose cache misses overlap.
+const PREFETCH_BATCH_LENGTH: usize = 32;
 
 /// A parsed request for a file of a track.
 #[derive(Clone, Copy, Debug)]
@@ -103,7 +105,13 @@ impl TrackService {
         let view = &mut stream.tracks[usize::from(track)];
         view.oldest_arrival = None;
         let next_waiters = Vec::with_capacity(view.waiters.len());
-        for request in std::mem::replace(&mut view.waiters, next_waiters) {
+        let waiters = std::mem::replace(&mut view.waiters, next_waiters);
+        for (index, &request) in waiters.iter().enumerate() {
+            if index % PREFETCH_BATCH_LENGTH == 0
+                && let Some(batch) = waiters[index..].first_chunk::<PREFETCH_BATCH_LENGTH>()
+            {
+                responder.prefetch_requests(&batch.each_ref().map(|request| request.id));
+            }
             self.handle_request(stream, request, now, responder);
         }
     }
@@ -198,6 +206,13 @@ impl TrackService {
             } => situation.decide_playlist(directive, needs_barrier),
             Target::Media { file, .. } => situation.decide_media(file),
         };
+        if decision == Decision::Serve
+            && let Target::Playlist {
+                directive: None, ..
+            } = target
+        {
+            responder.set_scan_position(id, stream.get_listing_age(track, now));
+        }
         let decision = match target {
             _ if decision != Decision::Serve => decision,
             Target::Playlist {

@@ -39,6 +39,8 @@ pub struct StreamView {
 #[derive(Default)]
 pub struct TrackView {
     pub progress: TrackProgress,
+    /// When `progress.last_listed` last changed.
+    listed_at: Option<Instant>,
     /// The requests that wait for the track to change.
     pub waiters: Vec<TrackRequest>,
     /// The earliest arrival among `waiters`.
@@ -86,12 +88,15 @@ impl View {
 
 impl StreamView {
     /// Applies `update`, and returns whether it can release a waiter.
-    pub fn apply_update(&mut self, update: &StreamUpdate) -> bool {
+    pub fn apply_update(&mut self, update: &StreamUpdate, now: Instant) -> bool {
         let is_new_listing = !Arc::ptr_eq(&self.listing, &update.listing);
         let mut has_released = is_new_listing;
         self.listing = update.listing.clone();
         for (track, progress) in self.tracks.iter_mut().zip(&update.progress) {
             has_released |= progress.released_part_end != track.progress.released_part_end;
+            if progress.last_listed != track.progress.last_listed {
+                track.listed_at = Some(now);
+            }
             track.progress = *progress;
             if is_new_listing {
                 track.playlists = Default::default();
@@ -118,6 +123,15 @@ impl StreamView {
             .iter()
             .position(|track| track.name.as_bytes() == name)?;
         Some(TrackId(index as u8))
+    }
+
+    /// Returns the age of the last part in the playlists of `track`, in part targets.
+    ///
+    /// A player starts at a fixed distance from the end of its first playlist. It therefore tolerates
+    /// that much more delay than one that joined at the moment of the publication.
+    pub fn get_listing_age(&self, track: TrackId, now: Instant) -> f64 {
+        let age = now - self.tracks[usize::from(track)].listed_at.unwrap_or(now);
+        age.as_micros() as f64 / self.listing.definition.part_target_us() as f64
     }
 
     pub fn get_situation(

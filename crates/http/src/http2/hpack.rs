@@ -10,11 +10,14 @@ use http::StatusCode;
 
 use super::fields::{Field, Name};
 use super::huffman;
+use crate::prefetch::prefetch_value;
 
 /// The default SETTINGS_HEADER_TABLE_SIZE, which this server never changes.
 pub const MAX_TABLE_SIZE: usize = 4096;
 const STATUS_OK_INDEX: usize = 8;
 const CONTENT_LENGTH_INDEX: usize = 28;
+/// Enough for the fields that a player repeats in every request.
+const PREFETCHED_ENTRY_COUNT: usize = 8;
 
 /// A header block that cannot be decoded.
 #[derive(Debug, PartialEq, Eq)]
@@ -116,6 +119,12 @@ impl Decoder {
             }
         }
         Ok(())
+    }
+
+    pub fn prefetch_entries(&self) {
+        for entry in self.entries.iter().take(PREFETCHED_ENTRY_COUNT) {
+            prefetch_value(&*entry.value);
+        }
     }
 
     /// Returns the field and the length of its name.

@@ -17,12 +17,14 @@ use frame::{ErrorCode, kind, setting};
 
 use crate::Limits;
 use crate::exchange::Exchange;
+use crate::prefetch::prefetch_value;
 use crate::session::{MAX_HEAD_BYTES, SessionContext, SlowReader};
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// A player holds 4 requests, so a proxy can carry 128 players on one connection.
 const MAX_CONCURRENT_STREAMS: usize = 512;
+const PREFETCHED_STREAM_COUNT: usize = 4;
 
 /// Every frame other than an accepted request costs credit, and a connection without credit is
 /// closed. Time and responses earn credit, so a client that reads what it asks for has enough.
@@ -121,6 +123,17 @@ impl Session {
     pub fn get_exchange_mut(&mut self, id: u32) -> Option<&mut Exchange> {
         self.find_stream(id)
             .map(|index| &mut self.streams[index].exchange)
+    }
+
+    /// Prefetches one player's streams, whether they are open or about to be.
+    pub fn prefetch_state(&mut self, has_input: bool) {
+        let open_count = self.streams.len().min(PREFETCHED_STREAM_COUNT);
+        prefetch_value(&self.streams[..open_count]);
+        if has_input {
+            let spare = self.streams.spare_capacity_mut();
+            prefetch_value(&spare[..spare.len().min(PREFETCHED_STREAM_COUNT)]);
+            self.decoder.prefetch_entries();
+        }
     }
 
     pub fn is_idle(&self) -> bool {
