@@ -86,8 +86,15 @@ fn list_upstreams(config: &Config, node: &NodeConfig) -> Vec<UpstreamSpec> {
     let shields = config
         .nodes_with_role(Role::Shield)
         .filter(|shield| shield.name != node.name);
-    let (local_shields, remote_shields): (Vec<_>, Vec<_>) =
+    let (local_shields, mut remote_shields): (Vec<_>, Vec<_>) =
         shields.partition(|shield| shield.region == node.region);
+    if is_shield {
+        // Neighbouring shields then choose different redundant peers in each remote region.
+        remote_shields.sort_by_key(|shield| &shield.region);
+        for region in remote_shields.chunk_by_mut(|left, right| left.region == right.region) {
+            region.rotate_left(node_index % region.len());
+        }
+    }
     let groups = [
         (origins, false, false),
         (local_shields, is_shield, false),
@@ -96,8 +103,10 @@ fn list_upstreams(config: &Config, node: &NodeConfig) -> Vec<UpstreamSpec> {
     let specs = groups
         .into_iter()
         .flat_map(|(mut group, is_peer, is_remote)| {
-            let rotation = node_index % group.len().max(1);
-            group.rotate_left(rotation);
+            if !(is_peer && is_remote) {
+                let rotation = node_index % group.len().max(1);
+                group.rotate_left(rotation);
+            }
             group.into_iter().map(move |upstream| UpstreamSpec {
                 name: upstream.name.as_str().into(),
                 region: upstream.region.as_str().into(),

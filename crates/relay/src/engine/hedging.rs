@@ -80,7 +80,7 @@ impl HedgePolicy {
                 upstreams
                     .get_mut(id)
                     .into_iter()
-                    .for_each(|upstream| upstream.apply_penalty(now));
+                    .for_each(|upstream| upstream.record_slow_fetch(now));
             }
         }
         self.live_fetch_duration.add_sample(

@@ -21,6 +21,8 @@ const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
 /// The time before a shield asks a second origin while the first answers its probes.
 /// It is doubled below live priority.
 const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
+/// An edge leaves a slow local shield for a distant one this long after the shield's round trip to the origins.
+const REMOTE_HEDGE_DELAY: Duration = Duration::from_millis(300);
 const MAX_ATTEMPTS: usize = 3;
 
 pub(super) struct Job {
@@ -257,9 +259,12 @@ impl Job {
         if self.is_reading_disk && self.has_used_origin && !is_peer {
             return;
         }
+        if !environment.is_shield() && self.is_faster_than(target, upstreams, environment.now) {
+            return;
+        }
         let slow_upstream = self.get_newest_attempt().map(|attempt| attempt.upstream);
         self.slow_upstreams.extend(slow_upstream);
-        if let Some(index) = self.choose_replaced_attempt(target, upstreams, environment) {
+        if let Some(index) = self.choose_replaced_attempt(upstreams, environment) {
             self.close_attempt(index, environment);
         }
         self.hedge_count += 1;
@@ -410,24 +415,49 @@ impl Job {
         best.map(|(id, _)| id)
     }
 
+    /// Whether a live fetch from a local shield that is still sending will probably end before one
+    /// from `target`, if that is distant and therefore in TCP slow start.
+    fn is_faster_than(&self, target: UpstreamId, upstreams: &Upstreams, now: Instant) -> bool {
+        let is_sending = |attempt: &Attempt| {
+            upstreams
+                .get(attempt.upstream)
+                .zip(self.due_at)
+                .is_some_and(|(upstream, due_at)| {
+                    !upstream.spec.is_remote
+                        && !upstream.is_impaired()
+                        && upstream.live_byte_count > attempt.checkpoint.link_byte_count
+                        && now < due_at + upstream.get_origin_round_trip() + REMOTE_HEDGE_DELAY
+                })
+        };
+        self.priority == Priority::Live
+            && upstreams
+                .get(target)
+                .is_some_and(|target| target.spec.is_remote && target.is_distant())
+            && self.attempts.iter().any(is_sending)
+    }
+
     /// Returns the index of the attempt that a hedge replaces, if any.
     ///
-    /// An edge's first hedge replaces the slow fetch and resumes from its offset, so a mistaken
-    /// hedge transfers nothing twice. Later hedges run beside it, and so does a live hedge that
-    /// leaves a working shield for another region, where it meets TCP slow start.
+    /// An edge's hedge replaces the slow fetch and resumes from its offset, so a mistaken hedge
+    /// transfers nothing twice. Hedges after the first run beside fetches from failing shields.
     /// A shield never gives up a fetch from an origin, which it may not repeat.
     fn choose_replaced_attempt(
         &self,
-        target: UpstreamId,
         upstreams: &Upstreams,
         environment: &Environment,
     ) -> Option<usize> {
-        let may_be_slower = self.priority == Priority::Live
-            && !self.is_impaired(upstreams)
-            && upstreams
-                .get(target)
-                .is_some_and(|upstream| upstream.spec.is_remote && upstream.is_distant());
-        let limit = if self.hedge_count == 0 && !environment.is_shield() && !may_be_slower {
+        let is_answering = |attempt: &Attempt| {
+            upstreams
+                .get(attempt.upstream)
+                .is_some_and(|upstream| upstream.health <= Health::Unknown)
+        };
+        if !environment.is_shield()
+            && self.hedge_count > 0
+            && let Some(index) = self.attempts.iter().rposition(is_answering)
+        {
+            return Some(index);
+        }
+        let limit = if self.hedge_count == 0 && !environment.is_shield() {
             1
         } else {
             MAX_ATTEMPTS

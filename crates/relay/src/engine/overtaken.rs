@@ -83,7 +83,7 @@ impl OvertakenFetches {
         }
     }
 
-    /// Cancels the fetches that are past their deadlines, and penalizes their upstreams.
+    /// Cancels the fetches that are past their deadlines, and counts them against their upstreams.
     pub(super) fn cancel_late_fetches(
         &mut self,
         upstreams: &mut Upstreams,
@@ -95,7 +95,7 @@ impl OvertakenFetches {
             if let Some(upstream) = upstreams.get_mut(fetch.upstream)
                 && now >= environment.starved_until
             {
-                upstream.apply_penalty(now);
+                upstream.record_slow_fetch(now);
             }
         }
     }

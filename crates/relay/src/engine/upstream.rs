@@ -37,6 +37,11 @@ const MAX_ANSWER_INTERVAL: Duration = Duration::from_millis(170);
 const BURST_DURATION: Duration = Duration::from_millis(80);
 /// An overload ends this long after its last refusal.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(1500);
+/// A long path is penalized only when its fetches have been slow for this long. Under BBR, a
+/// healthy one stalls for 200 ms and a round trip every 10 to 20 s.
+const MIN_DISTANT_SLOW_DURATION: Duration = Duration::from_millis(600);
+/// Slow fetches that are further apart than this are unrelated.
+const MAX_SLOW_FETCH_INTERVAL: Duration = Duration::from_millis(1100);
 const MIN_PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(64);
 
@@ -87,6 +92,8 @@ pub(super) struct Upstream {
     pub(super) min_round_trip: Option<Duration>,
     /// The refusals since `refuses_until` last passed.
     refusal_count: u32,
+    /// The times of the first and the last of a series of slow fetches.
+    slow_interval: Option<(Instant, Instant)>,
     penalty: Duration,
     penalized_until: Instant,
 }
@@ -118,6 +125,7 @@ impl Upstream {
             link_round_trip: Estimator::default(),
             min_round_trip: None,
             refusal_count: 0,
+            slow_interval: None,
             penalty: Duration::ZERO,
             penalized_until: now,
         }
@@ -311,6 +319,17 @@ impl Upstream {
         }
         if now < self.throttled_until.max(self.overloaded_until) {
             self.overloaded_until = now + OVERLOAD_DURATION;
+        }
+    }
+
+    pub(super) fn record_slow_fetch(&mut self, now: Instant) {
+        let series = self
+            .slow_interval
+            .filter(|(_, last)| now < *last + MAX_SLOW_FETCH_INTERVAL);
+        let first = series.map_or(now, |(first, _)| first);
+        self.slow_interval = Some((first, now));
+        if !self.is_distant() || now >= first + MIN_DISTANT_SLOW_DURATION {
+            self.apply_penalty(now);
         }
     }
 
