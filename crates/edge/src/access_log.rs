@@ -6,10 +6,9 @@ use std::{
 };
 
 use livetier_http::Request;
-use percent_encoding::percent_decode_str;
 use tokio::sync::mpsc;
 
-use crate::route::{Route, find_parameter};
+use crate::route::{Route, decode_cmcd};
 
 /// Entries are dropped while this many wait, so that a blocked log never blocks a worker.
 const QUEUE_LENGTH: usize = 1024;
@@ -78,16 +77,10 @@ impl Sampler {
     fn send_entry(&mut self, request: &Request, route: &Route, client: IpAddr) {
         let truncate = |text: &str| text.chars().take(MAX_FIELD_LENGTH).collect();
         let token_prefix_length = route.token.map_or(0, |token| "/t/".len() + token.len());
-        let cmcd = percent_decode_str(find_parameter(request.query, "CMCD").unwrap_or_default())
-            .decode_utf8_lossy();
         let _ = self.sender.try_send(Entry {
             client,
             path: truncate(&request.path[token_prefix_length..]),
-            cmcd: truncate(if cmcd.is_empty() {
-                request.cmcd_headers
-            } else {
-                &cmcd
-            }),
+            cmcd: truncate(&decode_cmcd(request)),
             request_count: std::mem::take(&mut self.request_count),
         });
     }

@@ -122,10 +122,15 @@ impl Admission {
         self.samples.iter().any(|sample| sample.was_full)
     }
 
-    /// Whether the connection with `ticket` may request a playlist or media.
+    /// Whether the connection with `ticket` may request a playlist or media. A full thread takes a new
+    /// connection only if `is_viewer_admitted`, which means through another connection.
     #[inline]
-    pub fn admit_request(&mut self, ticket: &mut Ticket) -> bool {
-        ticket.generation == self.generation || self.renew_ticket(ticket)
+    pub fn admit_request(
+        &mut self,
+        ticket: &mut Ticket,
+        is_viewer_admitted: impl FnOnce() -> bool,
+    ) -> bool {
+        ticket.generation == self.generation || self.renew_ticket(ticket, is_viewer_admitted)
     }
 
     /// Treats the newest `fraction` of the viewers as new again, so that a full thread refuses them.
@@ -194,12 +199,17 @@ impl Admission {
         self.viewer_limit = self.viewer_limit.min(viewer_limit);
     }
 
-    fn renew_ticket(&mut self, ticket: &mut Ticket) -> bool {
-        if self.shed_viewers.remove(&ticket.sequence_number).is_some() {
+    fn renew_ticket(
+        &mut self,
+        ticket: &mut Ticket,
+        is_viewer_admitted: impl FnOnce() -> bool,
+    ) -> bool {
+        let was_shed = self.shed_viewers.remove(&ticket.sequence_number).is_some();
+        if was_shed {
             *ticket = Ticket::default();
         }
         if ticket.sequence_number == 0 {
-            if self.is_full() {
+            if self.is_full() && (was_shed || !is_viewer_admitted()) {
                 self.has_refused = true;
                 return false;
             }
@@ -325,7 +335,7 @@ mod tests {
                 self.tickets
                     .extend((0..arrival_rate / 20).map(|_| Ticket::default()));
                 for ticket in &mut self.tickets {
-                    refusal_count += usize::from(!self.admission.admit_request(ticket));
+                    refusal_count += usize::from(!self.admission.admit_request(ticket, || false));
                 }
                 self.admission.record_media_interval(self.media_interval);
                 self.now += Duration::from_millis(50);
@@ -354,6 +364,17 @@ mod tests {
             0
         );
         assert!(!thread.admission.was_full_recently());
+    }
+
+    #[test]
+    fn full_thread_takes_a_further_connection_of_an_admitted_viewer_until_it_is_shed() {
+        let mut admission = Admission::new(Instant::now());
+        admission.restrict_limit(0);
+        let mut ticket = Ticket::default();
+        assert!(!admission.admit_request(&mut ticket, || false));
+        assert!(admission.admit_request(&mut ticket, || true));
+        admission.shed_viewers(1.0, 0.0);
+        assert!(!admission.admit_request(&mut ticket, || true));
     }
 
     #[test]
@@ -424,7 +445,7 @@ mod tests {
         };
         let admission = &mut thread.admission;
         admission.handle_load(load, thread.started_at, thread.now);
-        assert!(admission.admit_request(&mut Ticket::default()));
+        assert!(admission.admit_request(&mut Ticket::default(), || false));
     }
 
     #[test]
@@ -443,7 +464,7 @@ mod tests {
             admission.record_media_interval(PART_TARGET);
             admission.handle_load(load, thread.started_at, thread.now + LOAD_WINDOW);
             let admitted_count = (0..100)
-                .filter(|_| admission.admit_request(&mut Ticket::default()))
+                .filter(|_| admission.admit_request(&mut Ticket::default(), || false))
                 .count();
             assert_eq!(admitted_count, expected_count);
         }
@@ -479,7 +500,7 @@ mod tests {
         thread.admission.shed_viewers(0.3, 0.5);
         thread.admission.restrict_limit(0);
         for (index, ticket) in thread.tickets.iter_mut().enumerate() {
-            assert_eq!(thread.admission.admit_request(ticket), index < 70);
+            assert_eq!(thread.admission.admit_request(ticket, || false), index < 70);
         }
         thread.simulate(1, 0, DELAY_PER_VIEWER);
         assert_eq!(thread.admission.viewer_count(), 100);

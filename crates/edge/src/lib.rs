@@ -17,6 +17,7 @@ mod refusal;
 mod route;
 mod rules;
 mod service;
+mod sessions;
 mod steering;
 mod token;
 mod traffic;

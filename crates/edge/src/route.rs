@@ -1,7 +1,11 @@
-//! Parses playback paths and query strings without allocating.
+//! Parses playback paths and query strings.
 
+use std::borrow::Cow;
+
+use livetier_http::Request;
 use livetier_manifest::{Span, TrackFile, parse_decimal, parse_identifier};
 use livetier_timeline::{Epoch, Position};
+use percent_encoding::percent_decode_str;
 
 use crate::{refusal::Refusal, rules::Directive};
 
@@ -124,6 +128,14 @@ pub fn find_parameter<'a>(query: &'a str, name: &str) -> Option<&'a str> {
     query
         .split('&')
         .find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))
+}
+
+/// Returns the CMCD report in the query of `request`, or else the one in its headers.
+pub fn decode_cmcd<'a>(request: &Request<'a>) -> Cow<'a, str> {
+    match find_parameter(request.query, "CMCD") {
+        Some(text) if !text.is_empty() => percent_decode_str(text).decode_utf8_lossy(),
+        _ => request.cmcd_headers.into(),
+    }
 }
 
 /// Splits `path` at its first slash. On short components this is faster than `split_once`.

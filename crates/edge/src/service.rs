@@ -20,6 +20,7 @@ use crate::{
     metrics::Metrics,
     monitor::Monitor,
     player::PlayerFiles,
+    sessions::Sessions,
     steering::Availability,
     worker::{InboxSender, Message, Shared, Worker},
 };
@@ -54,6 +55,7 @@ impl Edge {
             access_log: access_log::spawn_writer(),
             environment: Mutex::new(monitor.build_environment()),
             reports: (0..config.thread_count).map(|_| Mutex::default()).collect(),
+            sessions: Sessions::default(),
             inboxes: (0..config.thread_count).map(|_| Arc::default()).collect(),
         });
         let addresses: Vec<SocketAddr> = config

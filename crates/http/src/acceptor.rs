@@ -92,6 +92,8 @@ impl<M> Acceptor<M> {
                     ConnectionInfo {
                         peer_address,
                         is_tls,
+                        // Known once the first request arrives.
+                        is_http1: false,
                     },
                 ),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return None,

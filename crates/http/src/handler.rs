@@ -131,6 +131,8 @@ pub struct ConnectionInfo {
     pub peer_address: SocketAddr,
     /// Whether the connection uses TLS.
     pub is_tls: bool,
+    /// Whether the connection carries one request at a time.
+    pub is_http1: bool,
 }
 
 /// The load of one worker thread over about the last second.

@@ -14,6 +14,7 @@ use crate::load::{LoadMeter, SAMPLE_INTERVAL};
 use crate::prefetch::prefetch_value;
 use crate::schedule::Class;
 use crate::server::WorkerStatus;
+use crate::session::Session;
 use crate::table::ConnectionTable;
 use crate::tls::HandshakeConfigs;
 use crate::{ConnectionInfo, Handler, Limits, RequestId, Responder, Statistics};
@@ -402,8 +403,11 @@ impl<H: Handler> Worker<H> {
                 context.cancelled_streams.remove(position);
                 continue;
             }
-            let state = self.handler_states[index]
-                .get_or_insert_with(|| self.handler.open_connection(&self.table.slots[index].info));
+            let state = self.handler_states[index].get_or_insert_with(|| {
+                let slot = &mut self.table.slots[index];
+                slot.info.is_http1 = matches!(slot.connection.session, Session::Http1(_));
+                self.handler.open_connection(&slot.info)
+            });
             self.handler
                 .handle_request(state, &request, &mut self.table);
         }

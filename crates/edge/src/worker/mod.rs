@@ -41,6 +41,7 @@ use crate::{
     player::PlayerFiles,
     refusal::Refusal,
     route::{DocumentKind, Resource, Route},
+    sessions::{Membership, Sessions},
     steering::Directory,
     token::PlaybackKeys,
 };
@@ -50,7 +51,7 @@ const TIMER_INTERVAL: Duration = Duration::from_millis(50);
 /// A thread that did not run for this long was paused, and gives its probes time to recover.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(800);
 
-/// What all threads of an edge share. No request takes these locks.
+/// What all threads of an edge share. An admitted connection's requests take none of these locks.
 pub struct Shared {
     pub relay: Relay,
     pub metrics: Metrics,
@@ -61,6 +62,7 @@ pub struct Shared {
     pub reports: Vec<Mutex<WorkerReport>>,
     /// One for each worker thread.
     pub inboxes: Vec<Arc<Inbox>>,
+    pub sessions: Sessions,
 }
 
 /// The state that changes slowly. Each worker copies it on its timer.
@@ -105,7 +107,9 @@ pub struct Connection {
     client: IpAddr,
     is_tls: bool,
     has_requested_playlist: bool,
+    is_http1: bool,
     ticket: Ticket,
+    membership: Option<Membership>,
     grant: Option<Grant>,
 }
 
@@ -176,7 +180,7 @@ impl Worker {
         ));
         // Documents are always served: they send the viewer to an edge that has capacity.
         if matches!(route.resource, Resource::Track { .. })
-            && !self.admission.admit_request(&mut connection.ticket)
+            && !self.admit_request(connection, request, &route)
         {
             responder.defer_retry(request.id);
             return Err(Refusal::Overloaded);
@@ -190,6 +194,26 @@ impl Worker {
         };
         self.dispatch_or_defer(request, &route, context, responder);
         Ok(())
+    }
+
+    #[inline]
+    fn admit_request(
+        &mut self,
+        connection: &mut Connection,
+        request: &Request,
+        route: &Route,
+    ) -> bool {
+        let sessions = &self.shared.sessions;
+        let compute_key = || sessions.compute_key(connection.client, request, route);
+        let is_admitted = self.admission.admit_request(&mut connection.ticket, || {
+            connection.is_http1 && sessions.expects_connection(compute_key())
+        });
+        if is_admitted && connection.is_http1 && connection.membership.is_none() {
+            connection.membership = Some(sessions.add_connection(compute_key()));
+        } else if let Some(membership) = connection.membership.take_if(|_| !is_admitted) {
+            sessions.remove_connection(membership, true);
+        }
+        is_admitted
     }
 
     fn apply_publication(&mut self, publication: &Publication, responder: &mut dyn Responder) {
@@ -268,13 +292,18 @@ impl Handler for Worker {
             client: info.peer_address.ip(),
             is_tls: info.is_tls,
             has_requested_playlist: false,
+            is_http1: info.is_http1,
             ticket: Ticket::default(),
+            membership: None,
             grant: None,
         }
     }
 
     fn close_connection(&mut self, connection: Connection) {
         self.admission.release_ticket(connection.ticket);
+        if let Some(membership) = connection.membership {
+            self.shared.sessions.remove_connection(membership, false);
+        }
     }
 
     fn handle_request(

@@ -1,0 +1,136 @@
+//! Recognizes the further connections of an admitted viewer.
+//!
+//! An HTTP/1.1 player opens another connection whenever its others are busy or it has cancelled a
+//! request. A full edge must not refuse that connection as a new viewer.
+
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    net::IpAddr,
+    sync::{Arc, Weak},
+};
+
+use livetier_http::Request;
+use parking_lot::Mutex;
+
+use crate::route::{Route, decode_cmcd};
+
+/// A browser's limit for one host. More connections with one key are several viewers behind a NAT.
+const MAX_CONNECTIONS: usize = 6;
+
+/// The viewers that have an admitted HTTP/1.1 connection on any thread.
+#[derive(Default)]
+pub struct Sessions {
+    hasher: RandomState,
+    sessions: Mutex<HashMap<SessionKey, Weak<SessionKey>>>,
+}
+
+/// A hash of the client's address, and of its token and CMCD session if it sends them.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SessionKey(u64);
+
+/// One connection's share of a session.
+pub struct Membership(Arc<SessionKey>);
+
+impl Sessions {
+    pub fn compute_key(&self, client: IpAddr, request: &Request, route: &Route) -> SessionKey {
+        let cmcd = decode_cmcd(request);
+        let session_id = cmcd.split(',').find(|field| field.starts_with("sid="));
+        let token = route.find_token(request.query);
+        SessionKey(self.hasher.hash_one((client, token, session_id)))
+    }
+
+    /// Whether a new connection with `key` belongs to an admitted viewer.
+    pub fn expects_connection(&self, key: SessionKey) -> bool {
+        let sessions = self.sessions.lock();
+        sessions
+            .get(&key)
+            .is_some_and(|session| session.strong_count() < MAX_CONNECTIONS)
+    }
+
+    pub fn add_connection(&self, key: SessionKey) -> Membership {
+        let mut sessions = self.sessions.lock();
+        let entry = sessions.entry(key).or_default();
+        let session = entry.upgrade().unwrap_or_else(|| Arc::new(key));
+        *entry = Arc::downgrade(&session);
+        Membership(session)
+    }
+
+    /// The session ends with its last connection, or at once if `is_shed`.
+    pub fn remove_connection(&self, Membership(session): Membership, is_shed: bool) {
+        let mut sessions = self.sessions.lock();
+        let key = *session;
+        drop(session);
+        if is_shed
+            || sessions
+                .get(&key)
+                .is_some_and(|session| session.strong_count() == 0)
+        {
+            sessions.remove(&key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_http::{Method, RequestId};
+
+    use super::*;
+
+    const KEY: SessionKey = SessionKey(1);
+
+    #[test]
+    fn session_expects_up_to_six_connections_until_its_last_one_closes() {
+        let sessions = Sessions::default();
+        let mut members = Vec::new();
+        for count in 0..8 {
+            assert_eq!(sessions.expects_connection(KEY), (1..6).contains(&count));
+            members.push(sessions.add_connection(KEY));
+        }
+        while let Some(member) = members.pop() {
+            sessions.remove_connection(member, false);
+            assert_eq!(
+                sessions.expects_connection(KEY),
+                (1..6).contains(&members.len())
+            );
+        }
+        assert!(sessions.sessions.lock().is_empty());
+    }
+
+    #[test]
+    fn shed_viewer_does_not_return_through_its_other_connection() {
+        let sessions = Sessions::default();
+        let _other = sessions.add_connection(KEY);
+        sessions.remove_connection(sessions.add_connection(KEY), true);
+        assert!(!sessions.expects_connection(KEY));
+    }
+
+    #[test]
+    fn key_depends_only_on_address_token_and_cmcd_session() {
+        let sessions = Sessions::default();
+        let compute_key = |host: u8, query| {
+            let request = Request {
+                id: RequestId {
+                    connection: 0,
+                    stream: 0,
+                },
+                method: Method::Get,
+                path: "/live/final/master.m3u8",
+                query,
+                authority: "",
+                range: None,
+                accepts_gzip: false,
+                cmcd_headers: "",
+            };
+            let route = Route::parse(request.path).unwrap();
+            sessions
+                .compute_key([127, 0, 0, host].into(), &request, &route)
+                .0
+        };
+        let key = compute_key(1, "token=a&CMCD=bl%3D1%2Csid%3D%22x%22");
+        assert_eq!(key, compute_key(1, "CMCD=sid%3D%22x%22%2Cst%3Dl&token=a"));
+        assert_ne!(key, compute_key(2, "token=a&CMCD=sid%3D%22x%22"));
+        assert_ne!(key, compute_key(1, "token=b&CMCD=sid%3D%22x%22"));
+        assert_ne!(key, compute_key(1, "token=a&CMCD=sid%3D%22y%22"));
+    }
+}
