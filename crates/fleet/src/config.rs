@@ -111,6 +111,10 @@ pub struct Group {
     pub steering: bool,
     /// Whether every request carries CMCD.
     pub cmcd: bool,
+    /// Whether players ask for delta playlists.
+    pub deltas: bool,
+    /// Whether players accept compressed playlists.
+    pub gzip: bool,
     /// Whether each viewer sends a unique, unsigned token, if there is no `token_file`.
     pub tokens: bool,
     /// A file with one playback token on each line, for a protected stream. Viewers use them in turn.
@@ -223,6 +227,8 @@ impl Default for Group {
             dvr_share: 0.0,
             steering: false,
             cmcd: false,
+            deltas: true,
+            gzip: true,
             tokens: false,
             token_file: None,
             failover: true,

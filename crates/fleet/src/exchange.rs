@@ -291,7 +291,7 @@ impl ExchangeHandler for Exchanges {
         RequestHead {
             target: &self.target,
             range: exchange.request.resource.range,
-            accepts_gzip: !exchange.request.is_media(),
+            accepts_gzip: !exchange.request.is_media() && exchange.request.viewer.plan.config.gzip,
         }
     }
 

@@ -89,7 +89,8 @@ impl Reloader {
             context.send_request(Request {
                 source: Some(self.source.clone()),
                 position,
-                is_delta: !self.is_next_plain
+                is_delta: session.viewer.plan.config.deltas
+                    && !self.is_next_plain
                     && skip_boundary_us > Some(2 * (context.now_us - self.received_us)),
                 previous: self
                     .receipts
