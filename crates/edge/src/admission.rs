@@ -191,7 +191,7 @@ impl Admission {
         } else {
             u32::MAX
         };
-        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, load.utilization, ?load.queue_delay);
+        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, load.utilization, ?load.queue_delay, load.queued_handshake_count);
     }
 
     /// Lowers the limit to `viewer_limit` until the next [`Self::handle_load`].

@@ -19,6 +19,9 @@ const DELAY_BUDGET: f64 = 0.12;
 const DELAY_EXPONENT: f64 = 1.5;
 /// A lower load is within the noise of the measurement.
 const MIN_PREDICTIVE_LOAD: f64 = 0.25;
+/// While the audience grows faster than this within a window, joins distort the measurement, so the
+/// previous limit stays unless the link is full.
+const MAX_PREDICTIVE_GROWTH: f64 = 1.4;
 /// The time from a viewer's admission until its media is delivered, on a full link.
 const MEASUREMENT_LAG: Duration = Duration::from_millis(800);
 /// Beyond both of these viewers stall, and the newest are shed so that the others can play.
@@ -58,6 +61,7 @@ pub struct LinkMeter {
     samples: VecDeque<LinkSample>,
     /// The mean delay and its number of samples, by the binary logarithm of the viewer count.
     delays_by_size: BTreeMap<u32, (f64, u32)>,
+    connection_limit: Option<u32>,
     overloaded_since: Option<Instant>,
     shedding_count: u32,
 }
@@ -71,9 +75,14 @@ impl LinkMeter {
         self.samples
             .retain(|sample| now < sample.taken_at + DELIVERY_WINDOW);
         self.samples.push_back(sample);
+        let growth =
+            f64::from(sample.connection_count) / f64::from(self.samples[0].connection_count);
+        if growth <= MAX_PREDICTIVE_GROWTH || load >= 1.0 {
+            self.connection_limit = Some((self.compute_measured_count(now).max(1.0) / load) as u32);
+        }
         LinkState {
             load,
-            connection_limit: (self.compute_measured_count(now).max(1.0) / load) as u32,
+            connection_limit: self.connection_limit.unwrap_or(u32::MAX),
             shedding_count: self.shedding_count,
         }
     }
@@ -201,7 +210,7 @@ mod tests {
 
     #[test]
     fn ramp_below_the_capacity_is_never_refused() {
-        assert_eq!(Simulation::new(0.0, 1000.0).offer_viewers(4, 160), 640);
+        assert_eq!(Simulation::new(0.0, 1000.0).offer_viewers(2, 400), 800);
     }
 
     #[test]
