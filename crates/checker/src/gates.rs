@@ -100,6 +100,7 @@ define_metrics! {
     EdgeGbitPerS, AtLeast, None, "Response bodies received by viewers";
     EdgeRequestsPerS, AtLeast, None, "Complete responses received by viewers";
     EdgeCpuCores, AtMost, None, "CPU time of all edges per second, kernel time included";
+    EdgePeakCpuPercent, AtLeast, None, "CPU time of the busiest edge in its busiest 2 s, in percent of one core";
     EdgeCpuUsPerViewerSecond, AtMost, None, "Edge CPU time per viewer and second";
     EdgeMemoryKibPerViewer, AtMost, None, "Peak resident memory of all edges, caches included, per viewer";
     EdgeMemoryMib, AtMost, None, "Peak resident memory of any edge";

@@ -124,12 +124,22 @@ impl LocalCluster {
 
     /// Starts the node `name`, which must not be running.
     pub fn start_node(&self, name: &str) -> Result<()> {
+        self.start_node_with(name, || self.spec(name)?.spawn())
+    }
+
+    /// Like [`Self::start_node`], for a process that may come from [`ProcessSpec::spawn_suspended`].
+    pub fn start_node_with(
+        &self,
+        name: &str,
+        get_process: impl FnOnce() -> Result<Process>,
+    ) -> Result<()> {
         if let Ok(process) = self.process(name)
             && process.try_wait()?.is_none()
         {
             bail!("{name} is already running");
         }
-        let process = Arc::new(self.spec(name)?.spawn()?);
+        let process = Arc::new(get_process()?);
+        process.release()?;
         self.processes.lock().insert(name.to_owned(), process);
         Ok(())
     }

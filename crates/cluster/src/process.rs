@@ -3,7 +3,7 @@
 use std::{
     ffi::OsString,
     fs::{self, File},
-    io,
+    io::{self, Write},
     os::unix::process::CommandExt,
     path::PathBuf,
     process::{Child, Command, ExitStatus, Stdio},
@@ -41,14 +41,27 @@ pub struct Process(Mutex<Child>);
 impl ProcessSpec {
     /// Starts the process in its own process group, so that a terminal's SIGINT reaches only the parent.
     pub fn spawn(&self) -> Result<Process> {
+        self.spawn_command(Command::new(&self.program), Stdio::null())
+    }
+
+    /// Like [`Self::spawn`], but the program starts only at [`Process::release`]. A fork stalls a large
+    /// parent for milliseconds, so many programs cannot otherwise start together.
+    pub fn spawn_suspended(&self) -> Result<Process> {
+        let mut command = Command::new("/bin/sh");
+        command
+            .args(["-c", r#"read -r _ && exec "$0" "$@""#])
+            .arg(&self.program);
+        self.spawn_command(command, Stdio::piped())
+    }
+
+    fn spawn_command(&self, mut command: Command, stdin: Stdio) -> Result<Process> {
         let log = self
             .open_log()
             .with_context(|| format!("cannot open {}", self.log_path.display()))?;
-        let mut command = Command::new(&self.program);
         command
             .args(&self.arguments)
             .envs(self.environment.iter().cloned())
-            .stdin(Stdio::null())
+            .stdin(stdin)
             .stdout(log.try_clone()?)
             .stderr(log)
             .process_group(0);
@@ -91,6 +104,12 @@ impl Process {
     /// The process identifier.
     pub fn pid(&self) -> u32 {
         self.0.lock().id()
+    }
+
+    /// Starts the program of a process from [`ProcessSpec::spawn_suspended`]. Otherwise does nothing.
+    pub fn release(&self) -> Result<()> {
+        let stdin = self.0.lock().stdin.take();
+        Ok(stdin.map_or(Ok(()), |mut stdin| stdin.write_all(b"\n"))?)
     }
 
     /// Sends `signal`, unless the process has exited.

@@ -53,7 +53,6 @@ pub fn measure_run(context: &Context, usage: &[ProcessUsage]) -> MetricValues {
             get_quantile_ms(&displaced.resume_after_silence_us, 0.99),
         ),
         (Metric::RefusalP99Ms, get_quantile_ms(&refusals, 0.99)),
-        (Metric::LagP99RiseMs, measure_lag_rise(context, &audience)),
         (
             Metric::PlaylistTrailParts,
             measure_largest_trail(context).map(|count| count as f64),
@@ -66,7 +65,7 @@ pub fn measure_run(context: &Context, usage: &[ProcessUsage]) -> MetricValues {
         (Metric::AuditedPercent, audited.reduce(f64::max)),
         (Metric::FleetLagP99Ms, fleet_lag_us.map(to_milliseconds)),
     ];
-    let mut values = measure_cohort(&audience);
+    let mut values = measure_cohort(context, &audience);
     let lists = [
         candidates,
         measure_acknowledgements(context),
@@ -80,7 +79,7 @@ pub fn measure_run(context: &Context, usage: &[ProcessUsage]) -> MetricValues {
 }
 
 /// Returns the metrics that describe one set of viewers.
-pub fn measure_cohort(cohort: &Cohort) -> MetricValues {
+pub fn measure_cohort(context: &Context, cohort: &Cohort) -> MetricValues {
     let to_counts =
         |(&second, counts): (_, &CohortSecond)| (second, (counts.due_parts, counts.on_time_parts));
     let worst_window = find_worst_window(&cohort.seconds.iter().map(to_counts).collect());
@@ -103,6 +102,7 @@ pub fn measure_cohort(cohort: &Cohort) -> MetricValues {
         (Metric::JoinP50Ms, get_quantile_ms(&cohort.join_us, 0.5)),
         (Metric::JoinP99Ms, get_quantile_ms(&cohort.join_us, 0.99)),
         (Metric::LagP50Ms, get_quantile_ms(&cohort.lag_us, 0.5)),
+        (Metric::LagP99RiseMs, measure_lag_rise(context, cohort)),
         (Metric::LagP99Ms, get_quantile_ms(&cohort.lag_us, 0.99)),
         (
             Metric::FallbackPercent,

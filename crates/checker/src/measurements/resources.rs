@@ -112,6 +112,7 @@ pub(super) fn measure_capacity(context: &Context, usage: &[ProcessUsage]) -> Can
         ),
         (Metric::EdgeRequestsPerS, per_second(total.responses)),
         (Metric::EdgeCpuCores, sum_edges(|edge| edge.cpu_cores)),
+        (Metric::EdgePeakCpuPercent, measure_edge_peak_cpu(context)),
         (
             Metric::EdgeCpuUsPerViewerSecond,
             per_viewer(|edge| edge.cpu_cores * 1e6),
@@ -124,6 +125,20 @@ pub(super) fn measure_capacity(context: &Context, usage: &[ProcessUsage]) -> Can
         (Metric::ShieldMemoryMib, find_peak_memory(Role::Shield)),
         (Metric::OriginMemoryMib, find_peak_memory(Role::Origin)),
     ]
+}
+
+/// Samples are at least 1 s apart, so three of them span a key frame.
+fn measure_edge_peak_cpu(context: &Context) -> Option<f64> {
+    let period = find_measured_period(context);
+    let mut samples = group_samples(context);
+    samples.retain(|name, _| context.has_role(name, Role::Edge));
+    let windows = samples.values().flat_map(|samples| samples.array_windows());
+    windows
+        .filter(|[first, _, last]| {
+            period.start_us <= first.time_us && last.time_us <= period.end_us
+        })
+        .map(|[first, _, last]| 100.0 * compute_cpu_cores(first, last))
+        .reduce(f64::max)
 }
 
 /// Compares the two halves of the time after the first live part has expired. Each tier counts

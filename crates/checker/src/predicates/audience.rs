@@ -99,7 +99,7 @@ fn check_smoothness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings
         return;
     }
     for (name, cohort) in groups {
-        let values = measure_cohort(cohort);
+        let values = measure_cohort(context, cohort);
         findings.count_checks(Predicate::D4, cohort.joined_viewers);
         for metric in [
             Metric::StallFreePercent,

@@ -306,7 +306,7 @@ fn measure_groups(context: &Context) -> BTreeMap<String, MetricValues> {
     }
     cohorts
         .iter()
-        .map(|(&name, cohort)| (name.to_owned(), measure_cohort(cohort)))
+        .map(|(&name, cohort)| (name.to_owned(), measure_cohort(context, cohort)))
         .collect()
 }
 
