@@ -11,6 +11,7 @@ use livetier_checker::{
     document::{Document, KeyError, require, require_range},
     gates::Gates,
     run::Role,
+    selector::Selector,
 };
 use livetier_cluster::apply_overrides;
 use livetier_fleet::{Endpoint, Group};
@@ -120,9 +121,7 @@ impl Scenario {
         fault_rates
             .chain(viewer_rates)
             .for_each(|rate| *rate *= factor);
-        for region in &mut self.topology.regions {
-            region.edges = region.edges.min(light.edges_per_region);
-        }
+        self.limit_edges(light.edges_per_region);
     }
 
     /// Lists the size of the run and its faults in order of time, random ones included.
@@ -173,6 +172,26 @@ impl Scenario {
             .map(FaultSpec::expand_repetitions)
             .chain(random)
             .collect()
+    }
+
+    /// Also removes the edges that no longer exist from audiences and from the exclusions of faults.
+    fn limit_edges(&mut self, edges_per_region: usize) {
+        let mut removed_nodes = self.topology.list_nodes();
+        for region in &mut self.topology.regions {
+            region.edges = region.edges.min(edges_per_region);
+        }
+        removed_nodes.drain(..self.topology.list_nodes().len());
+        let is_kept = |name: &str| removed_nodes.iter().all(|node| node.name != name);
+        for group in &mut self.audience {
+            group.edges.retain(|label| is_kept(label));
+        }
+        for fault in &mut self.faults {
+            let target = fault.target.to_string();
+            let terms = target
+                .split(' ')
+                .filter(|term| term.strip_prefix('!').is_none_or(is_kept));
+            fault.target = Selector::new(terms.collect::<Vec<_>>().join(" "));
+        }
     }
 
     fn count_viewers(&self) -> u64 {
