@@ -22,7 +22,8 @@ use crate::{
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
 /// A fetch that began later than this would often be too late for its request.
 const MAX_FETCH_DELAY: Duration = Duration::from_millis(600);
-/// A request that an upstream has delayed may still wait this long for its connection.
+/// A request that an upstream has delayed may still wait this long for its connection, unless that
+/// is overloaded.
 const MIN_CONNECTION_DELAY: Duration = Duration::from_millis(100);
 /// The bytes of one connection's responses that its socket has not accepted yet.
 pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
@@ -170,7 +171,10 @@ impl Ticket<'_> {
 
     /// Hold the permit until the socket has accepted the available bytes of a part of `length`.
     pub(crate) async fn acquire_connection(self, length: u32) -> Result<Permit, FetchError> {
-        let max_delay = MAX_QUEUE_DELAY.max(read_clock() - self.arrived_at + MIN_CONNECTION_DELAY);
+        let max_delay = match self.connection.is_overloaded(&self.caller, self.priority) {
+            true => MAX_QUEUE_DELAY,
+            false => MAX_QUEUE_DELAY.max(read_clock() - self.arrived_at + MIN_CONNECTION_DELAY),
+        };
         self.acquire_permit(&self.connection, compute_cost(length), max_delay)
             .await
     }

@@ -1,6 +1,7 @@
 //! How a shield answers the probes and fetches of edges and peers.
 
 use std::{
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -26,9 +27,10 @@ use crate::{
 /// A request that has not started this long after its arrival gets 503, unless its part is known
 /// to be uncommitted. The promise is 1.5 s.
 pub(crate) const START_TIMEOUT: Duration = Duration::from_millis(1200);
-/// The same for a held request, from the arrival of its part's record.
-const HELD_START_TIMEOUT: Duration = Duration::from_millis(1050);
-const FILL_POLL_INTERVAL: Duration = Duration::from_millis(150);
+/// Once its record has arrived, a held request must start within this time of the last proof that
+/// its part was uncommitted. The record itself may have been delayed.
+const HELD_START_TIMEOUT: Duration = Duration::from_millis(1350);
+const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(150);
 /// The admission cost of a part whose record is not loaded.
 const ASSUMED_PART_BYTES: u32 = 128 << 10;
 
@@ -124,20 +126,23 @@ impl Shield {
         caller: &Caller,
         key: PartKey,
     ) -> Result<(Option<Part>, Instant), FetchError> {
-        let mut deadline = read_clock() + START_TIMEOUT;
-        if let Some(record) = wait_for_record(self, key).now_or_never() {
-            return Ok((record.ok(), deadline));
-        }
+        let mut uncommitted_at = read_clock();
         loop {
-            if let Ok(record) = timeout_at(deadline.into(), wait_for_record(self, key)).await {
-                return Ok((record.ok(), read_clock() + HELD_START_TIMEOUT));
+            // Read first, so that a missing record is one that the confirmation lacks.
+            let confirmation = select_freshness(&self.relay.get_state(), caller).confirmation;
+            let (mut record, now) = (pin!(wait_for_record(self, key)), read_clock());
+            if let Some(record) = record.as_mut().now_or_never() {
+                let deadline = (now + START_TIMEOUT).min(uncommitted_at + HELD_START_TIMEOUT);
+                return Ok((record.ok(), deadline));
             }
-            match select_freshness(&self.relay.get_state(), caller).confirmation {
-                Some(Confirmation { sent_at, .. }) if sent_at + START_TIMEOUT > deadline => {
-                    deadline = sent_at + START_TIMEOUT
-                }
-                _ => return Err(FetchError::UNAVAILABLE),
+            if let Some(Confirmation { sent_at, .. }) = confirmation {
+                uncommitted_at = uncommitted_at.max(sent_at);
             }
+            let deadline = uncommitted_at + START_TIMEOUT;
+            if now >= deadline {
+                return Err(FetchError::UNAVAILABLE);
+            }
+            let _ = timeout_at(deadline.min(now + HOLD_POLL_INTERVAL).into(), record).await;
         }
     }
 
@@ -149,7 +154,7 @@ impl Shield {
             {
                 return;
             }
-            sleep(FILL_POLL_INTERVAL).await;
+            sleep(HOLD_POLL_INTERVAL).await;
         }
     }
 

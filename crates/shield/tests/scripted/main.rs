@@ -156,6 +156,26 @@ async fn fetch_is_held_only_while_probes_confirm_that_its_part_is_uncommitted() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_record_does_not_extend_the_time_to_answer_a_held_fetch() {
+    let fixture = Fixture::start(1, 1, None).await;
+    let (origin, connection) = (&fixture.origins[0], fixture.connect_edge().await);
+    let key = PartKey {
+        index: 30,
+        ..fixture.key
+    };
+    let _stalled_body = origin.script_fetch(key);
+    // As far as the shield can tell, the part may be committed at any time from now on.
+    origin.set_probe_mode(ProbeMode::Hold);
+    let publish_late = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        origin.publish_next_part("final", "v0", "part 30".into());
+    };
+    let request = timeout(PROMISED_DELAY, fetch_part(&connection, key, Priority::Live));
+    let (result, ()) = tokio::join!(request, publish_late);
+    assert_eq!(result.unwrap().err(), Some(FetchError::UNAVAILABLE));
+}
+
+#[tokio::test(start_paused = true)]
 async fn saturated_connection_sheds_rewinds_in_time_and_delays_no_other() {
     let fixture = Fixture::start(1, LARGE_PART_LENGTH, None).await;
     read_body(fixture.open_response().await).await.unwrap();
