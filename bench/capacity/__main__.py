@@ -18,6 +18,9 @@ def measure_workload(settings: Settings, workload: str) -> list[list[Trial]]:
             return run_valid_trial(
                 settings, server, workload, settings.viewers, settings.duration
             )
+        if not settings.search_duration:
+            load = settings.get_initial_loads()[server]
+            return confirm_capacity(settings, server, workload, load)
         if server not in estimates:
             estimates[server] = search_capacity(settings, server, workload)
             if settings.search_duration >= settings.duration:

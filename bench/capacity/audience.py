@@ -13,11 +13,12 @@ from .processes import read_usage, start_process
 from .settings import LIVETIER, REPOSITORY, Settings, format_cpus
 from .workloads import Workload
 
-ARRIVALS_PER_CORE_SECOND = 150
-# A join costs as much as ten part intervals, so arrivals slow down as the server fills.
-ARRIVAL_CURVE = [7, 6, 4, 2, 1]
+ARRIVALS_PER_CORE_SECOND = 120
+# A join costs as much as 15 part intervals, so the arrival rate falls with the server's idle time.
+# A steeper end of the ramp would saturate the server below its capacity.
+ARRIVAL_CURVE = [24, 19, 15, 11, 9, 7, 5, 4, 3, 2]
 MIN_RAMP_S = 4
-MAX_RAMP_S = 24
+MAX_RAMP_S = 42
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ from .workloads import WORKLOADS
 
 INITIAL_LOAD_PER_CORE = 400
 RESOLUTION = 1.05
+MAX_STEP = 1.4
 # A server that fails with this load is not limited by its capacity.
 MIN_LOAD = 50
 MAX_CONFIRMATIONS = 6
@@ -21,7 +22,7 @@ def search_capacity(settings: Settings, server: str, workload: str) -> Trial:
     max_load = int(MAX_CONNECTIONS / WORKLOADS[workload].connections_per_viewer)
     if WORKLOADS[workload].is_load_join_rate:
         max_load = settings.get_base_viewers(server)
-    initial_loads = dict(zip(settings.servers, settings.initial_viewers, strict=False))
+    initial_loads = settings.get_initial_loads()
     load = initial_loads.get(server, INITIAL_LOAD_PER_CORE * len(settings.server_cpus))
     passed, failed_load, step = None, math.inf, RESOLUTION
     while True:
@@ -45,7 +46,7 @@ def search_capacity(settings: Settings, server: str, workload: str) -> Trial:
             load = int(load * step)
         else:
             load = int(load * max(step, TARGET_UTILIZATION / trial.utilization))
-        step *= step
+        step = min(step * step, MAX_STEP)
 
 
 def confirm_capacity(

@@ -37,6 +37,9 @@ class Settings:
     base_port: int
     output: Path | None
 
+    def get_initial_loads(self) -> dict[str, int]:
+        return dict(zip(self.servers, self.initial_viewers, strict=False))
+
     def get_base_viewers(self, server: str) -> int:
         """The last value of `base_viewers` also applies to the remaining servers."""
         return self.base_viewers[: self.servers.index(server) + 1][-1]
@@ -84,7 +87,7 @@ def parse_settings() -> Settings:
         "--search-duration",
         type=float,
         default=10,
-        help="seconds of each trial that brackets the capacity",
+        help="seconds of each trial that brackets the capacity; with 0, the load only falls from --initial-viewers",
     )
     add("--viewers", type=int, help="measure this load instead of searching")
     add(
@@ -134,4 +137,7 @@ def parse_settings() -> Settings:
         parser.error(
             "the server needs cores of its own, and the fleet at least one more"
         )
+    unseeded = set(settings.servers) - {"roofline", *settings.get_initial_loads()}
+    if unseeded and not settings.search_duration:
+        parser.error("--search-duration 0 needs --initial-viewers for every server")
     return settings
