@@ -1,6 +1,7 @@
-//! TLS: rustls performs the handshake and the key schedule, and its provider the cryptography.
+//! TLS: rustls performs the handshake and the key schedule, and its providers the cryptography.
 //! Only the framing of records after the handshake is ours, so that no plaintext is copied.
 
+mod cipher;
 mod handshake;
 mod record;
 mod ticket;

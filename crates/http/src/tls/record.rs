@@ -3,12 +3,13 @@
 //! It has the role that the kernel has in kernel TLS, and uses the interface that rustls provides
 //! for that. It owns no buffer.
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{self, NONCE_LEN};
 use rustls::kernel::KernelConnection;
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::{ConnectionTrafficSecrets, ProtocolVersion};
 
 use super::TlsError;
+use super::cipher::Cipher;
 use crate::batch::{Batch, MAX_RECORD_BYTES};
 
 const HEADER_BYTES: usize = 5;
@@ -51,7 +52,7 @@ pub enum PeerState {
 pub struct Alert([u8; 2]);
 
 struct Direction {
-    key: LessSafeKey,
+    cipher: Cipher,
     iv: [u8; NONCE_LEN],
     sequence: u64,
     format: Format,
@@ -207,7 +208,7 @@ impl Direction {
             _ => return Err(TlsError),
         };
         Ok(Self {
-            key: LessSafeKey::new(UnboundKey::new(algorithm, key.as_ref())?),
+            cipher: Cipher::new(algorithm, key.as_ref())?,
             iv: iv.as_ref().try_into().map_err(|_| TlsError)?,
             sequence,
             format: if version == ProtocolVersion::TLSv1_3 {
@@ -232,27 +233,22 @@ impl Direction {
         };
         let length = first.len() + second.len();
         let ciphertext_length = length + self.format.get_expansion();
-        let nonce_bytes = self.compute_nonce();
-        let nonce = Nonce::assume_unique_for_key(nonce_bytes);
+        let nonce = self.compute_nonce();
         if self.format == Format::Tls13 {
             let header = encode_header(APPLICATION_DATA, ciphertext_length);
             output.extend_from_slice(&header);
             second.clone_into(scratch);
             scratch.push(content_type);
-            self.key
-                .seal_out_of_place_append(nonce, Aad::from(header), first, scratch, output)?;
+            self.cipher
+                .seal_slices(nonce, &header, [first, scratch], output)?;
         } else {
             output.extend_from_slice(&encode_header(content_type, ciphertext_length));
             if self.format == Format::Tls12Gcm {
-                output.extend_from_slice(&nonce_bytes[4..]);
+                output.extend_from_slice(&nonce[4..]);
             }
-            self.key.seal_out_of_place_append(
-                nonce,
-                self.build_tls12_aad(content_type, length),
-                first,
-                second,
-                output,
-            )?;
+            let aad = self.build_tls12_aad(content_type, length);
+            self.cipher
+                .seal_slices(nonce, &aad, [first, second], output)?;
         }
         self.sequence += 1;
         Ok(())
@@ -268,22 +264,17 @@ impl Direction {
             .checked_sub(self.format.get_expansion())
             .filter(|&length| length <= MAX_RECORD_BYTES)
             .ok_or(TlsError)?;
-        let mut nonce_bytes = self.compute_nonce();
+        let mut nonce = self.compute_nonce();
         if self.format == Format::Tls12Gcm {
-            nonce_bytes[4..].copy_from_slice(body.split_off_mut(..8).ok_or(TlsError)?);
+            nonce[4..].copy_from_slice(body.split_off_mut(..8).ok_or(TlsError)?);
         }
-        let nonce = Nonce::assume_unique_for_key(nonce_bytes);
         let opened = if self.format == Format::Tls13 {
-            let padded = self.key.open_in_place(nonce, Aad::from(header), body)?;
+            let padded = self.cipher.open_in_place(nonce, &header, body)?;
             let type_index = padded.iter().rposition(|&byte| byte != 0).ok_or(TlsError)?;
             (padded[type_index], &padded[..type_index])
         } else {
-            (
-                header[0],
-                &*self
-                    .key
-                    .open_in_place(nonce, self.build_tls12_aad(header[0], length), body)?,
-            )
+            let aad = self.build_tls12_aad(header[0], length);
+            (header[0], self.cipher.open_in_place(nonce, &aad, body)?)
         };
         self.sequence += 1;
         Ok(opened)
@@ -297,11 +288,11 @@ impl Direction {
         nonce
     }
 
-    fn build_tls12_aad(&self, content_type: u8, length: usize) -> Aad<[u8; 13]> {
+    fn build_tls12_aad(&self, content_type: u8, length: usize) -> [u8; 13] {
         let mut bytes = [0; 13];
         bytes[..8].copy_from_slice(&self.sequence.to_be_bytes());
         bytes[8..].copy_from_slice(&encode_header(content_type, length));
-        Aad::from(bytes)
+        bytes
     }
 }
 
