@@ -32,6 +32,8 @@ pub struct RequestContext {
     pub is_tls: bool,
     /// The viewer may come from another edge, so even a blocking reload needs the read barrier.
     pub is_first_reload: bool,
+    /// The thread's utilization exceeds [`super::BUSY_UTILIZATION`].
+    pub is_thread_busy: bool,
 }
 
 /// A copy of a request that could not be routed yet.
@@ -242,11 +244,18 @@ fn parse_track_request(
             }
         }
     };
+    let is_periodic_reload = matches!(
+        target,
+        Target::Playlist {
+            directive: None,
+            ..
+        }
+    ) && !context.is_first_reload;
     Ok(TrackRequest {
         id: request.id,
         arrived_at: context.arrived_at,
         track,
         target,
-        has_requested_probe: false,
+        may_request_probe: !(is_periodic_reload && context.is_thread_busy),
     })
 }

@@ -50,6 +50,9 @@ use crate::{
 const TIMER_INTERVAL: Duration = Duration::from_millis(50);
 /// A thread that did not run for this long was paused, and gives its probes time to recover.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(800);
+/// On a busier thread, the reloads of whole-segment players wait about 50 ms for a periodic probe.
+/// Probes of their own would cost the edge up to 200 more a second. See `journal/match-workload.md`.
+const BUSY_UTILIZATION: f64 = 0.5;
 
 /// What all threads of an edge share. An admitted connection's requests take none of these locks.
 pub struct Shared {
@@ -101,6 +104,7 @@ pub struct Worker {
     refusals: Refusals,
     preflight: Response,
     timer_fired_at: Instant,
+    is_busy: bool,
 }
 
 pub struct Connection {
@@ -134,6 +138,7 @@ impl Worker {
             refusals,
             preflight: Response::create_preflight(),
             timer_fired_at: now,
+            is_busy: false,
             shared,
         }
     }
@@ -191,6 +196,7 @@ impl Worker {
             arrived_at: now,
             is_tls: connection.is_tls,
             is_first_reload,
+            is_thread_busy: self.is_busy,
         };
         self.dispatch_or_defer(request, &route, context, responder);
         Ok(())
@@ -341,6 +347,7 @@ impl Handler for Worker {
         let now = responder.now();
         self.detect_pause(now);
         self.timer_fired_at = now;
+        self.is_busy = responder.get_load().utilization > BUSY_UTILIZATION;
         responder.set_timer(now + TIMER_INTERVAL);
         self.update_environment();
         self.tracks.handle_timeouts(&mut self.view, now, responder);

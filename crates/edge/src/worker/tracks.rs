@@ -34,7 +34,8 @@ pub struct TrackRequest {
     pub arrived_at: Instant,
     pub track: TrackId,
     pub target: Target,
-    pub has_requested_probe: bool,
+    /// Otherwise it waits for a periodic probe, if it needs one.
+    pub may_request_probe: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -263,7 +264,7 @@ impl TrackService {
         responder: &dyn Responder,
     ) {
         // One probe is enough: if it fails, the periodic ones follow.
-        if !std::mem::replace(&mut request.has_requested_probe, true) {
+        if std::mem::take(&mut request.may_request_probe) {
             self.relay.request_probe();
         }
         let waiter = (stream.listing.epoch, request);
