@@ -28,9 +28,10 @@ const DELAY_BUDGET: f64 = 1.6;
 const GRADUAL_GROWTH: f64 = 1.02;
 const GRADUAL_DELAY_BUDGET: f64 = 2.4;
 const GRADUAL_UTILIZATION: f64 = 0.98;
-/// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
+/// The lower budgets of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
 /// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
-const OVERLOAD_DELAY_BUDGET: f64 = 0.9;
+const OVERLOAD_DELAY_BUDGET: f64 = 1.0;
+const OVERLOAD_UTILIZATION: f64 = 0.9;
 const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
 /// During an overload, the delay budget allows at most this multiple of the mean viewer count over
 /// [`LOAD_WINDOW`], so that the cost of new viewers is measured before more are admitted.
@@ -41,6 +42,8 @@ const BACKLOG_HANDSHAKE_COUNT: usize = 100;
 /// old. The burst after a provider's failure has shrunk by then.
 const SURGE_HANDSHAKE_COUNT: usize = 800;
 const SURGE_BACKLOG_AGE: Duration = Duration::from_millis(500);
+/// A surge ends after this long without a backlog: refusing clears it while clients keep arriving.
+const SURGE_HOLD_TIME: Duration = Duration::from_millis(700);
 /// A surge's backlog is also at least this fraction of the predicted capacity: at low bitrates,
 /// joins are faster and many more viewers fit.
 const SURGE_CAPACITY_FRACTION: f64 = 0.1;
@@ -81,6 +84,7 @@ pub struct Ticket {
 
 struct HandshakeBacklog {
     started_at: Instant,
+    seen_at: Instant,
     /// Nobody is admitted until the backlog ends. A refusal costs a quarter of a join and nothing
     /// afterwards, so this is the fastest way to answer every client.
     is_surge: bool,
@@ -120,6 +124,13 @@ impl Admission {
     /// Whether the thread was at its limit within the last second.
     pub fn was_full_recently(&self) -> bool {
         self.samples.iter().any(|sample| sample.was_full)
+    }
+
+    /// Whether clients arrive faster than the thread could admit them.
+    pub fn is_in_surge(&self) -> bool {
+        self.backlog
+            .as_ref()
+            .is_some_and(|backlog| backlog.is_surge)
     }
 
     /// Whether the connection with `ticket` may request a playlist or media. A full thread takes a new
@@ -227,15 +238,18 @@ impl Admission {
 
     fn detect_surge(&mut self, load: Load, now: Instant) -> bool {
         if load.queued_handshake_count <= BACKLOG_HANDSHAKE_COUNT {
-            self.backlog = None;
-            return false;
+            self.backlog
+                .take_if(|backlog| !backlog.is_surge || now > backlog.seen_at + SURGE_HOLD_TIME);
+            return self.is_in_surge();
         }
         let scaled_count = SURGE_CAPACITY_FRACTION * f64::from(self.predict_capacity(load));
         let surge_count = SURGE_HANDSHAKE_COUNT.max(scaled_count as usize);
         let backlog = self.backlog.get_or_insert(HandshakeBacklog {
             started_at: now,
+            seen_at: now,
             is_surge: false,
         });
+        backlog.seen_at = now;
         backlog.is_surge |= load.queued_handshake_count >= surge_count
             && now >= backlog.started_at + SURGE_BACKLOG_AGE;
         backlog.is_surge
@@ -259,11 +273,6 @@ impl Admission {
             .as_ref()
             .is_some_and(|overload| overload.end > overload.start + SUSTAINED_OVERLOAD);
         let headroom = interval.div_duration_f64(delay);
-        let budget = if is_sustained {
-            OVERLOAD_DELAY_BUDGET
-        } else {
-            DELAY_BUDGET
-        };
         let max_growth = match self.overload {
             Some(_) => MAX_OVERLOAD_GROWTH,
             None => f64::INFINITY,
@@ -276,18 +285,21 @@ impl Admission {
             .next()
             .map_or(0.0, |oldest| oldest.utilization)
             .midpoint(load.utilization);
-        let gradual_growth = if is_sustained {
-            0.0
+        let growth = if is_sustained {
+            (OVERLOAD_DELAY_BUDGET * headroom)
+                .min(max_growth)
+                .min(OVERLOAD_UTILIZATION / mean_utilization)
+                .max(BUSY_UTILIZATION / peak_utilization)
         } else {
-            GRADUAL_GROWTH
+            let gradual_growth = GRADUAL_GROWTH
                 .min(GRADUAL_DELAY_BUDGET * headroom)
-                .min(GRADUAL_UTILIZATION / mean_utilization)
+                .min(GRADUAL_UTILIZATION / mean_utilization);
+            (DELAY_BUDGET * headroom)
+                .min(max_growth)
+                .max(gradual_growth)
+                .max(BUSY_UTILIZATION / load.utilization)
+                .max(PEAK_UTILIZATION / peak_utilization)
         };
-        let growth = (budget * headroom)
-            .min(max_growth)
-            .max(gradual_growth)
-            .max(BUSY_UTILIZATION / load.utilization)
-            .max(PEAK_UTILIZATION / peak_utilization);
         ((mean_viewer_count * growth) as u32).max(MIN_VIEWER_LIMIT)
     }
 }
@@ -421,8 +433,22 @@ mod tests {
         assert_eq!(thread.admission.viewer_count(), 500);
 
         thread.queued_handshake_count = 0;
-        thread.simulate(1, 0, DELAY_PER_VIEWER);
+        thread.simulate(2, 0, DELAY_PER_VIEWER);
         assert_eq!(thread.admission.viewer_count(), 700);
+    }
+
+    #[test]
+    fn one_idle_second_of_a_lasting_overload_admits_nobody() {
+        let mut thread = Thread::new();
+        thread.simulate(20, 400, DELAY_PER_VIEWER);
+        let load = Load {
+            utilization: 0.7,
+            ..Load::default()
+        };
+        thread
+            .admission
+            .handle_load(load, thread.started_at, thread.now);
+        assert!(thread.admission.is_full());
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
@@ -21,6 +21,9 @@ use crate::{ConnectionInfo, Mailbox};
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
 const MAX_ACCEPTS_PER_TURN: usize = 64;
+/// Connections that arrive more often than this are accepted in batches, which saves two context
+/// switches for each.
+const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// The wait after an error such as EMFILE, which an immediate retry would only repeat.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// TCP_NOTSENT_LOWAT. Beyond this, a slow reader's data stays in the process as references, where
@@ -64,7 +67,7 @@ impl<M> Acceptor<M> {
     /// workers' drain, which therefore covers every accepted connection.
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(4);
-        let mut timeout = None;
+        let (mut timeout, mut accept_time) = (None, Instant::now());
         while !events.iter().any(|event| event.token() == WAKER_TOKEN) {
             match self.poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -75,6 +78,10 @@ impl<M> Acceptor<M> {
                 .iter()
                 .filter_map(|(listener, is_tls)| self.accept_connections(listener, *is_tls))
                 .min();
+            if timeout.is_none() && accept_time.elapsed() < BATCH_INTERVAL {
+                std::thread::sleep(BATCH_INTERVAL);
+            }
+            accept_time = Instant::now();
         }
         self.listeners.clear();
         for (mailbox, _) in &self.workers {

@@ -29,14 +29,16 @@ const TIME_SLICES: [(Class, Duration); 4] = [
 ];
 /// Beyond this queue delay, joins would make current viewers stall. Until the fan-out scan ends,
 /// handshakes then get one time slice per [`THROTTLED_HANDSHAKE_INTERVAL`].
-const THROTTLE_QUEUE_DELAY: Duration = Duration::from_millis(200);
-const THROTTLED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(50);
+const THROTTLE_QUEUE_DELAY: Duration = Duration::from_millis(500);
+const THROTTLED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(10);
 /// A ClientHello that has waited this long is dropped, so that its client tries another server.
 const MAX_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// The same, while the handler is refusing requests or newer handshakes overtake the oldest.
 const OVERLOAD_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// The longest time for which a refused client's retry yields to all other work.
 const MAX_RETRY_DEFERRAL: Duration = Duration::from_millis(400);
+/// The same, while new clients wait for their first answer.
+const MAX_RETRY_DEFERRAL_FOR_HANDSHAKES: Duration = Duration::from_millis(800);
 /// More than the playlists and the audio of one part interval.
 const LARGE_WRITE_BYTES: u64 = 16 * 1024;
 const MAX_EVENTS_PER_TURN: usize = 1024;
@@ -286,7 +288,11 @@ impl<H: Handler> Worker<H> {
             Class::Interactive | Class::FanOut => true,
             Class::Handshake => self.claim_handshake_slice(),
             Class::Retry => schedule.peek_oldest_retry().is_some_and(|index| {
-                schedule.has_only_retries() || self.table.is_overdue(index, MAX_RETRY_DEFERRAL)
+                let timeout = match schedule.count_handshakes() {
+                    0 => MAX_RETRY_DEFERRAL,
+                    _ => MAX_RETRY_DEFERRAL_FOR_HANDSHAKES,
+                };
+                schedule.has_only_retries() || self.table.is_overdue(index, timeout)
             }),
         }
     }

@@ -64,8 +64,7 @@ impl DocumentRequest<'_> {
     }
 
     fn assign_pathways(&self) -> Option<Assignment<'_>> {
-        let value = find_parameter(self.request.query, "steering")?;
-        (value.eq_ignore_ascii_case("true") || value == "1").then(|| self.restore_assignment())
+        is_steered(self.request.query).then(|| self.restore_assignment())
     }
 
     fn restore_assignment(&self) -> Assignment<'_> {
@@ -114,6 +113,12 @@ impl DocumentRequest<'_> {
             },
         )
     }
+}
+
+/// Whether the `query` of a multivariant playlist or a DASH manifest asks for content steering.
+pub fn is_steered(query: &str) -> bool {
+    find_parameter(query, "steering")
+        .is_some_and(|value| value.eq_ignore_ascii_case("true") || value == "1")
 }
 
 /// Creates the answer of the time source.

@@ -183,10 +183,16 @@ impl Worker {
             route.resource,
             Resource::Document(DocumentKind::Steering)
         ));
-        // Documents are always served: they send the viewer to an edge that has capacity.
-        if matches!(route.resource, Resource::Track { .. })
-            && !self.admit_request(connection, request, &route)
-        {
+        // Steered documents are always served: they send the viewer to an edge that has capacity.
+        // Any other leads only to a refusal during a surge, which is cheaper without it.
+        let needs_admission = match route.resource {
+            Resource::Track { .. } => true,
+            Resource::Document(DocumentKind::Multivariant(_)) => {
+                self.admission.is_in_surge() && !documents::is_steered(request.query)
+            }
+            Resource::Document(_) => false,
+        };
+        if needs_admission && !self.admit_request(connection, request, &route) {
             responder.defer_retry(request.id);
             return Err(Refusal::Overloaded);
         }
