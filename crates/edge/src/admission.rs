@@ -32,6 +32,8 @@ const GRADUAL_UTILIZATION: f64 = 0.98;
 /// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
 const OVERLOAD_DELAY_BUDGET: f64 = 1.0;
 const OVERLOAD_UTILIZATION: f64 = 0.9;
+/// Below this, viewers have left, and the thread reopens without waiting for the peak to expire.
+const REOPENING_UTILIZATION: f64 = 0.6;
 const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
 /// During an overload, the delay budget allows at most this multiple of the mean viewer count over
 /// [`LOAD_WINDOW`], so that the cost of new viewers is measured before more are admitted.
@@ -290,6 +292,7 @@ impl Admission {
                 .min(max_growth)
                 .min(OVERLOAD_UTILIZATION / mean_utilization)
                 .max(BUSY_UTILIZATION / peak_utilization)
+                .max(REOPENING_UTILIZATION / load.utilization)
         } else {
             let gradual_growth = GRADUAL_GROWTH
                 .min(GRADUAL_DELAY_BUDGET * headroom)
