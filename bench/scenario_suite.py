@@ -53,7 +53,7 @@ DEFAULT_PLACEMENT = Placement((), 1, 1, 3, "ack")
 PLACEMENTS = {
     "cold-edge": Placement((2,), 2, 4, 3, "ready join"),
     "cold-start-storm": Placement((1, 2, 3, 75, 107), 16, 4, 7, "rise@healthy"),
-    "edge-link-overload": Placement((1, 2), 0, 2, 3, "503@displaced"),
+    "edge-link-overload": Placement((1, 2), 0, 2, 5, "503@displaced"),
     "edge-overload": Placement((1, 2), 0, 6, 2, "first503@surge"),
     "goal": Placement((5,), 2, 4, 3, "seek"),
     "match": Placement((1,), 0, 3, 3),
@@ -70,7 +70,7 @@ PLACEMENTS = {
     "shield-region-loss": Placement((5,), 2, 4, 3),
     "stale-edge": Placement((1, 2), 2, 5, 3, "join"),
     "steer-and-drain": Placement((1, 2, 3, 4), 1, 6, 3, "join"),
-    "unreachable-edge": Placement((), 2, 2, 3, "join99@arrivals"),
+    "unreachable-edge": Placement((), 2, 2, 5, "join99@arrivals"),
 }
 
 
@@ -183,7 +183,7 @@ def list_misses(report: dict[str, Any]) -> list[str]:
         )
         if gate["required"] and (is_missed or gate["status"] == "failed"):
             name = gate["metric"].removesuffix("_percent").removesuffix("_ms")
-            misses.append(f"{name}=-" if value is None else f"{name}={value:.4g}")
+            misses.append(f"{name}=-" if value is None else f"{name}={value:.5g}")
     return [*misses, *report["failures"]]
 
 

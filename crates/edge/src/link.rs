@@ -13,14 +13,18 @@ use livetier_http::{DELIVERY_WINDOW, DeliveryLoad};
 
 /// The link is full at this duty cycle. The rest is for key frames, joins and retransmissions.
 const DUTY_CYCLE_BUDGET: f64 = 0.68;
+/// The same while the slowest deliveries stay within [`TAIL_DELAY_BUDGET`], as with evenly sized parts.
+const MAX_DUTY_CYCLE: f64 = 0.85;
+/// In media intervals.
+const TAIL_DELAY_BUDGET: f64 = 0.9;
 /// A full link also raises the mean delay by this much, in media intervals.
 const DELAY_BUDGET: f64 = 0.12;
 /// The delay grows with this power of the traffic.
 const DELAY_EXPONENT: f64 = 1.5;
 /// A lower load is within the noise of the measurement.
 const MIN_PREDICTIVE_LOAD: f64 = 0.25;
-/// While the audience grows faster than this within a window, joins distort the measurement, so the
-/// previous limit stays unless the link is full.
+/// After the audience has grown faster than this within a window, joins distort the measurement for
+/// another window, so they do not lower the limit.
 const MAX_PREDICTIVE_GROWTH: f64 = 1.4;
 /// The time from a viewer's admission until its media is delivered, on a full link.
 const MEASUREMENT_LAG: Duration = Duration::from_millis(800);
@@ -62,6 +66,7 @@ pub struct LinkMeter {
     /// The mean delay and its number of samples, by the binary logarithm of the viewer count.
     delays_by_size: BTreeMap<u32, (f64, u32)>,
     connection_limit: Option<u32>,
+    fast_growth_at: Option<Instant>,
     overloaded_since: Option<Instant>,
     shedding_count: u32,
 }
@@ -75,16 +80,30 @@ impl LinkMeter {
         self.samples
             .retain(|sample| now < sample.taken_at + DELIVERY_WINDOW);
         self.samples.push_back(sample);
-        let growth =
-            f64::from(sample.connection_count) / f64::from(self.samples[0].connection_count);
-        if growth <= MAX_PREDICTIVE_GROWTH || load >= 1.0 {
-            self.connection_limit = Some((self.compute_measured_count(now).max(1.0) / load) as u32);
-        }
+        self.update_limit(sample, load);
         LinkState {
             load,
             connection_limit: self.connection_limit.unwrap_or(u32::MAX),
             shedding_count: self.shedding_count,
         }
+    }
+
+    fn update_limit(&mut self, sample: LinkSample, load: f64) {
+        let now = sample.taken_at;
+        let growth =
+            f64::from(sample.connection_count) / f64::from(self.samples[0].connection_count);
+        if growth > MAX_PREDICTIVE_GROWTH {
+            self.fast_growth_at = Some(now);
+        }
+        let is_distorted = self
+            .fast_growth_at
+            .is_some_and(|time| now < time + DELIVERY_WINDOW);
+        let prediction = (load > 0.0).then(|| (self.compute_measured_count(now) / load) as u32);
+        self.connection_limit = match self.connection_limit {
+            _ if !is_distorted => prediction,
+            Some(limit) => prediction.map(|prediction| prediction.max(limit)),
+            None => prediction.filter(|_| load >= 1.0),
+        };
     }
 
     /// Returns the mean number of connections whose traffic the delay at `now` reflects.
@@ -130,8 +149,11 @@ impl LinkMeter {
 }
 
 fn compute_load(shared: DeliveryLoad) -> Option<f64> {
-    let delay_load = (shared.delay / DELAY_BUDGET).powf(DELAY_EXPONENT.recip());
-    let load = delay_load.min(shared.duty_cycle / DUTY_CYCLE_BUDGET);
+    let to_load = |relative_delay: f64| relative_delay.powf(DELAY_EXPONENT.recip());
+    let duty_cycle = shared.duty_cycle;
+    let load = to_load(shared.tail_delay / TAIL_DELAY_BUDGET)
+        .clamp(duty_cycle / MAX_DUTY_CYCLE, duty_cycle / DUTY_CYCLE_BUDGET)
+        .min(to_load(shared.delay / DELAY_BUDGET));
     (load >= MIN_PREDICTIVE_LOAD).then_some(load)
 }
 
@@ -148,6 +170,7 @@ mod tests {
         shedding_count: u32,
         own_link_delay: f64,
         duty_cycle: f64,
+        tail_delay: f64,
         /// The viewer count at which the shared delay equals the budget.
         capacity: f64,
     }
@@ -162,6 +185,7 @@ mod tests {
                 shedding_count: 0,
                 own_link_delay,
                 duty_cycle: 1.0,
+                tail_delay: 3.0,
                 capacity,
             }
         }
@@ -178,6 +202,7 @@ mod tests {
                     taken_at: self.now,
                     delivery: Some(DeliveryLoad {
                         delay: self.delays.iter().sum::<f64>() / 40.0,
+                        tail_delay: self.tail_delay,
                         duty_cycle: self.duty_cycle,
                     }),
                     connection_count: self.viewer_count,
@@ -225,6 +250,26 @@ mod tests {
         let mut edge = Simulation::new(0.0, 100.0);
         edge.duty_cycle = 0.1;
         assert_eq!(edge.offer_viewers(10, 100), 1000);
+    }
+
+    #[test]
+    fn even_traffic_may_use_more_of_the_link() {
+        let mut edge = Simulation::new(0.0, 100.0);
+        (edge.duty_cycle, edge.tail_delay) = (0.4, 0.2);
+        edge.offer_viewers(5, 100);
+        edge.offer_viewers(5, 0);
+        assert_eq!(edge.offer_viewers(1, 500), 1000);
+    }
+
+    #[test]
+    fn burst_after_a_failover_does_not_close_the_edge() {
+        let mut edge = Simulation::new(0.0, 100.0);
+        edge.duty_cycle = 0.25;
+        edge.offer_viewers(5, 100);
+        edge.offer_viewers(5, 0);
+        edge.offer_viewers(1, 500);
+        edge.duty_cycle = 0.75;
+        assert_eq!(edge.offer_viewers(2, 20), 1040);
     }
 
     #[test]

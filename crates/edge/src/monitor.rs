@@ -121,9 +121,6 @@ impl Monitor {
     ) {
         let availability =
             self.compute_availability(reports.iter().any(|report| report.is_full), now);
-        if availability != self.health.availability {
-            tracing::info!(?availability, "availability changed");
-        }
         let connection_count = reports.iter().map(|report| report.viewer_count).sum();
         let traffic = self.traffic_meter.record_sample(TrafficSample {
             taken_at: now,
@@ -153,6 +150,14 @@ impl Monitor {
             link.load,
             link.connection_limit
         );
+        if availability != self.health.availability {
+            tracing::info!(
+                ?availability,
+                link_load = link.load,
+                utilization = metrics.get_utilization(),
+                "availability changed"
+            );
+        }
         metrics.record_link_load(link.load);
         self.shedding_count = link.shedding_count;
 

@@ -32,6 +32,8 @@ const RATE_BIN_COUNT: usize = 50;
 pub struct DeliveryLoad {
     /// The mean delay of a byte beyond the shortest round trip, in media intervals.
     pub delay: f64,
+    /// The same at the 95th percentile.
+    pub tail_delay: f64,
     /// The mean delivery rate over the rate within bursts. The link is at most this busy.
     pub duty_cycle: f64,
 }
@@ -155,11 +157,11 @@ impl DeliveryMeter {
             .sum();
         let cap_rank = count.min((CAP_QUANTILE * count as f64 + retransmitted_count) as usize);
         let mut delays: Vec<_> = deliveries().map(|delivery| delivery.delay).collect();
-        let cap = *delays
-            .select_nth_unstable_by(cap_rank - 1, f64::total_cmp)
-            .1;
+        delays.sort_unstable_by(f64::total_cmp);
+        let cap = delays[cap_rank - 1];
         Some(DeliveryLoad {
             delay: delays.iter().map(|delay| delay.min(cap)).sum::<f64>() / count as f64,
+            tail_delay: delays[count * 95 / 100],
             duty_cycle: self.compute_duty_cycle(now),
         })
     }
