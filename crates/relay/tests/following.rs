@@ -59,19 +59,40 @@ async fn history_is_loaded_within_one_second_although_the_best_upstream_withhold
 }
 
 #[tokio::test(start_paused = true)]
+async fn rewinds_beyond_32_go_to_the_second_followed_upstream() {
+    let upstreams = [0; 3].map(|_| create_upstream(1, 0));
+    let [key, ..] = upstreams
+        .each_ref()
+        .map(|upstream| publish_parts(upstream, 100));
+    let relay = start_warm_edge(&upstreams.each_ref()).await;
+    sleep(Duration::from_secs(1)).await;
+    let keys = (0..70).map(|index| PartKey { index, ..key });
+    for fill in Vec::from_iter(
+        keys.clone()
+            .map(|key| relay.get_part(key, Priority::Rewind)),
+    ) {
+        fill.wait_for_result().await.unwrap();
+    }
+    let fetch_counts: [usize; 3] =
+        upstreams.map(|upstream| keys.clone().map(|key| upstream.count_fetches(key)).sum());
+    assert_eq!(fetch_counts, [38, 32, 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn rewinds_are_spread_and_not_hedged_while_a_shield_sheds_load() {
     let upstreams = [create_upstream(1, 0), create_upstream(1, 0)];
     let [key, _] = upstreams
         .each_ref()
-        .map(|upstream| publish_parts(upstream, 300));
+        .map(|upstream| publish_parts(upstream, 600));
     let relay = start_warm_edge(&upstreams.each_ref()).await;
-    let _refused_fills = Vec::from_iter((0..200).map(|index| {
+    let _refused_fills = Vec::from_iter((0..500).map(|index| {
         let key = PartKey { index, ..key };
         upstreams[0].script_refusal(key, FetchError::UNAVAILABLE);
+        upstreams[1].script_refusal(key, FetchError::UNAVAILABLE);
         relay.get_part(key, Priority::Rewind)
     }));
     sleep(Duration::from_millis(300)).await;
-    let keys = (200..220).map(|index| PartKey { index, ..key });
+    let keys = (500..520).map(|index| PartKey { index, ..key });
     let _stalled_fills = Vec::from_iter(keys.clone().map(|key| {
         let scripts = upstreams
             .each_ref()

@@ -23,6 +23,9 @@ const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
 const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
 /// An edge leaves a slow local shield for a distant one this long after the shield's round trip to the origins.
 const REMOTE_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// An upstream gets this many rewinds more than the other followed one. A burst thus uses two TCP
+/// windows, of which one carries only about 200 Mbit/s over a round trip of 160 ms.
+const REWIND_BATCH_SIZE: usize = 32;
 const MAX_ATTEMPTS: usize = 3;
 
 pub(super) struct Job {
@@ -402,14 +405,11 @@ impl Job {
                 self.tried_upstreams.contains(id) || upstream.health >= Health::Failing,
                 self.tried_upstreams.iter().position(|tried| tried == id),
                 prefers_peers && !upstream.spec.is_peer,
-                is_spread.then(|| {
-                    (
-                        now < upstream.throttled_until,
-                        Arc::strong_count(&upstream.rewind_token),
-                    )
-                }),
+                is_spread.then(|| (now < upstream.throttled_until, upstream.count_rewinds())),
                 (self.priority != Priority::Live && !environment.is_shield())
                     .then(|| upstream.refuses_until.max(now)),
+                (self.priority == Priority::Rewind)
+                    .then(|| count_rewind_batches(upstream, environment)),
             )
         });
         best.map(|(id, _)| id)
@@ -528,5 +528,18 @@ impl Job {
             .iter()
             .filter_map(|attempt| Some((attempt, upstreams.get(attempt.upstream)?)));
         attempts.rfind(|(_, upstream)| environment.is_shield() && !upstream.spec.is_peer)
+    }
+}
+
+/// Returns `usize::MAX` for an upstream that is to get rewinds only by its rank.
+fn count_rewind_batches(upstream: &Upstream, environment: &Environment) -> usize {
+    let is_parent = !upstream.spec.is_peer && (environment.is_shield() || !upstream.spec.is_remote);
+    match is_parent
+        && upstream.is_followed
+        && upstream.health == Health::Healthy
+        && !upstream.is_penalized
+    {
+        true => upstream.count_rewinds() / REWIND_BATCH_SIZE,
+        false => usize::MAX,
     }
 }

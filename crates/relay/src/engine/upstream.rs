@@ -72,7 +72,7 @@ pub(super) struct Upstream {
     pub(super) refuses_until: Instant,
     pub(super) throttled_until: Instant,
     pub(super) overloaded_until: Instant,
-    /// Each open rewind fetch holds a clone, so its reference count is their number plus one.
+    /// Each open rewind fetch holds a clone.
     pub(super) rewind_token: Arc<()>,
     pub(super) next_report_at: Instant,
     /// All live bytes received from it.
@@ -185,6 +185,10 @@ impl Upstream {
     pub(super) fn get_transit_deadline(&self, due_at: Instant) -> Option<Instant> {
         let deadline = due_at + self.get_origin_round_trip() + BURST_DURATION;
         (!self.is_impaired()).then(|| deadline.min(self.last_answer_at + MAX_ANSWER_INTERVAL))
+    }
+
+    pub(super) fn count_rewinds(&self) -> usize {
+        Arc::strong_count(&self.rewind_token) - 1
     }
 
     pub(super) fn needs_first_probe(&self) -> bool {
