@@ -5,6 +5,77 @@
 A shield must start or refuse each request within 1.5 s, never refuse a live one, and keep 80% of its
 capacity, whether CPU, disk or link is short. An operator should not have to state the capacity.
 
+Nor may it refuse anything without an overload. The first design measured delay, and broke that rule. The
+second, which is in use, measures nothing.
+
+# Second design: back-pressure
+
+## How we knew
+
+Seeds 6112, 9007, 9008 and 9013 of `random-dense` refused rewinds after a rise in delay. On real machines,
+distant shields refused after a cold start. The first design had one window for a request's whole life, which
+is mostly waiting: for the origin, and for a ping. From one duration it had to guess how much was a queue.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A round trip without the shield's own queue, as in BBR | Not built. It learns of a longer path only after draining the connection, and requests have 750 ms. It does nothing for a cold start. |
+| Grow the window until the throughput stops growing | Not built. From 1.2 MB, a burst of 14 MB needs four doublings of 320 ms each. A larger start broke the 1.5 s (below). |
+| Start every response at once and pace the rest | Not built. A started response can no longer be refused, so it only moves the queue. Its useful half is the short first frame. |
+| A fixed window for each resource, held only while the request occupies it | Chosen |
+
+The first design assumed that a write to a socket says nothing about the link. With `TCP_NOTSENT_LOWAT` that
+is wrong: the socket blocks once 128 KiB are unsent, and TCP already finds the window of each path. `wire/src/flush.rs`
+detects the poll in which HTTP/2 has written everything. A paused edge blocks only its own connection.
+
+What we gave up: the first design also kept the queue inside the network below 60 ms. Now that is left to TCP's
+congestion control, and live connections get their fair share of a saturated link, not precedence.
+
+## Results
+
+`crates/shield/tests/scripted/load.rs` runs a real shield and real HTTP/2 over modelled paths, on a virtual
+clock. The first design is commit 827a1f8.
+
+| Case | First design | Second |
+|---|---|---|
+| The origin's round trip rises by 320 ms | 370 of 900 refused | 0; longest wait 328 ms |
+| 300 ms of jitter towards the edge | 743 of 900 | 0; 298 ms |
+| The path to the edge pauses for 600 ms | 722 of 900 | 0; 764 ms |
+| A burst at a cold shield, 160 ms on both sides | 283 of 360 | 0; 496 ms |
+| A burst in slow start, 160 ms from the origin | 83 of 96 | 0; 968 ms (2 refused without the 512-byte first frame) |
+| Five times a link of 32 Mbit/s to the edge | Longest wait 1,775 ms | 902 ms; goodput 1.00 |
+| Five times such a link from an origin at 160 ms | Goodput 0.22; a body paused for 3 s | 0.89; 457 ms |
+
+With `shield-overload-cpu` as it was at 827a1f8 (one run each), rewinds got 81 Mbit/s from the first design and
+268 from the second; live lag p99 was 125 and 172 ms. So the first design had used a third of the capacity, which
+nobody had measured.
+
+## What failed on the way
+
+**The link from the origins.** An origin sends all responses in turn, so many open fetches are all slow.
+
+| Rule (cumulative) | Goodput at 4 ms, 160 ms |
+|---|---|
+| Each fetch counts as one frame | 0.64, not reached |
+| It counts in full from its first byte on | 0.90, 0.74 |
+| No fetch starts after 600 ms, since it would be too late for its request | 1.00, 0.95 |
+| The shorter timeouts while shedding (below) | 0.86, 0.89 |
+
+**Edges left a saturated shield idle.** `shield-overload` first gave 61.5 Mbit/s of 80. The taps showed up to
+2,200 cancellations a second. A full link slows live parts, so the edge penalized that shield, and then hedged each
+rewind away from it after 30 ms. Sending each rewind to the shield with the fewest open ones, without hedges, gave
+75.8, 76.8 and 76.8.
+
+**Timeouts that ignored a starved process.** With 2% of the time on the CPU, three answers took 1,522 to 1,636 ms:
+up to 1,300 ms of timeouts, and the rest presumably to read the request and write the answer. While it sheds, a shield
+now gives up after 950 ms. Otherwise it still waits 1,200 ms, because a refusal would be the violation.
+
+**A late record.** In `shield-faults`, a shield cut off from the origins got a record from a peer 490 ms late, and then
+allowed itself 1,050 ms for the bytes. The timeout now runs from the last probe that proved the part uncommitted.
+
+# First design: a measured window (replaced)
+
 A write to a socket says nothing about a slow link, because kernel and network buffers accept it. So a
 request counts as in service until an HTTP/2 ping that follows its last byte returns. One ping serves all
 requests of a connection that ended before it.

@@ -84,12 +84,6 @@ impl<T> Admission<T> {
         }
     }
 
-    /// Whether a request has missed its deadline since this queue was last empty.
-    pub fn is_overloaded(&self, caller: &Arc<str>, priority: Priority) -> bool {
-        let queue = self.queues.get(&(priority, caller.clone()));
-        queue.is_some_and(|queue| queue.is_overloaded)
-    }
-
     /// Whether a request would be refused on arrival, because its queue is overloaded and full.
     pub fn is_refusing(&mut self, caller: &Arc<str>, priority: Priority, now: Instant) -> bool {
         let Some(queue) = self.queues.get_mut(&(priority, caller.clone())) else {

@@ -23,10 +23,6 @@ impl Gate {
         Arc::new(Self(Mutex::new(Admission::new(window))))
     }
 
-    pub(crate) fn is_overloaded(&self, caller: &Arc<str>, priority: Priority) -> bool {
-        self.0.lock().is_overloaded(caller, priority)
-    }
-
     pub(crate) fn is_refusing(&self, caller: &Arc<str>, priority: Priority) -> bool {
         self.0.lock().is_refusing(caller, priority, read_clock())
     }

@@ -10,7 +10,7 @@ use livetier_relay::{Fill, admission::Demand, read_clock};
 use livetier_wire::{Caller, FetchError, Priority};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::{
     disk::MAX_CONCURRENT_READS,
@@ -22,9 +22,15 @@ use crate::{
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
 /// A fetch that began later than this would often be too late for its request.
 const MAX_FETCH_DELAY: Duration = Duration::from_millis(600);
-/// A request that an upstream has delayed may still wait this long for its connection, unless that
-/// is overloaded.
+/// A request that an upstream has delayed may still wait this long for its connection.
 const MIN_CONNECTION_DELAY: Duration = Duration::from_millis(100);
+/// A shield that is shedding waits this long for a fill's first bytes. It may be so short of CPU
+/// that reading the request and writing the answer take the rest of the 1.5 s.
+const SHEDDING_START_TIMEOUT: Duration = Duration::from_millis(950);
+/// [`MAX_FETCH_DELAY`] for that timeout.
+const SHEDDING_FETCH_DELAY: Duration = Duration::from_millis(400);
+/// A shield counts as shedding for this long after a refusal.
+const SHEDDING_DURATION: Duration = Duration::from_secs(1);
 /// The bytes of one connection's responses that its socket has not accepted yet.
 pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
 /// A fetch counts as one frame until its first byte, so a long path holds many. It then counts in
@@ -48,6 +54,7 @@ pub(crate) struct Resources {
     pacing: Arc<Gate>,
     /// By [`Caller::connection_id`]. A gate without requests has no state, and is dropped.
     connections: Mutex<HashMap<u64, Weak<Gate>>>,
+    sheds_until: Mutex<Instant>,
     pub(crate) queued_bytes: Gauge,
     pub(crate) shed_requests: Counter,
 }
@@ -70,6 +77,7 @@ impl Resources {
             upstream: Gate::new(UPSTREAM_WINDOW_BYTES),
             pacing: Gate::new(PACING_WINDOW_BYTES),
             connections: Mutex::default(),
+            sheds_until: Mutex::new(read_clock()),
             queued_bytes: Gauge::default(),
             shed_requests: Counter::default(),
         }
@@ -109,7 +117,12 @@ impl Resources {
         gate
     }
 
+    fn is_shedding(&self) -> bool {
+        read_clock() < *self.sheds_until.lock()
+    }
+
     fn record_refusal(&self) -> FetchError {
+        *self.sheds_until.lock() = read_clock() + SHEDDING_DURATION;
         self.shed_requests.inc();
         FetchError::UNAVAILABLE
     }
@@ -144,16 +157,16 @@ impl Ticket<'_> {
         start_fill: impl FnOnce() -> Arc<Fill>,
     ) -> Result<Arc<Fill>, FetchError> {
         let (resources, cost) = (self.resources, u64::from(self.length) + FRAMING_BYTES);
+        let max_delay = match resources.is_shedding() {
+            true => SHEDDING_FETCH_DELAY,
+            false => MAX_FETCH_DELAY,
+        };
         let initial_cost = cost.min(FRAME_BYTES);
         let permit = self
-            .acquire_permit(&resources.upstream, initial_cost, MAX_FETCH_DELAY)
+            .acquire_permit(&resources.upstream, initial_cost, max_delay)
             .await?;
         let pacing_permit = self
-            .acquire_permit(
-                &resources.pacing,
-                compute_cost(self.length),
-                MAX_FETCH_DELAY,
-            )
+            .acquire_permit(&resources.pacing, compute_cost(self.length), max_delay)
             .await?;
         let (is_miss, fill) = (is_miss(), start_fill());
         if is_miss {
@@ -169,12 +182,21 @@ impl Ticket<'_> {
         Ok(fill)
     }
 
+    /// Returns if the shield is shedding and the request is too old to wait for its fill.
+    pub(crate) async fn wait_for_expiry(&self) {
+        sleep_until((self.arrived_at + SHEDDING_START_TIMEOUT).into()).await;
+        if !self.resources.is_shedding() {
+            std::future::pending().await
+        }
+    }
+
     /// Hold the permit until the socket has accepted the available bytes of a part of `length`.
     pub(crate) async fn acquire_connection(self, length: u32) -> Result<Permit, FetchError> {
-        let max_delay = match self.connection.is_overloaded(&self.caller, self.priority) {
-            true => MAX_QUEUE_DELAY,
-            false => MAX_QUEUE_DELAY.max(read_clock() - self.arrived_at + MIN_CONNECTION_DELAY),
-        };
+        let mut max_delay =
+            MAX_QUEUE_DELAY.max(read_clock() - self.arrived_at + MIN_CONNECTION_DELAY);
+        if self.resources.is_shedding() {
+            max_delay = max_delay.min(SHEDDING_START_TIMEOUT);
+        }
         self.acquire_permit(&self.connection, compute_cost(length), max_delay)
             .await
     }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture};
 use livetier_node::NodeContext;
 use livetier_relay::{
     Confirmation, Fill, FillError, Freshness, PathState, Relay, RelayState, Requester, read_clock,
@@ -17,7 +17,7 @@ use livetier_wire::{
     Priority, ProbeError, Source, Tier, wait_for_record,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     DiskCache,
@@ -187,10 +187,15 @@ impl Shield {
         let fill = self
             .open_fill(request, requester, part, ticket.as_ref())
             .await?;
-        timeout_at(deadline.into(), fill.create_reader().read_chunk())
-            .await
-            .unwrap_or(Err(FillError::Unavailable))
-            .map_err(convert_error)?;
+        let mut reader = fill.create_reader();
+        tokio::select! {
+            biased;
+            result = reader.read_chunk() => result.map_err(convert_error)?,
+            () = sleep_until(deadline.into()) => return Err(FetchError::UNAVAILABLE),
+            Some(()) = OptionFuture::from(ticket.as_ref().map(Ticket::wait_for_expiry)) => {
+                return Err(FetchError::UNAVAILABLE);
+            }
+        };
         let header = fill.get_header().ok_or(FetchError::UNAVAILABLE)?;
         let flush_guard: Option<FlushGuard> = match ticket {
             Some(ticket) => Some(Box::new(ticket.acquire_connection(header.length).await?)),

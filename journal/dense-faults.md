@@ -1,0 +1,16 @@
+# Dense random faults
+
+## A restarted edge and a paused shield (seed 9042)
+
+A viewer trailed by 7 parts, 2.1 s after its edge had restarted, just as a paused shield resumed. The first guess
+was the backfill of the live tail, waiting in the other shield's admission queue. One of ten replays showed the
+violation again, and its log refuted that: the edge had been ready for 1.5 s.
+
+The only request between tiers that had no hedge was the page of history, with a timeout of 3 s, and an edge holds
+`dvr.m3u8` until its history is loaded. A test with one silent upstream reproduces that wait.
+
+| Option | Outcome |
+|---|---|
+| Serve the playlist without its history | No: it must list the whole window. |
+| Ask again when the upstream fails its probes | Misses a slow or saturated connection, since probes have their own. |
+| Ask the next upstream too, after 150 ms and two round trips, up to three | Chosen |
