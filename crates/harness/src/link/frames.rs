@@ -1,6 +1,8 @@
 //! A passive decoder for one direction of an HTTP/2 connection (RFC 9113).
 
-use anyhow::{Context, Result, anyhow, ensure};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BytesMut};
 
 use super::Flow;
@@ -34,7 +36,7 @@ pub struct FrameDecoder {
     buffer: BytesMut,
     header_block: Vec<u8>,
     header_block_ends_stream: bool,
-    hpack: loona_hpack::Decoder<'static>,
+    hpack: httlib_hpack::Decoder<'static>,
 }
 
 impl FrameDecoder {
@@ -49,7 +51,7 @@ impl FrameDecoder {
             buffer: BytesMut::new(),
             header_block: Vec::new(),
             header_block_ends_stream: false,
-            hpack: loona_hpack::Decoder::new(),
+            hpack: httlib_hpack::Decoder::default(),
         }
     }
 
@@ -105,10 +107,16 @@ impl FrameDecoder {
             "header block is too long"
         );
         if matches!(kind, HEADERS | CONTINUATION) && flags & END_HEADERS != 0 {
-            let headers = self.hpack.decode(&self.header_block);
-            emit(StreamEvent::Headers(
-                headers.map_err(|error| anyhow!("invalid HPACK: {error}"))?,
-            ));
+            let mut headers = Vec::new();
+            // The decoder panics on a block that ends before a string.
+            let decode_block =
+                AssertUnwindSafe(|| self.hpack.decode(&mut self.header_block, &mut headers));
+            ensure!(
+                matches!(catch_unwind(decode_block), Ok(Ok(_))),
+                "invalid HPACK"
+            );
+            let headers = headers.into_iter().map(|(name, value, _)| (name, value));
+            emit(StreamEvent::Headers(headers.collect()));
             if self.header_block_ends_stream {
                 emit(StreamEvent::End);
             }

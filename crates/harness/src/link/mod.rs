@@ -2,31 +2,29 @@
 
 mod conditions;
 mod frames;
+mod pump;
 mod tap;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::{Semaphore, mpsc, watch},
+    sync::watch,
     task::{JoinHandle, JoinSet},
     time::{Instant, sleep, sleep_until},
 };
 
-use self::conditions::Conditions;
+use self::{conditions::Conditions, pump::Pump};
 pub use self::{
     conditions::{Flow, Impairment, RateLimiter},
     tap::{Keyring, Tap},
 };
 
-const READ_SIZE: usize = 16 * 1024;
-/// The most bytes in flight in one direction of one connection, like a TCP window.
-const WINDOW_SIZE: usize = 8 * 1024 * 1024;
+const SEGMENT_SIZE: u32 = 16 * 1024;
 /// Fixed, because the kernel would grow the buffer to megabytes and hide a rate cap from the sender.
 const RECEIVE_BUFFER_SIZE: u32 = 64 * 1024;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -171,72 +169,10 @@ impl Route {
         let (client_reader, client_writer) = tokio::io::split(client);
         let (server_reader, server_writer) = tokio::io::split(server);
         tokio::try_join!(
-            self.forward_flow(Flow::ToServer, client_reader, server_writer, &observe),
-            self.forward_flow(Flow::ToClient, server_reader, client_writer, &observe),
+            Pump::new(self, Flow::ToServer, &observe).copy_stream(client_reader, server_writer),
+            Pump::new(self, Flow::ToClient, &observe).copy_stream(server_reader, client_writer),
         )?;
         Ok(())
-    }
-
-    /// Copies one direction. `observe` sees the bytes at the server's end of the link, and an
-    /// empty slice when their sender closes the connection.
-    async fn forward_flow(
-        &self,
-        flow: Flow,
-        mut reader: impl AsyncRead + Unpin,
-        mut writer: impl AsyncWrite + Unpin,
-        observe: &impl Fn(Flow, &[u8]),
-    ) -> io::Result<()> {
-        let window = Semaphore::new(WINDOW_SIZE);
-        let (sender, mut receiver) = mpsc::unbounded_channel();
-        let receive = async {
-            loop {
-                let chunk = self.read_chunk(flow, &mut reader).await;
-                let bytes = chunk.as_deref().unwrap_or_default();
-                if flow == Flow::ToClient {
-                    observe(flow, bytes);
-                }
-                let length = bytes.len();
-                let permit = window.acquire_many(length as u32).await;
-                let arrival = Instant::now() + self.conditions.borrow().compute_delay(flow);
-                if sender.send((arrival, chunk, permit)).is_err() || length == 0 {
-                    return Ok(());
-                }
-            }
-        };
-        let deliver = async {
-            while let Some((arrival, chunk, _permit)) = receiver.recv().await {
-                sleep_until_if_future(arrival).await;
-                self.wait_until(|conditions| !conditions.is_dropping(flow))
-                    .await;
-                if flow == Flow::ToServer {
-                    observe(flow, chunk.as_deref().unwrap_or_default());
-                }
-                let bytes = chunk?;
-                if bytes.is_empty() {
-                    break;
-                }
-                writer.write_all(&bytes).await?;
-                writer.flush().await?;
-            }
-            writer.shutdown().await
-        };
-        tokio::try_join!(receive, deliver).map(drop)
-    }
-
-    /// Reads no faster than the rate caps allow. An empty chunk is the end of the stream.
-    async fn read_chunk(&self, flow: Flow, reader: impl AsyncRead + Unpin) -> io::Result<Bytes> {
-        self.wait_until(|conditions| !conditions.is_dropping(flow))
-            .await;
-        let limiters = self.conditions.borrow().list_limiters(flow);
-        let quanta = limiters.iter().map(|limiter| limiter.compute_quantum());
-        let size = quanta.fold(READ_SIZE, usize::min);
-        let mut buffer = Vec::with_capacity(size);
-        let length = reader.take(size as u64).read_buf(&mut buffer).await?;
-        buffer.shrink_to_fit();
-        for limiter in limiters {
-            sleep_until_if_future(limiter.reserve_bytes(length)).await;
-        }
-        Ok(buffer.into())
     }
 
     /// Waits for as long as one step of a handshake takes on the link.
@@ -244,6 +180,12 @@ impl Route {
         for flow in [Flow::ToServer, Flow::ToClient] {
             let delay = self.conditions.borrow().compute_delay(flow);
             sleep_until_if_future(Instant::now() + delay).await;
+            self.wait_until_passing(flow).await;
+        }
+    }
+
+    async fn wait_until_passing(&self, flow: Flow) {
+        if self.conditions.borrow().is_dropping(flow) {
             self.wait_until(|conditions| !conditions.is_dropping(flow))
                 .await;
         }
@@ -271,7 +213,7 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     socket.set_nodelay(true)?;
     socket.set_recv_buffer_size(RECEIVE_BUFFER_SIZE)?;
     // Loopback segments of 64 KiB would fill the small receive buffer and stall the sender.
-    SockRef::from(&socket).set_tcp_mss(READ_SIZE as u32)?;
+    SockRef::from(&socket).set_tcp_mss(SEGMENT_SIZE)?;
     Ok(socket)
 }
 
