@@ -5,61 +5,38 @@
 
 mod behaviour;
 mod bitrate;
+mod context;
 mod cursor;
 mod loader;
+mod opening;
+mod playback;
 mod playout;
 mod recovery;
 mod reloader;
 mod router;
 mod session;
+mod steering;
 
 use std::rc::Rc;
 
-use livetier_history::{Fingerprint, RequestClass};
+use livetier_history::RequestClass;
 
 use crate::audience::Viewer;
 use crate::clock::SECOND_US;
-use crate::exchange::{Exchange, Exchanges, Request};
+use crate::exchange::Exchange;
 use crate::judge::{Judge, Outcome, Presentation};
 use crate::net::{Ending, ExchangeId};
-use crate::playlist::Route;
-use crate::site::{EdgeId, Resource, Site};
+use crate::site::EdgeId;
 use behaviour::Schedule;
+pub use context::{Command, Context};
 use loader::Loader;
-use recovery::{Failure, Outage};
-use router::{PollResult, Router};
+use opening::EntryRequest;
+use recovery::Outage;
+use router::Router;
 use session::Session;
 
-const MAX_REDIRECT_COUNT: u8 = 5;
 /// The target duration assumed until a playlist states one.
 const DEFAULT_TARGET_DURATION_US: u64 = 2 * SECOND_US;
-
-/// What a player can use during one call.
-pub struct Context<'a> {
-    pub now_us: u64,
-    /// The end of the warm-up.
-    pub measure_from_us: u64,
-    /// The player's index in its thread.
-    pub owner: usize,
-    pub judge: &'a mut Judge,
-    pub exchanges: &'a mut Exchanges,
-    pub commands: &'a mut Vec<Command>,
-}
-
-/// What a player asks of the network.
-pub enum Command {
-    Send(ExchangeId),
-    Abandon(ExchangeId, Ending),
-    /// Stop using the connections to a site. If they `have_failed`, no other player takes them over.
-    Disconnect {
-        site: Rc<Site>,
-        have_failed: bool,
-    },
-    /// Limit reading to this many bytes per second.
-    SetReadRate(u64),
-    /// Leave for good, and reset every connection.
-    Vanish,
-}
 
 /// One viewer's player.
 pub struct Player {
@@ -80,33 +57,6 @@ pub struct Player {
     check_at_us: u64,
     /// When the viewer counts with its group again.
     recovered_at_us: u64,
-}
-
-/// The loading of the playlist with which the viewer opens the stream.
-#[derive(Default)]
-struct EntryRequest {
-    exchange: Option<ExchangeId>,
-    send_at_us: u64,
-    redirect: Option<Resource>,
-    redirect_count: u8,
-}
-
-impl Context<'_> {
-    fn send_request(&mut self, request: Request) -> ExchangeId {
-        let id = self.exchanges.create_exchange(self.owner, request);
-        self.commands.push(Command::Send(id));
-        id
-    }
-
-    fn abandon_request(&mut self, exchange: &mut Option<ExchangeId>, ending: Ending) {
-        self.commands
-            .extend(exchange.take().map(|id| Command::Abandon(id, ending)));
-    }
-
-    fn disconnect_site(&mut self, site: Rc<Site>, have_failed: bool) {
-        self.commands
-            .push(Command::Disconnect { site, have_failed });
-    }
 }
 
 impl Player {
@@ -238,261 +188,6 @@ impl Player {
         }
         self.detect_resume(context);
         self.router.poll_steering(&self.session, context);
-    }
-
-    fn request_entry(&mut self, context: &mut Context) {
-        if self.entry.exchange.is_none() && self.entry.send_at_us <= context.now_us {
-            let resource = self
-                .entry
-                .redirect
-                .as_ref()
-                .unwrap_or(self.session.viewer.get_entry_resource());
-            self.entry.exchange = Some(
-                context.send_request(
-                    self.session
-                        .build_request(RequestClass::Multivariant, resource),
-                ),
-            );
-        }
-    }
-
-    fn handle_entry(&mut self, exchange: &Exchange, outcome: Outcome, context: &mut Context) {
-        let redirect_count = std::mem::take(&mut self.entry).redirect_count + 1;
-        let result = match outcome {
-            Outcome::Body => self.open_presentation(exchange, context),
-            Outcome::Redirect(_) if redirect_count > MAX_REDIRECT_COUNT => {
-                Err(anyhow::anyhow!("too many redirects"))
-            }
-            Outcome::Redirect(location) => {
-                context
-                    .judge
-                    .create_resolver(exchange)
-                    .and_then(|mut resolver| {
-                        let (site, resource) = resolver.split_uri(&location)?;
-                        (self.entry.redirect, self.entry.redirect_count) = (
-                            Some(Resource {
-                                site: Some(site),
-                                ..resource
-                            }),
-                            redirect_count,
-                        );
-                        Ok(())
-                    })
-            }
-            _ => return self.entry.send_at_us = self.handle_failure(outcome.into(), context),
-        };
-        if let Err(error) = result {
-            context.judge.record_setup_error(|| {
-                format!("{}: {error:#}", exchange.request.resource.get_path())
-            });
-            self.entry.send_at_us = self.handle_failure(Failure::Error, context);
-        }
-    }
-
-    fn open_presentation(
-        &mut self,
-        exchange: &Exchange,
-        context: &mut Context,
-    ) -> anyhow::Result<()> {
-        let viewer = &exchange.request.viewer;
-        let (stream, _) = viewer
-            .get_entry_resource()
-            .get_path()
-            .rsplit_once('/')
-            .unwrap_or_default();
-        let presentation = context.judge.parse_presentation(exchange, stream)?;
-        self.router.set_presentation(&presentation);
-        let route = self
-            .router
-            .find_preferred_route(context.now_us)
-            .unwrap_or_else(|| presentation.routes[0].clone());
-        let ladder = presentation.get_ladder(&route);
-        let rendition = &ladder[self.get_ceiling_index(ladder.len())];
-        self.move_to(route, Ending::Cancelled, context);
-        self.loaders = rendition.iter_sources().map(Loader::new).collect();
-        let group = &viewer.plan.config;
-        let limited_bit_s = Some(group.limited_rate_factor * rendition.main.bandwidth as f64)
-            .filter(|rate| viewer.is_rate_limited && *rate > 0.0);
-        if let Some(bit_s) = limited_bit_s.or(group.link_kbit_s.map(|rate| rate * 1e3)) {
-            self.set_read_rate((bit_s / 8.0).clamp(1.0, 1e11) as u64, context);
-        }
-        self.presentation = Some(presentation);
-        Ok(())
-    }
-
-    fn handle_steering(&mut self, exchange: &Exchange, outcome: Outcome, context: &mut Context) {
-        let presentation = self
-            .presentation
-            .as_ref()
-            .filter(|_| matches!(outcome, Outcome::Body));
-        let document = Fingerprint::from_bytes(exchange.get_document());
-        let result = match presentation {
-            Some(_) if self.router.has_applied(document) => PollResult::Unchanged,
-            Some(presentation) => context
-                .judge
-                .parse_steering(exchange, presentation)
-                .map_or(PollResult::Failed, |manifest| {
-                    PollResult::Changed(manifest, document)
-                }),
-            None => PollResult::Failed,
-        };
-        let is_valid = !matches!(result, PollResult::Failed);
-        // The polled site may be the one to move to, so its connection is released only afterwards.
-        self.router.handle_steering(result, context.now_us);
-        self.move_voluntarily(
-            self.router
-                .find_preferred_route(context.now_us)
-                .filter(|_| is_valid),
-            context,
-        );
-        if !self.router.uses_site(&exchange.request.site) {
-            context.disconnect_site(exchange.request.site.clone(), !is_valid);
-        }
-    }
-
-    fn handle_reload(
-        &mut self,
-        index: usize,
-        exchange: &Exchange,
-        outcome: Outcome,
-        context: &mut Context,
-    ) {
-        let loader = &mut self.loaders[index];
-        loader.reloader.exchange = None;
-        let Outcome::Playlist(playlist, receipt) = outcome else {
-            let is_next_plain =
-                self.session.viewer.drops_msn || matches!(outcome, Outcome::Premature);
-            self.loaders[index].reloader.reload_at_us =
-                self.handle_failure(outcome.into(), context);
-            self.loaders[index].reloader.is_next_plain |= is_next_plain;
-            return;
-        };
-        let first_msn = playlist.first_msn;
-        loader
-            .reloader
-            .handle_playlist(playlist.clone(), receipt, exchange, &self.session);
-        self.target_duration_us = playlist.target_duration_us;
-        if let Some(cursor) = loader
-            .cursor
-            .filter(|cursor| cursor.position.msn < first_msn)
-        {
-            if self.session.has_joined()
-                && !self.session.is_rewinding
-                && !self.session.viewer.is_self_limited()
-            {
-                context
-                    .judge
-                    .report_expiry(exchange, cursor.position.msn, first_msn);
-            }
-            self.return_to_live(context);
-        }
-    }
-
-    fn handle_media(
-        &mut self,
-        index: usize,
-        mut exchange: Box<Exchange>,
-        outcome: Outcome,
-        context: &mut Context,
-    ) {
-        let loader = &mut self.loaders[index];
-        (
-            loader.exchange,
-            loader.is_retrying,
-            exchange.request.truncated,
-        ) = (None, false, None);
-        match outcome {
-            Outcome::Body => loader.received = Some(exchange),
-            Outcome::Premature => loader.denied_hint = Some(exchange),
-            _ => {
-                // A synthetic prefix has already been judged by itself.
-                let is_unjudged =
-                    exchange.is_successful() && exchange.get_media().find_error(false).is_none();
-                (loader.truncated, loader.is_retrying) = (is_unjudged.then_some(exchange), true);
-                self.loaders[index].request_at_us = self.handle_failure(outcome.into(), context);
-            }
-        }
-    }
-
-    /// Starts again at the live edge, after the window has passed the viewer.
-    fn return_to_live(&mut self, context: &mut Context) {
-        let was_due = self.session.due_from_us.is_some();
-        self.end_due_period(context);
-        self.session.due_from_us = was_due.then_some(context.now_us);
-        match self.session.has_joined() {
-            true => self.start_seek(|_| None, context),
-            false => self
-                .loaders
-                .iter_mut()
-                .for_each(|loader| loader.reset_position(None, context)),
-        }
-    }
-
-    fn move_voluntarily(&mut self, route: Option<Route>, context: &mut Context) {
-        match route {
-            Some(route)
-                if (&route.site, route.pathway)
-                    == (&self.session.site, self.router.current.pathway) =>
-            {
-                self.router.current = route
-            }
-            Some(route) => {
-                self.session.get_cohort(context).edge_moves += 1;
-                self.detect_silent_edge(2, context);
-                self.move_to(route, Ending::Cancelled, context);
-            }
-            None => {}
-        }
-    }
-
-    /// Chooses the rendition that the loaders use from their next segment on.
-    fn select_sources(&mut self) {
-        let (Some(presentation), [main, ..]) = (&self.presentation, &self.loaders[..]) else {
-            return;
-        };
-        let ladder = presentation.get_ladder(&self.router.current);
-        let allowed = &ladder[..=self.get_ceiling_index(ladder.len())];
-        let is_adaptive = self.session.viewer.plan.config.adaptive;
-        let rendition = allowed
-            .iter()
-            .rfind(|rendition| !is_adaptive || main.throughput.can_carry(rendition.main.bandwidth));
-        let rendition = rendition.unwrap_or(&ladder[0]);
-        // A new ceiling counts once the player has had the chance to change to it.
-        if Rc::ptr_eq(&rendition.main, &main.reloader.source) {
-            self.session.ceiling_bandwidth = allowed[allowed.len() - 1].main.bandwidth;
-        }
-        for (loader, source) in self.loaders.iter_mut().zip(rendition.iter_sources()) {
-            loader.next_source.clone_from(source);
-        }
-    }
-
-    fn detect_stall(&mut self, context: &mut Context) {
-        if self
-            .session
-            .playout
-            .has_underrun(context.now_us, self.get_loaded_us())
-        {
-            // A player without hints may have heard of a part that it never received, and then
-            // its buffer ends less than two parts after the last byte.
-            self.detect_silent_edge(1, context);
-        }
-        let has_stalled = self.session.detect_stall(self.get_loaded_us(), context);
-        if has_stalled
-            && self.session.uses_parts()
-            && self.session.stall_count == self.session.viewer.plan.config.fallback_after_stalls
-        {
-            self.end_due_period(context);
-            self.session.get_cohort(context).fallback_viewers += 1;
-            (self.session.is_low_latency, self.session.min_buffer_us) =
-                (false, 2 * self.target_duration_us);
-        }
-    }
-
-    fn end_due_period(&mut self, context: &mut Context) {
-        self.loaders
-            .iter_mut()
-            .for_each(|loader| loader.record_overdue_parts(&self.session, context));
-        self.session.due_from_us = None;
     }
 
     fn abandon_requests(&mut self, ending: Ending, context: &mut Context) {
