@@ -97,7 +97,6 @@ impl Track {
     fn take_unlisted_evidence(&mut self, edge_names: &[String]) -> TrackEvidence {
         let listed = mem::take(&mut self.listed);
         let first_part = Position::new(listed.first_part_msn, 0);
-        take_before(&mut self.segments, &listed.first_segment_msn);
         let freshness = self.freshness.iter_mut().map(|(&edge, freshness)| {
             let sent = take_before(&mut freshness.sent, &first_part);
             let waiting = take_before(&mut freshness.waiting, &first_part);

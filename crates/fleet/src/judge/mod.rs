@@ -58,6 +58,8 @@ struct Track {
     freshness: BTreeMap<EdgeId, EdgeFreshness>,
     /// The closed segments of all playlists, without parts: the base of every delta.
     segments: BTreeMap<u64, Segment>,
+    /// The most segments that a playlist has spanned.
+    window_length: usize,
     /// The encoder's index and the scheduled send of recent synthetic parts.
     schedule: BTreeMap<Position, (u64, u64)>,
     target_duration_us: Option<u64>,
@@ -78,6 +80,21 @@ pub enum Outcome {
     Refused(Option<u32>),
     /// Any other failure.
     Failed,
+}
+
+impl Track {
+    fn new(id: TrackId) -> Self {
+        Self {
+            id,
+            evidence: TrackEvidence::default(),
+            freshness: BTreeMap::new(),
+            segments: BTreeMap::new(),
+            window_length: 0,
+            schedule: BTreeMap::new(),
+            target_duration_us: None,
+            listed: archive::ListedRange::default(),
+        }
+    }
 }
 
 impl Judge {
@@ -261,7 +278,7 @@ fn decode_document(exchange: &Exchange) -> anyhow::Result<String> {
         "the body is larger than {MAX_DOCUMENT_BYTES} bytes"
     );
     Ok(match &exchange.request.viewer.token {
-        Some(token) => text.replace(token, TOKEN_PLACEHOLDER),
-        None => text,
+        Some(token) if text.contains(token) => text.replace(token, TOKEN_PLACEHOLDER),
+        _ => text,
     })
 }

@@ -9,7 +9,7 @@ use livetier_history::{MediaKind, TrackId};
 use super::reloads::CachedPlaylist;
 use super::{Judge, Track, decode_document};
 use crate::exchange::Exchange;
-use crate::playlist::{Multivariant, Route, SteeringManifest, Variant};
+use crate::playlist::{KnownRun, Multivariant, Route, SteeringManifest, Variant};
 use crate::site::{Resolver, Resource, Site};
 
 /// What one viewer can play.
@@ -37,6 +37,7 @@ pub struct Source {
     pub bandwidth: u64,
     /// The latest distinct bodies, newest first.
     pub(super) cache: RefCell<VecDeque<CachedPlaylist>>,
+    pub(super) known_run: RefCell<Option<KnownRun>>,
 }
 
 impl Presentation {
@@ -157,17 +158,7 @@ impl Judge {
             .iter()
             .position(|track| track.id == id)
             .unwrap_or_else(|| {
-                let (evidence, freshness, segments, schedule, target_duration_us, listed) =
-                    Default::default();
-                self.tracks.push(Track {
-                    id,
-                    evidence,
-                    freshness,
-                    segments,
-                    schedule,
-                    target_duration_us,
-                    listed,
-                });
+                self.tracks.push(Track::new(id));
                 self.tracks.len() - 1
             });
         let key = (
@@ -183,6 +174,7 @@ impl Judge {
                 track,
                 bandwidth,
                 cache: RefCell::default(),
+                known_run: RefCell::default(),
             })
         };
         self.sources

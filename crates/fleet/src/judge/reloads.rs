@@ -6,7 +6,7 @@ use livetier_history::{Fingerprint, Position, Predicate, RequestRecord};
 
 use super::{Judge, Outcome, Source, decode_document};
 use crate::exchange::{Exchange, PlaylistReceipt};
-use crate::playlist::MediaPlaylist;
+use crate::playlist::{MediaPlaylist, parse_new_text};
 
 /// Covers the full and delta versions of the last few updates.
 const CACHED_VERSION_COUNT: usize = 8;
@@ -64,8 +64,9 @@ impl Judge {
         {
             return Ok((cached.playlist.clone(), cached.fingerprint));
         }
-        let mut playlist = MediaPlaylist::parse(
+        let mut playlist = parse_new_text(
             &decode_document(exchange)?,
+            &mut source.known_run.borrow_mut(),
             &mut self.create_resolver(exchange)?,
         )?;
         self.has_playlist = true;

@@ -7,8 +7,8 @@ use super::{Judge, Track};
 use crate::exchange::Exchange;
 use crate::playlist::{MediaPlaylist, Segment};
 
-/// Bounds the base of deltas to a day of 2-second segments.
-const MAX_KNOWN_SEGMENTS: usize = 43_200;
+/// The base of deltas extends this far beyond the longest playlist, for edges that lag.
+const EXTRA_KNOWN_SEGMENTS: usize = 256;
 
 impl Judge {
     /// Returns a closed segment that an earlier playlist of `track` listed.
@@ -98,10 +98,14 @@ impl ListingRecorder<'_> {
         for init in inits {
             self.record_listing(get_init_key(init), init.get_path());
         }
-        for (msn, segment) in playlist.iter_segments() {
+        let head = playlist.head.as_ref().map(|(msn, segment)| (*msn, segment));
+        for (msn, segment) in head.into_iter().chain(playlist.iter_segments()) {
             self.record_segment(msn, segment);
         }
-        while self.track.segments.len() > MAX_KNOWN_SEGMENTS {
+        let length = playlist.get_next_position().msn - playlist.first_msn;
+        self.track.window_length =
+            (length as usize).clamp(self.track.window_length, MediaPlaylist::MAX_KNOWN_SEGMENTS);
+        while self.track.segments.len() > self.track.window_length + EXTRA_KNOWN_SEGMENTS {
             self.track.segments.pop_first();
         }
     }

@@ -1,5 +1,6 @@
 //! The sockets of one thread: connection pools, link rates and coalesced writes.
 
+mod certificates;
 mod connection;
 mod hpack;
 mod http1;

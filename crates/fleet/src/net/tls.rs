@@ -5,13 +5,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use rustls::client::{Resumption, UnbufferedClientConnection};
+use rustls::client::{Resumption, UnbufferedClientConnection, WebPkiServerVerifier};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 use rustls::{CipherSuite, ClientConfig, RootCertStore};
 
+use super::certificates::CachingVerifier;
 use crate::HttpVersion;
 
 /// A bound on the bytes that TLS adds to each record of at most 16 KiB, or sends in a key update.
@@ -48,10 +49,18 @@ impl TlsConfigs {
             .cipher_suites
             .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
 
-        let mut config = ClientConfig::builder_with_provider(provider.into())
+        let provider = Arc::new(provider);
+        let roots = Arc::new(roots);
+        let mut config = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
+            .with_root_certificates(roots.clone())
             .with_no_client_auth();
+        // Without any root this fails, and so does every handshake.
+        if let Ok(verifier) = WebPkiServerVerifier::builder_with_provider(roots, provider).build() {
+            config
+                .dangerous()
+                .set_certificate_verifier(Arc::new(CachingVerifier::new(verifier)));
+        }
         // Simulated viewers are separate devices, so they must not share sessions.
         config.resumption = Resumption::disabled();
         let offer_protocols = |protocols: &[&str]| {

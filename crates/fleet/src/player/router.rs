@@ -229,15 +229,19 @@ impl Router {
         viewer: &Viewer,
         salt: u64,
     ) -> impl Iterator<Item = (Route, (bool, bool, u64))> {
-        let entries = &viewer.plan.entries;
-        let home = &entries[viewer.home_entry];
+        let home = &viewer.plan.entries[viewer.home_entry];
+        let entries = if self.pathways.is_empty() {
+            &viewer.plan.entries[..]
+        } else {
+            &[]
+        };
         let current = entries
             .iter()
             .find(|entry| entry.site == self.current.site)
             .unwrap_or(home);
         let mirrors = entries
             .iter()
-            .filter(|entry| self.pathways.is_empty() && entry.live.target == home.live.target);
+            .filter(|entry| entry.live.target == home.live.target);
         let mirrors = mirrors.map(move |entry| {
             let is_remote = entry.endpoint.region != home.endpoint.region;
             let is_same_provider = entry.endpoint.provider == current.endpoint.provider;

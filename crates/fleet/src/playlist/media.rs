@@ -23,6 +23,8 @@ pub struct MediaPlaylist {
     pub first_msn: u64,
     /// The number of `segments[0]`, which is above `first_msn` in a delta.
     pub first_listed_msn: u64,
+    /// The first segment and its number, if a [`super::KnownRun`] after it was left out.
+    pub head: Option<(u64, Segment)>,
     /// Only the last may be open.
     pub segments: Vec<Segment>,
     /// The hinted part, unless it is an open-ended byte range.
@@ -58,6 +60,9 @@ pub struct MediaEntry {
 }
 
 impl MediaPlaylist {
+    /// Bounds the base of deltas to a day of 2-second segments.
+    pub const MAX_KNOWN_SEGMENTS: usize = 43_200;
+
     /// Parses `text`.
     pub fn parse(text: &str, resolver: &mut Resolver) -> anyhow::Result<Self> {
         let mut parser = Parser::default();

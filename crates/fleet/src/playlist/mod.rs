@@ -2,6 +2,7 @@
 
 mod media;
 mod multivariant;
+mod overlap;
 mod steering;
 #[cfg(test)]
 pub mod tests;
@@ -12,6 +13,7 @@ use anyhow::{Context, ensure};
 
 pub use media::{MediaEntry, MediaPlaylist, Segment};
 pub use multivariant::{Multivariant, Route, Variant};
+pub use overlap::{KnownRun, parse_new_text};
 pub use steering::SteeringManifest;
 
 /// Calls `handle_line` with the name and value of each tag, or with `""` and each URI.

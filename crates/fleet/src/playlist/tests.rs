@@ -33,7 +33,7 @@ high.m3u8
 http://b.localhost:2/high.m3u8
 "#;
 
-fn call_with_resolver<T>(action: impl FnOnce(&mut Resolver) -> T) -> T {
+pub fn call_with_resolver<T>(action: impl FnOnce(&mut Resolver) -> T) -> T {
     let mut sites = Sites::default();
     let site = create_test_site(&mut sites);
     action(
