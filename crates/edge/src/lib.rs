@@ -19,6 +19,8 @@ mod rules;
 mod service;
 mod sessions;
 mod steering;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod token;
 mod traffic;
 mod worker;

@@ -49,7 +49,7 @@ const SERVER_TOTALS: [(&str, &str, ReadTotal); 8] = [
     ),
 ];
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Metrics {
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
     server_totals: [Counter; SERVER_TOTALS.len()],

@@ -20,6 +20,16 @@ pub struct PlayerFiles {
     scripts: Vec<(&'static str, Document)>,
 }
 
+#[cfg(feature = "testing")]
+impl Default for PlayerFiles {
+    fn default() -> Self {
+        Self {
+            page: String::new().into(),
+            scripts: Vec::new(),
+        }
+    }
+}
+
 impl PlayerFiles {
     /// Reads the local copy of hls.js, if the configuration names one.
     pub fn load(context: &NodeContext) -> Result<Self> {

@@ -66,7 +66,7 @@ impl Edge {
             .collect();
         let worker_shared = shared.clone();
         let server = Server::start(config, move |index, mailbox| {
-            Worker::new(index, worker_shared.clone(), mailbox)
+            Worker::new(index, worker_shared.clone(), mailbox, Instant::now())
         })
         .with_context(|| format!("cannot listen on {addresses:?}"))?;
         Ok(Self {

@@ -225,6 +225,18 @@ impl<M> Drop for Server<M> {
 }
 
 impl<M> Mailbox<M> {
+    /// Creates a mailbox without a thread, for a [`Handler`] that the caller drives. The returned
+    /// function takes the next message.
+    pub fn create_detached() -> io::Result<(Self, impl FnMut() -> Option<M>)> {
+        let (sender, receiver) = mpsc::channel();
+        let waker = Arc::new(Waker::new(mio::Poll::new()?.registry(), mio::Token(0))?);
+        let receive_message = move || match receiver.try_recv() {
+            Ok(Command::Message(message)) => Some(message),
+            _ => None,
+        };
+        Ok((Self { sender, waker }, receive_message))
+    }
+
     /// Queues `message` and wakes the thread. Never blocks. Returns false if the thread has ended.
     pub fn send(&self, message: M) -> bool {
         self.send_command(Command::Message(message))

@@ -97,6 +97,22 @@ pub(crate) struct Driver {
 }
 
 impl Channels {
+    pub(crate) fn new(region: Arc<str>) -> (Arc<Self>, mpsc::UnboundedReceiver<QueuedInput>) {
+        let (input_sender, inputs) = mpsc::unbounded_channel();
+        let channels = Arc::new(Self {
+            inputs: input_sender,
+            urgent_capacity: Arc::new(Semaphore::new(MAX_URGENT_INPUTS)),
+            bulk_capacity: Arc::new(Semaphore::new(MAX_BULK_INPUTS)),
+            region,
+            is_probe_requested: AtomicBool::new(false),
+            state: watch::Sender::default(),
+            load_table: watch::Sender::default(),
+            upstreams: Mutex::default(),
+            refusal: Mutex::default(),
+        });
+        (channels, inputs)
+    }
+
     /// Queues an input of which each fill, fetch, connection or timer causes a fixed number.
     pub(crate) fn send_input(&self, input: Input) {
         let _ = self.inputs.send((input, None));
@@ -119,19 +135,8 @@ impl Driver {
         options: RelayOptions,
         shared: Arc<Shared>,
     ) -> (Self, Arc<Channels>, mpsc::Receiver<Event>) {
-        let (input_sender, inputs) = mpsc::unbounded_channel();
+        let (channels, inputs) = Channels::new(options.region);
         let (events, event_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let channels = Arc::new(Channels {
-            inputs: input_sender,
-            urgent_capacity: Arc::new(Semaphore::new(MAX_URGENT_INPUTS)),
-            bulk_capacity: Arc::new(Semaphore::new(MAX_BULK_INPUTS)),
-            region: options.region,
-            is_probe_requested: AtomicBool::new(false),
-            state: watch::Sender::default(),
-            load_table: watch::Sender::default(),
-            upstreams: Mutex::default(),
-            refusal: Mutex::default(),
-        });
         channels.send_input(Input::UpstreamsChanged(options.upstreams));
         let driver = Self {
             engine: Engine::new(shared, read_clock()),

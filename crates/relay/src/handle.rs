@@ -27,7 +27,7 @@ use crate::{
 pub struct Relay {
     shared: Arc<Shared>,
     pub(crate) channels: Arc<Channels>,
-    _task: Arc<AbortOnDropHandle<()>>,
+    _task: Option<Arc<AbortOnDropHandle<()>>>,
 }
 
 impl Relay {
@@ -40,10 +40,26 @@ impl Relay {
             Self {
                 shared,
                 channels,
-                _task: task,
+                _task: Some(task),
             },
             events,
         )
+    }
+
+    /// Creates the handle of an engine that the caller drives. The returned function takes the next
+    /// input for that engine. The handle's state is not updated.
+    #[cfg(feature = "testing")]
+    pub fn create_detached(shared: Arc<Shared>) -> (Self, impl FnMut() -> Option<Input>) {
+        let (channels, mut inputs) = Channels::new(Arc::default());
+        let relay = Self {
+            shared,
+            channels: channels.clone(),
+            _task: None,
+        };
+        (relay, move || {
+            channels.is_probe_requested.store(false, Ordering::SeqCst);
+            inputs.try_recv().ok().map(|(input, _)| input)
+        })
     }
 
     /// Like [`Self::start`], and also follows configuration reloads and adds the relay's metrics,

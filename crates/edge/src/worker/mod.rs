@@ -69,6 +69,7 @@ pub struct Shared {
 }
 
 /// The state that changes slowly. Each worker copies it on its timer.
+#[derive(Default)]
 pub struct Environment {
     pub config: Arc<Config>,
     pub keys: Arc<PlaybackKeys>,
@@ -118,8 +119,7 @@ pub struct Connection {
 }
 
 impl Worker {
-    pub fn new(index: usize, shared: Arc<Shared>, mailbox: Mailbox<Message>) -> Self {
-        let now = Instant::now();
+    pub fn new(index: usize, shared: Arc<Shared>, mailbox: Mailbox<Message>, now: Instant) -> Self {
         let refusals = Refusals::new(&shared.metrics);
         let inbox = shared.inboxes[index].clone();
         let sender = InboxSender { inbox, mailbox };

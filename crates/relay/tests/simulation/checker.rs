@@ -8,7 +8,7 @@ use livetier_timeline::{PartKey, Record};
 
 use crate::{
     network::{Connection, Network},
-    schedule::{EDGES, END_MS, ORIGINS, SHIELDS, Schedule},
+    schedule::{Audience, EDGES, END_MS, ORIGINS, SHIELDS, Schedule},
 };
 
 /// A player needs a part this long after its commit, not counting the propagation delay.
@@ -29,6 +29,16 @@ pub enum Rule {
     PartIsOnTime,
     RewindSucceeds,
     OneFetch,
+    NoStepBack,
+    ServedPlaylistIsFresh,
+    WaitingViewerIsFresh,
+    RequestIsAnswered,
+    RequestSucceeds,
+    RefusalIs503,
+    EdgeAdmitsItsCapacity,
+    ShieldAdmitsByPriority,
+    ShieldShedsOnlyWhenFull,
+    ShieldDecidesInTime,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -69,8 +79,8 @@ impl Checker {
             .retain(|(client, _), _| *client != node);
     }
 
-    /// Counts origin transfers that no fault can have stalled, and without faults every transfer
-    /// except the redundant ones from a peer to a distant shield.
+    /// Counts origin transfers that no fault can have stalled, and without faults or a surge every
+    /// transfer except the redundant ones from a peer to a distant shield.
     pub fn check_transfer(
         &mut self,
         Connection { client, server, .. }: Connection,
@@ -84,7 +94,7 @@ impl Checker {
         let is_redundant = SHIELDS.contains(&client)
             && SHIELDS.contains(&server)
             && network.get_delay_ms(ORIGINS.start, client) >= 40;
-        if (schedule.faults.is_empty() && !is_redundant)
+        if (schedule.faults.is_empty() && schedule.audience != Audience::Surge && !is_redundant)
             || (ORIGINS.contains(&server) && !is_disturbed)
         {
             let count = self.transfer_counts.entry((client, key)).or_default();

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::{
     checker::Outcome,
-    schedule::{Fault, FaultKind, ORIGINS, SHIELDS, Schedule},
+    schedule::{Audience, Fault, FaultKind, ORIGINS, SHIELDS, Schedule},
     world::World,
 };
 
@@ -60,6 +60,7 @@ fn run_faults(faults: Vec<Fault>) -> Outcome {
         seed: 1,
         remote_delay_ms: 80,
         faults,
+        audience: Audience::None,
     };
     let outcome = World::new(schedule, None).run_to_end();
     assert_eq!(outcome.violations, []);

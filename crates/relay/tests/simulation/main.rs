@@ -1,14 +1,18 @@
-//! Runs the real engine and admission control of 4 shields and 2 edges under a virtual clock and
-//! network, with faults drawn from a seed.
+//! Runs the real relays, admission and playback logic of 4 shields and 2 edges under a virtual
+//! clock and network, with faults drawn from a seed.
 //!
 //! `LIVETIER_SIMULATION_SEEDS=17..18` replays a range of seeds, and `LIVETIER_SIMULATION_TRACE=1` prints every action.
 
 mod checker;
+mod edge_node;
 mod long_paths;
 mod network;
+mod playback;
 mod relay_node;
 mod schedule;
 mod server;
+mod shedding;
+mod viewers;
 mod world;
 
 use std::{collections::BTreeMap, ops::Range};
@@ -48,22 +52,37 @@ fn injected_defects_are_detected() {
         (Defect::DroppedHedges, Rule::PartIsOnTime),
         (Defect::AlteredRecords, Rule::TimelineIsAPrefix),
     ] {
-        let is_detected = (0..300).any(|seed| {
-            let outcome = World::new(Schedule::draw(seed, 1), Some(defect)).run_to_end();
-            outcome
-                .violations
-                .iter()
-                .any(|(rule, _)| *rule == expected_rule)
-        });
-        assert!(is_detected, "no schedule detects {defect:?}");
+        let draw_schedule = |seed| Schedule::draw(seed, 1);
+        assert!(
+            is_detected(defect, expected_rule, draw_schedule),
+            "no schedule detects {defect:?}"
+        );
     }
 }
 
-/// Also prints, for each kind of first fault, the worst delay and the ratio of bytes transferred.
+fn is_detected(
+    defect: Defect,
+    expected_rule: Rule,
+    draw_schedule: impl Fn(u64) -> Schedule,
+) -> bool {
+    (0..300).any(|seed| {
+        let outcome = World::new(draw_schedule(seed), Some(defect)).run_to_end();
+        outcome
+            .violations
+            .iter()
+            .any(|(rule, _)| *rule == expected_rule)
+    })
+}
+
 fn check_schedules(default_seeds: Range<u64>, fault_count: usize) {
+    check_drawn_schedules(default_seeds, |seed| Schedule::draw(seed, fault_count));
+}
+
+/// Also prints, for each kind of first fault, the worst delay and the ratio of bytes transferred.
+fn check_drawn_schedules(default_seeds: Range<u64>, draw_schedule: impl Fn(u64) -> Schedule) {
     let (mut outcomes, mut failures) = (BTreeMap::<_, Vec<Outcome>>::new(), Vec::new());
     for seed in read_seeds().unwrap_or(default_seeds) {
-        let schedule = Schedule::draw(seed, fault_count);
+        let schedule = draw_schedule(seed);
         let outcome = World::new(schedule.clone(), None).run_to_end();
         failures.extend(
             outcome

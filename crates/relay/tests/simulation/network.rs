@@ -35,6 +35,8 @@ pub enum Message {
     Evict,
     Publish,
     Rewind,
+    /// The next request of the viewer with this index.
+    ViewerRequest(usize),
 }
 
 pub struct Network {

@@ -15,8 +15,9 @@ use livetier_timeline::PartKey;
 
 use crate::{
     checker::{Rule, is_excused},
+    edge_node::EdgeNode,
     network::{Connection, Message},
-    schedule::{ORIGINS, SHIELDS, is_remote},
+    schedule::{Audience, ORIGINS, SHIELDS, is_remote},
     world::{Defect, Environment},
 };
 
@@ -25,6 +26,8 @@ pub struct RelayNode {
     pub engine: Engine,
     /// The fills for which simulated viewers wait.
     pub viewer_fills: Vec<Arc<Fill>>,
+    /// The playback logic of an edge, if the schedule has an audience.
+    pub playback: Option<EdgeNode>,
     node: usize,
     /// The node index of each upstream.
     servers: BTreeMap<UpstreamId, usize>,
@@ -34,7 +37,7 @@ pub struct RelayNode {
 }
 
 impl RelayNode {
-    pub fn new(node: usize, now: Instant) -> Self {
+    pub fn new(node: usize, audience: Audience, now: Instant) -> Self {
         let is_shield = SHIELDS.contains(&node);
         let shared = Arc::new(Shared::new(
             if is_shield {
@@ -58,6 +61,8 @@ impl RelayNode {
         let mut engine = Engine::new(shared.clone(), now);
         engine.handle_input(Input::UpstreamsChanged(specs.collect()), now);
         Self {
+            playback: (!is_shield && audience != Audience::None)
+                .then(|| EdgeNode::new(node, shared.clone(), now)),
             shared,
             engine,
             viewer_fills: Vec::new(),
@@ -103,7 +108,16 @@ impl RelayNode {
         );
     }
 
-    pub fn advance_engine(&mut self, environment: &mut Environment) {
+    pub fn advance_node(&mut self, environment: &mut Environment) {
+        self.advance_engine(environment);
+        while let Some(playback) = &mut self.playback
+            && playback.advance_edge(&mut self.engine, environment)
+        {
+            self.advance_engine(environment);
+        }
+    }
+
+    fn advance_engine(&mut self, environment: &mut Environment) {
         let (now, now_ms) = (environment.network.read_clock(), environment.network.now_ms);
         self.engine.advance_to(now);
         while let Some(action) = self.engine.poll_action() {
@@ -151,7 +165,8 @@ impl RelayNode {
                 Err(livetier_relay::FillError::Corrupt) => {}
                 Err(_) => checker.check_rule(
                     Rule::RewindSucceeds,
-                    is_excused(&network.schedule, self.node, network.now_ms),
+                    network.schedule.audience == Audience::Surge
+                        || is_excused(&network.schedule, self.node, network.now_ms),
                     describe,
                 ),
             }
@@ -220,6 +235,11 @@ impl RelayNode {
                 environment
                     .checker
                     .check_event(self.node, &event, &environment.network);
+                if let Some(playback) = &mut self.playback {
+                    playback
+                        .edge
+                        .handle_event(event, environment.network.read_clock());
+                }
                 return None;
             }
             _ => return None,

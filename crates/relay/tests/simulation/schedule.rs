@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use livetier_relay::Priority;
 use rand::{prelude::*, rngs::Xoshiro256PlusPlus};
 
 pub const ORIGINS: Range<usize> = 0..3;
@@ -10,6 +11,9 @@ pub const SHIELDS: Range<usize> = 3..7;
 /// One in each region.
 pub const EDGES: Range<usize> = 7..9;
 pub const END_MS: u64 = 8000;
+pub const PART_INTERVAL_MS: u64 = 333;
+/// When the viewers and the rewinds of [`Audience::Surge`] arrive.
+pub const SURGE_MS: Range<u64> = 2000..5000;
 
 #[derive(Clone, Debug)]
 pub struct Schedule {
@@ -17,6 +21,16 @@ pub struct Schedule {
     /// The one-way delay between the regions.
     pub remote_delay_ms: u64,
     pub faults: Vec<Fault>,
+    pub audience: Audience,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Audience {
+    /// The edges run only their relays.
+    None,
+    Steady,
+    /// Also more viewers than one edge can serve, and more rewinds than the shields can.
+    Surge,
 }
 
 #[derive(Clone, Debug)]
@@ -62,6 +76,19 @@ impl Schedule {
             seed,
             remote_delay_ms: *[2, 40, 80, 80].choose(&mut random).unwrap(),
             faults: (0..fault_count).map(|_| Fault::draw(&mut random)).collect(),
+            audience: Audience::None,
+        }
+    }
+
+    /// Returns how long an admitted request occupies a shield, beyond the round trip.
+    pub fn get_service_time_ms(&self, priority: Priority, now_ms: u64) -> u64 {
+        if self.audience == Audience::Surge
+            && priority == Priority::Rewind
+            && SURGE_MS.contains(&now_ms)
+        {
+            400
+        } else {
+            5
         }
     }
 

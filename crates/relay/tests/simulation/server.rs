@@ -9,7 +9,7 @@ use std::{
 use bytes::{Buf, Bytes};
 use livetier_relay::{
     Fill, FillReader, PathState, Priority, Requester,
-    admission::{Admission, Decision, Demand, PermitId},
+    admission::{Decision, PermitId},
     engine::{Action, AttemptId, Input, UpstreamId},
 };
 use livetier_timeline::{Checksum, PartLookup, Record, Timeline, TrackChange};
@@ -22,22 +22,21 @@ use crate::{
     network::{Connection, Message},
     relay_node::RelayNode,
     schedule::{FaultKind, SHIELDS},
+    shedding::JudgedAdmission,
     world::{Defect, Environment},
 };
 
 const CHUNK_BYTES: usize = 300;
-const ADMISSION_WINDOW: u64 = 6;
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(750);
 const START_TIMEOUT: Duration = Duration::from_millis(1200);
 
-type FetchId = (Connection, AttemptId);
+pub type FetchId = (Connection, AttemptId);
 
 /// With a relay it is a shield; without one it serves the committed state as an origin.
 pub struct Server {
     feeds: BTreeMap<Connection, (UpstreamId, Option<Cursor>)>,
     probes: Vec<(Connection, UpstreamId, u64, Instant)>,
     fetches: BTreeMap<FetchId, Fetch>,
-    admission: Admission<FetchId>,
+    admission: JudgedAdmission,
 }
 
 struct Fetch {
@@ -55,7 +54,7 @@ impl Server {
             feeds: BTreeMap::new(),
             probes: Vec::new(),
             fetches: BTreeMap::new(),
-            admission: Admission::new(ADMISSION_WINDOW),
+            admission: JudgedAdmission::new(),
         }
     }
 
@@ -115,13 +114,8 @@ impl Server {
                 if relay.is_some() && request.priority != Priority::Live {
                     self.admission.submit_request(
                         (connection, attempt),
-                        Demand {
-                            caller: connection.client.to_string().into(),
-                            priority: request.priority,
-                            cost: 1,
-                            deadline: now + MAX_QUEUE_DELAY,
-                        },
-                        now,
+                        request.priority,
+                        environment,
                     );
                 }
             }
@@ -171,7 +165,7 @@ impl Server {
                 environment.send_response(connection, Input::ProbeAnswered(upstream, answer));
                 false
             });
-        while let Some((id, decision)) = self.admission.poll_decision(now) {
+        while let Some((id, decision)) = self.admission.poll_decision(environment) {
             match (self.fetches.get_mut(&id), decision) {
                 (Some(fetch), Decision::Admit(permit)) => fetch.permit = Some(permit),
                 (Some(fetch), Decision::Refuse) => fetch.deadline = now,
@@ -187,7 +181,10 @@ impl Server {
             if let Some(permit) = fetch.permit.filter(|_| is_finished) {
                 let time_ms = environment.network.now_ms
                     + 2 * environment.network.get_delay_ms(id.0.client, node)
-                    + 5;
+                    + environment
+                        .network
+                        .schedule
+                        .get_service_time_ms(fetch.request.priority, environment.network.now_ms);
                 environment.network.schedule_message(
                     time_ms,
                     node,

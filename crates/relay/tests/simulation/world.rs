@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use livetier_edge::testing::{ManualResponse, RequestId};
 use livetier_relay::{
     Priority, Requester,
     engine::Input,
@@ -16,16 +17,18 @@ use crate::{
     checker::{Checker, Outcome},
     network::{Connection, Message, Network},
     relay_node::RelayNode,
-    schedule::{EDGES, END_MS, Fault, FaultKind, ORIGINS, Schedule},
+    schedule::{
+        Audience, EDGES, END_MS, Fault, FaultKind, ORIGINS, PART_INTERVAL_MS, SURGE_MS, Schedule,
+    },
     server::Server,
+    viewers::Viewers,
 };
 
-const PART_INTERVAL_MS: usize = 333;
 /// More than a tail holds, so that every node loads history.
 const PREFILL_PART_COUNT: usize = 132;
 const REDIAL_DELAY_MS: u64 = 100;
 
-/// A deliberate bug around the engine, which the checker must report.
+/// A deliberate bug around the real logic, which the checker must report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
     StaleProbeAnswers,
@@ -33,6 +36,8 @@ pub enum Defect {
     DroppedDiskWrites,
     DroppedHedges,
     AlteredRecords,
+    ForgedConfirmations,
+    HiddenLoad,
 }
 
 pub struct World {
@@ -46,6 +51,7 @@ pub struct World {
 pub struct Environment {
     pub network: Network,
     pub checker: Checker,
+    pub viewers: Viewers,
     pub defect: Option<Defect>,
     pub is_traced: bool,
     /// The committed state, which all running origins serve.
@@ -59,10 +65,10 @@ impl World {
     pub fn new(schedule: Schedule, defect: Option<Defect>) -> Self {
         let mut network = Network::new(schedule.clone());
         (0..EDGES.end).for_each(|node| network.schedule_message(0, node, Message::Start));
-        for time_ms in (1..END_MS).step_by(PART_INTERVAL_MS) {
+        for time_ms in (1..END_MS).step_by(PART_INTERVAL_MS as usize) {
             network.schedule_message(time_ms, ORIGINS.start, Message::Publish);
             for edge in EDGES {
-                let offset_ms = network.random.random_range(0..PART_INTERVAL_MS as u64);
+                let offset_ms = network.random.random_range(0..PART_INTERVAL_MS);
                 network.schedule_message(time_ms + offset_ms, edge, Message::Rewind);
             }
         }
@@ -70,9 +76,15 @@ impl World {
             .faults
             .iter()
             .for_each(|fault| schedule_fault(&mut network, fault));
+        if schedule.audience == Audience::Surge {
+            for time_ms in SURGE_MS.step_by(5) {
+                EDGES.for_each(|edge| network.schedule_message(time_ms, edge, Message::Rewind));
+            }
+        }
         let mut environment = Environment {
             network,
             checker: Checker::default(),
+            viewers: Viewers::default(),
             is_traced: std::env::var_os("LIVETIER_SIMULATION_TRACE").is_some(),
             defect,
             origin: ScriptedUpstream::new(),
@@ -83,6 +95,7 @@ impl World {
             .origin
             .create_stream("final", build_definition(2));
         (0..PREFILL_PART_COUNT).for_each(|_| environment.publish_parts());
+        environment.viewers = Viewers::new(&mut environment.network, &environment.checker);
         Self {
             environment,
             relays: Default::default(),
@@ -98,17 +111,22 @@ impl World {
             let (relay, environment) = (&mut self.relays[node], &mut self.environment);
             relay
                 .iter_mut()
-                .for_each(|relay| relay.advance_engine(environment));
+                .for_each(|relay| relay.advance_node(environment));
             if let Some(server) = &mut self.servers[node] {
                 server.send_responses(node, relay.as_mut(), environment);
                 relay
                     .iter_mut()
-                    .for_each(|relay| relay.advance_engine(environment));
+                    .for_each(|relay| relay.advance_node(environment));
             }
         }
-        self.environment
-            .checker
-            .finish_run(&self.environment.network)
+        let Environment {
+            network,
+            mut checker,
+            viewers,
+            ..
+        } = self.environment;
+        viewers.finish_run(&network, &mut checker);
+        checker.finish_run(&network)
     }
 
     fn handle_message(&mut self, node: usize, message: Message) {
@@ -134,26 +152,53 @@ impl World {
                 if !environment.network.has_fault(FaultKind::Kill, node) =>
             {
                 environment.checker.begin_lifetime(node);
-                self.relays[node] = (!ORIGINS.contains(&node)).then(|| RelayNode::new(node, now));
+                self.relays[node] = (!ORIGINS.contains(&node))
+                    .then(|| RelayNode::new(node, environment.network.schedule.audience, now));
                 self.servers[node] = (!EDGES.contains(&node)).then(Server::new);
             }
             (Message::Kill, relay, server) => {
-                (*relay, *server) = (None, None);
+                if let Some(playback) = relay.take().and_then(|relay| relay.playback) {
+                    for id in playback.open_requests {
+                        environment.deliver_response(id, ManualResponse::default());
+                    }
+                    environment.viewers.reset_edge(node);
+                }
+                *server = None;
                 self.reset_connections(node);
             }
             (Message::ResetConnections, ..) => self.reset_connections(node),
             (Message::Evict, Some(relay), _) => {
                 relay.engine.handle_input(relay.shared.evict_all(), now)
             }
+            (Message::ViewerRequest(index), relay, _) => {
+                let (id, target) = environment
+                    .viewers
+                    .start_request(index, environment.network.now_ms);
+                match relay.as_mut().and_then(|relay| relay.playback.as_mut()) {
+                    Some(playback) => {
+                        playback.open_requests.insert(id);
+                        playback.edge.send_request(id, &target, now);
+                    }
+                    None => environment.deliver_response(id, ManualResponse::default()),
+                }
+            }
             (Message::Publish, ..) => environment.publish_parts(),
             (Message::Rewind, Some(relay), _) => {
+                let is_surge = environment.network.schedule.audience == Audience::Surge;
                 let key = *environment
                     .checker
                     .parts
                     .keys()
+                    .filter(|key| !is_surge || key.index < PREFILL_PART_COUNT as u64)
                     .choose(&mut environment.network.random)
                     .unwrap();
-                let fill = relay.request_part(key, Priority::Rewind, Requester::Downstream, now);
+                let is_join = is_surge && key.index.is_multiple_of(8);
+                let priority = if is_join {
+                    Priority::Join
+                } else {
+                    Priority::Rewind
+                };
+                let fill = relay.request_part(key, priority, Requester::Downstream, now);
                 relay.viewer_fills.push(fill);
                 relay.engine.handle_input(Input::ProbeRequested, now);
             }
@@ -221,6 +266,11 @@ impl World {
 }
 
 impl Environment {
+    pub fn deliver_response(&mut self, id: RequestId, response: ManualResponse) {
+        self.viewers
+            .handle_response(id, &response, &mut self.network, &mut self.checker);
+    }
+
     pub fn send_response(&mut self, connection: Connection, input: Input) {
         self.network.send_message(
             connection.server,

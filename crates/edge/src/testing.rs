@@ -1,0 +1,204 @@
+//! An edge without threads, sockets or a clock, for simulations.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use livetier_http::{
+    Chunk, ConnectionInfo, Handler, Mailbox, Method, Request, Responder, ResponseHead, SendState,
+};
+pub use livetier_http::{Load, RequestId};
+use livetier_relay::{Event, Relay};
+
+use crate::{
+    lister::Lister,
+    worker::{Connection, InboxSender, Message, Shared, Worker},
+};
+
+const BATCH_TIMEOUT: Duration = Duration::from_millis(20);
+
+/// The real lister and one real worker, which the caller drives.
+pub struct ManualEdge {
+    lister: Lister,
+    worker: Worker,
+    sender: InboxSender,
+    receive_message: Box<dyn FnMut() -> Option<Message>>,
+    connections: BTreeMap<u64, Connection>,
+    server: ManualServer,
+}
+
+/// A response that has ended.
+#[derive(Debug, Default)]
+pub struct ManualResponse {
+    /// `None` if the response was reset.
+    pub status: Option<u16>,
+    pub body: Vec<u8>,
+}
+
+struct ManualServer {
+    now: Instant,
+    timer: Option<Instant>,
+    load: Load,
+    open: BTreeMap<RequestId, ManualResponse>,
+    ended: BTreeMap<RequestId, ManualResponse>,
+}
+
+impl ManualEdge {
+    /// Creates an edge with the default configuration.
+    pub fn new(relay: Relay, now: Instant) -> Self {
+        let (mailbox, receive_message) =
+            Mailbox::create_detached().expect("a file descriptor is available");
+        let shared = Arc::new(Shared {
+            relay: relay.clone(),
+            metrics: Default::default(),
+            player: Default::default(),
+            sessions: Default::default(),
+            access_log: tokio::sync::mpsc::channel(1).0,
+            environment: Default::default(),
+            reports: vec![Default::default()],
+            inboxes: vec![Default::default()],
+        });
+        let inbox = shared.inboxes[0].clone();
+        Self {
+            lister: Lister::new(relay, now),
+            worker: Worker::new(0, shared, mailbox.clone(), now),
+            sender: InboxSender { inbox, mailbox },
+            receive_message: Box::new(receive_message),
+            connections: BTreeMap::new(),
+            server: ManualServer {
+                now,
+                timer: Some(now),
+                load: Load::default(),
+                open: BTreeMap::new(),
+                ended: BTreeMap::new(),
+            },
+        }
+    }
+
+    /// Takes an event of the relay.
+    pub fn handle_event(&mut self, event: Event, now: Instant) {
+        self.lister.handle_event(event, now);
+    }
+
+    /// Sets the load that the worker reads on its timer.
+    pub fn set_load(&mut self, load: Load) {
+        self.server.load = load;
+    }
+
+    /// Does all work that is due, and returns the time of the next.
+    pub fn advance_to(&mut self, now: Instant) -> Option<Instant> {
+        self.server.now = now;
+        if let Some(publication) = self.lister.poll_publication(BATCH_TIMEOUT, now) {
+            self.sender.send_publication(&publication);
+        }
+        if self
+            .server
+            .timer
+            .take_if(|deadline| *deadline <= now)
+            .is_some()
+        {
+            self.worker.handle_timer(&mut self.server);
+        }
+        while let Some(message) = (self.receive_message)() {
+            self.worker.handle_message(message, &mut self.server);
+        }
+        self.lister
+            .get_deadline(BATCH_TIMEOUT)
+            .into_iter()
+            .chain(self.server.timer)
+            .min()
+    }
+
+    /// Sends a GET for `target`. The first request of a connection opens it.
+    pub fn send_request(&mut self, id: RequestId, target: &str, now: Instant) {
+        let info = ConnectionInfo {
+            peer_address: ([127, 0, 0, 1], 1).into(),
+            is_tls: true,
+            is_http1: false,
+        };
+        let connection = self.connections.entry(id.connection);
+        let connection = connection.or_insert_with(|| self.worker.open_connection(&info));
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let request = Request {
+            id,
+            method: Method::Get,
+            path,
+            query,
+            authority: "edge",
+            range: None,
+            accepts_gzip: false,
+            cmcd_headers: "",
+        };
+        self.server.now = now;
+        self.server.open.insert(id, ManualResponse::default());
+        self.worker
+            .handle_request(connection, &request, &mut self.server);
+    }
+
+    /// Takes a response that has ended.
+    pub fn poll_response(&mut self) -> Option<(RequestId, ManualResponse)> {
+        self.server.ended.pop_first()
+    }
+}
+
+impl Responder for ManualServer {
+    fn start_response(&mut self, id: RequestId, head: &ResponseHead) -> bool {
+        let response = self
+            .open
+            .get_mut(&id)
+            .filter(|response| response.status.is_none());
+        response
+            .map(|response| response.status = Some(head.status().as_u16()))
+            .is_some()
+    }
+
+    fn send_chunk(&mut self, id: RequestId, chunk: &Chunk) -> SendState {
+        self.open
+            .get_mut(&id)
+            .map_or(SendState::Closed, |response| {
+                response.body.extend_from_slice(chunk);
+                SendState::Ready
+            })
+    }
+
+    fn finish_response(&mut self, id: RequestId) {
+        self.ended.extend(self.open.remove_entry(&id));
+    }
+
+    fn reset_response(&mut self, id: RequestId) {
+        self.open
+            .entry(id)
+            .and_modify(|response| response.status = None);
+        self.finish_response(id);
+    }
+
+    fn is_open(&self, id: RequestId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn set_timer(&mut self, deadline: Instant) {
+        self.timer = Some(self.timer.map_or(deadline, |pending| pending.min(deadline)));
+    }
+
+    fn get_load(&self) -> Load {
+        self.load
+    }
+
+    fn drain_connection(&mut self, _: RequestId) {}
+
+    fn defer_retry(&mut self, _: RequestId) {}
+
+    fn set_media_interval(&mut self, _: RequestId, _: Duration) {}
+
+    fn set_scan_position(&mut self, _: RequestId, _: f64) {}
+
+    fn prefetch_requests(&mut self, _: &[RequestId]) {}
+
+    fn set_accepting(&mut self, _: bool) {}
+}
