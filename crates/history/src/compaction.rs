@@ -10,10 +10,15 @@ use crate::{
 
 /// The resolution of [`History::unjudged_failures`].
 const UNJUDGED_PERIOD_S: u64 = 10;
+/// The precision of the bytes of one edge and second.
+const SIGNIFICANT_BITS: u32 = 6;
 
 impl History {
     /// Shrinks the history. Every predicate that failed on it still fails, with fewer violations.
     pub fn compact_evidence(&mut self) {
+        for seconds in self.edges.values_mut() {
+            round_series(seconds.values_mut().map(|second| &mut second.bytes));
+        }
         let tracks = self.tracks.values_mut();
         for edge in tracks.flat_map(|track| track.freshness.values_mut()) {
             remove_dominated_intervals(&mut edge.sent);
@@ -70,6 +75,19 @@ impl FailureKey {
     }
 }
 
+/// Rounds each value down and carries the remainder to the next, so that the total stays exact.
+fn round_series<'a>(mut values: impl DoubleEndedIterator<Item = &'a mut u64>) {
+    let (last, mut remainder) = (values.next_back(), 0);
+    for value in values {
+        let exact = *value + remainder;
+        remainder = exact % (1 << (exact.max(1).ilog2() + 1).saturating_sub(SIGNIFICANT_BITS));
+        *value = exact - remainder;
+    }
+    if let Some(last) = last {
+        *last += remainder;
+    }
+}
+
 /// Removes each interval throughout which the edge also left a viewer at an older position. If it
 /// shows a violation of P3b at some instant, so does the older one.
 fn remove_dominated_intervals(states: &mut BTreeMap<Position, IntervalSet>) {
@@ -89,6 +107,13 @@ mod tests {
 
     proptest! {
         #![proptest_config(crate::create_proptest_config())]
+
+        #[test]
+        fn rounding_preserves_the_total(mut values in prop::collection::vec(0..1u64 << 40, 0..30)) {
+            let expected: u64 = values.iter().sum();
+            round_series(values.iter_mut());
+            prop_assert_eq!(values.iter().sum::<u64>(), expected);
+        }
 
         #[test]
         fn oldest_position_of_every_instant_is_preserved(
