@@ -24,7 +24,7 @@ pub enum Message {
     Request(Connection, Action),
     Response(Connection, Input),
     /// The client's acknowledgement of the last byte of an admitted request.
-    Delivered(Connection, livetier_relay::admission::PermitId),
+    Delivered(livetier_relay::admission::PermitId),
     Dial {
         server: usize,
     },

@@ -185,11 +185,9 @@ impl Server {
                         .network
                         .schedule
                         .get_service_time_ms(fetch.request.priority, environment.network.now_ms);
-                environment.network.schedule_message(
-                    time_ms,
-                    node,
-                    Message::Delivered(id.0, permit),
-                );
+                environment
+                    .network
+                    .schedule_message(time_ms, node, Message::Delivered(permit));
             }
             !is_finished
         });

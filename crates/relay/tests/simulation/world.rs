@@ -133,20 +133,16 @@ impl World {
         let environment = &mut self.environment;
         let now = environment.network.read_clock();
         match (message, &mut self.relays[node], &mut self.servers[node]) {
-            (
-                Message::Request(connection, _)
-                | Message::Response(connection, _)
-                | Message::Delivered(connection, _),
-                ..,
-            ) if environment
-                .connections
-                .get(&(connection.client, connection.server))
-                != Some(&connection) => {}
+            (Message::Request(connection, _) | Message::Response(connection, _), ..)
+                if environment
+                    .connections
+                    .get(&(connection.client, connection.server))
+                    != Some(&connection) => {}
             (Message::Request(connection, action), relay, Some(server)) => {
                 server.handle_request(connection, action, relay.as_mut(), environment)
             }
             (Message::Response(_, input), Some(relay), _) => relay.engine.handle_input(input, now),
-            (Message::Delivered(_, permit), _, Some(server)) => server.handle_delivery(permit),
+            (Message::Delivered(permit), _, Some(server)) => server.handle_delivery(permit),
             (Message::Dial { server }, Some(_), _) => self.open_connection(node, server),
             (Message::Start, None, None)
                 if !environment.network.has_fault(FaultKind::Kill, node) =>
