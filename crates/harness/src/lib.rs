@@ -4,6 +4,7 @@
 mod audit;
 pub mod disk;
 mod faults;
+mod ingest;
 pub mod link;
 mod monitor;
 mod network;

@@ -114,9 +114,14 @@ async fn run_phases(
         .await
         .context(INTERRUPTED)??;
     play_under_faults(testbed, scenario, options, interrupt).await?;
-    let has_exited = publisher.process.try_wait()?.is_some();
-    if !publisher.process.terminate(STOP_TIMEOUT).await?.success() || has_exited {
-        testbed.record_failure(format!("{:#}", publisher.describe_exit()));
+    if let Some(publisher) = publisher {
+        let has_exited = publisher.process.try_wait()?.is_some();
+        if !publisher.process.terminate(STOP_TIMEOUT).await?.success() || has_exited {
+            testbed.record_failure(format!("{:#}", publisher.describe_exit()));
+        }
+    }
+    if let Some(ingest) = &testbed.ingest {
+        ingest.stop_and_audit(testbed).await?;
     }
     // The origins keep the proxies between them. The audit's traffic must pass no tap.
     let origins = testbed.list_names(Role::Origin);
@@ -149,11 +154,18 @@ async fn start_nodes(testbed: &Testbed) -> Result<()> {
     Ok(())
 }
 
+/// Returns the publisher, unless encoders replace it.
 async fn start_stream(
     testbed: &Testbed,
     scenario: &Scenario,
     options: &RunOptions,
-) -> Result<Client> {
+) -> Result<Option<Client>> {
+    if let Some(ingest) = &testbed.ingest {
+        timeout(START_TIMEOUT, ingest.start_encoders(testbed))
+            .await
+            .with_context(|| format!("the encoder is not live after {START_TIMEOUT:?}"))??;
+        return Ok(None);
+    }
     tracing::info!("publishing {} s of history", scenario.stream.prefill_s);
     let prefill_timeout = START_TIMEOUT + Duration::from_secs_f64(scenario.stream.prefill_s);
     let publisher = timeout(
@@ -163,6 +175,7 @@ async fn start_stream(
     publisher
         .await
         .with_context(|| format!("the publisher is not live after {prefill_timeout:?}"))?
+        .map(Some)
 }
 
 async fn play_under_faults(

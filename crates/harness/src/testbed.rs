@@ -15,7 +15,9 @@ use livetier_cluster::{LocalCluster, PortAllocator, Process, apply_overrides};
 use livetier_synthetic::get_unix_time_us;
 use parking_lot::Mutex;
 
-use crate::{Recorder, RunOptions, disk::DiskControl, network::Network, scenario::Scenario};
+use crate::{
+    Recorder, RunOptions, disk::DiskControl, ingest::Ingest, network::Network, scenario::Scenario,
+};
 
 /// What the faults, the monitors and the runner share.
 pub struct Testbed {
@@ -24,6 +26,8 @@ pub struct Testbed {
     pub network: Mutex<Network>,
     /// Empty unless the scenario has a fault that needs it.
     pub disks: HashMap<String, DiskControl>,
+    /// The encoders, if they replace the publisher.
+    pub ingest: Option<Ingest>,
     pub recorder: Recorder,
     /// The publisher and the fleet, once started.
     pub clients: Mutex<HashMap<&'static str, Arc<Process>>>,
@@ -53,7 +57,9 @@ impl Testbed {
         state_directory: &Path,
     ) -> Result<Self> {
         let mut ports = PortAllocator::default();
-        let config = scenario.topology.build_config(|| ports.allocate_port())?;
+        let config = scenario
+            .topology
+            .build_config(scenario.ingest.as_ref(), || ports.allocate_port())?;
         let config = apply_overrides(&config, &scenario.config)?;
         let mut cluster = LocalCluster::create(&options.node_program, state_directory, config)?;
         let recorder = Recorder::create(&options.evidence_directory(), "harness")?;
@@ -84,7 +90,17 @@ impl Testbed {
         for (edge, cpus) in edges.into_iter().zip(cpu_sets.cycle()) {
             cluster.spec_mut(&edge.name)?.cpus = cpus.to_vec();
         }
+        let create_ingest = |spec| {
+            Ingest::create(
+                spec,
+                &scenario.stream,
+                options,
+                &mut cluster,
+                &network.client_config,
+            )
+        };
         Ok(Self {
+            ingest: scenario.ingest.as_ref().map(create_ingest).transpose()?,
             run: Mutex::new(create_run(scenario, options)),
             network: Mutex::new(network),
             cluster,

@@ -13,7 +13,7 @@ use crate::{RunOptions, scenario::Scenario, testbed::Testbed};
 
 /// The time from the first live part to the start of the players.
 pub const LEAD_S: f64 = 2.0;
-const STREAM_NAME: &str = "final";
+pub const STREAM_NAME: &str = "final";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The publisher or the fleet.

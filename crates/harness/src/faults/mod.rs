@@ -62,7 +62,9 @@ pub async fn run_schedule(
             }
         }
     });
-    join_all(sequences).await;
+    let ingest = testbed.ingest.as_ref();
+    let ingest_faults = ingest.map(|ingest| ingest.run_faults(testbed, start, finished));
+    tokio::join!(join_all(sequences), join_all(ingest_faults));
 }
 
 async fn inject_fault(
@@ -145,7 +147,7 @@ impl Injection<'_> {
 }
 
 /// Waits for `duration_s`, or without it until `finished` is cancelled.
-async fn sleep_unless_finished(duration_s: Option<f64>, finished: &CancellationToken) {
+pub async fn sleep_unless_finished(duration_s: Option<f64>, finished: &CancellationToken) {
     let duration = duration_s.map_or(Duration::MAX, |seconds| {
         Duration::from_secs_f64(seconds.max(0.0))
     });

@@ -1,6 +1,7 @@
 //! The scenario file. docs/scenarios.md is its reference.
 
 mod fault;
+mod ingest;
 mod random;
 mod stream;
 mod topology;
@@ -20,6 +21,7 @@ use serde::Deserialize;
 pub(crate) use self::fault::list_candidates;
 pub use self::{
     fault::{Direction, FaultSpec},
+    ingest::{IngestFault, IngestFaultKind, IngestSpec},
     random::RandomFaults,
     stream::{BitrateStep, Stream},
     topology::{Region, Topology},
@@ -52,6 +54,7 @@ pub struct Scenario {
     pub topology: Topology,
     #[serde(default)]
     pub stream: Stream,
+    pub ingest: Option<IngestSpec>,
     pub audience: Vec<Group>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<FaultSpec>,
@@ -90,6 +93,9 @@ impl Scenario {
         self.duration_s = duration_s;
         self.warm_up_s = self.warm_up_s.min(duration_s / 2.0);
         self.faults.retain(|fault| fault.at_s < duration_s);
+        if let Some(ingest) = &mut self.ingest {
+            ingest.faults.retain(|fault| fault.at_s < duration_s);
+        }
         self.audience.retain(|group| group.start_s < duration_s);
         self.gates
             .group
@@ -157,6 +163,10 @@ impl Scenario {
                     .join("; "),
             );
         }
+        let ingest_faults = self.ingest.iter().flat_map(|ingest| &ingest.faults);
+        lines.extend(
+            ingest_faults.map(|fault| format!("{:8.2} s: ingest: {}", fault.at_s, fault.kind)),
+        );
         lines.join("\n")
     }
 
@@ -273,6 +283,9 @@ impl Document for Scenario {
         require_range("light.duration_s", self.light.duration_s, 1.0..=MAX_SECONDS)?;
         self.topology.validate()?;
         self.stream.validate()?;
+        self.ingest
+            .iter()
+            .try_for_each(|ingest| ingest.validate(self))?;
         self.validate_audience()?;
         let nodes = self.topology.list_nodes();
         for (index, fault) in self.faults.iter().enumerate() {
@@ -285,9 +298,9 @@ impl Document for Scenario {
         }
         self.random.iter().try_for_each(RandomFaults::validate)?;
         let mut ports = 1..u16::MAX;
-        let config = self
-            .topology
-            .build_config(|| Ok(ports.next().unwrap_or_default()));
+        let config = self.topology.build_config(self.ingest.as_ref(), || {
+            Ok(ports.next().unwrap_or_default())
+        });
         if let Err(error) = config.and_then(|config| apply_overrides(&config, &self.config)) {
             // The message starts with its key, and may end with a line of the generated file.
             let message = format!("{error:#}");

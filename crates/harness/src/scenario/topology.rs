@@ -100,6 +100,7 @@ impl Topology {
     /// Builds the cluster's configuration, on loopback ports from `allocate_port`.
     pub(crate) fn build_config(
         &self,
+        ingest: Option<&super::IngestSpec>,
         allocate_port: impl FnMut() -> Result<u16>,
     ) -> Result<Config> {
         let to_spec = |node: Node| NodeSpec {
@@ -112,7 +113,15 @@ impl Topology {
             name: node.name,
             region: node.region,
         };
-        let nodes = self.list_nodes().into_iter().map(to_spec).collect();
+        let gateways = ingest.into_iter().flat_map(|ingest| ingest.list_gateways());
+        let gateways = gateways.map(|name| NodeSpec {
+            name,
+            role: livetier_node::Role::Gateway,
+            region: self.regions[0].name.clone(),
+            provider: None,
+        });
+        let nodes = self.list_nodes().into_iter().map(to_spec);
+        let nodes = nodes.chain(gateways).collect();
         let mut config = livetier_cluster::Topology { nodes }.build_local_config(allocate_port)?;
         config.edge.threads = Some(self.edge_threads);
         Ok(config)

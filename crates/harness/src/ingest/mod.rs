@@ -1,0 +1,197 @@
+//! Feeds a scenario from ffmpeg through gateways, with a tap on each side of every gateway.
+
+mod audit;
+mod encoder;
+mod faults;
+mod fragment_tap;
+mod record;
+mod upload_tap;
+
+use std::{os::unix::process::ExitStatusExt, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use axum::Router;
+use livetier_checker::{run::FaultKind, selector::PUBLISHER};
+use livetier_cluster::{LocalCluster, Process, Signal};
+use livetier_history::History;
+use livetier_node::{Config, HttpServer, Listener, ServerLimits, TokenScope};
+use livetier_synthetic::{UploadRecorder, get_unix_time_us};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use self::{
+    audit::IngestAudit, encoder::EncoderRun, fragment_tap::FragmentTap, record::IngestRecord,
+    upload_tap::start_upload_taps,
+};
+use crate::{
+    RunOptions,
+    network::ANY_LOOPBACK_PORT,
+    scenario::{IngestSpec, Stream},
+    testbed::Testbed,
+    workload::STREAM_NAME,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The gateways have emptied their spools once no part was acknowledged for this long.
+const DRAIN_DURATION: Duration = Duration::from_secs(1);
+
+/// The encoders of a scenario, and the taps around their gateways.
+pub struct Ingest {
+    spec: IngestSpec,
+    stream: Stream,
+    options: RunOptions,
+    gateways: Vec<String>,
+    record: Arc<Mutex<IngestRecord>>,
+    recorder: Arc<UploadRecorder>,
+    /// Every ffmpeg process so far.
+    runs: Mutex<Vec<(EncoderRun, Arc<Process>)>>,
+    taps: DropGuard,
+}
+
+impl Ingest {
+    /// Starts a tap in front of each origin of `client_config`, and directs the gateways to those.
+    pub fn create(
+        spec: &IngestSpec,
+        stream: &Stream,
+        options: &RunOptions,
+        cluster: &mut LocalCluster,
+        client_config: &Config,
+    ) -> Result<Self> {
+        let ingest = Self {
+            spec: spec.clone(),
+            stream: stream.clone(),
+            options: options.clone(),
+            gateways: spec.list_gateways().collect(),
+            record: Arc::default(),
+            recorder: Arc::new(UploadRecorder::create(&options.evidence_directory())?),
+            runs: Mutex::default(),
+            taps: CancellationToken::new().drop_guard(),
+        };
+        let config = start_upload_taps(&ingest, client_config)?;
+        for name in &ingest.gateways {
+            cluster.set_node_config(name, &config)?;
+            cluster.spec_mut(name)?.log_path = options.build_log_path(name);
+        }
+        Ok(ingest)
+    }
+
+    /// Starts the first encoder, and the standby encoders once its stream is live.
+    pub async fn start_encoders(&self, testbed: &Testbed) -> Result<()> {
+        self.start_encoder(testbed, 0, false)?;
+        while !self.record.lock().parts.keys().any(|key| key.msn > 0) {
+            self.check_processes(testbed, 0)?;
+            sleep(POLL_INTERVAL).await;
+        }
+        (1..self.spec.encoders).try_for_each(|index| self.start_encoder(testbed, index, false))
+    }
+
+    /// Stops the encoders, and fails the run for each difference between their media and the stream.
+    pub async fn stop_and_audit(&self, testbed: &Testbed) -> Result<()> {
+        let end_us = get_unix_time_us();
+        for index in 0..self.spec.encoders {
+            self.check_processes(testbed, index)?;
+            self.kill_encoder(index)?;
+        }
+        let mut part_count = 0;
+        while std::mem::replace(&mut part_count, self.record.lock().parts.len()) != part_count {
+            sleep(DRAIN_DURATION).await;
+        }
+        let mut faults = testbed.run.lock().faults.clone();
+        faults.retain(|fault| fault.kind != FaultKind::EncoderStall);
+        let audit = IngestAudit {
+            record: &self.record.lock(),
+            discontinuities: audit::list_discontinuities(&History::read_directory(
+                &self.options.evidence_directory(),
+            )?),
+            cluster_faults: faults.iter().map(|fault| fault.to_interval()).collect(),
+            promises_only: self.options.promises_only,
+            end_us,
+        };
+        tracing::info!("{}", audit.summarize_record());
+        audit
+            .list_failures()
+            .into_iter()
+            .for_each(|message| testbed.record_failure(message));
+        Ok(())
+    }
+
+    fn start_encoder(
+        &self,
+        testbed: &Testbed,
+        encoder: usize,
+        change_resolution: bool,
+    ) -> Result<()> {
+        let was_resized = self
+            .find_latest_run(encoder)
+            .is_some_and(|(run, _)| run.is_resized);
+        let run = EncoderRun {
+            encoder,
+            number: self.runs.lock().len(),
+            is_resized: was_resized != change_resolution,
+        };
+        let config = testbed.cluster.config();
+        let gateway_url = config
+            .find_node(&self.gateways[encoder])?
+            .http_url()
+            .unwrap_or_default();
+        let tap = FragmentTap {
+            run,
+            record: self.record.clone(),
+            client: testbed.cluster.client().clone(),
+            url: format!("{gateway_url}/v1/cmaf/{STREAM_NAME}"),
+            token: config.read_token(TokenScope::Ingest)?,
+        };
+        let address = self.start_server(tap.into_router(), None)?;
+        let process = Arc::new(run.build_command(self, &address).spawn()?);
+        if encoder == 0 {
+            testbed.clients.lock().insert(PUBLISHER, process.clone());
+        }
+        self.runs.lock().push((run, process));
+        Ok(())
+    }
+
+    fn kill_encoder(&self, encoder: usize) -> Result<()> {
+        let run = self.find_latest_run(encoder);
+        run.map_or(Ok(()), |(_, process)| process.send_signal(Signal::KILL))
+    }
+
+    fn find_latest_run(&self, encoder: usize) -> Option<(EncoderRun, Arc<Process>)> {
+        self.runs
+            .lock()
+            .iter()
+            .rfind(|(run, _)| run.encoder == encoder)
+            .cloned()
+    }
+
+    /// Fails if the encoder or its gateway has exited, other than by a fault.
+    fn check_processes(&self, testbed: &Testbed, encoder: usize) -> Result<()> {
+        let gateway = testbed.cluster.process(&self.gateways[encoder])?;
+        let ffmpeg = self
+            .find_latest_run(encoder)
+            .map(|(_, process)| ("encoder", process));
+        for (role, process) in ffmpeg.into_iter().chain([("gateway", gateway)]) {
+            let path = self
+                .options
+                .build_log_path(&format!("{role}-{}", encoder + 1));
+            let status = process.try_wait()?;
+            let is_expected =
+                status.is_none_or(|status| status.signal() == Some(Signal::KILL.as_raw()));
+            ensure!(is_expected, "the {role} has exited; see {}", path.display());
+        }
+        Ok(())
+    }
+
+    /// Serves `router` until `self` is dropped, and returns its address.
+    fn start_server(&self, router: Router, tls: Option<ServerConfig>) -> Result<String> {
+        let server = HttpServer {
+            listener: Listener::from(ANY_LOOPBACK_PORT).bind_socket()?,
+            tls: tls.map(Arc::new),
+            limits: ServerLimits::default(),
+        };
+        let address = server.listener.local_addr()?;
+        tokio::spawn(server.serve(router, self.taps.token().clone()));
+        Ok(address.to_string())
+    }
+}

@@ -1,0 +1,43 @@
+//! What the taps have seen, and the faults so far.
+
+use std::collections::{BTreeMap, HashMap};
+
+use livetier_checker::time::Interval;
+
+use crate::scenario::IngestFault;
+
+/// All times are in microseconds since the Unix epoch.
+#[derive(Default)]
+pub struct IngestRecord {
+    /// Everything that the encoders produced, by the hash of its bytes.
+    pub fragments: HashMap<u64, EncodedFragment>,
+    pub parts: BTreeMap<PartKey, AcknowledgedPart>,
+    /// The interval of a fault in force ends at `u64::MAX`.
+    pub faults: Vec<(IngestFault, Interval)>,
+}
+
+/// The order is that of production within each track of each encoder run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EncodedFragment {
+    pub track: usize,
+    pub encoder: usize,
+    pub run: usize,
+    /// The number in the segment's file name, and the fragment's index in that file.
+    pub segment: u64,
+    pub index: u32,
+    pub encoded_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PartKey {
+    pub track: usize,
+    pub msn: u64,
+    pub part: u32,
+}
+
+#[derive(Clone, Copy)]
+pub struct AcknowledgedPart {
+    /// Leaves out an initialization section that the gateway has prepended.
+    pub fragment_hash: u64,
+    pub ack_us: u64,
+}
