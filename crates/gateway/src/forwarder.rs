@@ -29,13 +29,11 @@ const TRACK_IDLE_MARGIN_US: i64 = 600_000;
 /// Publishes one period after another. `stored` is the period that was open before a restart.
 pub(crate) async fn forward_stream(stream: Arc<Stream>, stored: Option<PeriodMapping>) {
     let mut acquisition = Acquisition::default();
-    let mut resumed = stored.zip(fetch_status(&stream).await);
+    let mut resumed = resume_period(&stream, stored).await;
     loop {
         let (mapping, status) = match resumed.take() {
-            Some((mapping, status)) if status.writer.as_ref() == Some(&mapping.writer) => {
-                (mapping, status)
-            }
-            _ => acquisition.acquire_period(&stream).await,
+            Some(period) => period,
+            None => acquisition.acquire_period(&stream).await,
         };
         let mut forwarder = PeriodForwarder {
             stream: &stream,
@@ -48,11 +46,23 @@ pub(crate) async fn forward_stream(stream: Arc<Stream>, stored: Option<PeriodMap
         let end = forwarder.forward_parts().await;
         acquisition.min_period = forwarder.mapping.period + u64::from(end == PeriodEnd::Complete);
         acquisition.end_date_us = acquisition.end_date_us.max(forwarder.end_date_us);
-        acquisition.init_hashes = forwarder.mapping.init_hashes;
+        acquisition.init_hashes = forwarder.mapping.init_hashes.clone();
         if end == PeriodEnd::Superseded {
-            acquisition.enter_standby(&stream);
+            resumed = resume_period(&stream, Some(forwarder.mapping)).await;
+            if resumed.is_none() {
+                acquisition.enter_standby(&stream);
+            }
         }
     }
+}
+
+/// Fetches the stream's status, and returns it with `mapping` if that still names the writer.
+async fn resume_period(
+    stream: &Stream,
+    mapping: Option<PeriodMapping>,
+) -> Option<(PeriodMapping, StreamStatus)> {
+    let period = mapping.zip(fetch_status(stream).await);
+    period.filter(|(mapping, status)| status.writer.as_ref() == Some(&mapping.writer))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,7 +71,7 @@ enum PeriodEnd {
     Complete,
     /// A part could not be published, so the period's remainder needs a discontinuity.
     Interrupted,
-    /// Another writer has taken over.
+    /// Another writer may have taken over.
     Superseded,
 }
 
@@ -252,7 +262,10 @@ impl<'a> PeriodForwarder<'a> {
             _ => None,
         };
         match conflict {
-            Some(ConflictReason::OtherWriter | ConflictReason::OtherValue) => {
+            Some(ConflictReason::OtherWriter) => return Some(PeriodEnd::Superseded),
+            // This gateway's previous process may have declared another duration for the part.
+            Some(ConflictReason::OtherValue) => {
+                self.stream.discard_parts(|head| head == part);
                 return Some(PeriodEnd::Superseded);
             }
             Some(ConflictReason::PositionAhead) if part.part == 0 => {

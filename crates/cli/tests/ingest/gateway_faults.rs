@@ -8,6 +8,7 @@ use livetier_cluster::{
     testing::{TEST_TIMEOUT, wait_until},
 };
 use livetier_node::TokenScope;
+use livetier_publisher::api::PartUpload;
 
 use crate::{
     clock::ClockControl,
@@ -135,6 +136,31 @@ async fn spool_and_init_sections_survive_a_crash_without_quorum() {
         directory.read_dir().unwrap().count() == 4
     })
     .await;
+}
+
+#[tokio::test]
+async fn part_that_a_previous_process_committed_differently_costs_no_other_part() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let upload = PartUpload {
+        stream: STREAM.into(),
+        track: "stream0".into(),
+        msn: 2,
+        duration_us: 333_300,
+        independent: true,
+        writer: fixture
+            .ingest
+            .get_stream(STREAM)
+            .await
+            .unwrap()
+            .unwrap()
+            .writer,
+        bytes: encoder.create_parts(0, 2).remove(0).into(),
+        ..PartUpload::default()
+    };
+    fixture.ingest.put_part(&upload).await.unwrap();
+    encoder.send_segments(ALL_TRACKS, 2..5).await;
+    assert_timeline(&fixture.finish_stream(STREAM).await, &[0, 2, 4, 6, 8], &[]);
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
 //! Data directories that release 0.1.0 wrote. `stored_formats/generate.sh` describes their content.
 
-use std::{fs, path::Path};
+use std::{fs, mem::replace, path::Path, time::Duration};
 
+use jiff::Timestamp;
 use livetier_cluster::testing::TEST_TIMEOUT;
 use livetier_harness::disk::copy_directory;
 
@@ -23,13 +24,24 @@ fn create_with_saved_data(names: &[&str]) -> Fixture {
     fixture
 }
 
-/// Returns the lines of `playlist` that the timeline determines, whatever the edge's settings.
+/// Returns the lines of `playlist` that the timeline determines. A date that follows from the
+/// previous one is optional, and is left out.
 fn list_timeline_lines(playlist: &str) -> Vec<&str> {
-    const TAGS: [&str; 6] = ["SEQUENCE", "DISCONTINUITY", "MAP", "DATE", "GAP", "EXTINF"];
-    let lines = playlist.lines();
-    lines
-        .filter(|line| !line.starts_with('#') || TAGS.iter().any(|tag| line.contains(tag)))
-        .collect()
+    let mut date = Timestamp::UNIX_EPOCH;
+    let is_required = |line: &&str| match line.split_once(':').unwrap_or((line, "")) {
+        ("#EXT-X-PROGRAM-DATE-TIME", text) => replace(&mut date, text.parse().unwrap()) != date,
+        ("#EXTINF", text) => {
+            date += Duration::from_secs_f64(text.trim_end_matches(',').parse().unwrap());
+            true
+        }
+        (tag, _) => {
+            !tag.starts_with('#')
+                || ["SEQUENCE", "DISCONTINUITY", "MAP", "GAP"]
+                    .iter()
+                    .any(|word| tag.contains(word))
+        }
+    };
+    playlist.lines().filter(is_required).collect()
 }
 
 fn assert_media(renditions: &[Rendition]) {
