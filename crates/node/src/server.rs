@@ -152,7 +152,7 @@ impl Connection {
         shutdown: CancellationToken,
     ) -> Result<(), BoxError> {
         stream.set_nodelay(true)?;
-        let stream = DrainingSocket(stream);
+        let stream = DrainingSocket::new(stream);
         let stream = match tls {
             Some(tls) => Either::Left(
                 timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(tls).accept(stream)).await??,

@@ -11,9 +11,26 @@ use tokio::{
     net::TcpStream,
 };
 
+/// A connection yields to its handlers after this much. Otherwise each HTTP/2 connection buffers up
+/// to its whole receive window before a handler can refuse the body.
+const MAX_BURST_BYTES: usize = 16 << 10;
+
 /// Discards the writes that fail because the client has gone. ffmpeg pipelines its uploads and exits
 /// without reading the responses, and hyper would drop the unread ones at the first failed write.
-pub(crate) struct DrainingSocket(pub TcpStream);
+pub(crate) struct DrainingSocket {
+    stream: TcpStream,
+    /// The bytes read since the task last yielded.
+    burst_bytes: usize,
+}
+
+impl DrainingSocket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self {
+            stream,
+            burst_bytes: 0,
+        }
+    }
+}
 
 impl AsyncRead for DrainingSocket {
     fn poll_read(
@@ -21,7 +38,15 @@ impl AsyncRead for DrainingSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        if self.burst_bytes >= MAX_BURST_BYTES {
+            self.burst_bytes = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let filled_bytes = buffer.filled().len();
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.burst_bytes += buffer.filled().len() - filled_bytes;
+        result
     }
 }
 
@@ -31,7 +56,7 @@ impl AsyncWrite for DrainingSocket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        match Pin::new(&mut self.0).poll_write(context, bytes) {
+        match Pin::new(&mut self.stream).poll_write(context, bytes) {
             Poll::Ready(Err(error))
                 if matches!(
                     error.kind(),
@@ -45,10 +70,10 @@ impl AsyncWrite for DrainingSocket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
