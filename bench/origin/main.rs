@@ -5,19 +5,22 @@
 
 #[path = "../../crates/cli/tests/origin/fixture.rs"]
 mod fixture;
+mod flood;
+mod rewind;
 
 use std::{
-    sync::Arc,
+    fs::File,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use clap::Parser;
-use fixture::{FAULTS, Fault, NAMES, Origins, PART_BYTES, list_peers};
+use fixture::{FAULTS, Fault, NAMES, Origins, list_peers};
 
 use livetier_cluster::{Process, testing::wait_until};
-use livetier_node::settings::OriginSettings;
 use reqwest::{Method, StatusCode};
-use tokio::{task::JoinSet, time::sleep};
+use rustix::fs::{Advice, fadvise};
+use tokio::{runtime::Builder, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 const UPLOAD_INTERVAL: Duration = Duration::from_millis(5);
@@ -26,7 +29,6 @@ const FAULT_DURATION: Duration = Duration::from_millis(600);
 const SETTLING_TIME: Duration = Duration::from_millis(500);
 const SAMPLE_DURATION: Duration = Duration::from_secs(15);
 const REFILL_TIMEOUT: Duration = Duration::from_secs(600);
-const REWIND_READER_COUNT: u64 = 64;
 
 #[derive(Parser)]
 struct Arguments {
@@ -49,7 +51,14 @@ enum Benchmark {
         /// The history of the reference stream. 7200 s need 17 GB for each of the three copies
         #[arg(long, default_value_t = 1200)]
         seconds: u32,
+        /// Keep the data of origin-1 under this directory instead of TMPDIR
+        #[arg(long)]
+        first_disk: Option<PathBuf>,
     },
+    /// Latency of ingest and of live fetches while shields rewind without pause
+    Rewind(rewind::Options),
+    /// Peak memory while many connections upload the largest parts
+    Flood,
 }
 
 struct Client<'a> {
@@ -57,11 +66,27 @@ struct Client<'a> {
     part_count: u64,
 }
 
-#[tokio::main(worker_threads = 4)]
-async fn main() {
-    match Arguments::parse().benchmark {
+fn main() {
+    let benchmark = Arguments::parse().benchmark;
+    let runtime = match benchmark {
+        Benchmark::Rewind(_) => Builder::new_current_thread().enable_all().build(),
+        _ => Builder::new_multi_thread()
+            .worker_threads(4)
+            .enable_all()
+            .build(),
+    };
+    runtime.unwrap().block_on(run_benchmark(benchmark));
+}
+
+async fn run_benchmark(benchmark: Benchmark) {
+    match benchmark {
         Benchmark::Gaps { trials } => measure_gaps(trials).await,
-        Benchmark::Window { seconds } => measure_window(seconds).await,
+        Benchmark::Window {
+            seconds,
+            first_disk,
+        } => measure_window(seconds, first_disk).await,
+        Benchmark::Rewind(options) => rewind::measure_rewinds(options).await,
+        Benchmark::Flood => flood::measure_floods().await,
     }
 }
 
@@ -109,27 +134,15 @@ async fn measure_gap(client: &mut Client<'_>, fault: Fault, hits_leader: bool) -
     latencies.into_iter().max().unwrap()
 }
 
-async fn measure_window(seconds: u32) {
-    let origins = Arc::new(
-        Origins::create(OriginSettings::default())
-            .start_nodes()
-            .await,
-    );
-    let window = seconds.to_string();
-    let arguments = [
-        "publish",
-        "--stream",
-        "reference",
-        "--window",
-        &window,
-        "--prefill",
-        &window,
-        "--duration",
-        "1",
-    ];
-    let output = origins.run_command(&arguments).await;
-    assert!(output.status.success(), "{output:?}");
-    print!("{}", String::from_utf8_lossy(&output.stdout));
+async fn measure_window(seconds: u32, first_disk: Option<PathBuf>) {
+    let directory = first_disk.map(|path| tempfile::tempdir_in(path).unwrap());
+    let origins = Origins::create_with_config(|config| {
+        if let Some(directory) = &directory {
+            config.nodes[0].data_dir = directory.path().into();
+        }
+    });
+    let origins = origins.start_nodes().await;
+    write_history(&origins, seconds).await;
     let _publisher = start_publisher(&origins, seconds);
     let mut client = Client {
         origins: &origins,
@@ -139,11 +152,6 @@ async fn measure_window(seconds: u32) {
     print_distribution(
         "full window",
         client.upload_during(&NAMES, sleep(SAMPLE_DURATION)).await,
-    );
-    let rewind = read_old_parts(&origins, client.part_count);
-    print_distribution(
-        "during rewind reads",
-        client.upload_during(&NAMES, rewind).await,
     );
     print_peak_memory(&origins);
 
@@ -158,12 +166,14 @@ async fn measure_window(seconds: u32) {
         for name in names {
             origins.kill_node(name).await.unwrap();
         }
+        evict_page_cache(&origins);
         let start = Instant::now();
         origins.restart_origins(names).await;
         println!("restart of {names:?} until ready: {:.2?}", start.elapsed());
     }
     for name in NAMES {
         origins.kill_and_wipe(name).await;
+        evict_page_cache(&origins);
         print_distribution(
             "during the refill",
             client
@@ -191,29 +201,25 @@ fn start_publisher(origins: &Origins, window_s: u32) -> Process {
     ])
 }
 
-async fn read_old_parts(origins: &Arc<Origins>, part_count: u64) {
-    let start = Instant::now();
-    let read_parts = |origins: Arc<Origins>, reader: u64| async move {
-        let connection = origins
-            .connect_as_shield(NAMES[reader as usize % NAMES.len()])
-            .await;
-        let mut read_bytes = 0;
-        while start.elapsed() < SAMPLE_DURATION {
-            origins
-                .fetch_part(&connection, rand::random_range(0..part_count))
-                .await
-                .unwrap();
-            read_bytes += PART_BYTES;
-        }
-        read_bytes
-    };
-    let readers = (0..REWIND_READER_COUNT).map(|reader| read_parts(origins.clone(), reader));
-    let read_bytes = JoinSet::from_iter(readers)
-        .join_all()
-        .await
-        .into_iter()
-        .sum();
-    print_rate("rewind reads", read_bytes, start.elapsed());
+async fn write_history(origins: &Origins, seconds: u32) {
+    let command =
+        format!("publish --stream reference --window {seconds} --prefill {seconds} --duration 1");
+    let output = origins
+        .run_command(&Vec::from_iter(command.split(' ')))
+        .await;
+    assert!(output.status.success(), "{output:?}");
+}
+
+fn evict_page_cache(origins: &Origins) {
+    let directories =
+        NAMES.map(|name| ["log", "parts"].map(|child| origins.node(name).data_dir.join(child)));
+    let entries = directories
+        .iter()
+        .flatten()
+        .flat_map(|path| path.read_dir().unwrap());
+    for file in entries.filter_map(|entry| File::open(entry.ok()?.path()).ok()) {
+        fadvise(file, 0, None, Advice::DontNeed).unwrap();
+    }
 }
 
 /// Frees the whole window at once, which is the worst case of expiry.
@@ -298,16 +304,6 @@ fn print_rate(label: &str, byte_count: u64, duration: Duration) {
 }
 
 fn print_peak_memory(origins: &Origins) {
-    let peaks_mib = NAMES.map(|name| {
-        let status = std::fs::read_to_string(format!(
-            "/proc/{}/status",
-            origins.process(name).unwrap().pid()
-        ))
-        .unwrap();
-        let mut words = status
-            .split_whitespace()
-            .skip_while(|&word| word != "VmHWM:");
-        words.nth(1).unwrap().parse::<u64>().unwrap() / 1024
-    });
+    let peaks_mib = NAMES.map(|name| origins.read_peak_memory_mib(name));
     println!("peak resident memory: {peaks_mib:?} MiB");
 }

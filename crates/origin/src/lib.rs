@@ -4,11 +4,15 @@
 //! origins (`parts`), and then commits the small command that names them (`log`).
 
 mod encoders;
+mod host;
 mod ingest;
 mod log;
 mod metrics;
 mod parts;
 mod peers;
+mod rewind;
+#[cfg(all(test, target_os = "linux"))]
+mod simulation;
 mod source;
 mod status;
 
@@ -16,6 +20,8 @@ use std::{fs::File, sync::Arc};
 
 use anyhow::{Context, Result};
 use encoders::EncoderMonitor;
+use futures::{FutureExt, future::BoxFuture};
+use host::Host;
 pub use ingest::FORCE_RECOVERY_PATH;
 use livetier_consensus::Disk;
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
@@ -25,26 +31,29 @@ use metrics::Metrics;
 use parts::{LocalParts, RepairQueue};
 use peers::Peers;
 pub use status::needs_forced_recovery;
-use tokio::{net::TcpListener, task::JoinSet};
+use tokio::{net::TcpListener, sync::oneshot, task::JoinSet};
+
+/// Also the read buffer of each HTTP/1.1 connection, which is outside the budget for bodies.
+const MAX_HEADER_BYTES: u32 = 16 << 10;
 
 /// Runs an origin until shutdown.
 pub async fn run(context: NodeContext) -> Result<()> {
     #[cfg(target_env = "gnu")]
     configure_allocator();
     let data_dir = context.node().data_dir.clone();
-    let (origin, driver) = tokio::task::spawn_blocking(|| Origin::open(context))
-        .await?
-        .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
+    let host = Arc::new(context.clone());
+    let (origin, driver) =
+        tokio::task::spawn_blocking(|| Origin::open(context, host, Options::default()))
+            .await?
+            .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
     status::register_reports(&origin);
 
     let mut tasks = JoinSet::new();
     let replication = bind_listener(origin.context.node().replication.as_ref())?;
     tasks.spawn(peers::serve_peers(origin.clone(), replication));
-    tasks.spawn(peers::maintain_connections(origin.clone()));
-    tasks.spawn(parts::repair_parts(origin.clone()));
-    tasks.spawn(parts::scrub_parts(origin.clone()));
-    tasks.spawn(parts::collect_garbage(origin.clone()));
-    tasks.spawn(status::update_readiness(origin.clone()));
+    for task in origin.create_background_tasks() {
+        tasks.spawn(task);
+    }
 
     let servers = start_servers(&origin)?;
     let shutdown = async {
@@ -60,6 +69,7 @@ pub async fn run(context: NodeContext) -> Result<()> {
 /// The state that all tasks of an origin share.
 struct Origin {
     context: NodeContext,
+    host: Arc<dyn Host>,
     log: ReplicatedLog,
     parts: LocalParts,
     repairs: RepairQueue,
@@ -69,18 +79,27 @@ struct Origin {
 }
 
 impl Origin {
-    fn open(context: NodeContext) -> Result<(Arc<Self>, Driver)> {
+    fn open(
+        context: NodeContext,
+        host: Arc<dyn Host>,
+        store_options: Options,
+    ) -> Result<(Arc<Self>, Driver)> {
         let data_dir = &context.node().data_dir;
         let settings = context.config().origin.clone();
-        let peers = Peers::new(&context)?;
+        let peers = Peers::new(&context, &*host)?;
         let disk = Disk::open(&data_dir.join("log"))?;
         let options = Options {
             max_bytes: settings.max_disk_bytes,
-            ..Options::default()
+            ..store_options
         };
         let store = Store::open(&data_dir.join("parts"), options)?;
         File::open(data_dir)?.sync_all()?;
-        let (log, driver) = ReplicatedLog::open(peers.local_id, disk, settings.snapshot_log_bytes)?;
+        let (log, driver) = ReplicatedLog::open(
+            peers.local_id,
+            host.generate_seed(),
+            disk,
+            settings.snapshot_log_bytes,
+        )?;
         let origin = Self {
             log,
             parts: LocalParts::new(store),
@@ -89,6 +108,7 @@ impl Origin {
             metrics: Metrics::register(&context),
             encoders: EncoderMonitor::default(),
             context,
+            host,
         };
         Ok((Arc::new(origin), driver))
     }
@@ -98,13 +118,24 @@ impl Origin {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let origin = self.clone();
-        match tokio::task::spawn_blocking(move || work(&origin)).await {
+        let (origin, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.host
+            .spawn_job(Box::new(move || _ = sender.send(work(&origin))));
+        match receiver.await {
             Ok(value) => value,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down, and will drop this future.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 5] {
+        [
+            peers::stream_messages(self.clone()).boxed(),
+            parts::repair_parts(self.clone()).boxed(),
+            parts::scrub_parts(self.clone()).boxed(),
+            parts::collect_garbage(self.clone()).boxed(),
+            status::update_readiness(self.clone()).boxed(),
+        ]
     }
 }
 
@@ -112,10 +143,10 @@ impl Origin {
 fn start_servers(origin: &Arc<Origin>) -> Result<JoinSet<()>> {
     let (context, mut servers) = (&origin.context, JoinSet::new());
     let (node, shutdown) = (context.node(), context.shutdown_token());
-    let source = Arc::new(source::OriginSource(origin.clone()));
+    let source = Arc::new(source::OriginSource::start(origin.clone())?);
     let internal = bind_listener(node.internal.as_ref())?;
     servers.spawn(
-        livetier_wire::Server::new(source, shutdown.clone())
+        livetier_wire::Server::new(source, shutdown.child_token())
             .serve_listener(internal, context.tls().clone()),
     );
 
@@ -126,7 +157,10 @@ fn start_servers(origin: &Arc<Origin>) -> Result<JoinSet<()>> {
             let server = HttpServer {
                 listener: listener.bind_socket()?,
                 tls,
-                limits: ServerLimits::default(),
+                limits: ServerLimits {
+                    max_header_bytes: MAX_HEADER_BYTES,
+                    ..ServerLimits::default()
+                },
             };
             servers.spawn(server.serve(router.clone(), shutdown.clone()));
         }

@@ -37,7 +37,7 @@ pub(crate) async fn update_readiness(origin: Arc<Origin>) {
             leader_seen_at = Instant::now();
         }
         origin.context.set_ready(
-            origin.repairs.is_refilled() && leader_seen_at.elapsed() < MAX_LEADERLESS_TIME,
+            origin.repairs.is_complete() && leader_seen_at.elapsed() < MAX_LEADERLESS_TIME,
         );
         origin
             .metrics

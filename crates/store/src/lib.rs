@@ -68,6 +68,21 @@ pub struct Store {
     bulk_writer: Writer,
 }
 
+/// The address of one copy, which can be read without any lock of its [`Store`].
+pub struct StoredCopy {
+    path: PathBuf,
+    checksum: Checksum,
+    location: Location,
+}
+
+impl StoredCopy {
+    /// Returns the verified bytes. After an error, [`Store::get`] finds a copy that has moved, and
+    /// drops one that is corrupt.
+    pub fn read_bytes(&self) -> io::Result<Bytes> {
+        format::read_part(&File::open(&self.path)?, self.checksum, self.location)
+    }
+}
+
 impl Store {
     /// Opens or creates `directory`. Torn and corrupt entries of unsealed files are dropped.
     pub fn open(directory: &Path, options: Options) -> io::Result<Self> {
@@ -139,6 +154,17 @@ impl Store {
     /// Whether a copy is indexed, and not known to be unreadable. It performs no I/O.
     pub fn contains(&self, checksum: Checksum) -> bool {
         self.index.lock().find_readable_location(checksum).is_some()
+    }
+
+    /// Returns the copy that [`Self::contains`] reports. It performs no I/O.
+    pub fn find_copy(&self, checksum: Checksum) -> Option<StoredCopy> {
+        let location = self.index.lock().find_readable_location(checksum)?;
+        let path = location.file.to_data_path(&self.directory);
+        Some(StoredCopy {
+            path,
+            checksum,
+            location,
+        })
     }
 
     /// Returns all checksums in the order of their bytes on the disk. It performs no I/O.

@@ -10,10 +10,13 @@ use tokio::{
     net::{TcpListener, TcpStream},
     time::{Instant, sleep, timeout},
 };
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::{
+    sync::CancellationToken,
+    task::{AbortOnDropHandle, TaskTracker},
+};
 
 use crate::{
-    Caller, CallerRole, Source, Tier, WireError,
+    Caller, CallerRole, FetchRequest, Priority, Source, Tier, WireError,
     callers::{CallerRegistry, MAX_REQUESTS},
     flush::{FlushMonitor, MonitoredTransport},
     load::LoadRegistry,
@@ -31,11 +34,17 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
+fn is_rewind(uri: &http::Uri) -> bool {
+    FetchRequest::parse_uri(uri).is_some_and(|request| request.priority == Priority::Rewind)
+}
+
 /// Serves one [`Source`] to the next tier.
 pub struct Server<S> {
     pub(crate) source: Arc<S>,
     pub(crate) loads: Mutex<LoadRegistry>,
     pub(crate) shutdown: CancellationToken,
+    /// Locks the timeline for connections that have moved to [`Source::get_rewind_runtime`].
+    pub(crate) main_runtime: tokio::runtime::Handle,
     callers: Mutex<CallerRegistry>,
     next_warning_at: Mutex<Instant>,
 }
@@ -48,6 +57,7 @@ impl<S: Source> Server<S> {
             source,
             loads: Mutex::default(),
             shutdown,
+            main_runtime: tokio::runtime::Handle::current(),
             callers: Mutex::default(),
             next_warning_at: Mutex::new(Instant::now()),
         })
@@ -80,6 +90,26 @@ impl<S: Source> Server<S> {
     /// Serves one connection on which `caller` is already authenticated.
     pub async fn serve_connection(
         self: Arc<Self>,
+        transport: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        caller: Caller,
+    ) -> Result<(), WireError> {
+        let runtime = self.source.get_rewind_runtime().cloned();
+        let first_rewind = runtime.as_ref().map(|_| CancellationToken::new());
+        let mut requests = Box::pin(self.serve_requests(first_rewind.clone(), transport, caller));
+        let Some((runtime, first_rewind)) = runtime.zip(first_rewind) else {
+            return requests.await;
+        };
+        if let Some(result) = first_rewind.run_until_cancelled(&mut requests).await {
+            return result;
+        }
+        let task = AbortOnDropHandle::new(runtime.spawn(requests));
+        task.await.unwrap_or(Err(WireError::Closed))
+    }
+
+    /// Cancels `first_rewind` when a fetch has [`Priority::Rewind`].
+    async fn serve_requests(
+        self: Arc<Self>,
+        mut first_rewind: Option<CancellationToken>,
         transport: impl AsyncRead + AsyncWrite + Unpin,
         caller: Caller,
     ) -> Result<(), WireError> {
@@ -117,6 +147,9 @@ impl<S: Source> Server<S> {
             {
                 let (request, responder) = accepted?;
                 let session = session.clone();
+                if let Some(token) = first_rewind.take_if(|_| is_rewind(request.uri())) {
+                    token.cancel();
+                }
                 tokio::spawn(async move { session.handle_request(request, responder).await });
             }
             Ok(())

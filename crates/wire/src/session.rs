@@ -169,11 +169,17 @@ impl<S: Source> Session<S> {
         let request: HistoryRequest = MessageReader::new(body, MAX_REQUEST_BYTES)
             .read_message()
             .await?;
-        let page = self.server.source.read_timeline(|_, timeline| {
-            let track = timeline.get_track(request.epoch, request.track)?;
-            Some(track.get_history(request.before_msn, HISTORY_PAGE_SEGMENTS))
+        let source = self.server.source.clone();
+        let page = self.server.main_runtime.spawn(async move {
+            source.read_timeline(|_, timeline| {
+                let track = timeline.get_track(request.epoch, request.track)?;
+                Some(track.get_history(request.before_msn, HISTORY_PAGE_SEGMENTS))
+            })?
         });
-        let page: Vec<Segment> = page.flatten().unwrap_or_default();
+        let page: Vec<Segment> = page
+            .await
+            .map_err(|_| WireError::Closed)?
+            .unwrap_or_default();
         let mut stream = responder.send_response(Response::new(()), false)?;
         send_bytes(&mut stream, encode_message(&page)?, true).await
     }

@@ -34,6 +34,11 @@ pub trait Source: Send + Sync + 'static {
         caller: &Caller,
         request: FetchRequest,
     ) -> impl Future<Output = Result<PartBody, FetchError>> + Send;
+
+    /// The runtime to which a connection moves at its first rewind fetch, with all later requests.
+    fn get_rewind_runtime(&self) -> Option<&tokio::runtime::Handle> {
+        None
+    }
 }
 
 /// The tier of a [`Source`].

@@ -322,3 +322,18 @@ async fn clock_jumps_beyond_the_window_delete_nothing() {
     let logged_at: Timestamp = entry["timestamp"].as_str().unwrap().parse().unwrap();
     assert!(logged_at.as_second() > Timestamp::now().as_second() + 89 * DAY_S);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn origin_is_not_ready_while_it_lacks_parts() {
+    let mut origins = Origins::create(OriginSettings::default());
+    let mut config = origins.config().clone();
+    config.origin.max_disk_bytes = Some(PART_BYTES / 2);
+    origins.cluster.set_node_config(NAMES[0], &config).unwrap();
+    let origins = origins.start_nodes().await;
+    origins.publish_parts(&NAMES, 0..1).await;
+    wait_until("the origin with a full disk is not ready", async || {
+        let status = origins.fetch_status(NAMES[0]).await;
+        status.is_some_and(|status| !status.ready && status.replication.unwrap().leader.is_some())
+    })
+    .await;
+}

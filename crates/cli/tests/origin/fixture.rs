@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use livetier_cluster::{
     Signal, Topology,
@@ -14,12 +15,12 @@ use livetier_harness::{
     disk::{DiskControl, DiskFault},
     link::{Flow, Impairment, Link},
 };
-use livetier_node::{TokenScope, settings::OriginSettings, status::NodeStatus};
-use livetier_timeline::{Epoch, PartKey, TrackId};
+use livetier_node::{Config, TokenScope, settings::OriginSettings, status::NodeStatus};
+use livetier_timeline::{Epoch, MAX_PART_BYTES, PartKey, TrackId};
 use livetier_wire::{FetchError, FetchRequest, Priority, client::Connection};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, task::JoinSet};
 
 pub const NAMES: [&str; 3] = ["origin-1", "origin-2", "origin-3"];
 pub const STREAM_PATH: &str = "/v1/streams/test";
@@ -30,7 +31,7 @@ pub struct Origins {
     /// Each with the origin that dials it and the origin behind it.
     links: Vec<(&'static str, &'static str, Link)>,
     disks: Vec<(&'static str, DiskControl)>,
-    epoch: Epoch,
+    pub epoch: Epoch,
 }
 
 /// A fault of one origin that the other two must hide.
@@ -83,13 +84,33 @@ pub async fn send_with_retries(request: RequestBuilder) -> Response {
     response.unwrap()
 }
 
+pub async fn fetch_key(
+    connection: &Connection,
+    key: PartKey,
+    priority: Priority,
+) -> Result<Vec<u8>, FetchError> {
+    let fetch = connection.fetch_part(FetchRequest {
+        key,
+        offset: 0,
+        priority,
+    });
+    let response = tokio::time::timeout(TEST_TIMEOUT, fetch)
+        .await
+        .unwrap()
+        .unwrap()?;
+    let chunks: Vec<_> = response.chunks.try_collect().await.unwrap();
+    Ok(chunks.concat())
+}
+
 impl Origins {
     /// Writes the configuration. A shield is configured for its certificate, and never started.
     pub fn create(settings: OriginSettings) -> Self {
+        Self::create_with_config(|config| config.origin = settings)
+    }
+
+    pub fn create_with_config(edit_config: impl FnOnce(&mut Config)) -> Self {
         let program = env!("CARGO_BIN_EXE_livetier");
-        let cluster = TestCluster::create(program, Topology::new(1, 0), |config| {
-            config.origin = settings
-        });
+        let cluster = TestCluster::create(program, Topology::new(1, 0), edit_config);
         Self {
             cluster,
             links: Vec::new(),
@@ -254,21 +275,56 @@ impl Origins {
             track: TrackId(0),
             index,
         };
-        let fetch = connection.fetch_part(FetchRequest {
-            key,
-            offset: 0,
-            priority: Priority::Rewind,
-        });
-        let response = tokio::time::timeout(TEST_TIMEOUT, fetch)
-            .await
-            .unwrap()
-            .unwrap()?;
-        Ok(response
-            .chunks
-            .try_collect::<Vec<_>>()
-            .await
-            .unwrap()
-            .concat())
+        fetch_key(connection, key, Priority::Rewind).await
+    }
+
+    /// Sends parts of the largest size to a position that takes none. Each connection carries one
+    /// upload over HTTP/1.1, or `stream_count` over HTTP/2. All of them start together.
+    pub async fn flood_with_uploads(
+        &self,
+        name: &str,
+        connection_count: usize,
+        stream_count: Option<usize>,
+    ) {
+        let url = self.node(name).https_url().unwrap() + STREAM_PATH;
+        let (token, body) = (
+            self.read_token(TokenScope::Ingest),
+            Bytes::from(vec![1; MAX_PART_BYTES as usize]),
+        );
+        let mut uploads = Vec::new();
+        for _ in 0..connection_count {
+            let builder = self.config().create_client_builder().unwrap();
+            let builder = if stream_count.is_some() {
+                builder
+            } else {
+                builder.http1_only()
+            };
+            let client = builder.build().unwrap();
+            send_with_retries(client.get(&url).bearer_auth(&token))
+                .await
+                .bytes()
+                .await
+                .unwrap();
+            let url = format!("{url}/tracks/v0/parts/0/1000?duration_us=1");
+            let create_upload = |_| {
+                client
+                    .put(&url)
+                    .bearer_auth(&token)
+                    .body(body.clone())
+                    .send()
+            };
+            uploads.extend((0..stream_count.unwrap_or(1)).map(create_upload));
+        }
+        JoinSet::from_iter(uploads).join_all().await;
+    }
+
+    pub fn read_peak_memory_mib(&self, name: &str) -> u64 {
+        let path = format!("/proc/{}/status", self.process(name).unwrap().pid());
+        let status = std::fs::read_to_string(path).unwrap();
+        let mut words = status
+            .split_whitespace()
+            .skip_while(|&word| word != "VmHWM:");
+        words.nth(1).unwrap().parse::<u64>().unwrap() / 1024
     }
 
     pub async fn assert_parts_served(&self, names: &[&str], indices: Range<u64>) {

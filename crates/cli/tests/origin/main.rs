@@ -7,3 +7,4 @@ mod failover;
 mod fixture;
 mod ingest_api;
 mod operator_commands;
+mod resources;

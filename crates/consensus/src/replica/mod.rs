@@ -42,6 +42,9 @@ pub struct Replica {
     recovery: Option<Recovery>,
     reads: Reads,
     links: [Link; 3],
+    /// The incarnation in each peer's latest request for a report.
+    peer_incarnations: [u64; 3],
+    peer_start_count: u64,
     is_stopping: bool,
     /// The time for which this replica has been running. It stands still during a pause.
     now: Duration,
@@ -84,6 +87,8 @@ pub struct ReplicaStatus {
     pub has_disk_failed: bool,
     /// Whether each replica answers pings, by [`ReplicaId::index`].
     pub is_reachable: [bool; 3],
+    /// Increases for each new process of a peer, before that process can finish its recovery.
+    pub peer_start_count: u64,
 }
 
 #[derive(Debug)]
@@ -128,6 +133,8 @@ impl Replica {
             recovery: Some(Recovery::default()),
             reads: Reads::default(),
             links: Default::default(),
+            peer_incarnations: [0; 3],
+            peer_start_count: 0,
             is_stopping: false,
             now: Duration::ZERO,
             next_heartbeat_at: Duration::ZERO,
@@ -181,6 +188,8 @@ impl Replica {
                 self.links[from.index()].record_pong(sent_at, sync_time, self.now);
             }
             Message::RecoveryRequest { incarnation } => {
+                let previous = mem::replace(&mut self.peer_incarnations[from.index()], incarnation);
+                self.peer_start_count += u64::from(previous != incarnation);
                 let last = self.log.last();
                 self.send_message(from, Message::RecoveryResponse { incarnation, last });
             }
@@ -307,6 +316,7 @@ impl Replica {
             proposal_timeout: 2 * (HEARTBEAT_INTERVAL + self.get_round_trip() + sync_time),
             has_disk_failed: self.persistence.has_failed(),
             is_reachable,
+            peer_start_count: self.peer_start_count,
         }
     }
 

@@ -120,6 +120,7 @@ pub(super) async fn commit_parts(
     let commands = parts
         .map(|(entry, (checksum, _))| entry.to_command(*checksum))
         .collect();
+    let peer_start_count = origin.log.get_status().peer_start_count;
     origin
         .write_to_quorum(&staged)
         .await
@@ -134,7 +135,13 @@ pub(super) async fn commit_parts(
     {
         resume_padded_track(origin, &entries[0].path).await?;
     }
-    Ok(result?)
+    let outcome = result?;
+    // A peer may have lost the copy that it confirmed, and refilled its disk before this commit.
+    if origin.log.get_status().peer_start_count != peer_start_count {
+        let write = origin.write_to_quorum(&staged);
+        write.await.map_err(|_| IngestError::NoQuorum)?;
+    }
+    Ok(outcome)
 }
 
 /// An upload into a track's final gap shows that the track is late, and not dead.

@@ -89,10 +89,11 @@ impl Driver {
         let mut inputs = Vec::new();
         loop {
             tokio::select! {
-                _ = self.inputs.recv_many(&mut inputs, INPUT_QUEUE_LENGTH) => {}
+                biased;
                 Some(result) = self.write_task.join_next() => self.finish_write(result?),
                 Some(stored) = self.snapshot_task.join_next() => self.adopt_snapshot(origin, stored?),
                 _ = timer.tick() => self.handle_timer(),
+                _ = self.inputs.recv_many(&mut inputs, INPUT_QUEUE_LENGTH) => {}
             }
             let previous = std::mem::replace(&mut self.now, Instant::now());
             self.replica.advance_time(self.now - previous);
@@ -240,7 +241,7 @@ impl Driver {
             .unwrap_or_default()
             .min(2 * TICK_INTERVAL)
             .as_millis() as u32;
-        let id = origin.log.read_state().create_proposal_id();
+        let id = origin.log.generate_proposal_id();
         let operation = Operation::Command(Command::Tick { elapsed_ms });
         self.replica
             .propose_entry(Proposal { id, operation }.encode());
@@ -251,9 +252,9 @@ impl Driver {
             origin.peers.get_peer(next_hop).send_message(&envelope);
         }
         if let Some(write) = self.replica.take_write() {
-            let disk = self.disk.clone();
+            let (origin, disk) = (origin.clone(), self.disk.clone());
             self.write_task
-                .spawn_blocking(move || disk.write_log(&write));
+                .spawn(async move { origin.run_blocking(move |_| disk.write_log(&write)).await });
         }
         let is_snapshot_due =
             status.snapshot_source.is_some() || status.uncompacted_bytes > self.snapshot_log_bytes;

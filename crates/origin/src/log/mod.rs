@@ -12,7 +12,8 @@ use driver::Input;
 use livetier_consensus::{Disk, Envelope, Phase, Replica, ReplicaId, ReplicaStatus};
 use livetier_sequencer::{Outcome, Rejection};
 use livetier_wire::Backlog;
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub(crate) use state::{Operation, Proposal, ProposalId, ReplicatedState};
 use tokio::{
     sync::{SetOnce, mpsc, oneshot, watch},
@@ -33,17 +34,24 @@ pub(crate) struct ReplicatedLog {
     /// Set once recovery has ended and the state has been current.
     synchronized: SetOnce<()>,
     inputs: mpsc::Sender<Input>,
+    random: Mutex<StdRng>,
 }
 
 impl ReplicatedLog {
-    pub fn open(id: ReplicaId, disk: Disk, snapshot_log_bytes: u64) -> Result<(Self, Driver)> {
+    pub fn open(
+        id: ReplicaId,
+        seed: u64,
+        disk: Disk,
+        snapshot_log_bytes: u64,
+    ) -> Result<(Self, Driver)> {
         let snapshot = disk.read_snapshot()?;
         let state = snapshot
             .as_ref()
             .map(snapshots::decode_state)
             .transpose()?
             .unwrap_or_default();
-        let replica = Replica::new(id, rand::random(), &disk.read_log()?, state.applied);
+        let mut random = StdRng::seed_from_u64(seed);
+        let replica = Replica::new(id, random.random(), &disk.read_log()?, state.applied);
         let (inputs, receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let log = Self {
             backlog: Backlog::default(),
@@ -51,6 +59,7 @@ impl ReplicatedLog {
             status: watch::Sender::new(replica.get_status()),
             synchronized: SetOnce::new(),
             inputs,
+            random: Mutex::new(random),
         };
         Ok((
             log,
@@ -84,7 +93,7 @@ impl ReplicatedLog {
 
     pub async fn create_proposal_id(&self) -> ProposalId {
         self.wait_until_synchronized().await;
-        self.read_state().create_proposal_id()
+        self.generate_proposal_id()
     }
 
     /// Sends `proposal` until it is applied here. It may still commit after the future is dropped.
@@ -104,7 +113,9 @@ impl ReplicatedLog {
         let get_timeout =
             || MAX_QUORUM_TIMEOUT.min(MIN_QUORUM_TIMEOUT + 5 * self.get_status().proposal_timeout);
         let expiry = async {
-            while let Some(remaining) = get_timeout().checked_sub(start.elapsed()) {
+            while let Some(remaining) = get_timeout().checked_sub(start.elapsed())
+                && !remaining.is_zero()
+            {
                 sleep(remaining).await;
             }
         };
@@ -140,6 +151,11 @@ impl ReplicatedLog {
             )
             .await;
         }
+    }
+
+    fn generate_proposal_id(&self) -> ProposalId {
+        let nonce = self.random.lock().random();
+        self.read_state().create_proposal_id(nonce)
     }
 
     async fn send_input(&self, input: Input) {

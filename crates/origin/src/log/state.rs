@@ -57,10 +57,10 @@ impl Proposal {
 }
 
 impl ReplicatedState {
-    pub fn create_proposal_id(&self) -> ProposalId {
+    pub fn create_proposal_id(&self, nonce: u64) -> ProposalId {
         ProposalId {
             expires_at_ms: self.clock_ms + PROPOSAL_LIFETIME_MS,
-            nonce: rand::random(),
+            nonce,
         }
     }
 
@@ -113,7 +113,7 @@ mod tests {
     fn create_tick(state: &ReplicatedState) -> Proposal {
         let operation = Operation::Command(Command::Tick { elapsed_ms: 1000 });
         Proposal {
-            id: state.create_proposal_id(),
+            id: state.create_proposal_id(rand::random()),
             operation,
         }
     }

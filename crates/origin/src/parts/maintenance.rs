@@ -13,7 +13,8 @@ const SCRUB_BATCH_PARTS: usize = 8;
 /// What a read costs in addition to its bytes. It limits the reads per second of small parts.
 const SCRUB_OVERHEAD_BYTES: usize = 8 << 10;
 
-/// Reads and verifies every stored part, again and again.
+/// Reads and verifies every stored part, again and again. The newest come first, since they are the
+/// most likely to lack a third copy.
 pub(crate) async fn scrub_parts(origin: Arc<Origin>) {
     loop {
         let settings = origin.context.config().origin.clone();
@@ -21,7 +22,7 @@ pub(crate) async fn scrub_parts(origin: Arc<Origin>) {
         let checksums = origin
             .run_blocking(|origin| origin.parts.store.list_checksums())
             .await;
-        for batch in checksums.chunks(SCRUB_BATCH_PARTS) {
+        for batch in checksums.rchunks(SCRUB_BATCH_PARTS) {
             let (start, batch) = (Instant::now(), batch.to_vec());
             let (total_bytes, is_intact) = origin
                 .run_blocking(move |origin| verify_parts(origin, &batch))

@@ -21,6 +21,8 @@ use crate::{Origin, peers::Urgency};
 /// A part is checked this long after its commit, when the third copy has normally arrived.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Parts may be missing for this long, while their copies are in transit.
+const MAX_INCOMPLETE_TIME: Duration = Duration::from_secs(2);
 /// A batch is written with one fsync, behind which a live fsync may have to wait.
 const BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_PARTS: usize = 256;
@@ -31,7 +33,8 @@ const CONCURRENT_BATCHES: usize = 4;
 pub(crate) struct RepairQueue {
     committed: Mutex<Vec<PartKey>>,
     is_scan_requested: AtomicBool,
-    is_refilled: AtomicBool,
+    /// When this origin last held every committed part of which a copy exists.
+    complete_at: Mutex<Option<Instant>>,
 }
 
 impl RepairQueue {
@@ -44,9 +47,11 @@ impl RepairQueue {
         self.is_scan_requested.store(true, Ordering::Relaxed);
     }
 
-    /// Whether this origin has, since its start, held every committed part of which a copy exists.
-    pub fn is_refilled(&self) -> bool {
-        self.is_refilled.load(Ordering::Relaxed)
+    /// Whether this origin has recently held every committed part of which a copy exists.
+    pub fn is_complete(&self) -> bool {
+        self.complete_at
+            .lock()
+            .is_some_and(|time| time.elapsed() < MAX_INCOMPLETE_TIME)
     }
 }
 
@@ -135,10 +140,10 @@ impl Repairer {
         if self.missing.is_empty() {
             self.origin.metrics.lost_parts.set(lost_count as i64);
         }
-        self.origin
-            .repairs
-            .is_refilled
-            .fetch_or(missing_count == lost_count, Ordering::Relaxed);
+        // The retry of lost parts can take long, and does not make this origin incomplete.
+        if missing_count <= self.origin.metrics.lost_parts.get() as usize {
+            *self.origin.repairs.complete_at.lock() = Some(Instant::now());
+        }
     }
 
     async fn repair_newest(&mut self) {

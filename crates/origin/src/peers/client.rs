@@ -6,7 +6,6 @@ use axum::body::Body;
 use bytes::Bytes;
 use http::Method;
 use livetier_consensus::{Envelope, HEARTBEAT_INTERVAL};
-use livetier_node::NodeContext;
 use livetier_timeline::Checksum;
 use tokio::{
     sync::broadcast::{self, error::RecvError},
@@ -15,6 +14,7 @@ use tokio::{
 
 use super::{MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH, connection::Connection};
 use crate::{
+    host::Host,
     log::MAX_QUORUM_TIMEOUT,
     parts::{StagedParts, WriteBudget, WritePermit},
 };
@@ -35,21 +35,21 @@ pub(crate) enum Urgency {
 pub(crate) struct Peer {
     pub name: String,
     messages: broadcast::Sender<Bytes>,
-    control: Connection,
-    live: Connection,
-    bulk: Connection,
+    control: Box<dyn Connection>,
+    live: Box<dyn Connection>,
+    bulk: Box<dyn Connection>,
     write_budget: WriteBudget,
 }
 
 impl Peer {
-    pub(super) fn new(name: String) -> Self {
+    pub(super) fn new(name: String, host: &dyn Host) -> Self {
         Self {
-            name,
             messages: broadcast::Sender::new(MESSAGE_QUEUE_LENGTH),
-            control: Connection::default(),
-            live: Connection::default(),
-            bulk: Connection::default(),
+            control: host.open_connection(&name),
+            live: host.open_connection(&name),
+            bulk: host.open_connection(&name),
             write_budget: WriteBudget::default(),
+            name,
         }
     }
 
@@ -95,16 +95,7 @@ impl Peer {
             .await
     }
 
-    pub(super) async fn maintain_connections(&self, context: &NodeContext) {
-        tokio::join!(
-            self.control.maintain(context, &self.name),
-            self.live.maintain(context, &self.name),
-            self.bulk.maintain(context, &self.name),
-            self.stream_messages(),
-        );
-    }
-
-    async fn stream_messages(&self) {
+    pub(super) async fn stream_messages(&self) {
         loop {
             self.control.wait_until_open().await;
             let frames = futures::stream::unfold(self.messages.subscribe(), receive_frame);

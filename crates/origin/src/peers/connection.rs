@@ -1,4 +1,4 @@
-//! One HTTP/2 connection to a peer, opened again whenever it fails.
+//! One connection to a peer, opened again whenever it fails.
 
 use std::{
     io::{self, ErrorKind},
@@ -8,7 +8,8 @@ use std::{
 use anyhow::{Context, Result};
 use axum::body::Body;
 use bytes::Bytes;
-use http::{Method, Request, StatusCode};
+use futures::future::BoxFuture;
+use http::{Method, Request, Response, StatusCode};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use livetier_node::NodeContext;
@@ -17,6 +18,7 @@ use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, limit_unsent_bytes};
 
@@ -26,49 +28,33 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// After a longer cut, a new connection works sooner than TCP's next retransmission.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
-pub(super) struct Connection {
-    sender: watch::Sender<Option<SendRequest<Body>>>,
+/// Carries requests to one peer.
+pub(crate) trait Connection: Send + Sync {
+    fn wait_until_open(&self) -> BoxFuture<'_, ()>;
+
+    /// Fails at once while the connection is closed.
+    fn exchange_request(&self, request: Request<Body>)
+    -> BoxFuture<'_, io::Result<Response<Body>>>;
 }
 
-impl Connection {
-    /// Connects to the origin `name` at its latest configured address. It never returns.
-    pub async fn maintain(&self, context: &NodeContext, name: &str) {
-        let mut previous_error = String::new();
-        loop {
-            let result = self.run_connection(context, name).await;
-            self.sender.send_replace(None);
-            if let Err(error) = result.map_err(|error| format!("{error:#}"))
-                && error != previous_error
-            {
-                tracing::info!(peer = name, error, "no connection to a peer");
-                previous_error = error;
-            }
-            sleep(RECONNECT_DELAY).await;
-        }
-    }
+/// HTTP/2 over mutual TLS.
+pub(crate) struct TlsConnection {
+    sender: SenderSlot,
+    _task: AbortOnDropHandle<()>,
+}
 
-    pub async fn wait_until_open(&self) {
-        let _ = self.sender.subscribe().wait_for(Option::is_some).await;
-    }
+/// `None` while the connection is closed.
+type SenderSlot = watch::Sender<Option<SendRequest<Body>>>;
 
-    /// Returns the body of a 200 response. It fails at once while the connection is closed.
+impl dyn Connection {
+    /// Returns the body of a 200 response.
     pub async fn send_request(&self, method: Method, path: &str, body: Body) -> io::Result<Bytes> {
-        let mut sender = self
-            .sender
-            .borrow()
-            .clone()
-            .ok_or(ErrorKind::NotConnected)?;
         let request = Request::builder()
             .method(method)
             .uri(format!("https://origin{path}"));
         let request = request.body(body).map_err(io::Error::other)?;
-        let (head, body) = sender
-            .send_request(request)
-            .await
-            .map_err(io::Error::other)?
-            .into_parts();
-        let body = axum::body::to_bytes(Body::new(body), usize::MAX)
+        let (head, body) = self.exchange_request(request).await?.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX)
             .await
             .map_err(io::Error::other)?;
         let kind = match head.status {
@@ -79,29 +65,76 @@ impl Connection {
         };
         Err(io::Error::new(kind, String::from_utf8_lossy(&body)))
     }
+}
 
-    async fn run_connection(&self, context: &NodeContext, name: &str) -> Result<()> {
-        let node = context.config().find_node(name)?.clone();
-        let listener = node
-            .replication
-            .as_ref()
-            .context("the peer has no replication listener")?;
-        let connect = async {
-            let socket = TcpStream::connect(listener.advertised_address()).await?;
-            limit_unsent_bytes(&socket)?;
-            context.tls().connect_peer(socket, &node.identity()).await
-        };
-        let (sender, connection) = Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .keep_alive_interval(KEEPALIVE_INTERVAL)
-            .keep_alive_timeout(KEEPALIVE_TIMEOUT)
-            .keep_alive_while_idle(true)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(MAX_FRAME_BYTES)
-            .handshake(TokioIo::new(timeout(CONNECT_TIMEOUT, connect).await??))
-            .await?;
-        self.sender.send_replace(Some(sender));
-        Ok(connection.await?)
+impl TlsConnection {
+    /// Keeps connecting to the origin `name` at its latest configured address.
+    pub fn start(context: NodeContext, name: String) -> Self {
+        let sender = SenderSlot::default();
+        let task = tokio::spawn(maintain_connection(context, name, sender.clone()));
+        Self {
+            sender,
+            _task: AbortOnDropHandle::new(task),
+        }
     }
+}
+
+impl Connection for TlsConnection {
+    fn wait_until_open(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async { _ = self.sender.subscribe().wait_for(Option::is_some).await })
+    }
+
+    fn exchange_request(
+        &self,
+        request: Request<Body>,
+    ) -> BoxFuture<'_, io::Result<Response<Body>>> {
+        let sender = self.sender.borrow().clone();
+        Box::pin(async {
+            let response = sender
+                .ok_or(ErrorKind::NotConnected)?
+                .send_request(request)
+                .await;
+            Ok(response.map_err(io::Error::other)?.map(Body::new))
+        })
+    }
+}
+
+async fn maintain_connection(context: NodeContext, name: String, slot: SenderSlot) {
+    let mut previous_error = String::new();
+    loop {
+        let result = run_connection(&context, &name, &slot).await;
+        slot.send_replace(None);
+        if let Err(error) = result.map_err(|error| format!("{error:#}"))
+            && error != previous_error
+        {
+            tracing::info!(peer = name, error, "no connection to a peer");
+            previous_error = error;
+        }
+        sleep(RECONNECT_DELAY).await;
+    }
+}
+
+async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) -> Result<()> {
+    let node = context.config().find_node(name)?.clone();
+    let listener = node
+        .replication
+        .as_ref()
+        .context("the peer has no replication listener")?;
+    let connect = async {
+        let socket = TcpStream::connect(listener.advertised_address()).await?;
+        limit_unsent_bytes(&socket)?;
+        context.tls().connect_peer(socket, &node.identity()).await
+    };
+    let (sender, connection) = Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_TIMEOUT)
+        .keep_alive_while_idle(true)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .handshake(TokioIo::new(timeout(CONNECT_TIMEOUT, connect).await??))
+        .await?;
+    slot.send_replace(Some(sender));
+    Ok(connection.await?)
 }

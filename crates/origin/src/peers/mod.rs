@@ -2,18 +2,19 @@
 
 mod client;
 mod connection;
-mod server;
+pub(crate) mod server;
 
 use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use client::{Peer, Urgency};
+pub(crate) use connection::{Connection, TlsConnection};
 use livetier_consensus::ReplicaId;
 use livetier_node::{NodeContext, Role};
 pub(crate) use server::serve_peers;
 use tokio::net::TcpStream;
 
-use crate::Origin;
+use crate::{Origin, host::Host};
 
 const MESSAGES_PATH: &str = "/v1/messages";
 const SNAPSHOT_PATH: &str = "/v1/snapshot";
@@ -30,7 +31,7 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(context: &NodeContext) -> Result<Self> {
+    pub fn new(context: &NodeContext, host: &dyn Host) -> Result<Self> {
         let config = context.config();
         let mut names: Vec<_> = config
             .nodes_with_role(Role::Origin)
@@ -45,7 +46,10 @@ impl Peers {
         let index = names.iter().position(|&name| *name == context.node().name);
         Ok(Self {
             local_id: ReplicaId::ALL[index.context("this node is not an origin")?],
-            origins: names.into_iter().cloned().map(Peer::new).collect(),
+            origins: names
+                .into_iter()
+                .map(|name| Peer::new(name.clone(), host))
+                .collect(),
         })
     }
 
@@ -58,15 +62,10 @@ impl Peers {
     }
 }
 
-/// Keeps the connections to both peers open.
-pub(crate) async fn maintain_connections(origin: Arc<Origin>) {
-    let maintain = |id| {
-        origin
-            .peers
-            .get_peer(id)
-            .maintain_connections(&origin.context)
-    };
-    futures::future::join_all(origin.peers.local_id.peers().map(maintain)).await;
+/// Sends the log's messages to both peers.
+pub(crate) async fn stream_messages(origin: Arc<Origin>) {
+    let peers = origin.peers.local_id.peers();
+    futures::future::join_all(peers.map(|id| origin.peers.get_peer(id).stream_messages())).await;
 }
 
 /// On a slow link, a keep-alive ping would time out behind megabytes of parts in the socket.

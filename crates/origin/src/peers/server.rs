@@ -48,15 +48,19 @@ struct ReadQuery {
     urgency: Urgency,
 }
 
-/// Serves the peers until the origin exits, so that it stays in the quorum while it drains.
-pub(crate) async fn serve_peers(origin: Arc<Origin>, listener: TcpListener) {
-    let router = Router::new()
+pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
+    Router::new()
         .route(MESSAGES_PATH, post(receive_messages))
         .route(SNAPSHOT_PATH, get(get_snapshot))
         .route(&format!("{PARTS_PATH}/{{checksum}}"), get(get_part))
         .route(PARTS_PATH, put(put_parts))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .with_state(origin.clone());
+        .with_state(origin)
+}
+
+/// Serves the peers until the origin exits, so that it stays in the quorum while it drains.
+pub(crate) async fn serve_peers(origin: Arc<Origin>, listener: TcpListener) {
+    let router = build_router(origin.clone());
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {

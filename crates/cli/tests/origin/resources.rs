@@ -1,0 +1,79 @@
+//! What uploads and rewinds may take from an origin.
+
+use std::fs;
+
+use livetier_cluster::testing::wait_until;
+use livetier_timeline::{PartKey, TrackId};
+use livetier_wire::{FetchRequest, Priority};
+use tokio::task::JoinSet;
+
+use crate::fixture::{NAMES, Origins, send_with_retries};
+
+const MAX_MEMORY_MIB: u64 = 512;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn flood_of_the_largest_uploads_stays_within_the_memory_limit() {
+    let origins = Origins::create(Default::default()).start_nodes().await;
+    for stream_count in [None, Some(8)] {
+        origins.flood_with_uploads(NAMES[0], 64, stream_count).await;
+        let peak_mib = origins.read_peak_memory_mib(NAMES[0]);
+        assert!(
+            peak_mib < MAX_MEMORY_MIB,
+            "{peak_mib} MiB with {stream_count:?} streams"
+        );
+    }
+    origins.publish_parts(&NAMES, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unread_rewinds_take_bounded_memory_and_block_no_other_connection() {
+    const LARGE_BYTES: usize = 8 << 20;
+    let origins = Origins::create(Default::default()).start_nodes().await;
+    let upload = origins.build_upload(NAMES[0], 0).body(vec![1; LARGE_BYTES]);
+    send_with_retries(upload).await.error_for_status().unwrap();
+    // The restart empties the cache, whose copy all responses would share.
+    origins.kill_node(NAMES[0]).await.unwrap();
+    origins.restart_node(NAMES[0]).await;
+    let request = FetchRequest {
+        key: PartKey {
+            epoch: origins.epoch,
+            track: TrackId(0),
+            index: 0,
+        },
+        offset: 0,
+        priority: Priority::Rewind,
+    };
+    let stalled = origins.connect_as_shield(NAMES[0]).await;
+    let fetches = std::iter::repeat_n(stalled, 100);
+    let _unread = JoinSet::from_iter(
+        fetches.map(|connection| async move { connection.fetch_part(request).await }),
+    );
+    let count_fetches = || origins.sum_metric(NAMES[0], "livetier_origin_part_fetches_total");
+    wait_until("a response is sent", async || count_fetches().await > 0.0).await;
+
+    let connection = origins.connect_as_shield(NAMES[0]).await;
+    for _ in 0..20 {
+        assert_eq!(
+            origins.fetch_part(&connection, 0).await.unwrap().len(),
+            LARGE_BYTES
+        );
+    }
+    assert!(origins.read_peak_memory_mib(NAMES[0]) < MAX_MEMORY_MIB);
+    assert!(count_low_priority_ticks(origins.process(NAMES[0]).unwrap().pid()) > 0);
+}
+
+/// Returns the CPU time of the threads whose nice value is above that of the main thread.
+fn count_low_priority_ticks(pid: u32) -> i64 {
+    let read_fields = |path: &std::path::Path| {
+        let text = fs::read_to_string(path.join("stat")).ok()?;
+        let fields = Vec::from_iter(text.rsplit_once(") ")?.1.split(' '));
+        Some([11, 12, 16].map(|index| fields[index].parse::<i64>().unwrap()))
+    };
+    let [.., main_nice] = read_fields(format!("/proc/{pid}").as_ref()).unwrap();
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+    threads
+        .filter_map(|entry| read_fields(&entry.ok()?.path()))
+        .filter(|&[.., nice]| nice > main_nice)
+        .map(|[user_ticks, system_ticks, _]| user_ticks + system_ticks)
+        .sum()
+}

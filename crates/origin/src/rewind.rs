@@ -1,0 +1,111 @@
+//! The threads on which rewinds are read, verified, encrypted and sent.
+//!
+//! They have a lower CPU and I/O priority than ingest, so they may be descheduled for long. Code
+//! that runs on them must therefore never lock the state, the cache or the store's index.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Weak},
+    thread::available_parallelism,
+};
+
+use bytes::Bytes;
+use livetier_store::StoredCopy;
+use parking_lot::Mutex;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+/// A ninth of the CPU share of other threads. Linux derives the I/O priority from it too. Higher
+/// values starve rewinds on a busy machine: see journal/rewind-isolation.md.
+const NICE_INCREMENT: i32 = 10;
+const MAX_SENDING_THREADS: usize = 2;
+/// Few, so that rewinds never fill the disk's queue ahead of an fsync.
+const MAX_READING_THREADS: usize = 4;
+/// The parts that have been read for one connection, and not yet written to its socket.
+const CONNECTION_BUDGET_BYTES: u32 = 4 << 20;
+
+pub(crate) struct RewindThreads {
+    pub runtime: Handle,
+    /// By connection, so that a stalled shield blocks neither the others nor its own next process.
+    budgets: Mutex<HashMap<u64, Weak<Semaphore>>>,
+}
+
+/// A share of a connection's budget.
+pub(crate) struct Reservation(OwnedSemaphorePermit);
+
+struct ReservedBytes {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl RewindThreads {
+    /// The threads last until the process exits.
+    pub fn start() -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads((available_parallelism()?.get() / 2).clamp(1, MAX_SENDING_THREADS))
+            .max_blocking_threads(MAX_READING_THREADS)
+            .thread_name("rewind")
+            .on_thread_start(lower_thread_priority)
+            .enable_time()
+            .build()?;
+        Ok(Self {
+            runtime: Box::leak(Box::new(runtime)).handle().clone(),
+            budgets: Mutex::default(),
+        })
+    }
+
+    /// Waits until the connection has room for a part of `length` bytes.
+    pub async fn reserve_memory(&self, connection_id: u64, length: u32) -> Reservation {
+        let budget = self.get_budget(connection_id);
+        let permit = budget.acquire_many_owned(length.min(CONNECTION_BUDGET_BYTES));
+        Reservation(permit.await.expect("the semaphore is never closed"))
+    }
+
+    /// Returns `None` if `copy` is bad or has moved.
+    pub async fn read_copy(&self, copy: StoredCopy) -> Option<Bytes> {
+        let task = self.runtime.spawn_blocking(move || copy.read_bytes());
+        AbortOnDropHandle::new(task).await.ok()?.ok()
+    }
+
+    fn get_budget(&self, connection_id: u64) -> Arc<Semaphore> {
+        let mut budgets = self.budgets.lock();
+        budgets
+            .get(&connection_id)
+            .and_then(Weak::upgrade)
+            .unwrap_or_else(|| {
+                let budget = Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize));
+                budgets.retain(|_, budget| budget.strong_count() > 0);
+                budgets.insert(connection_id, Arc::downgrade(&budget));
+                budget
+            })
+    }
+}
+
+impl Reservation {
+    /// The reservation then lasts until the last slice of the result is dropped.
+    pub fn attach_to_bytes(self, bytes: Bytes) -> Bytes {
+        Bytes::from_owner(ReservedBytes {
+            bytes,
+            _permit: self.0,
+        })
+    }
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Only on Linux does the nice value belong to a thread.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(NICE_INCREMENT)
+    {
+        tracing::warn!(%error, "cannot lower the priority of a rewind thread");
+    }
+}

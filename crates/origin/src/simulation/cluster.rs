@@ -1,0 +1,280 @@
+//! Three machines, and the checks on the parts that they have acknowledged.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use livetier_cluster::{Topology, provision_directory};
+use livetier_node::{CONFIG_FILE_NAME, NodeContext, TokenScope};
+use livetier_store::Options;
+use livetier_timeline::Checksum;
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
+
+use super::{
+    Random,
+    disk::{Disk, Image, run_on_disk},
+    network::{Network, Server},
+    process::{Process, SimulatedHost},
+    publisher::{AcknowledgedPart, Publisher, STREAMS, list_setup_commands},
+};
+use crate::{Origin, ingest, log::Operation, peers};
+
+pub const NAMES: [&str; 3] = ["origin-1", "origin-2", "origin-3"];
+pub const FAST_DELAY: Duration = Duration::from_millis(3);
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct Cluster {
+    pub machines: [Machine; 3],
+    pub network: Arc<Network>,
+    pub random: Random,
+    pub acknowledged: Vec<AcknowledgedPart>,
+    /// The disk that is lost, until the documented condition for the next loss holds.
+    pub loss: Option<Loss>,
+    pub publishers: Process,
+    acknowledgements: mpsc::UnboundedReceiver<AcknowledgedPart>,
+    store_options: Options,
+}
+
+#[derive(Clone, Copy)]
+pub enum Loss {
+    /// An empty or old disk counts as lost until its origin is ready.
+    Replaced { index: usize },
+    /// Readiness does not wait for the scrub. So corruption counts as a loss until all three
+    /// origins are ready at a time after this one.
+    Corrupted { scrubbed_at: Option<Instant> },
+}
+
+pub struct Machine {
+    pub process: Process,
+    pub disk: Arc<Mutex<Disk>>,
+    pub max_job_delay: Arc<Mutex<Duration>>,
+    pub backups: Vec<Image>,
+    context: NodeContext,
+    origin: Option<Arc<Origin>>,
+}
+
+impl Cluster {
+    /// Starts the origins with their files in `directory`, and a publisher for each stream.
+    pub async fn start(seed: u64, directory: &Path) -> Result<Self> {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut ports = 1..;
+        let mut config =
+            Topology::new(1, 0).build_local_config(|| ports.next().context("no port"))?;
+        config.origin.snapshot_log_bytes = *[1 << 10, 8 << 10].choose(&mut random).unwrap();
+        let file_bytes = *[1 << 10, 8 << 10, 64 << 20].choose(&mut random).unwrap();
+        let config = provision_directory(directory, config)?;
+        let random = Random::new(Mutex::new(random));
+        let (sender, acknowledgements) = mpsc::unbounded_channel();
+        let mut cluster = Self {
+            machines: NAMES.map(|name| Machine::new(directory, name)),
+            network: Arc::new(Network::new(random.clone())),
+            random,
+            acknowledged: Vec::new(),
+            loss: None,
+            publishers: Process::default(),
+            acknowledgements,
+            store_options: Options {
+                file_bytes,
+                ..Options::default()
+            },
+        };
+        cluster.heal_faults().await?;
+        let log = &cluster.machines[0].origin.as_ref().unwrap().log;
+        log.commit_operation(Operation::Batch(list_setup_commands()))
+            .await?;
+        let publisher = Publisher {
+            network: cluster.network.clone(),
+            random: cluster.random.clone(),
+            token: config.read_token(TokenScope::Ingest)?,
+            acknowledgements: sender,
+        };
+        for stream in STREAMS {
+            cluster
+                .publishers
+                .spawn_task(publisher.clone().publish_stream(stream));
+        }
+        Ok(cluster)
+    }
+
+    /// Ends every fault but a pause, and starts the origins that are down.
+    pub async fn heal_faults(&mut self) -> Result<()> {
+        self.network.cuts.lock().clear();
+        *self.network.max_delay.lock() = FAST_DELAY;
+        for index in 0..NAMES.len() {
+            *self.machines[index].max_job_delay.lock() = FAST_DELAY;
+            self.machines[index].disk.lock().is_sync_failing = false;
+            self.start_origin(index).await?;
+        }
+        Ok(())
+    }
+
+    /// Kills the origin `index`. If a power cut is due on its machine, unsynced writes are lost.
+    pub async fn kill_origin(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        machine.process.killed.cancel();
+        machine.context.set_ready(false);
+        // Virtual time advances only after the tasks have ended, and released the directory's lock.
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let mut disk = machine.disk.lock();
+        if disk.power_cut.take().is_some() {
+            let image = disk.create_crash_image(&mut self.random.lock());
+            disk.restore_image(&image);
+        }
+    }
+
+    /// Starts the origin `index` if it is down.
+    pub async fn start_origin(&mut self, index: usize) -> Result<()> {
+        if self.network.find_server(index).is_some() {
+            return Ok(());
+        }
+        self.kill_origin(index).await;
+        let (machine, process) = (&mut self.machines[index], Process::default());
+        machine.disk.lock().is_sync_failing = false;
+        let host = Arc::new(SimulatedHost {
+            index,
+            process: process.clone(),
+            disk: machine.disk.clone(),
+            max_job_delay: machine.max_job_delay.clone(),
+            network: self.network.clone(),
+            random: self.random.clone(),
+        });
+        let open_origin = || Origin::open(machine.context.clone(), host, self.store_options);
+        let (origin, driver) = run_on_disk(&machine.disk, open_origin)?;
+        for task in origin.create_background_tasks() {
+            process.spawn_task(task);
+        }
+        self.network.servers.lock()[index] = Some(Server {
+            process: process.clone(),
+            replication: peers::server::build_router(origin.clone()),
+            ingest: ingest::build_router(origin.clone()),
+        });
+        machine.origin = Some(origin.clone());
+        process.spawn_task(async move { driver.run(&origin).await.unwrap() });
+        machine.process = process;
+        Ok(())
+    }
+
+    /// Runs until `condition` holds, which is the result, or for `duration`. Checks the copies of a
+    /// part at the instant of its acknowledgement, and those of all parts when a loss ends.
+    pub async fn run_until(
+        &mut self,
+        duration: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Result<bool> {
+        let deadline = Instant::now() + duration;
+        while Instant::now() < deadline {
+            let check_at = deadline.min(Instant::now() + CHECK_INTERVAL);
+            if let Ok(Some(part)) = timeout_at(check_at, self.receive_acknowledgement()).await {
+                self.check_copies(&part).context("at the acknowledgement")?;
+                self.acknowledged.push(part);
+            }
+            if self.update_loss() {
+                self.check_all_copies().context("after the refill")?;
+            }
+            if condition(self) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn check_all_copies(&self) -> Result<()> {
+        self.acknowledged
+            .iter()
+            .try_for_each(|part| self.check_copies(part))
+    }
+
+    /// Checks that each origin has the record and the bytes of each part in its window.
+    pub fn audit_parts(&self) -> Result<()> {
+        let parts = self.acknowledged.iter();
+        for AcknowledgedPart {
+            stream, msn, bytes, ..
+        } in parts.filter(|part| part.expires_at > Instant::now())
+        {
+            for (machine, name) in self.machines.iter().zip(NAMES) {
+                let origin = machine.origin.as_ref().unwrap();
+                let checksum = find_checksum(origin, stream, *msn);
+                let stored = checksum
+                    .and_then(|checksum| origin.parts.store.find_copy(checksum)?.read_bytes().ok());
+                ensure!(
+                    stored.as_ref() == Some(bytes),
+                    "{name} has record {checksum:?} and bytes {stored:?} for part {stream}/{msn}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for ever once the publishers have stopped.
+    async fn receive_acknowledgement(&mut self) -> Option<AcknowledgedPart> {
+        match self.acknowledgements.recv().await {
+            None => std::future::pending().await,
+            part => part,
+        }
+    }
+
+    /// Returns whether the loss has just ended.
+    fn update_loss(&mut self) -> bool {
+        const SCRUB_DURATION: Duration = Duration::from_secs(3);
+        let is_ready = self.machines.each_ref().map(Machine::is_ready);
+        let has_ended = |loss: &mut Loss| match loss {
+            Loss::Replaced { index } => is_ready[*index],
+            Loss::Corrupted { scrubbed_at } => {
+                let deadline = scrubbed_at.unwrap_or(Instant::now() + SCRUB_DURATION);
+                *scrubbed_at = (is_ready == [true; 3]).then_some(deadline);
+                scrubbed_at.is_some_and(|time| time <= Instant::now())
+            }
+        };
+        self.loss.take_if(has_ended).is_some()
+    }
+
+    /// A part must survive a power cut of all machines, and the loss of one more disk if none is lost.
+    fn check_copies(&self, part: &AcknowledgedPart) -> Result<()> {
+        let has_copy = |machine: &&Machine| machine.disk.lock().has_synced_copy(&part.bytes);
+        let required_count = if self.loss.is_some() { 1 } else { 2 };
+        let copies = self.machines.iter().filter(has_copy).take(required_count);
+        ensure!(
+            part.expires_at <= Instant::now() || copies.count() == required_count,
+            "part {}/{} has fewer than {required_count} synced copies",
+            part.stream,
+            part.msn
+        );
+        Ok(())
+    }
+}
+
+/// The routers hold the origins, which hold the network.
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        *self.network.servers.lock() = Default::default();
+    }
+}
+
+impl Machine {
+    fn new(directory: &Path, name: &str) -> Self {
+        let context = NodeContext::load(&directory.join(CONFIG_FILE_NAME), name).unwrap();
+        Self {
+            process: Process::default(),
+            disk: Arc::new(Mutex::new(Disk::new(context.node().data_dir.clone()))),
+            max_job_delay: Arc::default(),
+            backups: vec![Image::new()],
+            context,
+            origin: None,
+        }
+    }
+
+    /// Whether `/readyz` would answer 200.
+    fn is_ready(&self) -> bool {
+        self.process.is_running() && self.context.is_ready()
+    }
+}
+
+fn find_checksum(origin: &Origin, stream: &str, msn: u64) -> Option<Checksum> {
+    let state = origin.log.read_state();
+    let stream = state.sequencer.timeline().find_stream(stream)?;
+    Some(stream.tracks[0].get_segment(msn)?.parts.first()?.checksum)
+}

@@ -1,0 +1,71 @@
+//! Three real origins in one thread, in virtual time, under seeded fault schedules.
+//!
+//! Only [`crate::host::Host`] and the two fsync calls are replaced. The ingest handlers, the log,
+//! the peers' requests, repair, the scrub, garbage collection and the files are the product's. A
+//! blocking job runs at one instant, so races between the threads of one store are not covered.
+
+mod cluster;
+mod disk;
+mod network;
+mod process;
+mod publisher;
+mod schedule;
+
+use std::{ops::Range, sync::Arc};
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rayon::{iter::Either, prelude::*};
+use schedule::{Defect, Summary, run_schedule};
+
+/// The only source of randomness in a run.
+type Random = Arc<Mutex<StdRng>>;
+
+const DEFAULT_SEEDS: Range<u64> = 0..64;
+
+fn read_seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("LIVETIER_SIMULATION_SEEDS") else {
+        return DEFAULT_SEEDS;
+    };
+    let (start, end) = text.split_once("..").expect("the format is START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn seeded_schedules_lose_no_acknowledged_part() {
+    let run_seed = |seed| match run_schedule(seed, None) {
+        Ok(summary) => Either::Left(summary),
+        Err(error) => Either::Right(format!("seed {seed}: {error}")),
+    };
+    let (summaries, errors): (Vec<_>, Vec<_>) =
+        read_seeds().into_par_iter().partition_map(run_seed);
+    assert!(
+        errors.is_empty(),
+        "{} schedules failed; {}",
+        errors.len(),
+        errors.join("\n")
+    );
+    let compute_mean = |get_count: fn(&Summary) -> usize| {
+        summaries.iter().map(get_count).sum::<usize>() / summaries.len()
+    };
+    let part_count = compute_mean(|summary| summary.part_count);
+    let loss_count = compute_mean(|summary| summary.loss_count);
+    println!("a schedule has {part_count} parts and {loss_count} disk losses on average");
+    assert!(part_count > 0 && loss_count > 0);
+}
+
+#[test]
+fn seed_determines_the_run() {
+    assert_eq!(
+        run_schedule(1, None).unwrap(),
+        run_schedule(1, None).unwrap()
+    );
+}
+
+#[test]
+fn broken_assumptions_are_detected() {
+    for defect in [Defect::IneffectivePartFsync, Defect::LossOfAllPartFiles] {
+        let error = run_schedule(0, Some(defect)).unwrap_err().to_string();
+        assert!(error.contains("synced copies"), "{error}");
+    }
+}
