@@ -38,7 +38,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--players", type=int, default=3_000_000)
     add("--players-per-connection", type=int, default=100)
     add("--dvr-share", type=float, default=0.3, help="players of the 2-hour playlist")
-    add("--rewind-share", type=float, default=0.03, help="players in the rewind surge")
+    add("--rewind-share", type=float, default=0.2, help="players in the rewind surge")
     add(
         "--muxed-audio",
         action="store_true",
