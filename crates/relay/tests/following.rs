@@ -321,7 +321,7 @@ async fn rewind_surge_is_bounded_upstream_and_does_not_delay_live_parts() {
             relay.get_part(key, Priority::Rewind),
         )
     };
-    let _requests = Vec::from_iter((0..2000).map(request_stalled_part));
+    let requests = Vec::from_iter((0..2000).map(request_stalled_part));
     sleep(Duration::from_millis(500)).await;
     assert_eq!(
         request_stalled_part(2000).1.get_result(),
@@ -338,6 +338,11 @@ async fn rewind_surge_is_bounded_upstream_and_does_not_delay_live_parts() {
     let live_key = publish_parts(&upstream, 1);
     sleep(Duration::from_millis(1)).await;
     assert!(relay.contains_part(live_key));
+    sleep(Duration::from_millis(80)).await;
+    assert_eq!(
+        requests[1999].1.get_result(),
+        Some(Err(FillError::Unavailable))
+    );
 }
 
 #[tokio::test(start_paused = true)]

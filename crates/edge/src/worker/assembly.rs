@@ -13,7 +13,7 @@ use livetier_http::{Chunk, RequestId, Responder, ResponseHead};
 use livetier_relay::{Fill, FillError, FillReader};
 
 use super::refusals::Refusals;
-use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal, rules::MEDIA_START_TIMEOUT};
+use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal};
 
 /// How long a thread keeps its references to a complete file.
 const RETENTION: Duration = Duration::from_secs(1);
@@ -182,6 +182,7 @@ impl Assembly {
     pub fn handle_timeouts(
         &mut self,
         is_stale: bool,
+        start_timeout: Duration,
         now: Instant,
         refusals: &Refusals,
         responder: &mut dyn Responder,
@@ -202,7 +203,7 @@ impl Assembly {
         }
         let (start_timeout, refusal) = match self.is_live || self.fills.is_empty() {
             true => (self.hold_timeout, Refusal::HoldTimeout),
-            false => (MEDIA_START_TIMEOUT, Refusal::UpstreamUnavailable),
+            false => (start_timeout, Refusal::UpstreamUnavailable),
         };
         self.readers.retain(|reader| {
             if reader.unsent.is_none() && now >= reader.arrived_at + start_timeout {

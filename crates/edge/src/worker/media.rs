@@ -8,7 +8,7 @@ use std::{
     ops::Range,
     sync::Arc,
     task::{Wake, Waker},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -25,6 +25,7 @@ use crate::{
     heads::{Caching, MediaHeaders},
     range::ByteRange,
     refusal::Refusal,
+    rules::MEDIA_START_TIMEOUT,
 };
 
 /// The complete files are dropped from the table whenever it has gained this many bytes.
@@ -33,6 +34,11 @@ const MAX_TABLE_GROWTH_BYTES: u64 = 64 << 20;
 /// fetched. That bounds their memory, and the work ahead of a live part in the relay and the shields.
 const MAX_REWIND_MISSES: usize = 512;
 const MAX_REWIND_MISS_BYTES: u64 = 24 << 20;
+/// Replaces [`MEDIA_START_TIMEOUT`] while rewinds are being shed, because requests and their 503s
+/// then also queue in the sockets and the network.
+const OVERLOAD_START_TIMEOUT: Duration = Duration::from_millis(600);
+/// Rewinds count as being shed for this long after the relay has refused one.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct MediaKey {
@@ -64,6 +70,7 @@ pub struct MediaStore {
     /// The rewind files in `assemblies` that are being fetched, with their lengths.
     rewind_misses: HashMap<MediaKey, u64>,
     rewind_miss_bytes: u64,
+    overloaded_until: Option<Instant>,
     table_growth_bytes: u64,
 }
 
@@ -94,6 +101,7 @@ impl MediaStore {
             growing: Vec::new(),
             rewind_misses: HashMap::default(),
             rewind_miss_bytes: 0,
+            overloaded_until: None,
             table_growth_bytes: 0,
         }
     }
@@ -133,6 +141,9 @@ impl MediaStore {
             return;
         };
         let result = entry.get_mut().forward_bytes(responder);
+        if result == Err(FillError::Unavailable) && self.rewind_misses.contains_key(&key) {
+            self.overloaded_until = Some(responder.now() + OVERLOAD_DURATION);
+        }
         if result.is_err() || entry.get().is_complete() {
             self.rewind_miss_bytes -= self.rewind_misses.remove(&key).unwrap_or(0);
         }
@@ -166,8 +177,13 @@ impl MediaStore {
 
     /// Drops the files that are no longer in use, and fails the readers that can wait no longer.
     pub fn handle_timeouts(&mut self, is_stale: bool, now: Instant, responder: &mut dyn Responder) {
+        let start_timeout = if Some(now) < self.overloaded_until {
+            OVERLOAD_START_TIMEOUT
+        } else {
+            MEDIA_START_TIMEOUT
+        };
         self.assemblies.retain(|_, assembly| {
-            assembly.handle_timeouts(is_stale, now, &self.refusals, responder)
+            assembly.handle_timeouts(is_stale, start_timeout, now, &self.refusals, responder)
         });
         self.growing.retain(|key| self.assemblies.contains_key(key));
         self.rewind_misses

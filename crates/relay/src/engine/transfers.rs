@@ -42,6 +42,8 @@ const MAX_EXTRA_REWIND_BYTES: u64 = 16 << 20;
 /// Further rewinds wait at the edge. New ones are refused beyond this count or this wait.
 const MAX_WAITING_REWINDS: usize = 4096;
 const MAX_REWIND_WAIT: Duration = Duration::from_millis(400);
+/// A rewind that has waited this long fails, since it could no longer start within its viewer's 1 s.
+const REWIND_WAIT_TIMEOUT: Duration = Duration::from_millis(520);
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -147,6 +149,15 @@ impl Transfers {
                     upstreams,
                     environment,
                 );
+            }
+        }
+        while let Some((fill, _)) = self
+            .waiting_rewinds
+            .pop_front_if(|(_, arrived_at)| environment.now >= *arrived_at + REWIND_WAIT_TIMEOUT)
+        {
+            if fill.get_result().is_none() && !self.jobs.contains_key(fill.key()) {
+                let job = Job::new(fill, Priority::Rewind, true, environment.now);
+                self.abort_job(job, FillError::Unavailable, environment);
             }
         }
         let is_late = self
