@@ -38,6 +38,9 @@ const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
 /// During an overload, the delay budget allows at most this multiple of the mean viewer count over
 /// [`LOAD_WINDOW`], so that the cost of new viewers is measured before more are admitted.
 const MAX_OVERLOAD_GROWTH: f64 = 1.05;
+/// Nobody is admitted while [`Load::standing_delay`] exceeds this many media intervals. The next key
+/// frame adds up to 2.
+const STANDING_DELAY_BUDGET: f64 = 0.8;
 /// A longer handshake queue is a backlog.
 const BACKLOG_HANDSHAKE_COUNT: usize = 100;
 /// A backlog of this length, about a second of joins, is a surge once it is [`SURGE_BACKLOG_AGE`]
@@ -161,6 +164,12 @@ impl Admission {
         self.media_interval = self.media_interval.min(interval);
     }
 
+    /// Returns the shortest interval that was recorded within [`LOAD_WINDOW`].
+    pub fn get_media_interval(&self) -> Duration {
+        let intervals = self.samples.iter().map(|sample| sample.media_interval);
+        intervals.fold(Duration::MAX, Duration::min)
+    }
+
     pub fn release_ticket(&mut self, ticket: Ticket) {
         self.viewers.remove(&ticket.sequence_number);
         self.shed_viewers.remove(&ticket.sequence_number);
@@ -197,14 +206,18 @@ impl Admission {
         });
         // Refused viewers keep their connections, and would all enter within one retry interval.
         let is_limited = load.utilization > BUSY_UTILIZATION || self.overload.is_some();
-        self.viewer_limit = if self.detect_surge(load, now) {
+        let is_late = load
+            .standing_delay
+            .div_duration_f64(self.get_media_interval())
+            > STANDING_DELAY_BUDGET;
+        self.viewer_limit = if self.detect_surge(load, now) || is_late {
             MIN_VIEWER_LIMIT
         } else if is_limited {
             self.predict_capacity(load)
         } else {
             u32::MAX
         };
-        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, load.utilization, ?load.queue_delay, load.queued_handshake_count);
+        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, load.utilization, ?load.queue_delay, ?load.standing_delay, load.queued_handshake_count);
     }
 
     /// Lowers the limit to `viewer_limit` until the next [`Self::handle_load`].
@@ -267,9 +280,7 @@ impl Admission {
         let delay = samples()
             .map(|sample| sample.queue_delay)
             .fold(Duration::from_micros(1), Duration::max);
-        let interval = samples()
-            .map(|sample| sample.media_interval)
-            .fold(Duration::MAX, Duration::min);
+        let interval = self.get_media_interval();
         let is_sustained = self
             .overload
             .as_ref()
@@ -390,6 +401,24 @@ mod tests {
         assert!(admission.admit_request(&mut ticket, || true));
         admission.shed_viewers(1.0, 0.0);
         assert!(!admission.admit_request(&mut ticket, || true));
+    }
+
+    #[test]
+    fn thread_that_falls_behind_admits_nobody_although_each_wait_is_short() {
+        for (standing_delay_ms, is_full) in [(200, false), (300, true)] {
+            let mut thread = Thread::new();
+            thread.simulate(5, 200, DELAY_PER_VIEWER);
+            let load = Load {
+                utilization: 1.0,
+                queue_delay: Duration::from_millis(400),
+                standing_delay: Duration::from_millis(standing_delay_ms),
+                ..Load::default()
+            };
+            thread
+                .admission
+                .handle_load(load, thread.started_at, thread.now);
+            assert_eq!(thread.admission.is_full(), is_full);
+        }
     }
 
     #[test]

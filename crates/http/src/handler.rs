@@ -37,6 +37,11 @@ pub trait Handler: 'static {
     /// [`Responder::set_timer`] has passed.
     fn handle_timer(&mut self, _responder: &mut dyn Responder) {}
 
+    /// Returns how often a client needs a large response. It gets one in each pass of the fan-out scan.
+    fn get_scan_interval(&self) -> Duration {
+        Duration::MAX
+    }
+
     /// A request that the handler had not finished or reset was cancelled, or its connection
     /// closed. Answering a stale `id` is harmless, so a handler may ignore this call.
     fn handle_cancel(&mut self, _id: RequestId, _responder: &mut dyn Responder) {}
@@ -142,6 +147,9 @@ pub struct Load {
     pub utilization: f64,
     /// The longest time that a connection with input or a ready response waited for the thread.
     pub queue_delay: Duration,
+    /// The shortest time by which the fan-out scan trailed one pass per [`Handler::get_scan_interval`].
+    /// It grows for as long as the thread is overloaded, which `queue_delay` does not.
+    pub standing_delay: Duration,
     /// Open connections, including those in a handshake.
     pub connection_count: usize,
     /// Connections whose ClientHello waits for the thread.

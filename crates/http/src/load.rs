@@ -1,6 +1,6 @@
 //! Measures a thread's load over a sliding window.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The window has this many samples, including the one in progress.
 const SAMPLE_COUNT: usize = 10;
@@ -11,12 +11,15 @@ pub struct LoadMeter {
     /// Newest first.
     samples: [Sample; SAMPLE_COUNT],
     idle_time: Duration,
+    /// When the current pass of the fan-out scan should have begun.
+    pass_due_time: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Sample {
     utilization: f64,
     queue_delay: Duration,
+    min_scan_delay: Option<Duration>,
 }
 
 impl LoadMeter {
@@ -35,6 +38,24 @@ impl LoadMeter {
             .map(|sample| sample.queue_delay)
             .max()
             .unwrap_or_default()
+    }
+
+    /// Records that the fan-out scan has finished passes that deliver `delivered_media` to each client.
+    pub fn record_scan(&mut self, is_scanning: bool, delivered_media: Duration, now: Instant) {
+        let due_time = self.pass_due_time.filter(|_| is_scanning).unwrap_or(now);
+        let delay = (now - due_time).saturating_sub(delivered_media);
+        self.pass_due_time = is_scanning.then(|| now - delay);
+        let min_delay = self.samples[0].min_scan_delay.get_or_insert(delay);
+        *min_delay = delay.min(*min_delay);
+    }
+
+    /// See [`crate::Load::standing_delay`].
+    pub fn get_standing_delay(&self) -> Duration {
+        let delays = self
+            .samples
+            .iter()
+            .filter_map(|sample| sample.min_scan_delay);
+        delays.min().unwrap_or_default()
     }
 
     /// Ends a sample that lasted for `elapsed`. Returns the window's mean utilization and its
@@ -58,6 +79,31 @@ impl LoadMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Runs scan passes without a pause, each of which delivers 300 ms of media.
+    fn measure_standing_delay_ms(pass_durations_ms: &[u32]) -> u128 {
+        let (mut meter, mut now) = (LoadMeter::default(), Instant::now());
+        meter.record_scan(true, Duration::ZERO, now);
+        for duration_ms in pass_durations_ms {
+            for _ in 0..duration_ms / 100 {
+                now += SAMPLE_INTERVAL;
+                meter.finish_sample(SAMPLE_INTERVAL);
+                meter.record_scan(true, Duration::ZERO, now);
+            }
+            meter.record_scan(true, Duration::from_millis(300), now);
+        }
+        let delay = meter.get_standing_delay();
+        meter.record_scan(false, Duration::ZERO, now);
+        assert_eq!(meter.get_standing_delay(), Duration::ZERO);
+        delay.as_millis()
+    }
+
+    #[test]
+    fn standing_delay_accumulates_over_long_passes_but_ignores_one_key_frame() {
+        assert_eq!(measure_standing_delay_ms(&[400; 10]), 800);
+        assert_eq!(measure_standing_delay_ms(&[200, 200, 700]), 0);
+        assert_eq!(measure_standing_delay_ms(&[600, 200, 200]), 100);
+    }
 
     #[test]
     fn busy_sample_leaves_the_window_after_one_second() {

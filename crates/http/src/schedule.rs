@@ -40,6 +40,8 @@ struct Scan {
     ranks: Vec<u8>,
     /// The rank and the slot index from which the scan continues.
     cursor: (usize, usize),
+    /// The returns of the cursor to the start that were not taken yet.
+    pass_count: u32,
 }
 
 #[derive(Default)]
@@ -84,6 +86,11 @@ impl Schedule {
 
     pub fn is_scanning(&self) -> bool {
         self.fan_out.member_count > 0
+    }
+
+    /// Returns how often the fan-out scan has begun a further pass since the last call.
+    pub fn take_pass_count(&mut self) -> u32 {
+        std::mem::take(&mut self.fan_out.pass_count)
     }
 
     /// `position` runs from 0, the start of the fan-out scan, to 1. Other values are clamped.
@@ -159,6 +166,7 @@ impl Scan {
         let (rank, index) = self.peek_next()?;
         self.members_by_rank[rank].remove(index);
         self.member_count -= 1;
+        self.pass_count += u32::from((rank, index) < self.cursor);
         self.cursor = match self.member_count {
             0 => (0, 0),
             _ => (rank, index + 1),
@@ -253,6 +261,7 @@ mod tests {
             push_and_drain(&mut schedule, Class::FanOut, &[0, 1]),
             [70, 0, 1]
         );
+        assert_eq!(schedule.take_pass_count(), 1);
     }
 
     #[test]

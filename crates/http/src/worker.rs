@@ -93,6 +93,7 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
                 worker.serve_class(class, time_slice);
             }
         }
+        worker.measure_scan();
     }
     Ok(())
 }
@@ -216,11 +217,25 @@ impl<H: Handler> Worker<H> {
         }
     }
 
+    fn measure_scan(&mut self) {
+        let schedule = &mut self.table.schedule;
+        let delivered_media = match schedule.take_pass_count() {
+            0 => Duration::ZERO,
+            count => self.handler.get_scan_interval().saturating_mul(count),
+        };
+        self.meter.record_scan(
+            schedule.is_scanning(),
+            delivered_media,
+            self.table.step_time,
+        );
+    }
+
     fn publish_statistics(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.sample_time, now);
         (self.table.load.utilization, self.table.load.queue_delay) =
             self.meter.finish_sample(elapsed);
         self.table.load.delivery = self.delivery_meter.finish_sample(now);
+        self.table.load.standing_delay = self.meter.get_standing_delay();
         self.statistics.load = self.table.get_load();
         self.statistics.sent_bytes = self.buffers.write.sent_bytes;
         self.statistics.protocol_errors = self.buffers.context.protocol_error_count;

@@ -349,6 +349,10 @@ impl Handler for Worker {
             .release_rewind_queue(&mut self.view, responder.now(), responder);
     }
 
+    fn get_scan_interval(&self) -> Duration {
+        self.admission.get_media_interval()
+    }
+
     fn handle_timer(&mut self, responder: &mut dyn Responder) {
         let now = responder.now();
         self.detect_pause(now);
