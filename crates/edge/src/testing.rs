@@ -198,6 +198,8 @@ impl Responder for ManualServer {
 
     fn set_scan_position(&mut self, _: RequestId, _: f64) {}
 
+    fn expedite_response(&mut self, _: RequestId) {}
+
     fn prefetch_requests(&mut self, _: &[RequestId]) {}
 
     fn set_accepting(&mut self, _: bool) {}

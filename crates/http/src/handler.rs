@@ -100,6 +100,10 @@ pub trait Responder {
     /// `position` 0, which is the default, and last at 1 or more. Call it before answering `id`.
     fn set_scan_position(&mut self, id: RequestId, position: f64);
 
+    /// Serves the connection of `id` without waiting for the fan-out scan. Call it before answering a
+    /// request that was held only briefly, since it may have waited for one pass already.
+    fn expedite_response(&mut self, id: RequestId);
+
     /// Loads the state of `ids` into the processor's cache, which makes answering them faster.
     fn prefetch_requests(&mut self, ids: &[RequestId]);
 

@@ -251,6 +251,14 @@ impl Responder for ConnectionTable {
         }
     }
 
+    fn expedite_response(&mut self, id: RequestId) {
+        if self.is_open(id) {
+            let index = to_slot_index(id);
+            self.slots[index].ready_time.get_or_insert(self.step_time);
+            self.schedule.push(Class::Interactive, index);
+        }
+    }
+
     fn prefetch_requests(&mut self, ids: &[RequestId]) {
         // Two passes, so that the cache misses of each pass overlap.
         for &id in ids {
@@ -291,4 +299,40 @@ impl Responder for ConnectionTable {
 
 fn to_slot_index(id: RequestId) -> usize {
     id.connection as usize % MAX_SLOT_COUNT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{StatusCode, session::SessionContext};
+
+    #[test]
+    fn only_an_expedited_response_bypasses_the_scan() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let info = ConnectionInfo {
+            peer_address: listener.local_addr().unwrap(),
+            is_tls: false,
+            is_http1: true,
+        };
+        for class in [Class::FanOut, Class::Interactive] {
+            let (mut table, mut context) = (
+                ConnectionTable::new(Arc::default()),
+                SessionContext::default(),
+            );
+            let socket = mio::net::TcpStream::connect(info.peer_address).unwrap();
+            let index = table.insert(Connection::new(socket, false), info);
+            let slot = &mut table.slots[index];
+            slot.request_count = JOIN_REQUEST_COUNT + 1;
+            slot.connection
+                .session
+                .receive(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n", &mut context);
+            let id = context.requests.iter(slot.id).next().unwrap().id;
+            if class == Class::Interactive {
+                table.expedite_response(id);
+            }
+            table.respond(id, &ResponseHead::new(StatusCode::OK, [], Some(0)), &[]);
+            assert_eq!(table.schedule.pop(class), Some(index));
+            assert!(table.schedule.is_empty());
+        }
+    }
 }

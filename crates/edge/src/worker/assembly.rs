@@ -235,6 +235,9 @@ impl Assembly {
                 let Some((head, unsent)) = self.select_response(reader.range, available) else {
                     return true;
                 };
+                if !self.is_live {
+                    responder.expedite_response(reader.id);
+                }
                 responder.start_response(reader.id, &head);
                 reader.unsent.insert(unsent)
             }

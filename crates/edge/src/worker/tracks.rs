@@ -213,6 +213,7 @@ impl TrackService {
             } = target
         {
             responder.set_scan_position(id, stream.get_listing_age(track, now));
+            responder.expedite_response(id);
         }
         let decision = match target {
             _ if decision != Decision::Serve => decision,
