@@ -2,16 +2,14 @@
 
 use livetier_history::{EdgeFreshness, Position, Predicate};
 
-use super::{Context, Findings, GRACE_US};
+use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US};
 use crate::{
     publication::Track,
     selector::VIEWERS,
-    time::{Interval, IntervalSet, MILLISECOND, SECOND, convert_to_seconds},
+    time::{Interval, IntervalSet, SECOND, convert_to_seconds},
 };
 
 const MAX_TRAIL_PARTS: usize = 3;
-/// The constant term of `d`.
-const DELAY_ALLOWANCE_US: u64 = 50 * MILLISECOND;
 
 /// The instant at which one state of one playlist was furthest behind, outside the exceptions.
 struct Trail<'a> {

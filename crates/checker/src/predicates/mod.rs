@@ -30,6 +30,8 @@ use crate::{
 
 /// The fair exception after an edge starts or resumes, a path returns or a burst ends.
 const GRACE_US: u64 = SECOND;
+/// The constant term of `d`.
+const DELAY_ALLOWANCE_US: u64 = 50 * MILLISECOND;
 
 /// The evidence, with the indexes that several predicates share.
 pub(crate) struct Context<'a> {

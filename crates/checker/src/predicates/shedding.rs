@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use livetier_history::Predicate;
 
-use super::{Context, Findings, GRACE_US};
+use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US};
 use crate::{
     observation::{Priority, Transfer, TransferOutcome},
     run::Role,
@@ -22,6 +22,7 @@ struct Excuses {
     /// The shield was not running, its client was not reading, or the link did not work.
     interrupted: IntervalSet,
     no_path: IntervalSet,
+    no_quorum: IntervalSet,
     overload: IntervalSet,
 }
 
@@ -59,10 +60,11 @@ impl Excuses {
         let interrupted = context.availability.collect_intervals(|fault| {
             fault.halts(shield) || fault.halts(client) || fault.blocks_link(client, shield)
         });
-        let no_path = context.availability.get_paths(shield).no_media_path;
+        let paths = context.availability.get_paths(shield);
         Self {
             interrupted: context.widen_intervals(interrupted.iter(), RELEASE_MARGIN_US),
-            no_path: context.widen_intervals(no_path, GRACE_US),
+            no_path: context.widen_intervals(paths.no_media_path, GRACE_US),
+            no_quorum: context.widen_intervals(paths.no_live_path, 0),
             overload: context
                 .widen_intervals(context.find_overload_times(shield).iter(), RECOVERY_US),
         }
@@ -84,9 +86,15 @@ fn judge_transfer(
         let has_stalled = transfer.longest_pause_us > QUEUE_LIMIT_US && has_path;
         return has_stalled.then_some("made no progress on a body for 1.5 s");
     }
-    let was_available =
-        ack_us + context.get_origin_delay_us(&transfer.server) + context.clock_error_us
-            < transfer.end_us;
+    // A fetch that was held through a loss of quorum times out unless its part arrives first.
+    let allowance_us = match transfer.priority == Priority::Live
+        && excuses.no_quorum.overlaps(transfer.to_interval())
+    {
+        true => DELAY_ALLOWANCE_US,
+        false => 0,
+    };
+    let delay_us = context.get_origin_delay_us(&transfer.server) + allowance_us;
+    let was_available = ack_us + delay_us + context.clock_error_us < transfer.end_us;
     match transfer.status {
         _ if !was_available => None,
         Some(503) if !transfer.has_retry_after => Some("answered 503 without a valid Retry-After"),

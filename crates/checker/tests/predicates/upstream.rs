@@ -69,6 +69,22 @@ fn shedding_is_a_503_with_retry_after_in_an_overload() {
 }
 
 #[test]
+fn fetch_held_through_a_loss_of_quorum_may_be_refused_until_its_part_can_arrive() {
+    for (origins, ack_ms, expected) in [
+        ("origin-1, origin-2", 4950, &[][..]),
+        ("origin-1, origin-2", 4949, &[P5b]),
+        ("origin-1", 4950, &[P5b]),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.uploads[14].reply_us = Some(to_time_us(ack_ms));
+        let transfer = add_refusal(&mut fixture);
+        (transfer.part.index, transfer.arrival_us) = (14, to_time_us(4000));
+        fixture.add_fault(FaultKind::Pause, origins, [4600, 4900]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
 fn rewinds_are_shed_before_live_requests() {
     for (priority, expected) in [(Priority::Rewind, &[][..]), (Priority::Live, &[P5b])] {
         let mut fixture = Fixture::new();
