@@ -181,13 +181,15 @@ impl World {
             (Message::Publish, ..) => environment.publish_parts(),
             (Message::Rewind, Some(relay), _) => {
                 let is_surge = environment.network.schedule.audience == Audience::Surge;
-                let key = *environment
+                let mut key = *environment
                     .checker
                     .parts
                     .keys()
-                    .filter(|key| !is_surge || key.index < PREFILL_PART_COUNT as u64)
                     .choose(&mut environment.network.random)
                     .unwrap();
+                if is_surge {
+                    key.index %= PREFILL_PART_COUNT as u64;
+                }
                 let is_join = is_surge && key.index.is_multiple_of(8);
                 let priority = if is_join {
                     Priority::Join
