@@ -262,6 +262,15 @@ impl PayloadRun {
 }
 
 impl Exchanges {
+    /// Dates the ended exchanges at `now_us`, after their sockets were read. The thread may have been
+    /// preempted before a read, and an earlier time could then precede the response itself.
+    pub fn finish_read(&mut self, now_us: u64) {
+        self.now_us = now_us;
+        for &id in &self.ended {
+            self.table[id].end_us = now_us;
+        }
+    }
+
     /// Adds an exchange that has not been sent.
     pub fn create_exchange(&mut self, owner: usize, request: Request) -> ExchangeId {
         self.table.insert(Box::new(Exchange {

@@ -107,6 +107,7 @@ impl EventLoop<'_> {
                     network, exchanges, ..
                 } = &mut self.driver;
                 network.handle_event(event, exchanges.now_us, exchanges);
+                exchanges.finish_read(self.run.clock.get_time_us());
                 self.driver.deliver_responses();
                 self.serve_timers(read_deadline_us);
             }
@@ -129,6 +130,9 @@ impl EventLoop<'_> {
         let due_us = now_us.min(read_deadline_us);
         while self.driver.get_deadline_us() <= due_us {
             self.driver.fire_timer();
+            self.driver
+                .exchanges
+                .finish_read(self.run.clock.get_time_us());
             self.driver.deliver_responses();
             now_us = self.update_time();
         }
