@@ -7,7 +7,8 @@ import { expect } from "@playwright/test";
 import { allocatePorts, fetchStatus, isPortFree, ProcessSet, runProgram } from "./processes";
 
 export const WEB_DIRECTORY = resolve(fileURLToPath(import.meta.url), "../../..");
-const BINARY = process.env.LIVETIER_BINARY ?? join(WEB_DIRECTORY, "../target/release/livetier");
+export const BINARY =
+  process.env.LIVETIER_BINARY ?? join(WEB_DIRECTORY, "../target/release/livetier");
 
 /** An entry of cluster.json. */
 export interface ClusterNode {

@@ -28,11 +28,11 @@ pub fn render_page(report: &Report) -> String {
             body {
                 (render_summary(report))
                 div.columns { (render_promises(report)) (render_gates(report)) }
-                (render_violations(report))
                 h2 { "Over time" }
                 p.muted { "Orange marks are the faults listed below. Hover over one for its name." }
                 div.columns { @for chart in &report.charts { (render_chart(report, chart)) } }
                 (render_faults(report))
+                (render_violations(report))
                 (render_groups(report))
                 (render_measurements(report))
                 (render_processes(report))

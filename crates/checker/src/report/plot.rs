@@ -16,6 +16,8 @@ const COLOR_COUNT: usize = 8;
 /// With more faults than this, their numbers would overlap.
 const MAX_NUMBERED_FAULTS: usize = 24;
 
+const LABEL_WIDTH: f64 = 22.0;
+
 /// Returns the figure for `chart`.
 pub fn render_chart(report: &Report, chart: &Chart) -> Markup {
     let values = chart
@@ -68,6 +70,11 @@ pub fn render_chart(report: &Report, chart: &Chart) -> Markup {
 
 fn render_fault_marks(report: &Report) -> Markup {
     html! {
+        @if report.faults.len() <= MAX_NUMBERED_FAULTS {
+            @for (x, label) in build_fault_labels(report) {
+                text.fault x=(x) y=(TOP - 6.0) text-anchor="middle" { (label) }
+            }
+        }
         @for (index, fault) in report.faults.iter().enumerate() {
             @let left = to_x(report, fault.start - report.start);
             @let right = to_x(report, convert_to_seconds(fault.to_interval().end_us) - report.start);
@@ -76,7 +83,6 @@ fn render_fault_marks(report: &Report) -> Markup {
                     title { (fault.kind) " " (fault.target) }
                 }
                 line.fault x1=(left) x2=(left) y1=(TOP - 3.0) y2=(BOTTOM) {}
-                text.fault x=(left) y=(TOP - 6.0) text-anchor="middle" { (index + 1) }
             } @else {
                 rect.fault.brief x=(left) y=(TOP - 14.0 + 4.0 * (index % 3) as f64) width=(round_coordinate(right - left).max(1.5)) height="3" {
                     title { (fault.kind) " " (fault.target) }
@@ -84,6 +90,23 @@ fn render_fault_marks(report: &Report) -> Markup {
             }
         }
     }
+}
+
+/// Returns the position and the text of each label. Faults too close for their own get a `+`.
+fn build_fault_labels(report: &Report) -> Vec<(f64, String)> {
+    let mut labels: Vec<(f64, String)> = Vec::new();
+    for (fault, number) in report.faults.iter().zip(1..) {
+        let x = to_x(report, fault.start - report.start);
+        match labels
+            .iter_mut()
+            .find(|(other_x, _)| (x - other_x).abs() < LABEL_WIDTH)
+        {
+            Some((_, label)) if label.ends_with('+') => {}
+            Some((_, label)) => label.push('+'),
+            None => labels.push((x, format!("{number}"))),
+        }
+    }
+    labels
 }
 
 fn to_x(report: &Report, time_s: f64) -> f64 {

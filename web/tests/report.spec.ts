@@ -1,0 +1,38 @@
+// The page that `livetier scenario` writes.
+
+import { writeFile } from "node:fs/promises";
+import { pathToFileURL } from "node:url";
+import { expect, test } from "@playwright/test";
+import { BINARY } from "./support/cluster";
+import { runProgram } from "./support/processes";
+
+const SCENARIO = `
+duration_s = 8
+stream.size_scale = 0.01
+audience = [{ viewers = 4, ramp_s = 0.1 }]
+fault = [{ kind = "pause", target = "shield-1", at_s = 3, duration_s = 2 }]
+gates.limits.joined_viewers = 5
+`;
+const CHARTS = ["Lag", "Stalls", "Viewers per provider", "Fetches from the origins", "Shed load"];
+
+test("the report shows every verdict, and plots with the faults marked", async ({ page }, info) => {
+  const path = info.outputPath("scenario.toml");
+  await writeFile(path, SCENARIO);
+  const run = runProgram(BINARY, ["scenario", path, "--output-dir", info.outputPath("run")]);
+  await expect(run).rejects.toMatchObject({ code: 1 });
+
+  const url = pathToFileURL(info.outputPath("run/report.html")).href;
+  const requestedUrls: string[] = [];
+  page.on("request", (request) => requestedUrls.push(request.url()));
+  await page.goto(url);
+  expect(requestedUrls).toEqual([url]);
+  await expect(page.locator("section", { hasText: "Promises" }).locator(".status")).toHaveCount(18);
+  await expect(page.locator("section tr", { hasText: "joined_viewers" })).toContainText("failed");
+  for (const title of CHARTS) {
+    const chart = page.getByRole("img", { name: title });
+    for (const shape of [chart.locator("polyline"), chart.locator("rect", { hasText: "pause" })]) {
+      const box = await shape.first().boundingBox();
+      expect(box?.width, title).toBeGreaterThan(20);
+    }
+  }
+});
