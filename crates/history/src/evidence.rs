@@ -15,6 +15,8 @@ pub struct TrackEvidence {
     pub objects: BTreeMap<ObjectKey, ObjectEvidence>,
     /// For each position in a rendition report about this track, when it was first received.
     pub first_reported_us: BTreeMap<Position, u64>,
+    /// The entries left out of `freshness`, because the encoder's schedule proves them fresh.
+    pub fresh_state_count: u64,
     /// Playlist freshness by edge name.
     pub freshness: BTreeMap<String, EdgeFreshness>,
 }
@@ -186,6 +188,7 @@ impl Listing {
 impl Merge for TrackEvidence {
     fn merge_from(&mut self, other: Self) {
         self.objects.merge_from(other.objects);
+        self.fresh_state_count += other.fresh_state_count;
         self.freshness.merge_from(other.freshness);
         for (position, time_us) in other.first_reported_us {
             let earliest_us = self.first_reported_us.entry(position).or_insert(time_us);

@@ -123,6 +123,7 @@ fn convert_cohort(stored: StoredCohort) -> Cohort {
 fn convert_track(stored: StoredTrack) -> TrackEvidence {
     TrackEvidence {
         objects: stored.objects.0,
+        fresh_state_count: 0,
         first_reported_us: stored.first_reported_us.0,
         freshness: convert_values(stored.freshness, |[DeltaMap(sent), DeltaMap(waiting)]| {
             EdgeFreshness { sent, waiting }

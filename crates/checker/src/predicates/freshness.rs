@@ -34,6 +34,13 @@ struct EdgeConditions {
 }
 
 pub fn check_freshness(context: &Context, findings: &mut Findings) {
+    for id in context.evidence.publication.tracks.keys() {
+        let evidence = context.evidence.history.tracks.get(id);
+        findings.count_checks(
+            Predicate::P3b,
+            evidence.map_or(0, |track| track.fresh_state_count),
+        );
+    }
     visit_trails(context, |trail| {
         findings.count_checks(Predicate::P3b, 1);
         if trail.part_count > MAX_TRAIL_PARTS {

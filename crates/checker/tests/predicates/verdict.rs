@@ -37,6 +37,18 @@ fn predicate_without_evidence_is_not_checked() {
 }
 
 #[test]
+fn shard_that_saw_only_fresh_playlists_passes_p3b() {
+    let mut fixture = Fixture::new();
+    fixture.track_mut().fresh_state_count = 60;
+    let promises = fixture.build_report().promises;
+    assert!(
+        promises
+            .iter()
+            .any(|promise| promise.id == P3b && promise.status == Status::Passed)
+    );
+}
+
+#[test]
 fn explicit_gate_without_evidence_or_missing_shard_fails_the_run() {
     let mut fixture = Fixture::new();
     assert_eq!(fixture.build_report().verdict, Status::Passed);

@@ -106,6 +106,7 @@ impl Track {
         let objects = objects.extract_if(.., |key, _| !listed.contains_object(*key));
         TrackEvidence {
             objects: objects.collect(),
+            fresh_state_count: 0,
             first_reported_us: take_before(&mut self.evidence.first_reported_us, &first_part),
             freshness: merge_by_name(freshness, edge_names),
         }

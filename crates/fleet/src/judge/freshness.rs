@@ -83,6 +83,7 @@ impl Track {
                 if is_old && let Some(stale_us) = find_stale_time_us(*position) {
                     intervals.retain(|_, end_us| end_us + CLOCK_MARGIN_US >= stale_us);
                 }
+                self.evidence.fresh_state_count += u64::from(intervals.is_empty());
                 !intervals.is_empty()
             });
         }

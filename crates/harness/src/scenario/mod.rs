@@ -249,7 +249,7 @@ impl Scenario {
                     ..group.clone()
                 }),
                 key("region"),
-                "has no edge",
+                "is not the name of a region with an edge",
             )?;
             for label in &group.edges {
                 let message = format!("{label:?} is not the name, provider or region of an edge");
