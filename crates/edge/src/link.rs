@@ -16,7 +16,7 @@ const DUTY_CYCLE_BUDGET: f64 = 0.68;
 /// The same while the slowest deliveries stay within [`TAIL_DELAY_BUDGET`], as with evenly sized parts.
 const MAX_DUTY_CYCLE: f64 = 0.85;
 /// In media intervals.
-const TAIL_DELAY_BUDGET: f64 = 0.9;
+const TAIL_DELAY_BUDGET: f64 = 0.65;
 /// A full link also raises the mean delay by this much, in media intervals.
 const DELAY_BUDGET: f64 = 0.12;
 /// The delay grows with this power of the traffic.
