@@ -67,8 +67,15 @@ pub struct LinkMeter {
     delays_by_size: BTreeMap<u32, (f64, u32)>,
     connection_limit: Option<u32>,
     fast_growth_at: Option<Instant>,
-    overloaded_since: Option<Instant>,
+    saturation: Option<Saturation>,
     shedding_count: u32,
+}
+
+/// The conditions for the next shedding.
+struct Saturation {
+    shedding_at: Instant,
+    /// A delay that the last shedding did not lower to this has another cause.
+    max_delay: f64,
 }
 
 impl LinkMeter {
@@ -133,16 +140,23 @@ impl LinkMeter {
     }
 
     fn update_shedding(&mut self, shared: Option<DeliveryLoad>, now: Instant) {
-        if shared.is_none_or(|shared| {
-            shared.duty_cycle < SHEDDING_DUTY_CYCLE || shared.delay < SHEDDING_DELAY
-        }) {
-            self.overloaded_since = None;
-        } else if now >= *self.overloaded_since.get_or_insert(now) + SHEDDING_INTERVAL {
+        let Some(shared) = shared.filter(|shared| {
+            shared.duty_cycle >= SHEDDING_DUTY_CYCLE && shared.delay >= SHEDDING_DELAY
+        }) else {
+            self.saturation = None;
+            return;
+        };
+        let saturation = self.saturation.get_or_insert(Saturation {
+            shedding_at: now + SHEDDING_INTERVAL,
+            max_delay: f64::INFINITY,
+        });
+        if now >= saturation.shedding_at && shared.delay <= saturation.max_delay {
             tracing::warn!(
                 ?shared,
                 "the link to the viewers is saturated; shedding the newest"
             );
-            self.overloaded_since = Some(now);
+            saturation.shedding_at = now + SHEDDING_INTERVAL;
+            saturation.max_delay = (1.0 - SHED_FRACTION / 2.0) * shared.delay;
             self.shedding_count += 1;
         }
     }
@@ -270,6 +284,14 @@ mod tests {
         edge.offer_viewers(1, 500);
         edge.duty_cycle = 0.75;
         assert_eq!(edge.offer_viewers(2, 20), 1040);
+    }
+
+    #[test]
+    fn shedding_stops_if_it_does_not_lower_the_delay() {
+        let mut edge = Simulation::new(0.0, f64::INFINITY);
+        edge.offer_viewers(10, 100);
+        edge.own_link_delay = 1.0;
+        assert_eq!(edge.offer_viewers(30, 0), 750);
     }
 
     #[test]

@@ -14,7 +14,9 @@ const PROBES_PER_WINDOW: u64 = 800;
 const MIN_PROBE_SPACING_BYTES: u64 = 4096;
 const MAX_PROBE_COUNT: usize = 1024;
 /// A window with fewer acknowledged probes has no result.
-const MIN_DELIVERY_COUNT: usize = 20;
+const MIN_DELIVERY_COUNT: f64 = 20.0;
+/// A connection counts at most this many times as much as the median one.
+const MAX_CONNECTION_WEIGHT: f64 = 3.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// An older probe is discarded, so clients that freeze, trickle or vanish contribute nothing.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -81,6 +83,7 @@ struct Probe {
 }
 
 struct Delivery {
+    connection_id: u64,
     time: Instant,
     /// In media intervals.
     delay: f64,
@@ -147,33 +150,26 @@ impl DeliveryMeter {
         self.totals.push_back((now, self.written_bytes));
         self.deliveries
             .retain(|delivery| now < delivery.time + DELIVERY_WINDOW);
-        let count = self.deliveries.len();
-        if count < MIN_DELIVERY_COUNT {
-            return None;
-        }
-        let deliveries = || self.deliveries.iter();
-        let retransmitted_count: f64 = deliveries()
-            .map(|delivery| delivery.retransmitted_fraction)
-            .sum();
-        let cap_rank = count.min((CAP_QUANTILE * count as f64 + retransmitted_count) as usize);
-        let mut delays: Vec<_> = deliveries().map(|delivery| delivery.delay).collect();
-        delays.sort_unstable_by(f64::total_cmp);
-        let cap = delays[cap_rank - 1];
-        Some(DeliveryLoad {
-            delay: delays.iter().map(|delay| delay.min(cap)).sum::<f64>() / count as f64,
-            tail_delay: delays[count * 95 / 100],
-            duty_cycle: self.compute_duty_cycle(now),
-        })
+        summarize_deliveries(self.weigh_deliveries(), now)
     }
 
-    fn compute_duty_cycle(&self, now: Instant) -> f64 {
-        let mut bin_bytes = [0.0; RATE_BIN_COUNT];
-        for delivery in &self.deliveries {
-            let age = (now - delivery.time).div_duration_f64(DELIVERY_WINDOW);
-            bin_bytes[(age * RATE_BIN_COUNT as f64) as usize] += delivery.represented_bytes as f64;
-        }
-        let square_sum: f64 = bin_bytes.iter().map(|bytes| bytes * bytes).sum();
-        bin_bytes.iter().sum::<f64>().powi(2) / square_sum / RATE_BIN_COUNT as f64
+    /// Limits the total weight of each connection, so that one heavy client is a minority too.
+    fn weigh_deliveries(&self) -> Vec<(&Delivery, f64)> {
+        let mut deliveries: Vec<_> = self.deliveries.iter().collect();
+        deliveries.sort_unstable_by_key(|delivery| delivery.connection_id);
+        let mut connections: Vec<_> = deliveries
+            .chunk_by(|left, right| left.connection_id == right.connection_id)
+            .collect();
+        connections.sort_unstable_by_key(|connection| connection.len());
+        let median_count = connections
+            .get(connections.len() / 2)
+            .map_or(0, |connection| connection.len());
+        let weighted = connections.iter().flat_map(|connection| {
+            let weight =
+                (MAX_CONNECTION_WEIGHT * median_count as f64 / connection.len() as f64).min(1.0);
+            connection.iter().map(move |&delivery| (delivery, weight))
+        });
+        weighted.collect()
     }
 
     fn start_probes(&mut self, transmission: Transmission, progress: Option<SocketProgress>) {
@@ -207,6 +203,7 @@ impl Probe {
         let acknowledged_bytes = (progress.acknowledged_bytes - initial.acknowledged_bytes).max(1);
         let retransmitted_bytes = progress.retransmitted_bytes - initial.retransmitted_bytes;
         Delivery {
+            connection_id: self.transmission.connection_id,
             time: now,
             represented_bytes: self.represented_bytes,
             delay: delay
@@ -245,6 +242,47 @@ impl SocketProgress {
             min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         })
     }
+}
+
+fn summarize_deliveries(
+    mut deliveries: Vec<(&Delivery, f64)>,
+    now: Instant,
+) -> Option<DeliveryLoad> {
+    deliveries.sort_unstable_by(|(left, _), (right, _)| left.delay.total_cmp(&right.delay));
+    let total_weight: f64 = deliveries.iter().map(|(_, weight)| weight).sum();
+    if total_weight < MIN_DELIVERY_COUNT {
+        return None;
+    }
+    let compute_mean = |get_value: &dyn Fn(&Delivery) -> f64| {
+        deliveries
+            .iter()
+            .map(|(delivery, weight)| weight * get_value(delivery))
+            .sum::<f64>()
+            / total_weight
+    };
+    let find_delay_quantile = |quantile: f64| {
+        let mut remaining_weight = quantile * total_weight;
+        let found = deliveries.iter().find(|(_, weight)| {
+            remaining_weight -= weight;
+            remaining_weight <= 0.0
+        });
+        found.map_or(MAX_DELAY, |(delivery, _)| delivery.delay)
+    };
+    let cap = find_delay_quantile(
+        CAP_QUANTILE + compute_mean(&|delivery| delivery.retransmitted_fraction),
+    );
+    let mut bin_bytes = [0.0; RATE_BIN_COUNT];
+    for (delivery, weight) in &deliveries {
+        let age = (now - delivery.time).div_duration_f64(DELIVERY_WINDOW);
+        bin_bytes[(age * RATE_BIN_COUNT as f64) as usize] +=
+            weight * delivery.represented_bytes as f64;
+    }
+    let square_sum: f64 = bin_bytes.iter().map(|bytes| bytes * bytes).sum();
+    Some(DeliveryLoad {
+        delay: compute_mean(&|delivery| delivery.delay.min(cap)),
+        tail_delay: find_delay_quantile(0.95),
+        duty_cycle: bin_bytes.iter().sum::<f64>().powi(2) / square_sum / RATE_BIN_COUNT as f64,
+    })
 }
 
 #[cfg(test)]
@@ -306,6 +344,23 @@ mod tests {
         assert_eq!(measure_delay(0, 60_000, 0), 0.0);
         assert_eq!(measure_delay(0, 500, 0), 0.0);
         assert_eq!(measure_delay(0, 500, WRITE_BYTES), 0.1);
+    }
+
+    #[test]
+    fn one_slow_client_with_most_of_the_traffic_is_a_minority() {
+        let now = Instant::now();
+        let mut meter = DeliveryMeter::new(now);
+        let connection_ids = (1..=80).chain([0; 720]);
+        meter
+            .deliveries
+            .extend(connection_ids.map(|connection_id| Delivery {
+                connection_id,
+                time: now,
+                delay: if connection_id == 0 { MAX_DELAY } else { 0.0 },
+                retransmitted_fraction: 0.0,
+                represented_bytes: WRITE_BYTES,
+            }));
+        assert_eq!(meter.finish_sample(now).unwrap().delay, 0.0);
     }
 
     #[test]
