@@ -6,6 +6,7 @@ The exit status is 0 only if every run is valid and passes. It is sized for 32 C
 import argparse
 import json
 import os
+import statistics
 import subprocess
 import sys
 import time
@@ -17,6 +18,22 @@ from typing import Any
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parent.parent / "scenarios"
 MAX_TABLE_LENGTH = 1890
+CALIBRATION_PATH = Path(__file__).resolve().parent / "calibration.toml"
+# The viewers per edge thread for which the audiences of SCALED_SCENARIOS are written.
+REFERENCE_CAPACITY = 4000
+SCALED_SCENARIOS = {
+    "cold-edge",
+    "cold-start-storm",
+    "edge-overload",
+    "goal",
+    "misbehaving-viewers",
+    "miss-storm",
+    "provider-failover",
+    "shield-faults",
+    "shield-region-loss",
+    "stale-edge",
+    "steer-and-drain",
+}
 POLL_INTERVAL_S = 0.2
 # The label of each metric in the table.
 METRICS = {
@@ -51,14 +68,15 @@ class Placement:
 
 DEFAULT_PLACEMENT = Placement((), 1, 1, 3, "ack")
 PLACEMENTS = {
+    "calibration": Placement((1,), 0, 2, 2),
     "cold-edge": Placement((2,), 2, 4, 3, "ready join"),
-    "cold-start-storm": Placement((1, 2, 3, 75, 107), 16, 4, 7, "rise@healthy"),
+    "cold-start-storm": Placement((1, 2, 3, 75, 107), 12, 3, 12, "rise@healthy"),
     "edge-link-overload": Placement((1, 2), 0, 2, 5, "503@displaced"),
     "edge-overload": Placement((1, 2), 0, 6, 2, "first503@surge"),
     "goal": Placement((5,), 2, 4, 3, "seek"),
     "match": Placement((1,), 0, 3, 3),
     "misbehaving-viewers": Placement((1,), 1, 4, 3, "join"),
-    "miss-storm": Placement((1,), 12, 4, 6, "rise@spread"),
+    "miss-storm": Placement((1,), 14, 4, 8, "rise@spread"),
     "provider-failover": Placement((1, 2), 2, 4, 3, "resume silent"),
     "random": Placement((), 1, 1, 3),
     "rewind-surge": Placement((1,), 0, 5, 3, "seek"),
@@ -84,6 +102,9 @@ class Run:
         self.placement = placement = PLACEMENTS.get(path.stem, DEFAULT_PLACEMENT)
         self.output_directory: Path = options.output_dir / path.stem
         self.duration_s: float = scenario["duration_s"]
+        self.viewer_count: int = sum(
+            group.get("viewers", 1) for group in scenario["audience"]
+        )
         self.edge_count: int = sum(
             region["edges"] for region in topology.get("regions", [{"edges": 2}])
         )
@@ -127,6 +148,10 @@ class Run:
             f"--fleet-cpus={format_cpus(fleet_cpus)}",
         ]
         command += [f"--output-dir={self.output_directory}"]
+        if self.path.stem in SCALED_SCENARIOS:
+            command += [
+                f"--viewers={round(self.viewer_count * self.options.capacity / REFERENCE_CAPACITY)}"
+            ]
         self.output_directory.mkdir(parents=True, exist_ok=True)
         (self.output_directory / "report.json").unlink(missing_ok=True)
         print(f"{self.path.stem} starts on CPUs {format_cpus(cpus)}", file=sys.stderr)
@@ -205,6 +230,22 @@ def execute_runs(runs: list[Run]) -> None:
             time.sleep(POLL_INTERVAL_S)
 
 
+def measure_capacity(options: argparse.Namespace) -> int:
+    """Returns the viewers whose CPU time fills one edge thread, with all CPUs in use as in the suite."""
+    run_count = len(os.sched_getaffinity(0)) // Run(CALIBRATION_PATH, options).cpu_count
+    runs = [Run(CALIBRATION_PATH, options) for _ in range(run_count)]
+    for index, run in enumerate(runs):
+        run.output_directory /= str(index)
+    execute_runs(runs)
+    reports = [
+        json.loads((run.output_directory / "report.json").read_text()) for run in runs
+    ]
+    costs_us: list[float] = [
+        report["measurements"]["edge_cpu_us_per_viewer_second"] for report in reports
+    ]
+    return round(1e6 / statistics.median(costs_us))
+
+
 def format_table(heading: str, results: list[tuple[str, str]]) -> str:
     """Shortens the reasons until the table fits into MAX_TABLE_LENGTH."""
     for reason_length in range(300, -1, -1):
@@ -231,6 +272,11 @@ def main() -> int:
         default="/dev/shm",
         help="for the nodes' data; default: %(default)s",
     )
+    parser.add_argument(
+        "--capacity",
+        type=int,
+        help="viewers per edge thread, to size audiences; default: measured",
+    )
     options = parser.parse_intermixed_args()
     options.output_dir = options.output_dir or Path(f"runs/scenarios-{options.seed}")
     paths = options.files or [
@@ -239,11 +285,16 @@ def main() -> int:
         if path.stem != "soak"
     ]
     runs, start_time = [Run(path, options) for path in paths], time.monotonic()
+    options.capacity = options.capacity or measure_capacity(options)
     execute_runs(runs)
     results = [run.summarize_result() for run in runs]
     passed_count = sum(not reasons for _, reasons in results)
     heading = f"seed {options.seed}: {passed_count} of {len(runs)} passed in {time.monotonic() - start_time:.0f} s"
-    print(format_table(f"{heading} (peak edge CPU; ms)", results))
+    print(
+        format_table(
+            f"{heading}, capacity {options.capacity} (peak edge CPU; ms)", results
+        )
+    )
     return int(passed_count < len(runs))
 
 
