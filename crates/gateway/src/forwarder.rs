@@ -15,6 +15,7 @@ use crate::{
     clock::get_time_us,
     definition,
     health::FailureReason,
+    pacing::Pacer,
     segmenter::PartInfo,
     spool::SpooledPart,
     stream::Stream,
@@ -25,6 +26,9 @@ use crate::{
 const MAX_PERIOD_OVERLAP_US: i64 = 10_000_000;
 /// A track has no more parts in a period once its next one is overdue by this much.
 const TRACK_IDLE_MARGIN_US: i64 = 600_000;
+/// A larger body is among the first that an origin refuses when it is short of memory.
+const MAX_BATCH_BYTES: usize = 2 << 20;
+const MAX_BATCH_PARTS: usize = 256;
 
 /// Publishes one period after another. `stored` is the period that was open before a restart.
 pub(crate) async fn forward_stream(stream: Arc<Stream>, stored: Option<PeriodMapping>) {
@@ -40,6 +44,7 @@ pub(crate) async fn forward_stream(stream: Arc<Stream>, stored: Option<PeriodMap
             mapping,
             status,
             tracks: HashMap::new(),
+            pacer: Pacer::default(),
             newest_arrival_us: None,
             end_date_us: 0,
         };
@@ -80,6 +85,7 @@ struct PeriodForwarder<'a> {
     mapping: PeriodMapping,
     status: StreamStatus,
     tracks: HashMap<String, TrackProgress>,
+    pacer: Pacer,
     /// The latest arrival time and end date among the acknowledged parts.
     newest_arrival_us: Option<i64>,
     end_date_us: i64,
@@ -94,9 +100,14 @@ struct TrackProgress {
     sent_init: Option<Bytes>,
     /// The rest of this segment is discarded.
     skipped_segment: Option<i64>,
+    /// A batch of this segment has failed, so each of its parts gets a reply of its own.
+    unbatched_segment: Option<i64>,
     /// Media time that earlier parts could not declare because of the part target.
     excess_us: i64,
 }
+
+/// Consecutive parts of one segment.
+type Batch = Vec<Arc<SpooledPart>>;
 
 enum UploadError {
     Spool(io::Error),
@@ -128,7 +139,7 @@ impl<'a> PeriodForwarder<'a> {
             }
             let has_parts = self.stream.state.lock().spool.count_parts() > 0;
             tokio::select! {
-                Some((part, result)) = uploads.next() => end = self.finish_upload(part.info(), result).or(end),
+                Some((batch, result)) = uploads.next() => end = self.finish_batch(&batch, result).or(end),
                 () = changed => {}
                 () = tokio::time::sleep(POLL_INTERVAL), if has_parts => {}
             }
@@ -195,11 +206,12 @@ impl<'a> PeriodForwarder<'a> {
     fn start_upload(
         &mut self,
         part: Arc<SpooledPart>,
-    ) -> Option<impl Future<Output = (Arc<SpooledPart>, Result<(), UploadError>)> + use<'a>> {
+    ) -> Option<impl Future<Output = (Batch, Result<(), UploadError>)> + use<'a>> {
         let (info, stream) = (part.info(), self.stream);
         // The part may have arrived after `discard_unusable_parts`.
         if info.period != self.mapping.period
             || self.is_skipped(info)
+            || !self.pacer.is_due(info.received_at_us, get_time_us())
             || definition::check_part(&self.status, info).is_err()
         {
             return None;
@@ -210,6 +222,45 @@ impl<'a> PeriodForwarder<'a> {
         }
         track.is_uploading = true;
         let init = info.init.clone().filter(|_| info.init != track.sent_init);
+        let mut excess_us = track.excess_us;
+        let mut batch = vec![part.clone()];
+        if track.unbatched_segment != Some(info.segment) {
+            batch.extend(self.list_successors(&part));
+        }
+        let uploads = batch.iter().map(|part| {
+            let upload = self.describe_upload(part.info(), excess_us);
+            excess_us += part.info().duration_us - i64::from(upload.duration_us);
+            upload
+        });
+        let uploads = uploads.collect();
+        Some(async move {
+            let result = upload_parts(stream, &batch, init, uploads).await;
+            (batch, result)
+        })
+    }
+
+    /// Returns the queued parts that can share a commit with `head`. With one part for each commit,
+    /// a track would fall behind for as long as a commit takes longer than a part lasts.
+    fn list_successors(&self, head: &Arc<SpooledPart>) -> Batch {
+        let state = self.stream.state.lock();
+        let queue = state
+            .spool
+            .list_queues()
+            .find(|queue| Arc::ptr_eq(&queue[0], head));
+        let mut total_bytes = head.header.length;
+        let can_join = |part: &&Arc<SpooledPart>| {
+            let (info, first) = (part.info(), head.info());
+            total_bytes += part.header.length;
+            total_bytes <= MAX_BATCH_BYTES
+                && (info.period, info.segment) == (first.period, first.segment)
+                && definition::check_part(&self.status, info).is_ok()
+        };
+        let successors = queue.into_iter().flatten().take(MAX_BATCH_PARTS).skip(1);
+        successors.take_while(can_join).cloned().collect()
+    }
+
+    /// The bytes of the result are only those that precede the fragment.
+    fn describe_upload(&self, info: &PartInfo, excess_us: i64) -> PartUpload {
         let segment_offset = info.segment.abs_diff(self.mapping.first_segment);
         let starts_period = segment_offset == 0 && info.part == 0;
         // A player that follows preload hints gets this part before any playlist has named the new
@@ -218,37 +269,47 @@ impl<'a> PeriodForwarder<'a> {
             .init
             .clone()
             .filter(|_| starts_period && self.mapping.has_new_init(&info.track));
-        let upload = PartUpload {
-            stream: stream.name.clone(),
+        PartUpload {
+            stream: self.stream.name.clone(),
             track: info.track.clone(),
             msn: self.mapping.first_msn.saturating_add(segment_offset),
             part: info.part,
-            duration_us: (info.duration_us + track.excess_us)
-                .min(self.status.definition.part_target_us()) as u32,
+            duration_us: (info.duration_us + excess_us).min(self.status.definition.part_target_us())
+                as u32,
             independent: info.independent,
             writer: Some(self.mapping.writer.clone()),
             date_us: starts_period.then_some(self.mapping.date_us),
             decode_time_us: Some(info.start_us.max(0) as u64),
             last: info.last,
             bytes: prefix.unwrap_or_default(),
-        };
-        Some(async move {
-            let result = upload_part(stream, &part, init, upload).await;
-            (part, result)
-        })
+        }
     }
 
-    fn finish_upload(
+    fn finish_batch(
         &mut self,
-        part: &PartInfo,
+        batch: &Batch,
         result: Result<(), UploadError>,
     ) -> Option<PeriodEnd> {
-        let track = self.tracks.entry(part.track.clone()).or_default();
+        let first = batch[0].info();
+        let track = self.tracks.entry(first.track.clone()).or_default();
         (track.is_uploading, track.is_rejoining) = (false, false);
-        let error = match result {
-            Ok(()) => return self.handle_acknowledgement(part),
-            Err(UploadError::Origin(error)) => error,
-            Err(UploadError::Spool(error)) => {
+        match result {
+            Ok(()) => batch.iter().fold(None, |end, part| {
+                self.handle_acknowledgement(part.info()).or(end)
+            }),
+            Err(error) if batch.len() == 1 => self.handle_error(first, error),
+            Err(_) => {
+                track.unbatched_segment = Some(first.segment);
+                None
+            }
+        }
+    }
+
+    fn handle_error(&mut self, part: &PartInfo, error: UploadError) -> Option<PeriodEnd> {
+        let track = self.tracks.entry(part.track.clone()).or_default();
+        let error = match error {
+            UploadError::Origin(error) => error,
+            UploadError::Spool(error) => {
                 self.stream.report_failure(
                     FailureReason::Storage,
                     format!("cannot read a spooled part: {error}"),
@@ -317,6 +378,8 @@ impl<'a> PeriodForwarder<'a> {
             self.stream
                 .report_failure(FailureReason::MissingKeyFrame, message);
         }
+        self.pacer
+            .record_acknowledgement(part.received_at_us, get_time_us());
         self.newest_arrival_us = self.newest_arrival_us.max(Some(part.received_at_us));
         let end_date_us =
             self.mapping.date_us + part.start_us + part.duration_us - self.mapping.start_us;
@@ -341,29 +404,35 @@ impl<'a> PeriodForwarder<'a> {
     }
 }
 
-/// Appends the bytes of `part` to those of `upload`, and sends it after `init`.
-async fn upload_part(
+/// Appends the bytes of each part of `batch` to those of its upload, and sends them after `init`.
+async fn upload_parts(
     stream: &Stream,
-    part: &SpooledPart,
+    batch: &Batch,
     init: Option<Bytes>,
-    mut upload: PartUpload,
+    mut uploads: Vec<PartUpload>,
 ) -> Result<(), UploadError> {
     let client = &stream.services.client;
-    let bytes = part.read_bytes().await.map_err(UploadError::Spool)?;
-    upload.bytes = if upload.bytes.is_empty() {
-        bytes
-    } else {
-        [upload.bytes, bytes].concat().into()
-    };
+    for (part, upload) in batch.iter().zip(&mut uploads) {
+        let bytes = part.read_bytes().await.map_err(UploadError::Spool)?;
+        upload.bytes = if upload.bytes.is_empty() {
+            bytes
+        } else {
+            [&upload.bytes[..], &bytes].concat().into()
+        };
+    }
     if let Some(init) = init {
         client
-            .put_init(&stream.name, &upload.track, upload.writer.as_deref(), init)
+            .put_init(
+                &stream.name,
+                &uploads[0].track,
+                uploads[0].writer.as_deref(),
+                init,
+            )
             .await
             .map_err(UploadError::Origin)?;
     }
     client
-        .put_part(&upload)
+        .put_parts(&uploads)
         .await
-        .map(drop)
         .map_err(UploadError::Origin)
 }

@@ -10,6 +10,7 @@ mod definition;
 mod files;
 mod forwarder;
 mod health;
+mod pacing;
 mod paths;
 mod registry;
 mod routes;

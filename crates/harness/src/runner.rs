@@ -121,7 +121,7 @@ async fn run_phases(
         }
     }
     if let Some(ingest) = &testbed.ingest {
-        ingest.stop_and_audit(testbed).await?;
+        ingest.stop_encoders(testbed).await?;
     }
     // The origins keep the proxies between them. The audit's traffic must pass no tap.
     let origins = testbed.list_names(Role::Origin);
@@ -134,6 +134,9 @@ async fn run_phases(
         .collect();
     join_all(links.into_iter().map(|link| link.link.stop())).await;
     monitors.stop().await?;
+    if let Some(ingest) = &testbed.ingest {
+        ingest.audit_stream(testbed)?;
+    }
     match interrupt
         .run_until_cancelled(run_audit(testbed, scenario, options))
         .await

@@ -20,7 +20,7 @@ use crate::{
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-const BATCH_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const HISTORY_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -133,6 +133,15 @@ impl IngestClient {
         Ok(reply.location.unwrap_or_default())
     }
 
+    /// Uploads one or more consecutive live parts of one track with one commit.
+    pub async fn put_parts(&self, uploads: &[PartUpload]) -> Result<(), IngestError> {
+        let request = Request {
+            is_history: false,
+            ..Request::from_uploads(&Vec::from_iter(uploads))
+        };
+        self.send_request(request).await.map(drop)
+    }
+
     /// Returns the number of the segment at which all tracks continue. Of the requests with one
     /// `request_id`, only the first takes effect. A `writer` excludes all others from then on.
     pub async fn insert_discontinuity(
@@ -191,8 +200,8 @@ impl IngestClient {
     pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, IngestError> {
         let start_time = Instant::now();
         let mut schedule = self.create_schedule();
-        if request.is_batch {
-            schedule.hedge_delay = BATCH_HEDGE_DELAY;
+        if request.is_history {
+            schedule.hedge_delay = HISTORY_HEDGE_DELAY;
         }
         let mut attempts = FuturesUnordered::new();
         loop {
@@ -215,7 +224,7 @@ impl IngestClient {
                     self.0
                         .history
                         .lock()
-                        .record_reply(origin, (!request.is_batch).then_some(latency));
+                        .record_reply(origin, (!request.is_history).then_some(latency));
                     return Reply::check_status(reply);
                 }
                 Err(cause) if start_time.elapsed() >= timeout => {

@@ -40,7 +40,7 @@ pub(crate) struct Request {
     pub body: Bytes,
     pub observer: Option<AttemptObserver>,
     /// The request is expected to be slow, so it is hedged late.
-    pub is_batch: bool,
+    pub is_history: bool,
     /// Aborts the request after this many body bytes.
     pub cut_offset: Option<usize>,
 }
@@ -96,7 +96,7 @@ impl Request {
             body.extend_from_slice(&single.body);
         }
         Self {
-            is_batch: true,
+            is_history: true,
             ..Self::new(Method::POST, target, body.into())
         }
     }
@@ -107,7 +107,7 @@ impl Request {
             target,
             body,
             observer: None,
-            is_batch: false,
+            is_history: false,
             cut_offset: None,
         }
     }

@@ -131,6 +131,14 @@ async fn spool_and_init_sections_survive_a_crash_without_quorum() {
             );
         }
     }
+    // Only a part that has a commit of its own gets a 201.
+    let series = r#"livetier_origin_ingest_responses_total{status="201""#;
+    let counts = ["origin-1", "origin-2", "origin-3"].map(|name| fixture.sum_metric(name, series));
+    let single_count: f64 = join_all(counts).await.iter().sum();
+    assert!(
+        (1.0..150.0).contains(&single_count),
+        "{single_count} of 342 parts"
+    );
     let directory = fixture.node(GATEWAY).data_dir.join("streams").join(STREAM);
     wait_until("only the init sections and the period remain", async || {
         directory.read_dir().unwrap().count() == 4

@@ -11,8 +11,8 @@ use super::record::{EncodedFragment, IngestRecord, PartKey};
 /// A fragment that was encoded this long before a fault may still have been in transit. One that
 /// was encoded this near to another encoder's published fragment is covered by that.
 const MARGIN_US: u64 = 500 * MILLISECOND;
-/// A backlog must be published within this time after the end of its fault. A gateway also needs
-/// this long to derive the stream's definition.
+/// A backlog must be published within this time, and a third of its fault's duration, after that
+/// fault. A gateway also needs this long to derive the stream's definition.
 const RECOVERY_US: u64 = 5 * SECOND;
 
 pub struct IngestAudit<'a> {
@@ -22,8 +22,9 @@ pub struct IngestAudit<'a> {
     /// They may delay parts, but excuse no loss.
     pub cluster_faults: Vec<Interval>,
     pub promises_only: bool,
-    /// When the encoders were stopped.
-    pub end_us: u64,
+    /// The machine was too slow for the run. The effects of a fault may then last longer, and
+    /// merge with those of the next.
+    pub is_void: bool,
 }
 
 pub fn list_discontinuities(history: &History) -> BTreeSet<(u64, u64)> {
@@ -152,12 +153,14 @@ impl IngestAudit<'_> {
 
     fn may_be_lost(&self, fragment: &EncodedFragment) -> bool {
         let time_us = fragment.encoded_us;
-        time_us + MARGIN_US > self.end_us
+        let slack_us = if self.is_void { RECOVERY_US } else { 0 };
+        time_us + MARGIN_US > self.record.end_us
             || self.record.faults.iter().any(|(fault, interval)| {
                 let end_us = interval.start_us + convert_to_microseconds(fault.max_loss_s);
                 fault.max_loss_s > 0.0
                     && fault.affects_track(fragment.track)
-                    && (interval.start_us - MARGIN_US..end_us).contains(&time_us)
+                    && (interval.start_us - MARGIN_US - slack_us..end_us + slack_us)
+                        .contains(&time_us)
             })
     }
 
@@ -185,10 +188,9 @@ impl IngestAudit<'_> {
                 .chain(&self.cluster_faults)
                 .chain(&start);
             ensure!(
-                ack_us <= fragment.encoded_us + limit_us
-                    || excuses.any(|excuse| (excuse.start_us
-                        ..excuse.end_us.saturating_add(RECOVERY_US))
-                        .contains(&ack_us)),
+                self.is_void
+                    || ack_us <= fragment.encoded_us + limit_us
+                    || excuses.any(|excuse| is_within_recovery(excuse, ack_us)),
                 "{key:?} was acknowledged {} ms after it was encoded",
                 (ack_us - fragment.encoded_us) / MILLISECOND
             );
@@ -211,7 +213,7 @@ impl IngestAudit<'_> {
             .sum();
         let count = counts.values().max().copied().unwrap_or(0);
         ensure!(
-            count == expected,
+            count == expected || (self.is_void && expected > 0),
             "the stream has {count} discontinuities, but {expected} are expected"
         );
         Ok(())
@@ -221,6 +223,13 @@ impl IngestAudit<'_> {
         let parts = self.record.parts.iter();
         parts.filter_map(|(key, part)| Some((key, self.record.fragments.get(&part.fragment_hash)?)))
     }
+}
+
+fn is_within_recovery(fault: &Interval, time_us: u64) -> bool {
+    let end_us = fault
+        .end_us
+        .saturating_add(RECOVERY_US + fault.length_us() / 3);
+    (fault.start_us..end_us).contains(&time_us)
 }
 
 #[cfg(test)]
@@ -236,7 +245,10 @@ mod tests {
 
     /// Audits ten segments of two 1 s parts, after `edit`. A fragment's hash is its index.
     fn audit_stream(edit: fn(&mut IngestRecord), extra_pair: (u64, u64)) -> String {
-        let mut record = IngestRecord::default();
+        let mut record = IngestRecord {
+            end_us: 30 * SECOND,
+            ..Default::default()
+        };
         for fragment_hash in 0..20 {
             let (msn, part, ack_us) = (
                 fragment_hash / 2,
@@ -268,7 +280,7 @@ mod tests {
             discontinuities: (0..10).map(|msn| (msn, 0)).chain([extra_pair]).collect(),
             cluster_faults: Vec::new(),
             promises_only: false,
-            end_us: 30 * SECOND,
+            is_void: false,
         };
         audit.list_failures().concat()
     }

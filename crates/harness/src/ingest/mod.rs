@@ -84,12 +84,25 @@ impl Ingest {
             self.check_processes(testbed, 0)?;
             sleep(POLL_INTERVAL).await;
         }
-        (1..self.spec.encoders).try_for_each(|index| self.start_encoder(testbed, index, false))
+        for index in 1..self.spec.encoders {
+            self.start_encoder(testbed, index, false)?;
+            while !self
+                .record
+                .lock()
+                .fragments
+                .values()
+                .any(|fragment| fragment.encoder == index)
+            {
+                self.check_processes(testbed, index)?;
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
     }
 
-    /// Stops the encoders, and fails the run for each difference between their media and the stream.
-    pub async fn stop_and_audit(&self, testbed: &Testbed) -> Result<()> {
-        let end_us = get_unix_time_us();
+    /// Returns when the gateways have published what the encoders sent.
+    pub async fn stop_encoders(&self, testbed: &Testbed) -> Result<()> {
+        self.record.lock().end_us = get_unix_time_us();
         for index in 0..self.spec.encoders {
             self.check_processes(testbed, index)?;
             self.kill_encoder(index)?;
@@ -98,6 +111,12 @@ impl Ingest {
         while std::mem::replace(&mut part_count, self.record.lock().parts.len()) != part_count {
             sleep(DRAIN_DURATION).await;
         }
+        Ok(())
+    }
+
+    /// Fails the run for each difference between the encoders' media and the stream.
+    pub fn audit_stream(&self, testbed: &Testbed) -> Result<()> {
+        let is_void = !testbed.run.lock().void_reasons.is_empty();
         let mut faults = testbed.run.lock().faults.clone();
         faults.retain(|fault| fault.kind != FaultKind::EncoderStall);
         let audit = IngestAudit {
@@ -107,7 +126,7 @@ impl Ingest {
             )?),
             cluster_faults: faults.iter().map(|fault| fault.to_interval()).collect(),
             promises_only: self.options.promises_only,
-            end_us,
+            is_void,
         };
         tracing::info!("{}", audit.summarize_record());
         audit

@@ -14,6 +14,8 @@ pub struct IngestRecord {
     pub parts: BTreeMap<PartKey, AcknowledgedPart>,
     /// The interval of a fault in force ends at `u64::MAX`.
     pub faults: Vec<(IngestFault, Interval)>,
+    /// When the encoders were stopped.
+    pub end_us: u64,
 }
 
 /// The order is that of production within each track of each encoder run.
