@@ -1,25 +1,9 @@
 #!/usr/bin/env python3
 """Removes one rule of the replicated log at a time, and reports which test fails."""
 
-import re
-import shutil
-import subprocess
 import sys
-import tempfile
-from pathlib import Path
-from typing import NamedTuple
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-
-
-class Mutation(NamedTuple):
-    """Replaces `original` with `replacement` in `file`, which is under crates/consensus/src."""
-
-    description: str
-    file: str
-    original: str
-    replacement: str
-
+from mutations import Mutation, Suite, run_suites
 
 SAFETY_MUTATIONS = [
     Mutation(
@@ -129,52 +113,13 @@ FAILOVER_MUTATIONS = [
     ),
 ]
 
-
-def run_mutation(
-    workspace: Path, mutation: Mutation, test_filters: list[str]
-) -> str | None:
-    """Returns the first failure of the selected tests with `mutation` applied."""
-    path = workspace / "crates/consensus/src" / mutation.file
-    source = path.read_text()
-    if mutation.original not in source:
-        raise ValueError(f"{mutation.file} does not contain {mutation.original!r}")
-    path.write_text(source.replace(mutation.original, mutation.replacement))
-    command = [
-        "cargo",
-        "test",
-        "-p",
-        "livetier-consensus",
-        "--tests",
-        "--",
-        *test_filters,
-    ]
-    result = subprocess.run(
-        command, cwd=workspace, capture_output=True, text=True, check=False
-    )
-    path.write_text(source)
-    if "test result" not in result.stdout:
-        raise RuntimeError(result.stderr)
-    match = re.search(r"thread '(\S+)'.* panicked at .*\n(.{1,160})", result.stdout)
-    return ": ".join(match.groups()) if match else None
-
-
-def main() -> int:
-    """Returns 1 if a mutation is not detected."""
-    cases = [(mutation, ["seeded_", "replica::"]) for mutation in SAFETY_MUTATIONS]
-    cases += [(mutation, ["failover::"]) for mutation in FAILOVER_MUTATIONS]
-    missed_count = 0
-    with tempfile.TemporaryDirectory() as directory:
-        workspace = Path(directory)
-        for name in ("crates", "bench"):
-            shutil.copytree(REPOSITORY / name, workspace / name)
-        for name in ("Cargo.toml", "Cargo.lock"):
-            shutil.copy(REPOSITORY / name, workspace)
-        for mutation, test_filters in cases:
-            failure = run_mutation(workspace, mutation, test_filters)
-            missed_count += failure is None
-            print(f"{mutation.description}: {failure or 'NOT DETECTED'}", flush=True)
-    return int(missed_count > 0)
-
+DIRECTORY = "crates/consensus/src"
+TESTS = "-p livetier-consensus --tests --"
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(
+        run_suites(
+            Suite(SAFETY_MUTATIONS, DIRECTORY, f"{TESTS} seeded_ replica::"),
+            Suite(FAILOVER_MUTATIONS, DIRECTORY, f"{TESTS} failover::"),
+        )
+    )

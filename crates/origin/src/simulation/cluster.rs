@@ -188,9 +188,9 @@ impl Cluster {
             .try_for_each(|part| self.check_copies(part))
     }
 
-    /// Checks that each origin has the record and the bytes of each part in its window.
-    pub fn audit_parts(&self) -> Result<()> {
-        let parts = self.acknowledged.iter();
+    /// Checks that each origin has the record and the bytes of the first `part_count` parts.
+    pub fn audit_parts(&self, part_count: usize) -> Result<()> {
+        let parts = self.acknowledged.iter().take(part_count);
         for AcknowledgedPart {
             stream, msn, bytes, ..
         } in parts.filter(|part| part.expires_at > Instant::now())

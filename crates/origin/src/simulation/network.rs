@@ -23,6 +23,8 @@ use crate::peers::Connection;
 
 /// The methods of the log's messages, of writes of parts, and of reads.
 pub const METHODS: [Method; 3] = [Method::POST, Method::PUT, Method::GET];
+/// The share of the requests begun during a cut that never arrive.
+const LOSS_PROBABILITY: f64 = 0.5;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -137,6 +139,9 @@ impl Connection for SimulatedConnection {
                 server.replication.oneshot(request).await
             });
             if network.cuts.lock().contains(&outbound) {
+                if network.random.lock().random_bool(LOSS_PROBABILITY) {
+                    handler.abort();
+                }
                 timeout(KEEPALIVE_TIMEOUT, network.transmit_bytes(outbound)).await?;
             }
             let Ok(response) = handler.await?.ok_or(ErrorKind::ConnectionReset)?;

@@ -154,7 +154,12 @@ impl Schedule {
             Fault::Heal => self.cluster.heal_faults().await?,
             Fault::HealAndWait => {
                 self.cluster.heal_faults().await?;
+                let part_count = self.cluster.acknowledged.len();
                 self.cluster.run_until(QUIET_DURATION, |_| false).await?;
+                // A power cut that was due has stopped its origin.
+                if (0..3).all(|index| self.cluster.network.find_server(index).is_some()) {
+                    self.cluster.audit_parts(part_count)?;
+                }
                 self.cluster.check_all_copies()?;
             }
             Fault::Kill => self.cluster.kill_origin(index).await,
@@ -289,11 +294,13 @@ impl Schedule {
         cluster.publishers.killed.cancel();
         for _ in 0..RECOVERY_TIMEOUT.as_secs() {
             cluster.run_until(Duration::from_secs(1), |_| false).await?;
-            if cluster.audit_parts().is_ok() {
+            if cluster.audit_parts(usize::MAX).is_ok() {
                 break;
             }
         }
-        cluster.audit_parts().context("in the final audit")?;
+        cluster
+            .audit_parts(usize::MAX)
+            .context("in the final audit")?;
         let mut hasher = DefaultHasher::new();
         cluster
             .acknowledged

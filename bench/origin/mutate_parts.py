@@ -1,0 +1,99 @@
+#!/usr/bin/env python3
+"""Removes one rule for the bytes of parts at a time, and reports which schedule fails."""
+
+import sys
+
+from mutations import Mutation, Suite, run_suites
+
+MUTATIONS = [
+    Mutation(
+        "acknowledge with one copy",
+        "origin/src/parts/quorum.rs",
+        "QUORUM_SIZE: usize = 2",
+        "QUORUM_SIZE: usize = 1",
+    ),
+    Mutation(
+        "count a failed write as a copy",
+        "origin/src/parts/quorum.rs",
+        "match result {\n                    Ok(())",
+        "match result.or(io::Result::Ok(())) {\n                    Ok(())",
+    ),
+    Mutation(
+        "trust the copy of a peer that has restarted",
+        "origin/src/ingest/parts.rs",
+        "!= peer_start_count",
+        "< peer_start_count",
+    ),
+    Mutation(
+        "report ready before the refill",
+        "origin/src/status.rs",
+        "origin.repairs.is_complete()",
+        "origin.log.is_synchronized()",
+    ),
+    Mutation(
+        "count an unreachable copy as lost",
+        "origin/src/parts/repair.rs",
+        "(key, Failure::Fetch)",
+        "(key, Failure::NoCopy)",
+    ),
+    Mutation(
+        "no scan after a start",
+        "origin/src/parts/repair.rs",
+        "origin.repairs.request_scan();\n    let now",
+        "let now",
+    ),
+    Mutation(
+        "no scan after a peer's snapshot",
+        "origin/src/log/driver.rs",
+        "origin.repairs.request_scan();",
+        "",
+    ),
+    Mutation(
+        "no repair of newly committed parts",
+        "origin/src/parts/repair.rs",
+        "self.committed.lock().extend(keys);",
+        "",
+    ),
+    Mutation(
+        "no scrub",
+        "origin/src/parts/maintenance.rs",
+        "verify_parts(origin, &batch)",
+        "verify_parts(origin, &batch[..0])",
+    ),
+    Mutation(
+        "collect parts whose proposal can still commit",
+        "origin/src/parts/local.rs",
+        "origin.parts.pin_parts(&staged);",
+        "",
+    ),
+    Mutation(
+        "ignore the pins of the previous process",
+        "origin/src/parts/maintenance.rs",
+        "clock_ms <= pinned_until_ms",
+        "clock_ms == 0",
+    ),
+    Mutation(
+        "no fsync of part files",
+        "store/src/writer.rs",
+        "self.file.sync_data()?;",
+        "",
+    ),
+    Mutation(
+        "no fsync of their directory",
+        "store/src/writer.rs",
+        "File::open(&store.directory)?.sync_all()?;",
+        "",
+    ),
+    Mutation(
+        "compact a file without a copy",
+        "store/src/garbage.rs",
+        "self.put_bulk(&batch)?;",
+        "",
+    ),
+]
+
+TESTS = "-p livetier-origin --lib seeded_"
+SEED_RANGES = ("0..8", "8..64", "64..256", "256..1000")
+
+if __name__ == "__main__":
+    sys.exit(run_suites(Suite(MUTATIONS, "crates", TESTS, SEED_RANGES)))
