@@ -51,7 +51,7 @@ enum Benchmark {
         /// The history of the reference stream. 7200 s need 17 GB for each of the three copies
         #[arg(long, default_value_t = 1200)]
         seconds: u32,
-        /// Keep the data of origin-1 under this directory instead of TMPDIR
+        /// Keep the data of origin-1 under this directory instead of TMPDIR, and refill only it
         #[arg(long)]
         first_disk: Option<PathBuf>,
     },
@@ -171,9 +171,9 @@ async fn measure_window(seconds: u32, first_disk: Option<PathBuf>) {
         origins.restart_origins(names).await;
         println!("restart of {names:?} until ready: {:.2?}", start.elapsed());
     }
-    for name in NAMES {
-        origins.kill_and_wipe(name).await;
+    for &name in &NAMES[..if directory.is_some() { 1 } else { 3 }] {
         evict_page_cache(&origins);
+        origins.kill_and_wipe(name).await;
         print_distribution(
             "during the refill",
             client
