@@ -92,7 +92,8 @@ def parse_media_playlist(path: str, text: str) -> MediaPlaylist:
             continue
         segment.path = resolve_uri(path, line)
         playlist.segments.append(segment)
-        next_date = None if segment.date is None else segment.date + segment.duration_s
+        # Rounding to microseconds keeps floating-point errors from adding up.
+        next_date = None if segment.date is None else round(segment.date + segment.duration_s, 6)
         segment = Segment(segment.msn + 1, segment.discontinuity_count, segment.init_path, next_date)
     if segment.parts:
         playlist.segments.append(segment)
