@@ -1,6 +1,7 @@
 //! Judges every response before its player sees it, and records one thread's history.
 
 mod archive;
+mod document;
 mod failures;
 mod freshness;
 mod media;
@@ -9,10 +10,8 @@ mod reloads;
 mod timeline;
 
 use std::collections::BTreeMap;
-use std::io::Read;
 use std::rc::Rc;
 
-use anyhow::{Context, ensure};
 use livetier_history::{
     Cohort, CohortKey, EdgeFreshness, EdgeSecond, Fingerprint, History, Merge, Position, Predicate,
     RequestClass, RequestRecord, TrackEvidence, TrackId, Violation,
@@ -21,10 +20,11 @@ use rustc_hash::FxHashMap;
 
 use crate::Progress;
 use crate::clock::SECOND_US;
-use crate::exchange::{Exchange, MAX_DOCUMENT_BYTES, PlaylistReceipt};
+use crate::exchange::{Exchange, PlaylistReceipt};
 use crate::net::Ending;
 use crate::playlist::{MediaPlaylist, Segment};
-use crate::site::{EdgeId, Sites, TOKEN_PLACEHOLDER};
+use crate::site::{EdgeId, Sites};
+use document::decode_document;
 pub use media::{AcceptedMedia, Publication, get_init_key};
 pub use presentation::{Presentation, Rendition, Source};
 
@@ -260,25 +260,4 @@ impl Judge {
         self.record_setup_error(|| violation.to_string());
         self.history.violations.record(violation);
     }
-}
-
-/// Decodes a document, and replaces the viewer's token in it by the placeholder.
-fn decode_document(exchange: &Exchange) -> anyhow::Result<String> {
-    let mut text = String::new();
-    let (mut bytes, limit) = (exchange.get_document(), MAX_DOCUMENT_BYTES as u64 + 1);
-    match exchange.get_head().is_some_and(|head| head.is_gzip) {
-        true => flate2::bufread::MultiGzDecoder::new(bytes)
-            .take(limit)
-            .read_to_string(&mut text),
-        false => bytes.read_to_string(&mut text),
-    }
-    .context("cannot decode the body")?;
-    ensure!(
-        text.len() <= MAX_DOCUMENT_BYTES,
-        "the body is larger than {MAX_DOCUMENT_BYTES} bytes"
-    );
-    Ok(match &exchange.request.viewer.token {
-        Some(token) if text.contains(token) => text.replace(token, TOKEN_PLACEHOLDER),
-        _ => text,
-    })
 }
