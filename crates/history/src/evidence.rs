@@ -37,7 +37,7 @@ pub struct Listing {
     pub path: String,
     /// The duration; 0 for an initialization section.
     pub duration_us: u64,
-    /// A segment's date, stated or derived from the preceding date and durations.
+    /// A segment's stated date. Players compare derived dates online.
     pub date_us: Option<i64>,
     /// The discontinuity sequence number, unless only delta playlists hid it.
     pub discontinuity: Option<u64>,

@@ -7,6 +7,8 @@ use super::{Judge, Track};
 use crate::exchange::Exchange;
 use crate::playlist::{MediaPlaylist, Segment};
 
+/// Playlists may round each duration to milliseconds.
+const DURATION_ROUNDING_US: u64 = 500;
 /// The base of deltas extends this far beyond the longest playlist, for edges that lag.
 const EXTRA_KNOWN_SEGMENTS: usize = 256;
 
@@ -59,6 +61,26 @@ impl Judge {
 }
 
 impl Track {
+    /// Compares the stated date of segment `msn` with the nearest earlier one plus the durations.
+    fn find_date_conflict(&self, msn: u64) -> Option<String> {
+        let stated_us = self.segments.get(&msn)?.date_us?;
+        let (mut elapsed_us, mut tolerance_us) = (0, Listing::DATE_TOLERANCE_US);
+        for earlier_msn in (0..msn).rev() {
+            let earlier = self.segments.get(&earlier_msn)?;
+            elapsed_us += earlier.whole.as_ref()?.duration_us;
+            tolerance_us += DURATION_ROUNDING_US;
+            if let Some(date_us) = earlier.date_us {
+                let error_us = stated_us.abs_diff(date_us.saturating_add_unsigned(elapsed_us));
+                return (error_us > tolerance_us).then(|| {
+                    format!(
+                        "the stated and the derived date of segment {msn} differ by {error_us} us"
+                    )
+                });
+            }
+        }
+        None
+    }
+
     /// Restores the state that the skipped segments of a delta would have set.
     fn complete_delta(&self, playlist: &mut MediaPlaylist) {
         let is_delta = playlist.first_listed_msn > playlist.first_msn;
@@ -144,10 +166,16 @@ impl ListingRecorder<'_> {
                 format!("segment {msn} is longer than the {part_count} parts listed for it")
             });
         }
-        self.track.segments.entry(msn).or_insert_with(|| Segment {
+        let known = self.track.segments.entry(msn).or_insert_with(|| Segment {
             parts: Vec::new(),
             ..segment.clone()
         });
+        let was_compared = known.has_derived_date && known.date_us.is_some();
+        known.date_us = known.date_us.or(segment.date_us);
+        known.has_derived_date |= segment.has_derived_date;
+        if known.has_derived_date && !was_compared && self.conflict.is_none() {
+            self.conflict = self.track.find_date_conflict(msn);
+        }
     }
 
     fn record_listing(&mut self, key: ObjectKey, path: &str) {

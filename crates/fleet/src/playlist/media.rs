@@ -48,6 +48,8 @@ pub struct Segment {
     pub starts_discontinuity: bool,
     /// The stated EXT-X-PROGRAM-DATE-TIME.
     pub date_us: Option<i64>,
+    /// Whether a playlist left the date to be derived from an earlier one.
+    pub has_derived_date: bool,
 }
 
 /// A part or a whole segment.
@@ -250,7 +252,10 @@ impl Parser {
             })
             .context("a media sequence number exceeds 64 bits")?;
         let mut discontinuity = self.discontinuity_sequence;
+        let mut is_dated = false;
         for segment in &mut playlist.segments {
+            is_dated = segment.date_us.is_some() || (is_dated && !segment.starts_discontinuity);
+            segment.has_derived_date = is_dated && segment.date_us.is_none();
             discontinuity = discontinuity.wrapping_add(segment.starts_discontinuity.into());
             segment.discontinuity = (self.skipped_count == 0).then_some(discontinuity);
         }

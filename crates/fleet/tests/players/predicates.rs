@@ -291,6 +291,33 @@ fn delta_that_differs_from_the_full_playlist_breaks_p2b() {
 }
 
 #[test]
+fn omitted_date_that_another_playlist_contradicts_breaks_p2b() {
+    let server = Server::start("edge", Stream::new(), |call, reply| {
+        let Ok(text) = str::from_utf8(&reply.body) else {
+            return;
+        };
+        if !text.contains("#EXT-X-MEDIA-SEQUENCE") {
+            return;
+        }
+        // Only deltas state the dates of recent segments, which have jumped by an hour.
+        let mut date_count = 0;
+        let is_kept = |line: &&str| {
+            date_count += usize::from(line.contains("DATE-TIME"));
+            date_count == 1 || !line.contains("DATE-TIME")
+        };
+        let text: String = match call.query.contains("_HLS_skip") {
+            true => text.replace("T00:", "T01:"),
+            false => text.split_inclusive('\n').filter(is_kept).collect(),
+        };
+        reply.body = text.into();
+    });
+    let history = play_until(&create_config(&[&server], create_group(1)), |progress| {
+        progress.violations > 0
+    });
+    assert_proof(&history, Predicate::P2b, "derived date");
+}
+
+#[test]
 fn blocking_reload_without_its_part_breaks_p2c() {
     let stream = Stream::new();
     for (step_back, expected_text) in [(0, "the reload asked for"), (1, "already been told")] {
