@@ -93,11 +93,12 @@ fn judge_transfer(
         true => DELAY_ALLOWANCE_US,
         false => 0,
     };
-    let delay_us = context.get_origin_delay_us(&transfer.server) + allowance_us;
-    let was_available = ack_us + delay_us + context.clock_error_us < transfer.end_us;
+    let available_us =
+        ack_us + context.get_origin_delay_us(&transfer.server) + context.clock_error_us;
     match transfer.status {
-        _ if !was_available => None,
+        _ if transfer.end_us <= available_us => None,
         Some(503) if !transfer.has_retry_after => Some("answered 503 without a valid Retry-After"),
+        Some(503) if transfer.end_us <= available_us + allowance_us => None,
         // A path has at most two shields, so a shield need not relay its peer's request to a third.
         Some(503) if context.has_role(&transfer.client, Role::Shield) => None,
         Some(503) => (has_path && !excuses.overload.overlaps(transfer.to_interval()))
