@@ -52,6 +52,8 @@ enum Behaviour {
     Hint,
     /// Changes edge after each playlist, and reloads without directives.
     Move,
+    /// Requests the last part of each playlist from the other edge, and leaves an edge that refuses.
+    Resume,
     /// Keeps asking for a part that is already listed, which an edge answers without a barrier.
     Poll,
     /// Arrives in the surge, and requests one old part for every publication.
@@ -75,8 +77,8 @@ impl Viewers {
         }
         viewers.edge_capacity = network.random.random_range(110..150);
         let surge_count = usize::from(audience == Audience::Surge) * 5 * viewers.edge_capacity / 2;
-        let residents =
-            EDGES.flat_map(|edge| [Follow, Hint, Move, Poll].map(|behaviour| (edge, behaviour)));
+        let residents = EDGES
+            .flat_map(|edge| [Follow, Hint, Move, Resume, Poll].map(|behaviour| (edge, behaviour)));
         let surge_edge = network.random.random_range(EDGES);
         for (edge, behaviour) in
             residents.chain(std::iter::repeat_n((surge_edge, Surge), surge_count))
@@ -240,9 +242,9 @@ impl Viewer {
                     ),
                 ]
             }
-            // A part is verified at its end, so a corrupt stream can only be reset.
-            (None, Request::Part(index), _)
-                if index > self.known.index
+            // A fill is verified at its end, so it can fail before this edge has named the part.
+            (Some(503) | None, Request::Part(index), _)
+                if (index > self.known.index || self.behaviour == Behaviour::Resume)
                     && network
                         .schedule
                         .faults
@@ -298,16 +300,21 @@ impl Viewer {
         let index = self.known.index;
         let (request, delay_ms) = match (self.behaviour, self.request) {
             (Surge, request) if !has_succeeded => (request, 1000),
+            (Resume, _) if !has_succeeded => (PlainReload, RETRY_DELAY_MS),
             (_, request) if !has_succeeded => (request, RETRY_DELAY_MS),
             (Follow, Part(_)) => (BlockingReload(index + 1), 1),
             (Follow, _) => (Part(index), 1),
             (Hint, Part(index)) => (BlockingReload(index), 1),
             (Hint, _) => (Part(index + 1), 1),
             (Move, _) => (PlainReload, if self.edge == EDGES.start { 1 } else { 40 }),
+            (Resume, Part(_)) => (PlainReload, RETRY_DELAY_MS),
+            (Resume, _) => (Part(index), 1),
             (Poll, _) => (BlockingReload(index), 70),
             (Surge, _) => (Part(index), PART_INTERVAL_MS),
         };
-        if self.behaviour == Move {
+        if self.behaviour == Move
+            || (self.behaviour == Resume && (request != PlainReload || !has_succeeded))
+        {
             self.edge = EDGES.start + EDGES.end - 1 - self.edge;
         }
         (self.request, self.sent_ms) = (request, None);
