@@ -210,7 +210,7 @@ impl Admission {
             .standing_delay
             .div_duration_f64(self.get_media_interval())
             > STANDING_DELAY_BUDGET;
-        self.viewer_limit = if self.detect_surge(load, now) || is_late {
+        self.viewer_limit = if self.detect_surge(load, now) || is_late || load.are_joins_starved {
             MIN_VIEWER_LIMIT
         } else if is_limited {
             self.predict_capacity(load)

@@ -154,6 +154,8 @@ pub struct Load {
     /// The shortest time by which the fan-out scan trailed one pass per [`Handler::get_scan_interval`].
     /// It grows for as long as the thread is overloaded, which `queue_delay` does not.
     pub standing_delay: Duration,
+    /// New clients have waited long for idle time. They are served sooner once the handler refuses one.
+    pub are_joins_starved: bool,
     /// Open connections, including those in a handshake.
     pub connection_count: usize,
     /// Connections whose ClientHello waits for the thread.

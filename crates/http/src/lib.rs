@@ -26,6 +26,7 @@ mod session;
 mod table;
 #[cfg(test)]
 mod testing;
+mod throttle;
 mod tls;
 mod worker;
 mod writer;

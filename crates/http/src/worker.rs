@@ -16,6 +16,7 @@ use crate::schedule::Class;
 use crate::server::WorkerStatus;
 use crate::session::Session;
 use crate::table::ConnectionTable;
+use crate::throttle::{HandshakeThrottle, STARVATION_DELAY, ThreadState};
 use crate::tls::HandshakeConfigs;
 use crate::{ConnectionInfo, Handler, Limits, RequestId, Responder, Statistics};
 
@@ -27,10 +28,6 @@ const TIME_SLICES: [(Class, Duration); 4] = [
     (Class::Handshake, Duration::from_micros(500)),
     (Class::Retry, Duration::from_micros(2000)),
 ];
-/// Beyond this queue delay, joins would make current viewers stall. Until the fan-out scan ends,
-/// handshakes then get one time slice per [`THROTTLED_HANDSHAKE_INTERVAL`].
-const THROTTLE_QUEUE_DELAY: Duration = Duration::from_millis(500);
-const THROTTLED_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(10);
 /// A ClientHello that has waited this long is dropped, so that its client tries another server.
 const MAX_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// The same, while the handler is refusing requests or newer handshakes overtake the oldest.
@@ -75,7 +72,7 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
         statistics: Statistics::default(),
         sample_time: now,
         timeout_check_time: now,
-        handshake_time: now,
+        throttle: HandshakeThrottle::default(),
         has_queued_commands: false,
         is_stopped: false,
     };
@@ -110,7 +107,7 @@ struct Worker<H: Handler> {
     statistics: Statistics,
     sample_time: Instant,
     timeout_check_time: Instant,
-    handshake_time: Instant,
+    throttle: HandshakeThrottle,
     has_queued_commands: bool,
     is_stopped: bool,
 }
@@ -236,6 +233,9 @@ impl<H: Handler> Worker<H> {
             self.meter.finish_sample(elapsed);
         self.table.load.delivery = self.delivery_meter.finish_sample(now);
         self.table.load.standing_delay = self.meter.get_standing_delay();
+        self.throttle
+            .record_utilization(self.table.load.utilization, elapsed);
+        self.table.load.are_joins_starved = self.are_joins_starved();
         self.statistics.load = self.table.get_load();
         self.statistics.sent_bytes = self.buffers.write.sent_bytes;
         self.statistics.protocol_errors = self.buffers.context.protocol_error_count;
@@ -270,11 +270,7 @@ impl<H: Handler> Worker<H> {
     /// Closes the connections whose ClientHello has waited too long. It runs in every turn, because
     /// clients that are closed together would also return together.
     fn expire_handshakes(&mut self) {
-        let is_refusing = self
-            .table
-            .refusal_time
-            .is_some_and(|time| self.table.step_time - time < OVERLOAD_HANDSHAKE_QUEUE_DELAY);
-        let timeout = if is_refusing || self.table.schedule.is_serving_newest_handshakes() {
+        let timeout = if self.is_refusing() || self.table.schedule.is_serving_newest_handshakes() {
             OVERLOAD_HANDSHAKE_QUEUE_DELAY
         } else {
             MAX_HANDSHAKE_QUEUE_DELAY
@@ -313,13 +309,27 @@ impl<H: Handler> Worker<H> {
     }
 
     fn claim_handshake_slice(&mut self) -> bool {
-        let is_throttled = self.table.schedule.is_scanning()
-            && self.meter.get_queue_delay() > THROTTLE_QUEUE_DELAY
-            && self.table.step_time - self.handshake_time < THROTTLED_HANDSHAKE_INTERVAL;
-        if !is_throttled {
-            self.handshake_time = self.table.step_time;
-        }
-        !is_throttled
+        let schedule = &self.table.schedule;
+        let state = ThreadState {
+            queue_delay: self.meter.get_queue_delay(),
+            is_scanning: schedule.is_scanning(),
+            has_interactive_work: schedule.peek(Class::Interactive).is_some(),
+            is_refusing: self.is_refusing(),
+        };
+        self.throttle.claim_slice(state, self.table.step_time)
+    }
+
+    fn is_refusing(&self) -> bool {
+        let refusal_time = self.table.refusal_time;
+        refusal_time
+            .is_some_and(|time| self.table.step_time - time < OVERLOAD_HANDSHAKE_QUEUE_DELAY)
+    }
+
+    fn are_joins_starved(&self) -> bool {
+        let oldest = self.table.schedule.peek_oldest_handshake();
+        let ready_time = oldest.and_then(|index| self.table.slots.get(index)?.ready_time);
+        self.throttle.is_strict(self.is_refusing())
+            && ready_time.is_some_and(|time| self.table.step_time - time > STARVATION_DELAY)
     }
 
     fn serve_class(&mut self, class: Class, time_slice: Duration) {
