@@ -4,10 +4,11 @@
 //! request. A full edge must not refuse that connection as a new viewer.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     hash::{BuildHasher, RandomState},
     net::IpAddr,
     sync::{Arc, Weak},
+    time::{Duration, Instant},
 };
 
 use livetier_http::Request;
@@ -17,6 +18,9 @@ use crate::route::{Route, decode_cmcd};
 
 /// A browser's limit for one host. More connections with one key are several viewers behind a NAT.
 const MAX_CONNECTIONS: usize = 6;
+/// A session outlives its last connection by this time, because a seek can cancel all of them.
+const LINGER_TIME: Duration = Duration::from_secs(3);
+const MAX_LINGERING_SESSIONS: usize = 16_384;
 
 /// The viewers that have an admitted HTTP/1.1 connection on any thread.
 #[derive(Default)]
@@ -31,6 +35,31 @@ pub struct SessionKey(u64);
 
 /// One connection's share of a session.
 pub struct Membership(Arc<SessionKey>);
+
+/// The sessions whose last connection has just closed on one thread, oldest first.
+#[derive(Default)]
+pub struct LingeringSessions(VecDeque<(Membership, Instant)>);
+
+impl LingeringSessions {
+    pub fn close_connection(&mut self, sessions: &Sessions, member: Membership, now: Instant) {
+        // Under the lock, so that two threads cannot each take the other's connection for the last.
+        let guard = sessions.sessions.lock();
+        self.0
+            .extend(Some((member, now)).filter(|(member, _)| Arc::strong_count(&member.0) == 1));
+        drop(guard);
+        self.remove_expired(sessions, now);
+    }
+
+    pub fn remove_expired(&mut self, sessions: &Sessions, now: Instant) {
+        let expired_count = self
+            .0
+            .partition_point(|(_, closed_at)| now >= *closed_at + LINGER_TIME);
+        let excess_count = self.0.len().saturating_sub(MAX_LINGERING_SESSIONS);
+        for (member, _) in self.0.drain(..expired_count.max(excess_count)) {
+            sessions.remove_connection(member, false);
+        }
+    }
+}
 
 impl Sessions {
     pub fn compute_key(&self, client: IpAddr, request: &Request, route: &Route) -> SessionKey {
@@ -94,6 +123,21 @@ mod tests {
                 (1..6).contains(&members.len())
             );
         }
+        assert!(sessions.sessions.lock().is_empty());
+    }
+
+    #[test]
+    fn viewer_that_closes_all_its_connections_may_return_for_three_seconds() {
+        let (sessions, mut lingering, now) = (
+            Sessions::default(),
+            LingeringSessions::default(),
+            Instant::now(),
+        );
+        for member in [KEY; 2].map(|key| sessions.add_connection(key)) {
+            lingering.close_connection(&sessions, member, now);
+        }
+        assert!(sessions.expects_connection(KEY));
+        lingering.remove_expired(&sessions, now + LINGER_TIME);
         assert!(sessions.sessions.lock().is_empty());
     }
 

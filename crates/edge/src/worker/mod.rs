@@ -41,7 +41,7 @@ use crate::{
     player::PlayerFiles,
     refusal::Refusal,
     route::{DocumentKind, Resource, Route},
-    sessions::{Membership, Sessions},
+    sessions::{LingeringSessions, Membership, Sessions},
     steering::Directory,
     token::PlaybackKeys,
 };
@@ -99,6 +99,7 @@ pub struct Worker {
     /// Requests for documents and for unknown streams, which wait for a probe.
     deferred: Vec<DeferredRequest>,
     admission: Admission,
+    lingering_sessions: LingeringSessions,
     report: WorkerReport,
     authorizer: Authorizer,
     sampler: Sampler,
@@ -132,6 +133,7 @@ impl Worker {
             tracks: TrackService::new(shared.relay.clone(), media, refusals.clone(), now),
             deferred: Vec::new(),
             admission: Admission::new(now),
+            lingering_sessions: LingeringSessions::default(),
             report: WorkerReport::default(),
             authorizer: Authorizer::default(),
             sampler: Sampler::new(shared.access_log.clone(), now),
@@ -314,7 +316,11 @@ impl Handler for Worker {
     fn close_connection(&mut self, connection: Connection) {
         self.admission.release_ticket(connection.ticket);
         if let Some(membership) = connection.membership {
-            self.shared.sessions.remove_connection(membership, false);
+            self.lingering_sessions.close_connection(
+                &self.shared.sessions,
+                membership,
+                self.timer_fired_at,
+            );
         }
     }
 
@@ -357,6 +363,8 @@ impl Handler for Worker {
         let now = responder.now();
         self.detect_pause(now);
         self.timer_fired_at = now;
+        self.lingering_sessions
+            .remove_expired(&self.shared.sessions, now);
         self.is_busy = responder.get_load().utilization > BUSY_UTILIZATION;
         responder.set_timer(now + TIMER_INTERVAL);
         self.update_environment();
