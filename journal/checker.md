@@ -33,6 +33,9 @@ P5a. They are the first two rows below.
 | P3b exactly at the start of a partition | A paused viewer counted as waiting from the sending of a reload that the partition then got refused | It counts from the refusal |
 | D2 | The waiter had resumed beyond the bytes that had arrived | Resumed fetches are left out |
 | Stalls "on healthy edges" in 3 of 8 provider failovers | Probably viewers of the paused edge that stalled before two parts of silence had passed. Splitting the audience by provider did not prove it, because steering mixed the groups. | One part of silence is enough; none in 3 runs since |
+| P5b in dense seed 20022 | A shield refused a fetch that it had held through a loss of quorum, a few milliseconds after the new part could at best have reached it | Such a 503 gets the 50 ms of `d`. We rejected a grace of 1 s. |
+| P3a: a part named before its upload | The fleet read its clock before the socket, and was preempted between | Responses are dated after the read |
+| *Too lenient:* only 363 checks of P3b in a sharded run, and none if all is well | Shards dropped provably fresh states without counting them | They are counted |
 | *Too lenient:* 100% of parts on time through a 3.7 s ingest outage | Any fault of an edge, at any time, excused all its failovers | Only failovers near that fault |
 | *Too lenient:* 15 s of backlog counted as one burst | Parts were late, but did not come faster than real time | A burst must be catching up |
 

@@ -24,15 +24,16 @@ even scheduled, which cannot be a violation.
 **Measured,** one process, 8,000 thin players, 60 s: 42 kB. With the `match` mix on a full 2-hour
 window, in an overloaded run with many late parts: 369 kB. Each process that loads a rewind playlist
 records all 25,000 listings, and overload adds failures per edge and second, so the total follows the
-number of processes: about 0.6 MB each for 6 minutes. That was a projection; [cup-final.md](cup-final.md)
-has the measured totals.
+number of processes: about 0.6 MB each for 6 minutes. That was a projection; [fleet-evidence-size.md](fleet-evidence-size.md)
+has the measurements.
 
 ## Model choices
 
 - *Playable* means half the hold-back is buffered. "The part at the playhead is loaded" does not
   work: a hold-back of 1.002 s puts the playhead 2 ms before a part's end, and the viewer stalls at once.
 - Only stated dates are compared. Dates derived from rounded durations can drift by more than the
-  tolerance over 3,600 segments.
+  tolerance over 3,600 segments. Since edges omit most dates, a date that one playlist omits and another
+  states is also compared with the nearest earlier one, with 0.5 ms of tolerance for each segment between.
 - Shares come from Weyl sequences instead of random draws. Any 2,000 consecutive slots that we tested
   had each share within 0.5 points, so the offered Gbit/s hardly depends on the seed.
 
