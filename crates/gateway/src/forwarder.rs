@@ -211,7 +211,7 @@ impl<'a> PeriodForwarder<'a> {
         // The part may have arrived after `discard_unusable_parts`.
         if info.period != self.mapping.period
             || self.is_skipped(info)
-            || !self.pacer.is_due(info.received_at_us, get_time_us())
+            || !self.pacer.is_due(info, get_time_us())
             || definition::check_part(&self.status, info).is_err()
         {
             return None;
@@ -378,8 +378,7 @@ impl<'a> PeriodForwarder<'a> {
             self.stream
                 .report_failure(FailureReason::MissingKeyFrame, message);
         }
-        self.pacer
-            .record_acknowledgement(part.received_at_us, get_time_us());
+        self.pacer.record_acknowledgement(part, get_time_us());
         self.newest_arrival_us = self.newest_arrival_us.max(Some(part.received_at_us));
         let end_date_us =
             self.mapping.date_us + part.start_us + part.duration_us - self.mapping.start_us;

@@ -3,33 +3,32 @@
 //! A live playlist spans 30 s. A burst of that length would move it past the stalled viewers before
 //! they have retried. The limit is on arrival times, so input faster than real time is not slowed.
 
-/// A pause in the acknowledgements that counts as an outage.
-const MIN_OUTAGE_US: i64 = 3_000_000;
+use crate::segmenter::PartInfo;
+
 /// This much of a backlog is published at once.
 const BURST_US: i64 = 4_000_000;
 /// The remainder is published this many times faster than it arrived.
 const SPEED_FACTOR: i64 = 4;
+/// Beyond this, the time before a part's arrival was without input, and is not paced.
+const MAX_JITTER_US: i64 = 500_000;
 
+/// A token bucket, which each acknowledged part charges with the time since the previous arrival.
 #[derive(Default)]
 pub(crate) struct Pacer {
-    acknowledged_at_us: i64,
-    /// The arrival and acknowledgement times of the first part after the latest outage.
-    anchor: Option<(i64, i64)>,
+    newest_arrival_us: i64,
+    next_upload_at_us: i64,
 }
 
 impl Pacer {
-    pub fn record_acknowledgement(&mut self, received_at_us: i64, now_us: i64) {
-        if now_us - std::mem::replace(&mut self.acknowledged_at_us, now_us) >= MIN_OUTAGE_US {
-            self.anchor = Some((received_at_us, now_us));
-        }
+    pub fn record_acknowledgement(&mut self, part: &PartInfo, now_us: i64) {
+        let interval_us = (part.received_at_us - self.newest_arrival_us).max(0);
+        self.newest_arrival_us += interval_us;
+        self.next_upload_at_us = self.next_upload_at_us.max(now_us - BURST_US / SPEED_FACTOR)
+            + interval_us.min(part.duration_us + MAX_JITTER_US) / SPEED_FACTOR;
     }
 
-    pub fn is_due(&self, received_at_us: i64, now_us: i64) -> bool {
-        self.anchor
-            .is_none_or(|(first_received_us, resumed_at_us)| {
-                received_at_us - first_received_us
-                    <= BURST_US + SPEED_FACTOR * (now_us - resumed_at_us)
-            })
+    pub fn is_due(&self, part: &PartInfo, now_us: i64) -> bool {
+        now_us >= self.next_upload_at_us || part.received_at_us <= self.newest_arrival_us
     }
 }
 
@@ -37,17 +36,34 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    #[test]
-    fn backlog_of_30_s_is_cleared_in_9_s() {
-        const SECOND_US: i64 = 1_000_000;
-        let (mut pacer, mut next_s, mut backlogs_s) = (Pacer::default(), 0, Vec::new());
-        for now_s in 30..41 {
-            while next_s <= now_s && pacer.is_due(next_s * SECOND_US, now_s * SECOND_US) {
-                pacer.record_acknowledgement(next_s * SECOND_US, now_s * SECOND_US);
-                next_s += 1;
+    const SECOND_US: i64 = 1_000_000;
+
+    /// Returns the seconds that parts of 1 s take to be published, from the last of `arrivals_s` on.
+    fn measure_backlog_s(arrivals_s: &[i64]) -> i64 {
+        let start_us = arrivals_s.last().unwrap() * SECOND_US;
+        let (mut pacer, mut now_us) = (Pacer::default(), start_us);
+        for arrival_s in arrivals_s {
+            let part = PartInfo {
+                received_at_us: arrival_s * SECOND_US,
+                duration_us: SECOND_US,
+                ..PartInfo::default()
+            };
+            while !pacer.is_due(&part, now_us) {
+                now_us += 10_000;
             }
-            backlogs_s.push(now_s + 1 - next_s);
+            pacer.record_acknowledgement(&part, now_us);
         }
-        assert_eq!(backlogs_s, [26, 23, 20, 17, 14, 11, 8, 5, 2, 0, 0]);
+        (now_us - start_us) / SECOND_US
+    }
+
+    #[test]
+    fn backlog_is_published_at_four_times_its_arrival_rate() {
+        assert_eq!(measure_backlog_s(&Vec::from_iter(1..=30)), 6);
+    }
+
+    #[test]
+    fn fast_input_and_time_without_input_cause_no_delay() {
+        assert_eq!(measure_backlog_s(&[10; 1000]), 0);
+        assert_eq!(measure_backlog_s(&[1, 3600, 3601]), 0);
     }
 }

@@ -7,6 +7,7 @@ use livetier_checker::time::{Interval, MILLISECOND, SECOND, convert_to_microseco
 use livetier_history::{History, ObjectKey};
 
 use super::record::{EncodedFragment, IngestRecord, PartKey};
+use crate::scenario::IngestFaultKind::{EndStream, KillGateway};
 
 /// A fragment that was encoded this long before a fault may still have been in transit. One that
 /// was encoded this near to another encoder's published fragment is covered by that.
@@ -157,9 +158,15 @@ impl IngestAudit<'_> {
         time_us + MARGIN_US > self.record.end_us
             || self.record.faults.iter().any(|(fault, interval)| {
                 let end_us = interval.start_us + convert_to_microseconds(fault.max_loss_s);
+                // These two also take the earlier media that a starved gateway has not handled yet.
+                let lead_us = if matches!(fault.kind, KillGateway | EndStream) {
+                    slack_us
+                } else {
+                    0
+                };
                 fault.max_loss_s > 0.0
                     && fault.affects_track(fragment.track)
-                    && (interval.start_us - MARGIN_US - slack_us..end_us + slack_us)
+                    && (interval.start_us - MARGIN_US - lead_us..end_us + slack_us)
                         .contains(&time_us)
             })
     }
@@ -213,7 +220,7 @@ impl IngestAudit<'_> {
             .sum();
         let count = counts.values().max().copied().unwrap_or(0);
         ensure!(
-            count == expected || (self.is_void && expected > 0),
+            count == expected || (self.is_void && expected > 0 && count > 0),
             "the stream has {count} discontinuities, but {expected} are expected"
         );
         Ok(())
