@@ -506,8 +506,10 @@ impl Job {
             Priority::Live => (due_at, SLOW_ORIGIN_DELAY),
             _ => (self.last_progress_at, 2 * SLOW_ORIGIN_DELAY),
         };
-        // On a machine that is short of CPU, silence is weak evidence.
-        let factor = if environment.now < environment.starved_until {
+        // On a machine that is short of CPU, or in TCP slow start, silence is weak evidence.
+        let factor = if environment.now < environment.starved_until
+            || origin.is_in_slow_start(attempt.started_at)
+        {
             4
         } else {
             1

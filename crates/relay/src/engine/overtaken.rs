@@ -10,13 +10,15 @@ use std::{
 
 use livetier_wire::Priority;
 
-use super::{Action, AttemptId, Environment, UpstreamId, job::Job, upstreams::Upstreams};
+use super::{
+    Action, AttemptId, Environment, UpstreamId, job::Job, upstream::SLOW_START_ROUND_TRIPS,
+    upstreams::Upstreams,
+};
 
 const MIN_TIMEOUT: Duration = Duration::from_millis(400);
 /// Allows a paced burst and two retransmissions.
 const TIMEOUT_ROUND_TRIPS: u32 = 4;
-/// The same in TCP slow start, which lasts for about [`SLOW_START_BYTES`].
-const SLOW_START_TIMEOUT_ROUND_TRIPS: u32 = 10;
+/// A connection that has carried less is in TCP slow start.
 const SLOW_START_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
@@ -42,7 +44,7 @@ impl OvertakenFetches {
                 return true;
             };
             let round_trip_count = if upstream.count_connection_bytes() < SLOW_START_BYTES {
-                SLOW_START_TIMEOUT_ROUND_TRIPS
+                SLOW_START_ROUND_TRIPS
             } else {
                 TIMEOUT_ROUND_TRIPS
             };

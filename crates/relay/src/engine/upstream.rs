@@ -42,6 +42,8 @@ const OVERLOAD_DURATION: Duration = Duration::from_millis(1500);
 const MIN_DISTANT_SLOW_DURATION: Duration = Duration::from_millis(600);
 /// Slow fetches that are further apart than this are unrelated.
 const MAX_SLOW_FETCH_INTERVAL: Duration = Duration::from_millis(1100);
+/// About as many as TCP needs until it has sent a cold start's backlog.
+pub(super) const SLOW_START_ROUND_TRIPS: u32 = 10;
 const MIN_PENALTY: Duration = Duration::from_secs(4);
 const MAX_PENALTY: Duration = Duration::from_secs(64);
 
@@ -165,6 +167,12 @@ impl Upstream {
 
     pub(super) fn is_distant(&self) -> bool {
         self.min_round_trip >= Some(MIN_DISTANT_ROUND_TRIP)
+    }
+
+    /// Whether its connections are distant and were new at `instant`.
+    pub(super) fn is_in_slow_start(&self, instant: Instant) -> bool {
+        self.is_distant()
+            && instant < self.connected_at + self.get_link_round_trip() * SLOW_START_ROUND_TRIPS
     }
 
     /// Returns the live bytes received on the current connection.

@@ -106,9 +106,10 @@ impl Checker {
         }
     }
 
-    pub fn record_action(&mut self, node: usize, action: &Action) {
+    pub fn record_action(&mut self, node: usize, action: &Action, now_ms: u64) {
         let is_live_fetch = matches!(action, Action::StartFetch(_, _, request) if request.priority == Priority::Live);
-        self.outcome.edge_live_fetch_count += u64::from(is_live_fetch && EDGES.contains(&node));
+        self.outcome.edge_live_fetch_count +=
+            u64::from(is_live_fetch && EDGES.contains(&node) && now_ms >= WARM_UP_MS);
     }
 
     /// Like a cut transfer, a corrupted one permits one more fetch.

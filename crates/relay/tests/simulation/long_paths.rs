@@ -45,6 +45,23 @@ fn edge_does_not_hedge_during_one_retransmission_to_its_shields() {
     );
 }
 
+#[test]
+fn slow_start_of_new_connections_causes_no_second_origin_fetch() {
+    for start_ms in (200..800).step_by(50) {
+        for origin in ORIGINS {
+            let build_fault = |kind, nodes| Fault {
+                kind,
+                nodes,
+                interval_ms: start_ms..start_ms + 640,
+            };
+            run_faults(vec![
+                build_fault(FaultKind::StallMedia, ORIGINS.start..REMOTE_SHIELDS.start),
+                build_fault(FaultKind::StallAnswers, origin..origin + 1),
+            ]);
+        }
+    }
+}
+
 /// Stalls the media of `nodes` for `duration_ms` at every third publication.
 fn build_stalls(nodes: Range<usize>, duration_ms: u64) -> Vec<Fault> {
     let build_fault = |start_ms| Fault {

@@ -97,15 +97,18 @@ impl Network {
         let mut arrival_ms =
             self.schedule
                 .get_unblocked_time(sender, receiver, self.now_ms + delay_ms);
+        let stall = match message {
+            Message::Response(_, Input::ChunkReceived(..)) => Some(FaultKind::StallMedia),
+            Message::Response(_, Input::ProbeAnswered(..)) => Some(FaultKind::StallAnswers),
+            _ => None,
+        };
+        if let Some(kind) = stall.filter(|_| is_remote(sender) != is_remote(receiver))
+            && let Some(end_ms) = self.schedule.find_fault_end(kind, sender, self.now_ms)
+        {
+            arrival_ms = arrival_ms.max(end_ms + delay_ms);
+        }
         let mut transfer_ms = 0;
         if let Message::Response(_, Input::ChunkReceived(_, _, chunk)) = &mut message {
-            if let Some(end_ms) =
-                self.schedule
-                    .find_fault_end(FaultKind::StallMedia, sender, self.now_ms)
-                && is_remote(sender) != is_remote(receiver)
-            {
-                arrival_ms = arrival_ms.max(end_ms + delay_ms);
-            }
             let is_capped = self.has_fault(FaultKind::RateCap, sender);
             transfer_ms = if is_capped {
                 (chunk.len() as f64 / CAPPED_BYTES_PER_MS) as u64

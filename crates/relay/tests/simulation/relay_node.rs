@@ -121,7 +121,9 @@ impl RelayNode {
         let (now, now_ms) = (environment.network.read_clock(), environment.network.now_ms);
         self.engine.advance_to(now);
         while let Some(action) = self.engine.poll_action() {
-            environment.checker.record_action(self.node, &action);
+            environment
+                .checker
+                .record_action(self.node, &action, now_ms);
             if environment.is_traced {
                 println!("{now_ms} ms, node {}: {action:?}", self.node);
             }

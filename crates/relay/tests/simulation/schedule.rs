@@ -63,6 +63,8 @@ pub enum FaultKind {
     Evict,
     /// Media to the other region waits, as in a retransmission or BBR's PROBE_RTT. It is never drawn.
     StallMedia,
+    /// The same for probe answers.
+    StallAnswers,
 }
 
 pub fn is_remote(node: usize) -> bool {
@@ -111,8 +113,13 @@ impl Schedule {
     /// Whether a fault may have cut or stalled a transfer of `node` in `interval_ms`.
     pub fn is_disturbed(&self, node: usize, interval_ms: Range<u64>) -> bool {
         self.faults.iter().any(|fault| {
-            !matches!(fault.kind, FaultKind::Election | FaultKind::Evict)
-                && fault.nodes.contains(&node)
+            !matches!(
+                fault.kind,
+                FaultKind::Election
+                    | FaultKind::Evict
+                    | FaultKind::StallMedia
+                    | FaultKind::StallAnswers
+            ) && fault.nodes.contains(&node)
                 && fault.interval_ms.start < interval_ms.end
                 && interval_ms.start <= fault.interval_ms.end
         })
