@@ -37,6 +37,8 @@ pub enum Decision {
     WaitForProbe,
     /// Decide again when a rewind fetch ends.
     WaitForFetchSlot,
+    /// The request has been handed to the pacer.
+    WaitForTimer,
     Refuse(Refusal),
 }
 

@@ -257,5 +257,6 @@ fn parse_track_request(
         track,
         target,
         may_request_probe: !(is_periodic_reload && context.is_thread_busy),
+        was_paced: false,
     })
 }

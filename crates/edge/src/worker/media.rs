@@ -58,6 +58,9 @@ pub enum MediaError {
     NotLoaded,
     /// It is not cached, and too many rewind fetches are in progress.
     Busy,
+    /// Rewinds are being shed, so they wait for the thread's timer. Their responses then share
+    /// writes, and refused players retry less often.
+    Paced,
 }
 
 pub struct MediaStore {
@@ -125,6 +128,12 @@ impl MediaStore {
             track: request.track,
             file,
         };
+        if self.overloaded_until.is_some()
+            && !request.was_paced
+            && self.is_rewind_segment(stream, key)
+        {
+            return Err(MediaError::Paced);
+        }
         if let Some(assembly) = self.assemblies.get_mut(&key) {
             assembly.add_reader(request.id, range, request.arrived_at, responder);
             return Ok(());
@@ -177,7 +186,8 @@ impl MediaStore {
 
     /// Drops the files that are no longer in use, and fails the readers that can wait no longer.
     pub fn handle_timeouts(&mut self, is_stale: bool, now: Instant, responder: &mut dyn Responder) {
-        let start_timeout = if Some(now) < self.overloaded_until {
+        self.overloaded_until.take_if(|until| now >= *until);
+        let start_timeout = if self.overloaded_until.is_some() {
             OVERLOAD_START_TIMEOUT
         } else {
             MEDIA_START_TIMEOUT
@@ -243,6 +253,17 @@ impl MediaStore {
             find_layout(track, &stream.listing.definition, key.file, part_end)
         });
         layout.unwrap_or(Err(MediaError::NotLoaded))
+    }
+
+    fn is_rewind_segment(&self, stream: &StreamView, key: MediaKey) -> bool {
+        matches!(key.file, MediaFile::Segment(_))
+            && matches!(
+                self.read_layout(stream, key),
+                Ok(Layout::Parts {
+                    priority: Priority::Rewind,
+                    ..
+                })
+            )
     }
 
     /// Returns the file's length if it is a rewind with a part that is not cached.

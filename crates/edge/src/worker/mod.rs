@@ -6,6 +6,7 @@ mod dispatch;
 mod documents;
 mod inbox;
 mod media;
+mod pacing;
 mod refusals;
 mod tracks;
 mod view;

@@ -12,6 +12,7 @@ use livetier_timeline::{Epoch, TrackId};
 
 use super::{
     media::{MediaError, MediaStore},
+    pacing::Pacer,
     refusals::Refusals,
     view::{StreamView, View},
 };
@@ -36,6 +37,8 @@ pub struct TrackRequest {
     pub target: Target,
     /// Otherwise it waits for a periodic probe, if it needs one.
     pub may_request_probe: bool,
+    /// A request is delayed by the [`Pacer`] at most once.
+    pub was_paced: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +63,7 @@ pub struct TrackService {
     refusals: Refusals,
     probe_waiters: Vec<(Epoch, TrackRequest)>,
     rewind_queue: VecDeque<(Epoch, TrackRequest)>,
+    pacer: Pacer<(Epoch, TrackRequest)>,
 }
 
 impl TrackService {
@@ -75,6 +79,7 @@ impl TrackService {
             refusals,
             probe_waiters: Vec::new(),
             rewind_queue: VecDeque::new(),
+            pacer: Pacer::new(),
         }
     }
 
@@ -91,7 +96,7 @@ impl TrackService {
             Decision::WaitForFetchSlot => {
                 self.rewind_queue.push_back((stream.listing.epoch, request))
             }
-            Decision::Serve | Decision::Refuse(_) => {}
+            Decision::Serve | Decision::Refuse(_) | Decision::WaitForTimer => {}
         }
     }
 
@@ -164,6 +169,9 @@ impl TrackService {
             }
         }
         self.release_probe_waiters(view, now, responder);
+        for waiter in self.pacer.take_due_requests(now) {
+            self.retry_request(view, waiter, now, responder);
+        }
         self.media
             .handle_timeouts(self.confirmation.is_stale(now), now, responder);
         self.release_rewind_queue(view, now, responder);
@@ -224,6 +232,14 @@ impl TrackService {
                 ..
             } => match stream.get_playlist(track, variant, encoding, directive.is_some()) {
                 Some(response) => {
+                    if directive.is_none()
+                        && !request.was_paced
+                        && let Some(delay) = self
+                            .pacer
+                            .compute_playlist_delay(response.count_body_bytes())
+                    {
+                        return self.hold_until(stream, request, arrived_at + delay);
+                    }
                     response.send(id, responder);
                     Decision::Serve
                 }
@@ -236,6 +252,7 @@ impl TrackService {
                 .serve_file(stream, request, file, range, responder)
             {
                 Ok(()) => Decision::Serve,
+                Err(MediaError::Paced) => self.hold_until(stream, request, now),
                 Err(MediaError::Gone) => Decision::Refuse(Refusal::NotFound),
                 Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
                 Err(MediaError::Busy)
@@ -256,6 +273,21 @@ impl TrackService {
             self.refusals.send(refusal, id, responder);
         }
         decision
+    }
+
+    fn hold_until(
+        &mut self,
+        stream: &StreamView,
+        request: &TrackRequest,
+        due_at: Instant,
+    ) -> Decision {
+        let request = TrackRequest {
+            was_paced: true,
+            ..*request
+        };
+        self.pacer
+            .delay_request((stream.listing.epoch, request), due_at);
+        Decision::WaitForTimer
     }
 
     fn hold_for_probe(
