@@ -37,6 +37,7 @@ pub struct Monitor {
     link_meter: LinkMeter,
     link_viewer_limits: Vec<u32>,
     shedding_count: u32,
+    playlist_bytes_per_s: Option<f64>,
     reachability: Reachability,
     started_at: Instant,
 }
@@ -55,6 +56,7 @@ impl Monitor {
             link_meter: LinkMeter::default(),
             link_viewer_limits: Vec::new(),
             shedding_count: 0,
+            playlist_bytes_per_s: None,
             reachability: Reachability::new(now),
             started_at: now,
         })
@@ -109,6 +111,7 @@ impl Monitor {
             directory,
             link_viewer_limits: self.link_viewer_limits.clone(),
             shedding_count: self.shedding_count,
+            playlist_bytes_per_s: self.playlist_bytes_per_s,
         })
     }
 
@@ -160,6 +163,9 @@ impl Monitor {
         }
         metrics.record_link_load(link.load);
         self.shedding_count = link.shedding_count;
+        self.playlist_bytes_per_s = traffic
+            .compute_playlist_rate(link.load)
+            .map(|rate| rate / threads.len() as f64);
 
         let link_mbit_per_s = self.context.config().edge.link_mbit_per_s;
         let link_bits_per_s =

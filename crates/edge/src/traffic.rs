@@ -9,6 +9,10 @@ use std::{
 const WINDOW: Duration = Duration::from_secs(4);
 /// The rest of the link is for key frames, which are about twice the mean size, and for joins.
 const MAX_LINK_UTILIZATION: f64 = 0.8;
+/// Whole long playlists get this share of the link, so that a failover's burst of them delays no
+/// live part, and at least the rate below.
+const PLAYLIST_LINK_SHARE: f64 = 0.25;
+const MIN_PLAYLIST_BYTES_PER_S: f64 = 20e6;
 /// The seconds of media that a viewer loads at once when it joins.
 const JOIN_MEDIA_S: f64 = 2.0;
 
@@ -83,6 +87,13 @@ impl TrafficMeter {
 }
 
 impl Traffic {
+    /// Returns the bytes a second that whole long playlists may use, unless `link_load` is unknown.
+    pub fn compute_playlist_rate(self, link_load: f64) -> Option<f64> {
+        let link_bytes_per_s = self.bits_per_s / 8.0 / link_load;
+        (link_load > 0.0)
+            .then(|| MIN_PLAYLIST_BYTES_PER_S.max(PLAYLIST_LINK_SHARE * link_bytes_per_s))
+    }
+
     /// Returns the unused fraction, from 0 to 1, of the usable rate of a link.
     pub fn compute_idle_fraction(self, link_bits_per_s: f64) -> f64 {
         (1.0 - self.bits_per_s / (MAX_LINK_UTILIZATION * link_bits_per_s)).max(0.0)

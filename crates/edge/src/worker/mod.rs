@@ -79,6 +79,8 @@ pub struct Environment {
     pub link_viewer_limits: Vec<u32>,
     /// See [`crate::link::LinkState::shedding_count`].
     pub shedding_count: u32,
+    /// Each thread's limit for whole long playlists, if the link's rate is known.
+    pub playlist_bytes_per_s: Option<f64>,
 }
 
 /// A worker's report about itself.
@@ -369,6 +371,13 @@ impl Handler for Worker {
         self.is_busy = responder.get_load().utilization > BUSY_UTILIZATION;
         responder.set_timer(now + TIMER_INTERVAL);
         self.update_environment();
+        let playlist_rate = self
+            .environment
+            .playlist_bytes_per_s
+            .unwrap_or(f64::INFINITY);
+        let budget_bytes = playlist_rate * TIMER_INTERVAL.as_secs_f64();
+        self.tracks
+            .release_paced_requests(&mut self.view, budget_bytes, now, responder);
         self.tracks.handle_timeouts(&mut self.view, now, responder);
         self.retry_deferred(now, responder);
         self.update_admission(responder.get_load(), now);

@@ -12,7 +12,7 @@ use livetier_timeline::{Epoch, TrackId};
 
 use super::{
     media::{MediaError, MediaStore},
-    pacing::Pacer,
+    pacing::{PLAYLIST_QUEUE_TIMEOUT, Pacer},
     refusals::Refusals,
     view::{StreamView, View},
 };
@@ -37,7 +37,7 @@ pub struct TrackRequest {
     pub target: Target,
     /// Otherwise it waits for a periodic probe, if it needs one.
     pub may_request_probe: bool,
-    /// A request is delayed by the [`Pacer`] at most once.
+    /// A rewind is delayed by the [`Pacer`] at most once.
     pub was_paced: bool,
 }
 
@@ -148,6 +148,19 @@ impl TrackService {
         }
     }
 
+    /// Decides again about the paced requests, of which long playlists get `budget_bytes`.
+    pub fn release_paced_requests(
+        &mut self,
+        view: &mut View,
+        budget_bytes: f64,
+        now: Instant,
+        responder: &mut dyn Responder,
+    ) {
+        for waiter in self.pacer.start_interval(budget_bytes) {
+            self.retry_request(view, waiter, now, responder);
+        }
+    }
+
     /// Refuses the requests that can be held no longer.
     pub fn handle_timeouts(
         &mut self,
@@ -169,9 +182,6 @@ impl TrackService {
             }
         }
         self.release_probe_waiters(view, now, responder);
-        for waiter in self.pacer.take_due_requests(now) {
-            self.retry_request(view, waiter, now, responder);
-        }
         self.media
             .handle_timeouts(self.confirmation.is_stale(now), now, responder);
         self.release_rewind_queue(view, now, responder);
@@ -233,12 +243,13 @@ impl TrackService {
             } => match stream.get_playlist(track, variant, encoding, directive.is_some()) {
                 Some(response) => {
                     if directive.is_none()
-                        && !request.was_paced
-                        && let Some(delay) = self
-                            .pacer
-                            .compute_playlist_delay(response.count_body_bytes())
+                        && !self.pacer.admit_playlist(response.count_body_bytes())
                     {
-                        return self.hold_until(stream, request, arrived_at + delay);
+                        if !request.was_paced || now < arrived_at + PLAYLIST_QUEUE_TIMEOUT {
+                            return self.hold_for_timer(stream, request);
+                        }
+                        self.refusals.send(Refusal::Overloaded, id, responder);
+                        return Decision::Refuse(Refusal::Overloaded);
                     }
                     response.send(id, responder);
                     Decision::Serve
@@ -252,7 +263,7 @@ impl TrackService {
                 .serve_file(stream, request, file, range, responder)
             {
                 Ok(()) => Decision::Serve,
-                Err(MediaError::Paced) => self.hold_until(stream, request, now),
+                Err(MediaError::Paced) => self.hold_for_timer(stream, request),
                 Err(MediaError::Gone) => Decision::Refuse(Refusal::NotFound),
                 Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
                 Err(MediaError::Busy)
@@ -275,18 +286,12 @@ impl TrackService {
         decision
     }
 
-    fn hold_until(
-        &mut self,
-        stream: &StreamView,
-        request: &TrackRequest,
-        due_at: Instant,
-    ) -> Decision {
+    fn hold_for_timer(&mut self, stream: &StreamView, request: &TrackRequest) -> Decision {
         let request = TrackRequest {
             was_paced: true,
             ..*request
         };
-        self.pacer
-            .delay_request((stream.listing.epoch, request), due_at);
+        self.pacer.delay_request((stream.listing.epoch, request));
         Decision::WaitForTimer
     }
 

@@ -62,7 +62,8 @@ pub struct Checker {
     held_times_ms: BTreeMap<(usize, PartKey), u64>,
     sequences: [u64; EDGES.end],
     confirmed_times_ms: [u64; EDGES.end],
-    transfer_counts: BTreeMap<(usize, PartKey), i32>,
+    /// By client, redundant peer and part.
+    transfer_counts: BTreeMap<(usize, Option<usize>, PartKey), i32>,
     outcome: Outcome,
 }
 
@@ -76,7 +77,7 @@ impl Checker {
     pub fn begin_lifetime(&mut self, node: usize) {
         self.sequences[node] = 0;
         self.transfer_counts
-            .retain(|(client, _), _| *client != node);
+            .retain(|(client, ..), _| *client != node);
     }
 
     /// Counts origin transfers that no fault can have stalled, and without faults or a surge every
@@ -94,10 +95,13 @@ impl Checker {
         let is_redundant = SHIELDS.contains(&client)
             && SHIELDS.contains(&server)
             && network.get_delay_ms(ORIGINS.start, client) >= 40;
-        if (schedule.faults.is_empty() && schedule.audience != Audience::Surge && !is_redundant)
+        if (schedule.faults.is_empty() && schedule.audience != Audience::Surge)
             || (ORIGINS.contains(&server) && !is_disturbed)
         {
-            let count = self.transfer_counts.entry((client, key)).or_default();
+            let count = self
+                .transfer_counts
+                .entry((client, is_redundant.then_some(server), key))
+                .or_default();
             *count += 1;
             let is_first = *count <= 1;
             self.check_rule(Rule::OneFetch, is_first, || {
@@ -114,7 +118,7 @@ impl Checker {
 
     /// Like a cut transfer, a corrupted one permits one more fetch.
     pub fn record_corrupted_transfer(&mut self, client: usize, key: PartKey) {
-        *self.transfer_counts.entry((client, key)).or_default() -= 1;
+        *self.transfer_counts.entry((client, None, key)).or_default() -= 1;
     }
 
     pub fn check_event(&mut self, node: usize, event: &Event, network: &Network) {
