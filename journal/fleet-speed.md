@@ -70,3 +70,32 @@ An allocator, preloaded, does little for 8,000 thin players. In µs per player a
 
 Not tried: dropping one of the two passes over synthetic bytes (at most 6%), and a record layer of our
 own that avoids the copy in rustls (about 7%).
+
+## Joins and proxies
+
+**Problem.** Runs were void during join ramps, and the instruments took the cores that the nodes needed. In
+`provider-failover` on 8 cores, the fleet had 28% of all samples and the link proxies 14%.
+
+*Fleet* (dce7aa4). A run of segments that is byte for byte that of an earlier 2-hour playlist is neither parsed
+nor kept again. A certificate chain is verified once a second; every handshake's signature still is. We did not
+time the two apart. Builds ran in turn, three times, on 5 cores, and about 60% of each run was its ramp.
+
+| | 827a1f8 | After | After, with at least 500 µs between polls |
+|---|---|---|---|
+| 2,400 `match` players for 7 s: CPU, s | 10.6, 11.2, 11.9 | 10.0, 10.8, 11.1 | 10.2, 11.2, 10.9 |
+| Peak memory, MB | 287 to 293 | 193 to 199 | 194 to 199 |
+| Scheduling lag p99, ms | 12, 13, 10 | 16, 17, 16 | 23, 18, 13 |
+| 24,000 thin players for 5 s: CPU, s | 7.9, 7.8, 8.1 | 6.9, 6.6, 6.7 | 6.6, 7.3, 6.8 |
+| Media responses, thousands | 774, 770, 757 | 751, 701, 737 | 759, 756, 737 |
+| Peak memory, MB | 359 to 362 | 246 to 251 | 249 to 251 |
+| Scheduling lag p99, ms | 20, 27, 30 | 12, 15, 36 | 25, 13, 19 |
+
+The gain is small, and at full bitrate the lag was worse. The profile is flat: with thin media it is first touches
+of cold state and the allocator, and at full bitrate 40% is the kernel. We expected fewer wake-ups to save both
+ends something. They did not (`experiments/fleet-poll-moderation.patch`, which applies to dce7aa4).
+
+*Proxies.* Each 16 KiB passed a channel within one task, which woke another thread, and had a write of its own. The
+taps' HPACK library built its Huffman table for every string. Without these, one run of `provider-failover`
+had 8,819 samples in the harness instead of 12,006. Two thirds of the rest is the kernel.
+
+`goal` was also void with a fleet lag of 1 ms. Its origins, shields and proxies shared 3 CPUs and used all of them.
