@@ -67,7 +67,7 @@ nobody had measured.
 rewind away from it after 30 ms. Sending each rewind to the shield with the fewest open ones, without hedges, gave
 75.8, 76.8 and 76.8.
 
-**Timeouts that ignored a starved process.** With 2% of the time on the CPU, three answers took 1,522 to 1,636 ms:
+**Timeouts that ignored a starved process.** With 2% of the time on the CPU, five answers took over 1.5 s, the slowest 1,636 ms:
 up to 1,300 ms of timeouts, and the rest presumably to read the request and write the answer. While it sheds, a shield
 now gives up after 950 ms. Otherwise it still waits 1,200 ms, because a refusal would be the violation.
 

@@ -11,6 +11,7 @@ use livetier_node::NodeContext;
 use livetier_relay::{Relay, RelayOptions};
 use livetier_wire::Server;
 pub use source::Shield;
+use tokio::runtime::{Builder, Handle};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Runs a shield until shutdown.
@@ -28,7 +29,11 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         ..RelayOptions::from_context(&context, u64::from(settings.cache_mib) << 20)
     };
     let (relay, _) = Relay::start_on_node(&context, options);
-    let shield = Shield::new(relay.clone(), Some(disk.clone()));
+    let shield = Shield::new(
+        relay.clone(),
+        Some(disk.clone()),
+        Some(start_rewind_runtime()?),
+    );
     shield.attach_to_node(&context);
     disk.attach_to_node(&context);
     let _tasks = [
@@ -39,6 +44,16 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let server = Server::new(shield, context.shutdown_token().clone());
     server.serve_listener(listener, context.tls().clone()).await;
     Ok(())
+}
+
+/// The threads last until the process exits. They lock the cache, so their priority is not lowered.
+fn start_rewind_runtime() -> std::io::Result<Handle> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(Handle::current().metrics().num_workers())
+        .thread_name("rewind")
+        .enable_time()
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 
 /// A shield is ready once it holds the live tail, and while its timeline keeps being confirmed.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use livetier_relay::{Fill, admission::Demand, read_clock};
-use livetier_wire::{Caller, FetchError, Priority};
+use livetier_wire::{Caller, FetchError, FlushGuard, Priority};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -33,6 +33,9 @@ const SHEDDING_FETCH_DELAY: Duration = Duration::from_millis(400);
 const SHEDDING_DURATION: Duration = Duration::from_secs(1);
 /// The bytes of one connection's responses that its socket has not accepted yet.
 pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
+/// The bytes per thread, over all connections, that wait to be encrypted and written. Each task on
+/// the way of a live part waits behind about this much.
+const WRITE_WINDOW_BYTES_PER_THREAD: u64 = 128 << 10;
 /// A fetch counts as one frame until its first byte, so a long path holds many. It then counts in
 /// full, so a slow link holds few. This is about the largest window that TCP reaches by default.
 const UPSTREAM_WINDOW_BYTES: u64 = 3 << 20;
@@ -52,6 +55,7 @@ pub(crate) struct Resources {
     disk: Arc<Gate>,
     upstream: Arc<Gate>,
     pacing: Arc<Gate>,
+    writing: Arc<Gate>,
     /// By [`Caller::connection_id`]. A gate without requests has no state, and is dropped.
     connections: Mutex<HashMap<u64, Weak<Gate>>>,
     sheds_until: Mutex<Instant>,
@@ -71,11 +75,13 @@ pub(crate) struct Ticket<'a> {
 
 impl Resources {
     pub(crate) fn new() -> Self {
+        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
         Self {
             // One further read waits for each thread, so that the disk is never idle.
             disk: Gate::new(2 * MAX_CONCURRENT_READS as u64),
             upstream: Gate::new(UPSTREAM_WINDOW_BYTES),
             pacing: Gate::new(PACING_WINDOW_BYTES),
+            writing: Gate::new(WRITE_WINDOW_BYTES_PER_THREAD * thread_count as u64),
             connections: Mutex::default(),
             sheds_until: Mutex::new(read_clock()),
             queued_bytes: Gauge::default(),
@@ -190,15 +196,20 @@ impl Ticket<'_> {
         }
     }
 
-    /// Hold the permit until the socket has accepted the available bytes of a part of `length`.
-    pub(crate) async fn acquire_connection(self, length: u32) -> Result<Permit, FetchError> {
+    /// Waits until the connection and the CPU can take a part of `length`.
+    pub(crate) async fn start_response(self, length: u32) -> Result<FlushGuard, FetchError> {
         let mut max_delay =
             MAX_QUEUE_DELAY.max(read_clock() - self.arrived_at + MIN_CONNECTION_DELAY);
         if self.resources.is_shedding() {
             max_delay = max_delay.min(SHEDDING_START_TIMEOUT);
         }
-        self.acquire_permit(&self.connection, compute_cost(length), max_delay)
-            .await
+        let acquire_permit = |gate| self.acquire_permit(gate, compute_cost(length), max_delay);
+        let connection_permit = acquire_permit(&self.connection).await?;
+        let mut writing_permit = Some(acquire_permit(&self.resources.writing).await?);
+        Ok(Box::new(move || {
+            let _held_until_flush = &connection_permit;
+            drop(writing_permit.take());
+        }))
     }
 
     async fn acquire_permit(

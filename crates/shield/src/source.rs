@@ -13,11 +13,14 @@ use livetier_relay::{
 };
 use livetier_timeline::{Part, PartKey, Timeline};
 use livetier_wire::{
-    Backlog, Caller, CallerRole, ClusterId, Commit, FetchError, FetchRequest, FlushGuard, PartBody,
-    Priority, ProbeError, Source, Tier, wait_for_record,
+    Backlog, Caller, CallerRole, ClusterId, Commit, FetchError, FetchRequest, PartBody, Priority,
+    ProbeError, Source, Tier, wait_for_record,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio::{
+    runtime::Handle,
+    time::{sleep, sleep_until, timeout, timeout_at},
+};
 
 use crate::{
     DiskCache,
@@ -39,18 +42,25 @@ pub struct Shield {
     relay: Relay,
     disk: Option<Arc<DiskCache>>,
     resources: Resources,
+    rewind_runtime: Option<Handle>,
     requests: Counter,
     unavailable_requests: Counter,
     sent_bytes: Counter,
 }
 
 impl Shield {
-    /// `disk` is the disk in the options of `relay`.
-    pub fn new(relay: Relay, disk: Option<Arc<DiskCache>>) -> Arc<Self> {
+    /// `disk` is the disk in the options of `relay`. Connections that carry rewinds move to
+    /// `rewind_runtime`, so that live parts and probes do not share a run queue with them.
+    pub fn new(
+        relay: Relay,
+        disk: Option<Arc<DiskCache>>,
+        rewind_runtime: Option<Handle>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             relay,
             disk,
             resources: Resources::new(),
+            rewind_runtime,
             requests: Counter::default(),
             unavailable_requests: Counter::default(),
             sent_bytes: Counter::default(),
@@ -197,10 +207,8 @@ impl Shield {
             }
         };
         let header = fill.get_header().ok_or(FetchError::UNAVAILABLE)?;
-        let flush_guard: Option<FlushGuard> = match ticket {
-            Some(ticket) => Some(Box::new(ticket.acquire_connection(header.length).await?)),
-            None => None,
-        };
+        let response = ticket.map(|ticket| ticket.start_response(header.length));
+        let flush_guard = OptionFuture::from(response).await.transpose()?;
         let sent_bytes = self.sent_bytes.clone();
         let chunks = fill
             .create_reader()
@@ -225,6 +233,10 @@ impl Source for Shield {
 
     fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T> {
         self.relay.read_timeline(read)
+    }
+
+    fn get_rewind_runtime(&self) -> Option<&Handle> {
+        self.rewind_runtime.as_ref()
     }
 
     async fn probe_commit(&self, caller: &Caller, urgent: bool) -> Commit {

@@ -49,8 +49,8 @@ pub struct PartBody {
 }
 
 /// Dropped once the socket has accepted all bytes of the response that are available and within
-/// the requester's flow-control window.
-pub type FlushGuard = Box<dyn Send>;
+/// the requester's flow-control window. Until then, it is called after each blocked write.
+pub type FlushGuard = Box<dyn FnMut() + Send>;
 
 /// The reason for which a source does not supply a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

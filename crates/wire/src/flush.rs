@@ -47,8 +47,10 @@ impl FlushMonitor {
         let guard_count = self.guards.lock().len();
         self.is_blocked.store(false, Ordering::Relaxed);
         let result = poll(context);
-        if guard_count > 0 && !self.is_blocked.load(Ordering::Relaxed) {
-            let _released = Vec::from_iter(self.guards.lock().drain(..guard_count));
+        let mut guards = self.guards.lock();
+        match self.is_blocked.load(Ordering::Relaxed) {
+            true => guards[..guard_count].iter_mut().for_each(|guard| guard()),
+            false => drop(guards.drain(..guard_count)),
         }
         result
     }

@@ -51,7 +51,7 @@ impl Fixture {
         let (relay, _) = Relay::start(options);
         wait_until("the shield is warm", || relay.get_state().is_warm).await;
         let shutdown = CancellationToken::new();
-        let server = Server::new(Shield::new(relay.clone(), disk), shutdown.clone());
+        let server = Server::new(Shield::new(relay.clone(), disk, None), shutdown.clone());
         Self {
             origins,
             relay,

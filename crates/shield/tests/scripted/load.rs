@@ -242,7 +242,7 @@ async fn run_load(load: &Load) -> Vec<Transfer> {
     });
     let (relay, _) = Relay::start(options);
     wait_until("the shield is warm", || relay.get_state().is_warm).await;
-    let server = Server::new(Shield::new(relay, None), Default::default());
+    let server = Server::new(Shield::new(relay, None, None), Default::default());
     let transport = connect_in_memory(&server, CallerRole::Edge, Default::default());
     let connection = open_connection(paths[1].wrap_transport(transport)).await;
 
