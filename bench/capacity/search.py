@@ -64,8 +64,10 @@ def confirm_capacity(
 def run_valid_trial(
     settings: Settings, server: str, workload: str, load: int, duration_s: float
 ) -> Trial:
-    """Repeats a void trial once, because the fleet's own lag says nothing about the server."""
+    """Repeats a void trial once, because the fleet's own lag says nothing about the server's gates.
+    A broken promise counts in any trial."""
     trial = run_trial(settings, server, workload, load, duration_s)
-    if "void" in trial.failures:
+    has_violation = any(text.startswith("P") for text in trial.failures)
+    if "void" in trial.failures and not has_violation:
         return run_trial(settings, server, workload, load, duration_s)
     return trial
