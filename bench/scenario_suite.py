@@ -78,7 +78,7 @@ PLACEMENTS = {
     "misbehaving-viewers": Placement((1,), 1, 4, 3, "join"),
     "miss-storm": Placement((1,), 14, 4, 8, "rise@spread"),
     "origin-loss": Placement((), 2, 1, 8, "ack"),
-    "provider-failover": Placement((1, 2), 2, 4, 3, "resume silent"),
+    "provider-failover": Placement((1, 2), 2, 6, 4, "resume silent"),
     "random": Placement((), 1, 1, 3),
     "rewind-surge": Placement((1,), 0, 5, 3, "seek"),
     "rolling-restart": Placement((), 2, 1, 2),
@@ -87,8 +87,8 @@ PLACEMENTS = {
     "shield-overload-cpu": Placement((), 3, 2, 3, "answer"),
     "shield-overload-disk": Placement((), 3, 2, 3, "answer"),
     "shield-region-loss": Placement((5,), 2, 4, 4),
-    "stale-edge": Placement((1, 2), 2, 5, 3, "join"),
-    "steer-and-drain": Placement((1, 2, 3, 4), 1, 6, 3, "join"),
+    "stale-edge": Placement((1, 2), 2, 8, 4, "join"),
+    "steer-and-drain": Placement((1, 2, 3, 4), 1, 7, 4, "join"),
     "unreachable-edge": Placement((), 2, 2, 5, "join99@arrivals"),
 }
 

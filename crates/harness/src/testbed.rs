@@ -36,6 +36,8 @@ pub struct Testbed {
     /// How long the players run.
     pub duration_s: f64,
     pub run: Mutex<Run>,
+    /// A suspended process for the first restart of each node.
+    successors: Mutex<HashMap<String, Process>>,
     holds: Mutex<HashMap<(String, Hold), usize>>,
     _ports: PortAllocator,
 }
@@ -101,6 +103,7 @@ impl Testbed {
         };
         Ok(Self {
             ingest: scenario.ingest.as_ref().map(create_ingest).transpose()?,
+            successors: Mutex::new(spawn_successors(scenario, &cluster)?),
             run: Mutex::new(create_run(scenario, options)),
             network: Mutex::new(network),
             cluster,
@@ -119,6 +122,15 @@ impl Testbed {
     pub fn find_process(&self, name: &str) -> Result<Arc<Process>> {
         let client = self.clients.lock().get(name).cloned();
         client.map_or_else(|| self.cluster.process(name), Ok)
+    }
+
+    /// Starts the node `name`, which must not be running.
+    pub fn restart_node(&self, name: &str) -> Result<()> {
+        let successor = self.successors.lock().remove(name);
+        match successor {
+            Some(process) => self.cluster.start_node_with(name, || Ok(process)),
+            None => self.cluster.start_node(name),
+        }
     }
 
     /// Returns the names of the nodes that have `role`.
@@ -203,6 +215,26 @@ impl Testbed {
 /// Returns the current time in Unix seconds.
 pub fn get_unix_time_s() -> f64 {
     convert_to_seconds(get_unix_time_us())
+}
+
+/// Forks before any traffic flows: 120 forks during a run stall the proxies for seconds.
+fn spawn_successors(
+    scenario: &Scenario,
+    cluster: &LocalCluster,
+) -> Result<HashMap<String, Process>> {
+    let has_restarts = scenario
+        .faults
+        .iter()
+        .any(|fault| fault.kind.ends_process());
+    let nodes = cluster.config().nodes.iter().filter(|_| has_restarts);
+    nodes
+        .map(|node| {
+            Ok((
+                node.name.clone(),
+                cluster.spec(&node.name)?.spawn_suspended()?,
+            ))
+        })
+        .collect()
 }
 
 fn create_run(scenario: &Scenario, options: &RunOptions) -> Run {

@@ -32,24 +32,18 @@ impl Injection<'_> {
             fault_ids.push(self.record_step(FaultKind::Kill));
         }
         try_join_all(self.targets.iter().map(|name| self.stop_node(name))).await?;
-        let cluster = &self.testbed.cluster;
-        let prepare_start = |name| {
-            edit_disk(name)?;
-            Ok((name, cluster.spec(name)?.spawn_suspended()?))
-        };
-        let mut processes = block_in_place(|| {
-            self.targets
-                .iter()
-                .map(String::as_str)
-                .map(prepare_start)
-                .collect::<Result<Vec<_>>>()
-        })?;
+        block_in_place(|| self.targets.iter().try_for_each(|name| edit_disk(name)))?;
         self.wait_for_end().await;
-        processes.retain(|(name, _)| self.testbed.is_last_hold(name, Hold::Stopped));
-        let names: Vec<_> = processes.iter().map(|&(name, _)| name).collect();
-        let started = processes
-            .into_iter()
-            .try_for_each(|(name, process)| cluster.start_node_with(name, || Ok(process)));
+        let names: Vec<_> = self
+            .targets
+            .iter()
+            .filter(|name| self.testbed.is_last_hold(name, Hold::Stopped))
+            .collect();
+        let started = block_in_place(|| {
+            names
+                .iter()
+                .try_for_each(|name| self.testbed.restart_node(name))
+        });
         for name in &self.targets {
             self.testbed.release_hold(name, Hold::Stopped);
         }
