@@ -46,6 +46,8 @@ const BACKLOG_HANDSHAKE_COUNT: usize = 100;
 /// A backlog of this length, about a second of joins, is a surge once it is [`SURGE_BACKLOG_AGE`]
 /// old. The burst after a provider's failure has shrunk by then.
 const SURGE_HANDSHAKE_COUNT: usize = 800;
+/// Where handshakes are slower, a backlog of this much work is enough.
+const SURGE_HANDSHAKE_WORK: Duration = Duration::from_millis(130);
 const SURGE_BACKLOG_AGE: Duration = Duration::from_millis(500);
 /// A surge ends after this long without a backlog: refusing clears it while clients keep arriving.
 const SURGE_HOLD_TIME: Duration = Duration::from_millis(700);
@@ -217,7 +219,7 @@ impl Admission {
         } else {
             u32::MAX
         };
-        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, load.utilization, ?load.queue_delay, ?load.standing_delay, load.queued_handshake_count);
+        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, load.utilization, ?load.queue_delay, ?load.standing_delay, ?load.handshake_cost, load.queued_handshake_count);
     }
 
     /// Lowers the limit to `viewer_limit` until the next [`Self::handle_load`].
@@ -258,7 +260,10 @@ impl Admission {
             return self.is_in_surge();
         }
         let scaled_count = SURGE_CAPACITY_FRACTION * f64::from(self.predict_capacity(load));
-        let surge_count = SURGE_HANDSHAKE_COUNT.max(scaled_count as usize);
+        let work_count = SURGE_HANDSHAKE_WORK.div_duration_f64(load.handshake_cost) as usize;
+        let surge_count = SURGE_HANDSHAKE_COUNT
+            .min(work_count)
+            .max(scaled_count as usize);
         let backlog = self.backlog.get_or_insert(HandshakeBacklog {
             started_at: now,
             seen_at: now,

@@ -2,10 +2,10 @@
 //!
 //! Each publication is a burst, which a bottleneck delivers at its full rate, so the duty cycle is
 //! the bottleneck's utilization. That it is a shared link, and not the CPU or the viewers' own
-//! links, shows in a delay that grows with the audience. See `journal/edge-link.md`.
+//! links, shows in a delay that has grown on the same connections. See `journal/edge-link.md`.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     time::{Duration, Instant},
 };
 
@@ -36,8 +36,6 @@ const SHEDDING_INTERVAL: Duration = Duration::from_secs(3);
 pub const SHED_FRACTION: f64 = 0.25;
 /// In a smaller audience, a few slow viewers can have most of the traffic.
 const MIN_VIEWER_COUNT: u32 = 32;
-/// The memory of each mean in [`LinkMeter::delays_by_size`]: about a minute.
-const MAX_AVERAGED_SAMPLE_COUNT: u32 = 1200;
 
 /// The state of a whole edge at one time.
 #[derive(Clone, Copy, Debug)]
@@ -63,8 +61,6 @@ pub struct LinkState {
 pub struct LinkMeter {
     /// The samples of the last [`DELIVERY_WINDOW`].
     samples: VecDeque<LinkSample>,
-    /// The mean delay and its number of samples, by the binary logarithm of the viewer count.
-    delays_by_size: BTreeMap<u32, (f64, u32)>,
     connection_limit: Option<u32>,
     fast_growth_at: Option<Instant>,
     saturation: Option<Saturation>,
@@ -81,9 +77,11 @@ struct Saturation {
 impl LinkMeter {
     pub fn record_sample(&mut self, sample: LinkSample) -> LinkState {
         let now = sample.taken_at;
-        let shared = self.subtract_base_delay(sample);
-        let load = shared.and_then(compute_load).unwrap_or(0.0);
-        self.update_shedding(shared, now);
+        let delivery = sample
+            .delivery
+            .filter(|_| sample.viewer_count >= MIN_VIEWER_COUNT);
+        let load = delivery.and_then(compute_load).unwrap_or(0.0);
+        self.update_shedding(delivery, now);
         self.samples
             .retain(|sample| now < sample.taken_at + DELIVERY_WINDOW);
         self.samples.push_back(sample);
@@ -123,25 +121,9 @@ impl LinkMeter {
         counts.clone().sum::<f64>() / counts.count() as f64
     }
 
-    /// Subtracts the lowest mean delay at any audience size, which is that of the viewers' own links.
-    fn subtract_base_delay(&mut self, sample: LinkSample) -> Option<DeliveryLoad> {
-        let mut delivery = sample
-            .delivery
-            .filter(|_| sample.viewer_count >= MIN_VIEWER_COUNT)?;
-        let (mean, count) = self
-            .delays_by_size
-            .entry(sample.viewer_count.ilog2())
-            .or_default();
-        *count = MAX_AVERAGED_SAMPLE_COUNT.min(*count + 1);
-        *mean += (delivery.delay - *mean) / f64::from(*count);
-        let means = self.delays_by_size.values().map(|&(mean, _)| mean);
-        delivery.delay -= means.fold(delivery.delay, f64::min);
-        Some(delivery)
-    }
-
-    fn update_shedding(&mut self, shared: Option<DeliveryLoad>, now: Instant) {
-        let Some(shared) = shared.filter(|shared| {
-            shared.duty_cycle >= SHEDDING_DUTY_CYCLE && shared.delay >= SHEDDING_DELAY
+    fn update_shedding(&mut self, delivery: Option<DeliveryLoad>, now: Instant) {
+        let Some(delivery) = delivery.filter(|delivery| {
+            delivery.duty_cycle >= SHEDDING_DUTY_CYCLE && delivery.shared_delay >= SHEDDING_DELAY
         }) else {
             self.saturation = None;
             return;
@@ -150,24 +132,24 @@ impl LinkMeter {
             shedding_at: now + SHEDDING_INTERVAL,
             max_delay: f64::INFINITY,
         });
-        if now >= saturation.shedding_at && shared.delay <= saturation.max_delay {
+        if now >= saturation.shedding_at && delivery.shared_delay <= saturation.max_delay {
             tracing::warn!(
-                ?shared,
+                ?delivery,
                 "the link to the viewers is saturated; shedding the newest"
             );
             saturation.shedding_at = now + SHEDDING_INTERVAL;
-            saturation.max_delay = (1.0 - SHED_FRACTION / 2.0) * shared.delay;
+            saturation.max_delay = (1.0 - SHED_FRACTION / 2.0) * delivery.shared_delay;
             self.shedding_count += 1;
         }
     }
 }
 
-fn compute_load(shared: DeliveryLoad) -> Option<f64> {
+fn compute_load(delivery: DeliveryLoad) -> Option<f64> {
     let to_load = |relative_delay: f64| relative_delay.powf(DELAY_EXPONENT.recip());
-    let duty_cycle = shared.duty_cycle;
-    let load = to_load(shared.tail_delay / TAIL_DELAY_BUDGET)
+    let duty_cycle = delivery.duty_cycle;
+    let load = to_load(delivery.tail_delay / TAIL_DELAY_BUDGET)
         .clamp(duty_cycle / MAX_DUTY_CYCLE, duty_cycle / DUTY_CYCLE_BUDGET)
-        .min(to_load(shared.delay / DELAY_BUDGET));
+        .min(to_load(delivery.shared_delay / DELAY_BUDGET));
     (load >= MIN_PREDICTIVE_LOAD).then_some(load)
 }
 
@@ -182,7 +164,7 @@ mod tests {
         delays: VecDeque<f64>,
         viewer_count: u32,
         shedding_count: u32,
-        own_link_delay: f64,
+        unrelated_delay: f64,
         duty_cycle: f64,
         tail_delay: f64,
         /// The viewer count at which the shared delay equals the budget.
@@ -190,14 +172,14 @@ mod tests {
     }
 
     impl Simulation {
-        fn new(own_link_delay: f64, capacity: f64) -> Self {
+        fn new(capacity: f64) -> Self {
             Self {
                 meter: LinkMeter::default(),
                 now: Instant::now(),
-                delays: vec![own_link_delay; 40].into(),
+                delays: vec![0.0; 40].into(),
                 viewer_count: 0,
                 shedding_count: 0,
-                own_link_delay,
+                unrelated_delay: 0.0,
                 duty_cycle: 1.0,
                 tail_delay: 3.0,
                 capacity,
@@ -211,11 +193,11 @@ mod tests {
                 let load = f64::from(self.viewer_count) / self.capacity;
                 self.delays.pop_front();
                 self.delays
-                    .push_back(self.own_link_delay + DELAY_BUDGET * load.powf(DELAY_EXPONENT));
+                    .push_back(self.unrelated_delay + DELAY_BUDGET * load.powf(DELAY_EXPONENT));
                 let state = self.meter.record_sample(LinkSample {
                     taken_at: self.now,
                     delivery: Some(DeliveryLoad {
-                        delay: self.delays.iter().sum::<f64>() / 40.0,
+                        shared_delay: self.delays.iter().sum::<f64>() / 40.0,
                         tail_delay: self.tail_delay,
                         duty_cycle: self.duty_cycle,
                     }),
@@ -236,7 +218,7 @@ mod tests {
 
     #[test]
     fn surge_stops_near_the_capacity_without_shedding() {
-        let mut edge = Simulation::new(0.1, 1000.0);
+        let mut edge = Simulation::new(1000.0);
         assert_eq!(edge.offer_viewers(5, 100), 500);
         edge.offer_viewers(5, 0);
         let viewer_count = edge.offer_viewers(20, 10_000);
@@ -249,26 +231,19 @@ mod tests {
 
     #[test]
     fn ramp_below_the_capacity_is_never_refused() {
-        assert_eq!(Simulation::new(0.0, 1000.0).offer_viewers(2, 400), 800);
-    }
-
-    #[test]
-    fn audience_with_slow_links_of_its_own_is_never_refused() {
-        let mut edge = Simulation::new(0.6, f64::INFINITY);
-        assert_eq!(edge.offer_viewers(5, 100), 500);
-        assert_eq!(edge.offer_viewers(2, 10_000), 20_500);
+        assert_eq!(Simulation::new(1000.0).offer_viewers(2, 400), 800);
     }
 
     #[test]
     fn link_that_is_idle_between_bursts_is_not_full() {
-        let mut edge = Simulation::new(0.0, 100.0);
+        let mut edge = Simulation::new(100.0);
         edge.duty_cycle = 0.1;
         assert_eq!(edge.offer_viewers(10, 100), 1000);
     }
 
     #[test]
     fn even_traffic_may_use_more_of_the_link() {
-        let mut edge = Simulation::new(0.0, 100.0);
+        let mut edge = Simulation::new(100.0);
         (edge.duty_cycle, edge.tail_delay) = (0.4, 0.2);
         edge.offer_viewers(5, 100);
         edge.offer_viewers(5, 0);
@@ -277,7 +252,7 @@ mod tests {
 
     #[test]
     fn burst_after_a_failover_does_not_close_the_edge() {
-        let mut edge = Simulation::new(0.0, 100.0);
+        let mut edge = Simulation::new(100.0);
         edge.duty_cycle = 0.25;
         edge.offer_viewers(5, 100);
         edge.offer_viewers(5, 0);
@@ -288,15 +263,15 @@ mod tests {
 
     #[test]
     fn shedding_stops_if_it_does_not_lower_the_delay() {
-        let mut edge = Simulation::new(0.0, f64::INFINITY);
+        let mut edge = Simulation::new(f64::INFINITY);
         edge.offer_viewers(10, 100);
-        edge.own_link_delay = 1.0;
+        edge.unrelated_delay = 1.0;
         assert_eq!(edge.offer_viewers(30, 0), 750);
     }
 
     #[test]
     fn lost_capacity_sheds_viewers_and_its_return_admits_them() {
-        let mut edge = Simulation::new(0.1, 2000.0);
+        let mut edge = Simulation::new(2000.0);
         edge.offer_viewers(10, 100);
         edge.capacity = 400.0;
         let viewer_count = edge.offer_viewers(15, 100);

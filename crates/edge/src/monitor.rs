@@ -138,7 +138,8 @@ impl Monitor {
         // Behind a proxy, one connection carries many viewers.
         let viewer_count =
             connection_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32);
-        let delivery = select_delivery_load(threads);
+        let link_mbit_per_s = self.context.config().edge.link_mbit_per_s;
+        let delivery = select_delivery_load(threads).filter(|_| link_mbit_per_s.is_none());
         metrics.record_statistics(threads, connection_count);
         let link = self.link_meter.record_sample(LinkSample {
             taken_at: now,
@@ -167,7 +168,6 @@ impl Monitor {
             .compute_playlist_rate(link.load)
             .map(|rate| rate / threads.len() as f64);
 
-        let link_mbit_per_s = self.context.config().edge.link_mbit_per_s;
         let link_bits_per_s =
             link_mbit_per_s.map_or(f64::INFINITY, |rate| 1e6 * f64::from(rate.get()));
         let connection_limit = traffic
@@ -233,7 +233,7 @@ fn select_delivery_load(threads: &[Statistics]) -> Option<DeliveryLoad> {
         .iter()
         .filter_map(|thread| thread.load.delivery)
         .collect();
-    loads.sort_by(|left, right| left.delay.total_cmp(&right.delay));
+    loads.sort_by(|left, right| left.shared_delay.total_cmp(&right.shared_delay));
     loads.get(loads.len() / 2).copied()
 }
 

@@ -160,6 +160,8 @@ pub struct Load {
     pub connection_count: usize,
     /// Connections whose ClientHello waits for the thread.
     pub queued_handshake_count: usize,
+    /// The mean time that the thread spent on each of the last ClientHellos.
+    pub handshake_cost: Duration,
     /// `None` with too little traffic.
     pub delivery: Option<DeliveryLoad>,
 }

@@ -5,12 +5,16 @@ use std::time::{Duration, Instant};
 /// The window has this many samples, including the one in progress.
 const SAMPLE_COUNT: usize = 10;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const AVERAGED_HANDSHAKE_COUNT: u32 = 128;
+/// A longer handshake was preempted.
+const MAX_HANDSHAKE_COST: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct LoadMeter {
     /// Newest first.
     samples: [Sample; SAMPLE_COUNT],
     idle_time: Duration,
+    handshake_cost: Duration,
     /// When the current pass of the fan-out scan should have begun.
     pass_due_time: Option<Instant>,
 }
@@ -29,6 +33,14 @@ impl LoadMeter {
 
     pub fn record_queue_delay(&mut self, delay: Duration) {
         self.samples[0].queue_delay = self.samples[0].queue_delay.max(delay);
+    }
+
+    /// Returns the moving average of `cost`.
+    pub fn record_handshake(&mut self, cost: Duration) -> Duration {
+        self.handshake_cost = (self.handshake_cost * (AVERAGED_HANDSHAKE_COUNT - 1)
+            + cost.min(MAX_HANDSHAKE_COST))
+            / AVERAGED_HANDSHAKE_COUNT;
+        self.handshake_cost
     }
 
     /// The maximum over the window.

@@ -166,6 +166,7 @@ impl Slot {
             connection_id: self.id,
             byte_count,
             offer_time,
+            is_joining: self.is_joining(),
             media_interval: self.media_interval?,
         })
     }

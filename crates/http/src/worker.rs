@@ -368,7 +368,13 @@ impl<H: Handler> Worker<H> {
         let slot = &mut self.table.slots[index];
         slot.ready_time = None;
         let connection = &mut slot.connection;
-        match connection.advance_handshake(configs, &mut self.buffers)? {
+        let awaited_client_hello = connection.awaits_client_hello();
+        let outcome = connection.advance_handshake(configs, &mut self.buffers)?;
+        if awaited_client_hello && !connection.awaits_client_hello() {
+            self.table.load.handshake_cost =
+                self.meter.record_handshake(self.table.step_time.elapsed());
+        }
+        match outcome {
             Some(true) => self.statistics.resumed_handshakes += 1,
             Some(false) => self.statistics.full_handshakes += 1,
             None => {
@@ -459,6 +465,7 @@ impl<H: Handler> Worker<H> {
 
     fn close_connection(&mut self, index: usize, reason: CloseReason) {
         let mut slot = self.table.slots.remove(index);
+        self.delivery_meter.forget_connection(slot.id);
         match reason {
             CloseReason::Ended | CloseReason::CloseNotify => {}
             CloseReason::TlsError => self.buffers.context.protocol_error_count += 1,

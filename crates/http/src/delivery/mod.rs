@@ -4,47 +4,26 @@
 //! queues, loss and flow control anywhere on the path, and weighs each connection by its traffic,
 //! so it does not depend on the number of players per connection. See `journal/edge-link.md`.
 
+mod window;
+
 use std::collections::VecDeque;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::{Duration, Instant};
 
-/// Long enough to include a key frame.
-pub const DELIVERY_WINDOW: Duration = Duration::from_secs(2);
+pub use window::{DELIVERY_WINDOW, DeliveryLoad};
+use window::{Delivery, DeliveryWindow};
+
 const PROBES_PER_WINDOW: u64 = 800;
 const MIN_PROBE_SPACING_BYTES: u64 = 4096;
 const MAX_PROBE_COUNT: usize = 1024;
-/// A window with fewer acknowledged probes has no result.
-const MIN_DELIVERY_COUNT: f64 = 20.0;
-/// A connection counts at most this many times as much as the median one.
-const MAX_CONNECTION_WEIGHT: f64 = 3.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// An older probe is discarded, so clients that freeze, trickle or vanish contribute nothing.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A player has stalled by then, in media intervals.
-const MAX_DELAY: f64 = 3.0;
-/// Longer delays count as this quantile, because a minority of slow clients is normal. It rises by
-/// the fraction of retransmitted bytes: a shared queue that overflows delays few clients, but long.
-const CAP_QUANTILE: f64 = 0.8;
-
-/// The resolution of the delivery rate: well below the length of a burst on a loaded link.
-const RATE_BIN_COUNT: usize = 50;
-
-/// How the network delivered a thread's media over the last [`DELIVERY_WINDOW`].
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct DeliveryLoad {
-    /// The mean delay of a byte beyond the shortest round trip, in media intervals.
-    pub delay: f64,
-    /// The same at the 95th percentile.
-    pub tail_delay: f64,
-    /// The mean delivery rate over the rate within bursts. The link is at most this busy.
-    pub duty_cycle: f64,
-}
 
 /// The probes of one thread.
 pub struct DeliveryMeter {
     probes: Vec<Probe>,
-    /// The probes that were acknowledged in the last [`DELIVERY_WINDOW`].
-    deliveries: VecDeque<Delivery>,
+    window: DeliveryWindow,
     /// The values of `written_bytes` at the samples of the last [`DELIVERY_WINDOW`].
     totals: VecDeque<(Instant, u64)>,
     written_bytes: u64,
@@ -61,6 +40,7 @@ pub struct Transmission {
     pub offer_time: Instant,
     /// The unit of the delay.
     pub media_interval: Duration,
+    pub is_joining: bool,
 }
 
 /// The kernel's counters of one socket.
@@ -82,20 +62,11 @@ struct Probe {
     represented_bytes: u64,
 }
 
-struct Delivery {
-    connection_id: u64,
-    time: Instant,
-    /// In media intervals.
-    delay: f64,
-    retransmitted_fraction: f64,
-    represented_bytes: u64,
-}
-
 impl DeliveryMeter {
     pub fn new(now: Instant) -> Self {
         Self {
             probes: Vec::new(),
-            deliveries: VecDeque::new(),
+            window: DeliveryWindow::default(),
             totals: VecDeque::new(),
             written_bytes: 0,
             next_probe_offset: 0,
@@ -136,7 +107,8 @@ impl DeliveryMeter {
                 return false;
             };
             if progress.acknowledged_bytes > probe.offset {
-                self.deliveries.push_back(probe.to_delivery(progress, now));
+                self.window
+                    .record_delivery(probe.to_delivery(progress, now));
                 return false;
             }
             probe.pending_time = now;
@@ -148,28 +120,11 @@ impl DeliveryMeter {
         self.totals
             .retain(|&(time, _)| now < time + DELIVERY_WINDOW);
         self.totals.push_back((now, self.written_bytes));
-        self.deliveries
-            .retain(|delivery| now < delivery.time + DELIVERY_WINDOW);
-        summarize_deliveries(self.weigh_deliveries(), now)
+        self.window.summarize_deliveries(now)
     }
 
-    /// Limits the total weight of each connection, so that one heavy client is a minority too.
-    fn weigh_deliveries(&self) -> Vec<(&Delivery, f64)> {
-        let mut deliveries: Vec<_> = self.deliveries.iter().collect();
-        deliveries.sort_unstable_by_key(|delivery| delivery.connection_id);
-        let mut connections: Vec<_> = deliveries
-            .chunk_by(|left, right| left.connection_id == right.connection_id)
-            .collect();
-        connections.sort_unstable_by_key(|connection| connection.len());
-        let median_count = connections
-            .get(connections.len() / 2)
-            .map_or(0, |connection| connection.len());
-        let weighted = connections.iter().flat_map(|connection| {
-            let weight =
-                (MAX_CONNECTION_WEIGHT * median_count as f64 / connection.len() as f64).min(1.0);
-            connection.iter().map(move |&delivery| (delivery, weight))
-        });
-        weighted.collect()
+    pub fn forget_connection(&mut self, connection_id: u64) {
+        self.window.forget_connection(connection_id);
     }
 
     fn start_probes(&mut self, transmission: Transmission, progress: Option<SocketProgress>) {
@@ -205,10 +160,9 @@ impl Probe {
         Delivery {
             connection_id: self.transmission.connection_id,
             time: now,
+            is_joining: self.transmission.is_joining,
             represented_bytes: self.represented_bytes,
-            delay: delay
-                .div_duration_f64(self.transmission.media_interval)
-                .min(MAX_DELAY),
+            delay: delay.div_duration_f64(self.transmission.media_interval),
             retransmitted_fraction: (retransmitted_bytes as f64 / acknowledged_bytes as f64)
                 .min(1.0),
         }
@@ -244,47 +198,6 @@ impl SocketProgress {
     }
 }
 
-fn summarize_deliveries(
-    mut deliveries: Vec<(&Delivery, f64)>,
-    now: Instant,
-) -> Option<DeliveryLoad> {
-    deliveries.sort_unstable_by(|(left, _), (right, _)| left.delay.total_cmp(&right.delay));
-    let total_weight: f64 = deliveries.iter().map(|(_, weight)| weight).sum();
-    if total_weight < MIN_DELIVERY_COUNT {
-        return None;
-    }
-    let compute_mean = |get_value: &dyn Fn(&Delivery) -> f64| {
-        deliveries
-            .iter()
-            .map(|(delivery, weight)| weight * get_value(delivery))
-            .sum::<f64>()
-            / total_weight
-    };
-    let find_delay_quantile = |quantile: f64| {
-        let mut remaining_weight = quantile * total_weight;
-        let found = deliveries.iter().find(|(_, weight)| {
-            remaining_weight -= weight;
-            remaining_weight <= 0.0
-        });
-        found.map_or(MAX_DELAY, |(delivery, _)| delivery.delay)
-    };
-    let cap = find_delay_quantile(
-        CAP_QUANTILE + compute_mean(&|delivery| delivery.retransmitted_fraction),
-    );
-    let mut bin_bytes = [0.0; RATE_BIN_COUNT];
-    for (delivery, weight) in &deliveries {
-        let age = (now - delivery.time).div_duration_f64(DELIVERY_WINDOW);
-        bin_bytes[(age * RATE_BIN_COUNT as f64) as usize] +=
-            weight * delivery.represented_bytes as f64;
-    }
-    let square_sum: f64 = bin_bytes.iter().map(|bytes| bytes * bytes).sum();
-    Some(DeliveryLoad {
-        delay: compute_mean(&|delivery| delivery.delay.min(cap)),
-        tail_delay: find_delay_quantile(0.95),
-        duty_cycle: bin_bytes.iter().sum::<f64>().powi(2) / square_sum / RATE_BIN_COUNT as f64,
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::Write;
@@ -292,33 +205,26 @@ mod tests {
 
     use super::*;
 
-    const WRITE_BYTES: u64 = MIN_PROBE_SPACING_BYTES;
-    const ROUND_TRIP_MS: u64 = 50;
-
-    /// Returns the load, with a media interval of 1 s, after equal writes to 100 connections. Every fifth is
-    /// acknowledged after `slow_ms`, and the others after `fast_ms`, plus the round trip.
-    fn measure_load(fast_ms: u64, slow_ms: u64, slow_retransmitted_bytes: u64) -> DeliveryLoad {
+    #[test]
+    fn delay_ends_at_the_acknowledgement_and_omits_the_round_trip_and_frozen_clients() {
         let start = Instant::now();
         let mut meter = DeliveryMeter::new(start);
         let read_progress = |connection_id: u64, elapsed_ms: u64| {
-            let (delay_ms, retransmitted_bytes) = match connection_id % 5 {
-                0 => (slow_ms, slow_retransmitted_bytes),
-                _ => (fast_ms, 0),
-            };
-            let is_delivered = u64::from(elapsed_ms > delay_ms + ROUND_TRIP_MS);
+            let is_delivered = elapsed_ms > 150 && !connection_id.is_multiple_of(5);
             Some(SocketProgress {
-                written_bytes: WRITE_BYTES,
-                acknowledged_bytes: is_delivered * WRITE_BYTES,
-                retransmitted_bytes: is_delivered * retransmitted_bytes,
-                min_round_trip: Duration::from_millis(ROUND_TRIP_MS),
+                written_bytes: MIN_PROBE_SPACING_BYTES,
+                acknowledged_bytes: u64::from(is_delivered) * MIN_PROBE_SPACING_BYTES,
+                retransmitted_bytes: 0,
+                min_round_trip: Duration::from_millis(50),
             })
         };
         for connection_id in 0..100 {
             let transmission = Transmission {
                 connection_id,
-                byte_count: WRITE_BYTES,
+                byte_count: MIN_PROBE_SPACING_BYTES,
                 offer_time: start,
                 media_interval: Duration::from_secs(1),
+                is_joining: false,
             };
             meter.record_transmission(transmission, || read_progress(connection_id, 0));
         }
@@ -326,41 +232,8 @@ mod tests {
             let now = start + Duration::from_millis(elapsed_ms);
             meter.poll_probes(now, |id| read_progress(id, elapsed_ms));
         }
-        meter.finish_sample(start + Duration::from_secs(1)).unwrap()
-    }
-
-    #[test]
-    fn slow_minority_hardly_raises_the_duty_cycle() {
-        assert_eq!(measure_load(0, 0, 0).duty_cycle, 0.02);
-        assert!((0.02..0.03).contains(&measure_load(0, 500, 0).duty_cycle));
-    }
-
-    #[test]
-    fn slow_minority_counts_only_if_it_loses_packets() {
-        let measure_delay = |fast_ms, slow_ms, retransmitted_bytes| {
-            (1e3 * measure_load(fast_ms, slow_ms, retransmitted_bytes).delay).round() / 1e3
-        };
-        assert_eq!(measure_delay(100, 100, 0), 0.1);
-        assert_eq!(measure_delay(0, 60_000, 0), 0.0);
-        assert_eq!(measure_delay(0, 500, 0), 0.0);
-        assert_eq!(measure_delay(0, 500, WRITE_BYTES), 0.1);
-    }
-
-    #[test]
-    fn one_slow_client_with_most_of_the_traffic_is_a_minority() {
-        let now = Instant::now();
-        let mut meter = DeliveryMeter::new(now);
-        let connection_ids = (1..=80).chain([0; 720]);
-        meter
-            .deliveries
-            .extend(connection_ids.map(|connection_id| Delivery {
-                connection_id,
-                time: now,
-                delay: if connection_id == 0 { MAX_DELAY } else { 0.0 },
-                retransmitted_fraction: 0.0,
-                represented_bytes: WRITE_BYTES,
-            }));
-        assert_eq!(meter.finish_sample(now).unwrap().delay, 0.0);
+        let load = meter.finish_sample(start + Duration::from_secs(1)).unwrap();
+        assert_eq!((load.tail_delay, load.duty_cycle), (0.1, 0.02));
     }
 
     #[test]
