@@ -1,6 +1,6 @@
 # The baseline, and a fair peer
 
-The tag `baseline` is commit 77e32fb: the whole path, with the edge on tokio, hyper and tokio-rustls at
+The baseline is commit 77e32fb: the whole path, with the edge on tokio, hyper and tokio-rustls at
 their defaults. It already had a thread per core and rendered each playlist once.
 
 It was measured with the benchmark of a0da95c on machine B of [docs/performance.md](../docs/performance.md),
@@ -14,7 +14,7 @@ with gates holding for 10 s, as `bench/run --servers baseline=PATH nginx traffic
 
 So the untuned edge held 1.4 times nginx's viewers, and about a quarter of the roofline's.
 
-The other figures of docs/performance.md come from a0da95c, except for livetier's `thin`, `multiplexed`,
+The other figures of docs/performance.md at 827a1f8 come from a0da95c, except for livetier's `thin`, `multiplexed`,
 `http1`, `cleartext` and `window` rows and its runs alone on B (ffcfbf9), `streams` (f3c78ed), and `match`
 at 2,000 viewers per core (f13fc2b, with admission off).
 

@@ -101,16 +101,83 @@ without it, so its budget rose from 1.4 to 1.6 part intervals. Then one slow key
 counted as a sustained overload: A held only 2,936 viewers per core, and failed at 3,238 with no stall and
 cores 77% busy. A thread now keeps admitting while its busiest second is below 95%, and A holds 3,540.
 
-## What is still in the way
+[scan-order.md](scan-order.md) continues from there.
 
-- `match` broke P3a once on each machine with the cores about 72% busy, and on A also P3b. The benchmark
-  had deleted the evidence, and a repeat on A passed, so the cause is unknown. One suspect is that a large
-  body waits behind earlier ones of its connection.
-- 1,000 joins per second and core at half load needs a join of 0.5 ms. Its media alone costs nearly that at
-  the roofline, before the handshake and TCP's slow start.
-- With 50 streams each edge follows 1,050 parts a second, whatever its audience. That cost was not profiled.
+## The second profile
+
+At 827a1f8 on A, with 3,000 viewers per core and 68 µs. The server made 1.0 writes, 0.9 reads and 0.04 polls
+per viewer and interval, so fewer system calls, the first guess, had nothing left to give.
+
+| Item | µs |
+|---|---|
+| TCP and the rest of the kernel, including the client's receive path | 22 |
+| Allocating, zeroing, filling and freeing the socket's pages | 14 |
+| AES-GCM | 12 |
+| Other user code | 10 |
+| Waking the loopback client, 0.44 times per write | 9 |
+
+A wake-up of an idle vCPU costs about 20 µs. It is 13 to 18% of `steady` and up to 32% of `thin`. It falls as
+the fleet gets busier, which is one reason why a light load costs more per viewer. A real network does not have
+it, so nothing was done about it.
+
+A's speed varied by 30% between runs, so each change is measured within its run: samples in user code other than
+AES-GCM, divided by kernel samples other than wake-ups. Controls repeat within 4% on `thin` and 12% on `steady`.
+
+| Change | Workload | Before | After | Decision |
+|---|---|---|---|---|
+| Prefetch the slot, streams and HPACK entries (d83e38a) | `thin` | 0.84, 0.84, 0.87 | 0.56 | Yes: 32.4 to 29.8 µs |
+| The same | `steady` | 0.30, 0.31 | 0.29, 0.27 | No clear gain |
+| Huge pages for the heap (`GLIBC_TUNABLES`) | `thin` | 0.84 | 0.79 | No: 1.5% of the total |
+| mimalloc (`LD_PRELOAD`) | `churn` | 0.64 | 0.61 | No: 1.6% of the total |
+| Prefetch the next record's body (`prefetch-bodies.patch`, at 4e2d235); AES-GCM included | `rewind`, `steady`, `churn` | 1.04, 0.65, 1.04 | 1.17, 0.70, 1.00 | No: the stall only moves to the prefetch |
+| Defer reads after small writes too (`LARGE_WRITE_BYTES` of 512) | `thin`, 13,000 per core | Failed twice | Passed once of twice | No: it would delay players without hints |
+| Pending TLS bytes share the next write (d83e38a) | Joins, slow readers | | | Yes. It saves one write, and was not timed by itself. |
+
+## AES-GCM without AVX-512
+
+On B the edge held only 2.7 times nginx's viewers, and the roofline itself was 3.3 times. aws-lc has VAES code for
+AVX-512 only, and otherwise uses 128-bit AES-NI. `experiments/aes-gcm` times one write of 164 kB, in µs. ring and
+graviola encrypt in place, so their times include a copy.
+
+| Library | B, cached source, three runs | B, source in memory | A, cached source, best run |
+|---|---|---|---|
+| aws-lc-rs | 40.5, 40.7, 40.3 | 40.3 | 13.0 |
+| ring | 27.7, 28.1, 27.9 | 34.6 | 23.2 |
+| graviola | 45.6, 45.9, 45.6 | 51.9 | 17.9 |
+
+So the record layer chooses by the processor (4e2d235), which saves 12 µs of 105 on B. The roofline loop keeps
+aws-lc-rs, and so is no longer a lower bound there.
+
+## Slow links: the same join time as nginx
+
+One run had shown a median join of 696 ms against nginx's 606 ms. Four alternating runs on A gave 688, 696, 696
+and 696 ms against 721, 664, 713 and 680 ms, so there is no gap. A join loads 2 to 7 parts, each count equally
+likely, and the median lies on the step between 4 and 5 parts, which is about 100 ms high.
+
+No server can meet the gate of 500 ms there. The link carries three times the bitrate, so those 4 parts with their
+key frame take 489 ms, before the round trips of 20 ms for the handshake, the playlists and each part.
+
+## Joins: what stands in the way
+
+A join with the reference stream costs 1.1 ms on A (`churn`, 600 a second per core, at d83e38a). At half load,
+1,000 joins a second would need 0.55 ms.
+
+| Item | µs | Avoidable? |
+|---|---|---|
+| Kernel: accept, close, 11 writes, 11 reads and about 0.9 MB | 400 | No: the player asks for its 5.5 parts one at a time |
+| Waking the loopback client | 140 | Absent on a real network |
+| AES-GCM of the media | 160 | No |
+| X25519, ML-KEM, the P-256 signature, key schedule and tickets | 150 | ML-KEM only, by giving up post-quantum key exchange |
+| Allocation, HTTP, HLS and read barriers | 250 | In part: mimalloc saved about 20 |
+
+The rows are estimates from the profile, less that of `steady`. At the roofline the 5.5 parts alone take 370 µs,
+five small exchanges 105 µs, and the cryptography 150 µs. So the target is beyond the roofline as long as a join
+includes its media. The handshake, the first suspect, is a seventh of the cost.
 
 ## Not tried
 
-Kernel TLS, which the kernel lacks; HTTP/3; a pacing rate; prefetching connection state; and serving
-viewers in the order of their client's CPU, which would save wake-ups on loopback only.
+Kernel TLS, which the kernel lacks; HTTP/3; and a pacing rate.
+
+`splice` from a ring of ciphertext would avoid the socket's pages, a fifth of `steady`. A page may be reused only
+once the client has it, which an acknowledgement does not prove on loopback, and a round trip of 50 ms would hold
+24 KiB per viewer. MSG_ZEROCOPY has an exact completion, but needs a real network card to be measured.

@@ -14,7 +14,7 @@ and part interval. Machine A was compiling on its other cores throughout.
 
 | Version | Where | What it is |
 |---|---|---|
-| Baseline | tag `baseline` | hyper and tokio-rustls with defaults; see [baseline.md](baseline.md) |
+| Baseline | 77e32fb | hyper and tokio-rustls with defaults; see [baseline.md](baseline.md) |
 | Library | `experiments/http-library`, ran at ffcfbf9 | The `h2` crate, no task per request, a pooled coalescing writer on each side of TLS, and the same acceptor and ciphers as ours. It has no timeouts or admission. |
 | Ours | `crates/http` | Own HTTP/2, HPACK and TLS record framing |
 
@@ -45,8 +45,8 @@ request, as `thin` shows.
 
 ## Smaller decisions, not measured by themselves
 
-- Response heads use no dynamic table, so one encoding serves every connection. It costs about 200 bytes
-  per response, 0.5% of `steady`.
+- Response heads first used no dynamic table, so that one encoding served every connection. That cost about
+  200 bytes per response, 0.5% of `steady`. 6523986 added the table.
 - The HPACK decoder stores names as an enum and only the values that the edge uses. The Huffman decoder
   yields two symbols per lookup. With a token and CMCD on every request (`match`, B) it is 2.2% of busy
   time, so skipping the query's decoding was not built.
