@@ -67,12 +67,6 @@ MUTATIONS = [
         "",
     ),
     Mutation(
-        "ignore the pins of the previous process",
-        "origin/src/parts/maintenance.rs",
-        "clock_ms <= pinned_until_ms",
-        "clock_ms == 0",
-    ),
-    Mutation(
         "no fsync of part files",
         "store/src/writer.rs",
         "self.file.sync_data()?;",

@@ -182,6 +182,23 @@ impl Cluster {
         Ok(false)
     }
 
+    pub fn find_leader(&self) -> Option<usize> {
+        Some(
+            self.machines[0]
+                .origin
+                .as_ref()?
+                .log
+                .get_status()
+                .leader?
+                .index(),
+        )
+    }
+
+    pub fn has_lost_parts(&self) -> bool {
+        let mut origins = self.machines.iter().flat_map(|machine| &machine.origin);
+        origins.any(|origin| origin.metrics.lost_parts.get() > 0)
+    }
+
     pub fn check_all_copies(&self) -> Result<()> {
         self.acknowledged
             .iter()

@@ -16,7 +16,7 @@ use std::{ops::Range, sync::Arc};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rayon::{iter::Either, prelude::*};
-use schedule::{Defect, Summary, run_schedule};
+use schedule::{Defect, Summary, run_late_commit, run_schedule};
 
 /// The only source of randomness in a run.
 type Random = Arc<Mutex<StdRng>>;
@@ -52,6 +52,14 @@ fn seeded_schedules_lose_no_acknowledged_part() {
     let loss_count = compute_mean(|summary| summary.loss_count);
     println!("a schedule has {part_count} parts and {loss_count} disk losses on average");
     assert!(part_count > 0 && loss_count > 0);
+}
+
+#[test]
+fn seeded_late_commits_keep_their_bytes() {
+    (0..8)
+        .into_par_iter()
+        .try_for_each(run_late_commit)
+        .unwrap();
 }
 
 #[test]

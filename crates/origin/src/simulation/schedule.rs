@@ -88,17 +88,7 @@ struct Schedule {
 }
 
 pub fn run_schedule(seed: u64, defect: Option<Defect>) -> Result<Summary> {
-    let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
-    let runtime = Builder::new_current_thread()
-        .enable_time()
-        .start_paused(true)
-        .build()?;
-    let result = runtime.block_on(async {
-        let mut schedule = Schedule {
-            cluster: Cluster::start(seed, directory.path()).await?,
-            random: StdRng::seed_from_u64(!seed),
-            loss_count: 0,
-        };
+    run_in_virtual_time(seed, async |mut schedule| {
         for machine in &schedule.cluster.machines {
             machine.disk.lock().ignores_part_syncs = defect == Some(Defect::IneffectivePartFsync);
         }
@@ -111,6 +101,50 @@ pub fn run_schedule(seed: u64, defect: Option<Defect>) -> Result<Summary> {
                 .await?;
         }
         schedule.check_recovery().await
+    })
+}
+
+/// Lets proposals commit after several garbage collections, when their publishers have gone. In a
+/// random schedule, retries would store the bytes again.
+pub fn run_late_commit(seed: u64) -> Result<()> {
+    run_in_virtual_time(seed, async |mut schedule| {
+        schedule
+            .cluster
+            .run_until(QUIET_DURATION, |_| false)
+            .await?;
+        let leader = schedule.cluster.find_leader().context("no origin leads")?;
+        schedule.cut_routes(|route| route.method == METHODS[0] && route.from != leader);
+        let cluster = &mut schedule.cluster;
+        cluster.run_until(Duration::from_secs(1), |_| false).await?;
+        cluster.publishers.killed.cancel();
+        cluster.run_until(QUIET_DURATION, |_| false).await?;
+        // The caches in memory would still supply the bytes.
+        for index in 0..3 {
+            cluster.kill_origin(index).await;
+        }
+        cluster.heal_faults().await?;
+        let has_lost_parts = cluster.run_until(Duration::from_secs(5), Cluster::has_lost_parts);
+        ensure!(
+            !has_lost_parts.await?,
+            "a part was committed without its bytes"
+        );
+        Ok(())
+    })
+}
+
+fn run_in_virtual_time<T>(seed: u64, run: impl AsyncFnOnce(Schedule) -> Result<T>) -> Result<T> {
+    let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
+    let runtime = Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()?;
+    let result = runtime.block_on(async {
+        let schedule = Schedule {
+            cluster: Cluster::start(seed, directory.path()).await?,
+            random: StdRng::seed_from_u64(!seed),
+            loss_count: 0,
+        };
+        run(schedule).await
     });
     result.map_err(|error| anyhow!("{error:#}"))
 }
