@@ -21,6 +21,8 @@ use crate::{
     route::{DocumentKind, PlaylistQuery, Resource, Route},
 };
 
+/// For this long after its first reload, a connection's viewer counts as joining.
+const JOIN_DURATION: Duration = Duration::from_secs(6);
 /// A document waits this long for the read barrier, which reveals a stream that was just deleted
 /// or replaced. After that a recent confirmation is enough, so that joins in far regions stay fast.
 const DOCUMENT_BARRIER_TIMEOUT: Duration = Duration::from_millis(25);
@@ -32,6 +34,7 @@ pub struct RequestContext {
     pub is_tls: bool,
     /// The viewer may come from another edge, so even a blocking reload needs the read barrier.
     pub is_first_reload: bool,
+    pub first_reload_at: Instant,
     /// The thread's utilization exceeds [`super::BUSY_UTILIZATION`].
     pub is_thread_busy: bool,
 }
@@ -244,13 +247,14 @@ fn parse_track_request(
             }
         }
     };
-    let is_periodic_reload = matches!(
+    let is_plain_reload = matches!(
         target,
         Target::Playlist {
             directive: None,
             ..
         }
-    ) && !context.is_first_reload;
+    );
+    let is_periodic_reload = is_plain_reload && !context.is_first_reload;
     Ok(TrackRequest {
         id: request.id,
         arrived_at: context.arrived_at,
@@ -258,5 +262,6 @@ fn parse_track_request(
         target,
         may_request_probe: !(is_periodic_reload && context.is_thread_busy),
         was_paced: false,
+        is_joining: is_plain_reload && context.arrived_at < context.first_reload_at + JOIN_DURATION,
     })
 }

@@ -115,7 +115,7 @@ pub struct Worker {
 pub struct Connection {
     client: IpAddr,
     is_tls: bool,
-    has_requested_playlist: bool,
+    first_reload_at: Option<Instant>,
     is_http1: bool,
     ticket: Ticket,
     membership: Option<Membership>,
@@ -201,12 +201,15 @@ impl Worker {
             responder.defer_retry(request.id);
             return Err(Refusal::Overloaded);
         }
-        let is_first_reload = route.is_media_playlist()
-            && !std::mem::replace(&mut connection.has_requested_playlist, true);
+        let is_first_reload = route.is_media_playlist() && connection.first_reload_at.is_none();
+        if is_first_reload {
+            connection.first_reload_at = Some(now);
+        }
         let context = RequestContext {
             arrived_at: now,
             is_tls: connection.is_tls,
             is_first_reload,
+            first_reload_at: connection.first_reload_at.unwrap_or(now),
             is_thread_busy: self.is_busy,
         };
         self.dispatch_or_defer(request, &route, context, responder);
@@ -308,7 +311,7 @@ impl Handler for Worker {
         Connection {
             client: info.peer_address.ip(),
             is_tls: info.is_tls,
-            has_requested_playlist: false,
+            first_reload_at: None,
             is_http1: info.is_http1,
             ticket: Ticket::default(),
             membership: None,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 /// A delta or a 30 s playlist is shorter.
 const MIN_PACED_PLAYLIST_BYTES: u64 = 4 << 10;
-/// A playlist that has waited this long for the budget is refused, in time for the 503 to arrive
-/// before the player's timeout.
+const MAX_DELAYED_REQUESTS: usize = 16_384;
+/// A playlist waits this long for the budget, so that its answer arrives before the player's timeout.
 pub const PLAYLIST_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The requests of one thread that wait for its timer, and its budget for long playlists.
@@ -34,6 +34,10 @@ impl<T> Pacer<T> {
             self.playlist_budget -= length as f64;
         }
         is_admitted
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.requests.len() < MAX_DELAYED_REQUESTS
     }
 
     pub fn delay_request(&mut self, request: T) {

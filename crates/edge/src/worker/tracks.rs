@@ -39,6 +39,8 @@ pub struct TrackRequest {
     pub may_request_probe: bool,
     /// A rewind is delayed by the [`Pacer`] at most once.
     pub was_paced: bool,
+    /// A plain reload on a new connection. The [`Pacer`] delays other reloads, but never refuses them.
+    pub is_joining: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -245,11 +247,15 @@ impl TrackService {
                     if directive.is_none()
                         && !self.pacer.admit_playlist(response.count_body_bytes())
                     {
-                        if !request.was_paced || now < arrived_at + PLAYLIST_QUEUE_TIMEOUT {
+                        if self.pacer.has_capacity()
+                            && (!request.was_paced || now < arrived_at + PLAYLIST_QUEUE_TIMEOUT)
+                        {
                             return self.hold_for_timer(stream, request);
                         }
-                        self.refusals.send(Refusal::Overloaded, id, responder);
-                        return Decision::Refuse(Refusal::Overloaded);
+                        if request.is_joining {
+                            self.refusals.send(Refusal::Overloaded, id, responder);
+                            return Decision::Refuse(Refusal::Overloaded);
+                        }
                     }
                     response.send(id, responder);
                     Decision::Serve
@@ -263,7 +269,9 @@ impl TrackService {
                 .serve_file(stream, request, file, range, responder)
             {
                 Ok(()) => Decision::Serve,
-                Err(MediaError::Paced) => self.hold_for_timer(stream, request),
+                Err(MediaError::Paced) if self.pacer.has_capacity() => {
+                    self.hold_for_timer(stream, request)
+                }
                 Err(MediaError::Gone) => Decision::Refuse(Refusal::NotFound),
                 Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
                 Err(MediaError::Busy)
@@ -275,7 +283,7 @@ impl TrackService {
                 Err(MediaError::NotLoaded) if now < arrived_at + MEDIA_START_TIMEOUT => {
                     Decision::WaitForProbe
                 }
-                Err(MediaError::Busy | MediaError::NotLoaded) => {
+                Err(MediaError::Busy | MediaError::NotLoaded | MediaError::Paced) => {
                     Decision::Refuse(Refusal::UpstreamUnavailable)
                 }
             },
