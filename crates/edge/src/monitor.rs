@@ -164,12 +164,12 @@ impl Monitor {
         }
         metrics.record_link_load(link.load);
         self.shedding_count = link.shedding_count;
-        self.playlist_bytes_per_s = traffic
-            .compute_playlist_rate(link.load)
-            .map(|rate| rate / threads.len() as f64);
 
         let link_bits_per_s =
             link_mbit_per_s.map_or(f64::INFINITY, |rate| 1e6 * f64::from(rate.get()));
+        self.playlist_bytes_per_s = traffic
+            .compute_playlist_rate(link_bits_per_s, link.load)
+            .map(|rate| rate / threads.len() as f64);
         let connection_limit = traffic
             .compute_viewer_limit(link_bits_per_s)
             .min(link.connection_limit);

@@ -87,11 +87,13 @@ impl TrafficMeter {
 }
 
 impl Traffic {
-    /// Returns the bytes a second that whole long playlists may use, unless `link_load` is unknown.
-    pub fn compute_playlist_rate(self, link_load: f64) -> Option<f64> {
-        let link_bytes_per_s = self.bits_per_s / 8.0 / link_load;
-        (link_load > 0.0)
-            .then(|| MIN_PLAYLIST_BYTES_PER_S.max(PLAYLIST_LINK_SHARE * link_bytes_per_s))
+    /// Returns the bytes a second that whole long playlists may use, if the link's rate is
+    /// configured or `link_load` is known.
+    pub fn compute_playlist_rate(self, configured_bits_per_s: f64, link_load: f64) -> Option<f64> {
+        let link_bits_per_s = configured_bits_per_s.min(self.bits_per_s / link_load);
+        link_bits_per_s
+            .is_finite()
+            .then(|| MIN_PLAYLIST_BYTES_PER_S.max(PLAYLIST_LINK_SHARE * link_bits_per_s / 8.0))
     }
 
     /// Returns the unused fraction, from 0 to 1, of the usable rate of a link.
@@ -136,5 +138,25 @@ mod tests {
                 "the limit is {limit} at step {step}"
             );
         }
+    }
+
+    #[test]
+    fn playlist_rate_follows_the_configured_or_measured_link() {
+        let traffic = Traffic {
+            requests_per_s: 0.0,
+            steering_requests_per_s: 0.0,
+            bits_per_s: 8e8,
+            viewer_bits_per_s: 0.0,
+        };
+        assert_eq!(traffic.compute_playlist_rate(f64::INFINITY, 0.0), None);
+        assert_eq!(
+            traffic.compute_playlist_rate(f64::INFINITY, 0.5),
+            Some(50e6)
+        );
+        assert_eq!(traffic.compute_playlist_rate(8e9, 0.0), Some(250e6));
+        assert_eq!(
+            traffic.compute_playlist_rate(1e6, 0.0),
+            Some(MIN_PLAYLIST_BYTES_PER_S)
+        );
     }
 }

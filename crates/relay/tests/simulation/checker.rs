@@ -81,7 +81,7 @@ impl Checker {
     }
 
     /// Counts origin transfers that no fault can have stalled, and without faults or a surge every
-    /// transfer except the redundant ones from a peer to a distant shield.
+    /// transfer. A distant shield may also get one from each peer.
     pub fn check_transfer(
         &mut self,
         Connection { client, server, .. }: Connection,
