@@ -79,19 +79,23 @@ async fn rewinds_beyond_32_go_to_the_second_followed_upstream() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn live_fetch_is_hedged_to_an_overloaded_shield_only_when_it_stalls() {
+    let (upstreams, _relay, mut key) = start_edge_of_overloaded_shields().await;
+    key.index += 1;
+    let script = upstreams[0].script_fetch(key);
+    publish_parts(&upstreams[0], 1);
+    for chunk in ["p", "a", "r"] {
+        sleep(Duration::from_millis(200)).await;
+        script.send_chunk(chunk.into());
+    }
+    assert_eq!(upstreams[1].count_fetches(key), 0);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(upstreams[1].count_fetches(key), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn rewinds_are_spread_and_not_hedged_while_a_shield_sheds_load() {
-    let upstreams = [create_upstream(1, 0), create_upstream(1, 0)];
-    let [key, _] = upstreams
-        .each_ref()
-        .map(|upstream| publish_parts(upstream, 600));
-    let relay = start_warm_edge(&upstreams.each_ref()).await;
-    let _refused_fills = Vec::from_iter((0..500).map(|index| {
-        let key = PartKey { index, ..key };
-        upstreams[0].script_refusal(key, FetchError::UNAVAILABLE);
-        upstreams[1].script_refusal(key, FetchError::UNAVAILABLE);
-        relay.get_part(key, Priority::Rewind)
-    }));
-    sleep(Duration::from_millis(300)).await;
+    let (upstreams, relay, key) = start_edge_of_overloaded_shields().await;
     let keys = (500..520).map(|index| PartKey { index, ..key });
     let _stalled_fills = Vec::from_iter(keys.clone().map(|key| {
         let scripts = upstreams
@@ -433,4 +437,21 @@ async fn wait_for_timeline(relay: &Relay, upstream: &ScriptedUpstream) {
         has_timeline_of(relay, upstream)
     })
     .await;
+}
+
+/// Also returns the newest key.
+async fn start_edge_of_overloaded_shields() -> ([Arc<ScriptedUpstream>; 2], Relay, PartKey) {
+    let upstreams = [create_upstream(1, 0), create_upstream(1, 0)];
+    let [key, _] = upstreams
+        .each_ref()
+        .map(|upstream| publish_parts(upstream, 600));
+    let relay = start_warm_edge(&upstreams.each_ref()).await;
+    let _refused_fills = Vec::from_iter((0..500).map(|index| {
+        let key = PartKey { index, ..key };
+        upstreams[0].script_refusal(key, FetchError::UNAVAILABLE);
+        upstreams[1].script_refusal(key, FetchError::UNAVAILABLE);
+        relay.get_part(key, Priority::Rewind)
+    }));
+    sleep(Duration::from_millis(300)).await;
+    (upstreams, relay, key)
 }

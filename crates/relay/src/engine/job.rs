@@ -26,6 +26,8 @@ const REMOTE_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// An upstream gets this many rewinds more than the other followed one. A burst thus uses two TCP
 /// windows, of which one carries only about 200 Mbit/s over a round trip of 160 ms.
 const REWIND_BATCH_SIZE: usize = 32;
+/// An edge hedges to an overloaded shield only after this long without a byte.
+const OVERLOAD_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_ATTEMPTS: usize = 3;
 
 pub(super) struct Job {
@@ -251,9 +253,7 @@ impl Job {
         let Some(target) = self.choose_upstream(upstreams, environment) else {
             return;
         };
-        if self.is_rewind_in_overload(upstreams, environment)
-            && self.has_answering_upstream(upstreams)
-        {
+        if self.is_hedge_futile(target, upstreams, environment) {
             return;
         }
         let is_peer = upstreams
@@ -345,6 +345,23 @@ impl Job {
             && upstreams
                 .iter_ranked()
                 .any(|(_, upstream)| environment.now < upstream.overloaded_until)
+    }
+
+    /// A live part that still progresses would be no faster on the link of an overloaded shield.
+    fn is_hedge_futile(
+        &self,
+        target: UpstreamId,
+        upstreams: &Upstreams,
+        environment: &Environment,
+    ) -> bool {
+        let now = environment.now;
+        let is_target_no_faster = !environment.is_shield()
+            && now < self.last_progress_at + OVERLOAD_IDLE_TIMEOUT
+            && upstreams
+                .get(target)
+                .is_some_and(|upstream| now < upstream.overloaded_until);
+        (is_target_no_faster || self.is_rewind_in_overload(upstreams, environment))
+            && self.has_answering_upstream(upstreams)
     }
 
     fn has_answering_upstream(&self, upstreams: &Upstreams) -> bool {
