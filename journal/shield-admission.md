@@ -71,6 +71,28 @@ rewind away from it after 30 ms. Sending each rewind to the shield with the fewe
 up to 1,300 ms of timeouts, and the rest presumably to read the request and write the answer. While it sheds, a shield
 now gives up after 950 ms. Otherwise it still waits 1,200 ms, because a refusal would be the violation.
 
+**Ten edges and a tenth of a core.** The taps showed that the old overload scenarios offered the shields only 2.3 to
+3.1 times the link's goodput, because edges absorb the rest. Offering five times the CPU took ten edges, and the shield
+collapsed. Each row is one run, except the last:
+
+| Change (cumulative) | Live parts on time | Longest answer, ms | Goodput, Mbit/s |
+|---|---|---|---|
+| None | 54% | 1,954 | About 270 |
+| A window for all unwritten responses | 2% (the process got 0.11 cores instead of 0.16) | 2,856 | About 90 |
+| Rewind connections on their own threads | 100% | 1,224 | 472 |
+| While shedding, refuse behind any queue older than 150 ms | 100% | 1,375; 1,153 | 424; 454 |
+
+The wrong guess was that bytes filled the run queue. It was requests: thousands of tasks arrive and expire together. The
+threads were not measured without the window. The last row gained nothing, and risks refusals without an overload
+(`experiments/relay-variants/presumed-overload.patch`; apply it in reverse at 5d59acc).
+
+**Three edges on links of 40 Mbit/s (open).** In `experiments/relay-variants/three-edge-link-overload.toml`, 6% of live
+viewers stalled. A live connection then has a fifth of the link, and a segment's first parts need 400 ms. Hedges made it
+700 ms, by moving the part to the other saturated shield and back. Without them, 0, 3.5 and 1% stalled. Pausing rewinds
+during a live part would help little, since socket buffers hold 200 ms of such a link. It needs a limit on undelivered
+bytes while shedding, which is the first design's ping, or priority in the kernel's queue. `shield-overload` therefore keeps its
+two edges, and reaches five times the capacity with larger rewind parts.
+
 **A late record.** In `shield-faults`, a shield cut off from the origins got a record from a peer 490 ms late, and then
 allowed itself 1,050 ms for the bytes. The timeout now runs from the last probe that proved the part uncommitted.
 
