@@ -1,13 +1,15 @@
 //! The threads on which rewinds are read, verified, encrypted and sent.
 //!
-//! They have a lower CPU and I/O priority than ingest, so they may be descheduled for long. Code
-//! that runs on them must therefore never lock the state, the cache or the store's index.
+//! Those that read and verify have a lower CPU and I/O priority than ingest, which throttles the
+//! others too. None of them locks the state, the cache or the store's index.
 
 use std::{
+    cell::Cell,
     collections::HashMap,
     io,
     sync::{Arc, Weak},
     thread::available_parallelism,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -16,12 +18,15 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
     sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
 };
 use tokio_util::task::AbortOnDropHandle;
 
-/// A ninth of the CPU share of other threads. Linux derives the I/O priority from it too. Higher
-/// values starve rewinds on a busy machine: see journal/rewind-isolation.md.
+/// A ninth of the CPU share of other threads. Linux derives the I/O priority from it too.
 const NICE_INCREMENT: i32 = 10;
+/// A low-priority thread also yields to other processes. After this long, a read is repeated at
+/// normal priority, so that a busy machine causes no refusal: see journal/rewind-isolation.md.
+const READ_TIMEOUT: Duration = Duration::from_millis(60);
 const MAX_SENDING_THREADS: usize = 2;
 /// Few, so that rewinds never fill the disk's queue ahead of an fsync.
 const MAX_READING_THREADS: usize = 4;
@@ -49,7 +54,6 @@ impl RewindThreads {
             .worker_threads((available_parallelism()?.get() / 2).clamp(1, MAX_SENDING_THREADS))
             .max_blocking_threads(MAX_READING_THREADS)
             .thread_name("rewind")
-            .on_thread_start(lower_thread_priority)
             .enable_time()
             .build()?;
         Ok(Self {
@@ -65,10 +69,14 @@ impl RewindThreads {
         Reservation(permit.await.expect("the semaphore is never closed"))
     }
 
-    /// Returns `None` if `copy` is bad or has moved.
+    /// Returns `None` if `copy` is bad, has moved, or is not read within [`READ_TIMEOUT`].
     pub async fn read_copy(&self, copy: StoredCopy) -> Option<Bytes> {
-        let task = self.runtime.spawn_blocking(move || copy.read_bytes());
-        AbortOnDropHandle::new(task).await.ok()?.ok()
+        let task = self.runtime.spawn_blocking(move || {
+            lower_thread_priority();
+            copy.read_bytes()
+        });
+        let result = timeout(READ_TIMEOUT, AbortOnDropHandle::new(task)).await;
+        result.ok()?.ok()?.ok()
     }
 
     fn get_budget(&self, connection_id: u64) -> Arc<Semaphore> {
@@ -103,7 +111,9 @@ impl AsRef<[u8]> for ReservedBytes {
 
 /// Only on Linux does the nice value belong to a thread.
 fn lower_thread_priority() {
+    thread_local!(static IS_LOWERED: Cell<bool> = const { Cell::new(false) });
     if cfg!(target_os = "linux")
+        && !IS_LOWERED.replace(true)
         && let Err(error) = rustix::process::nice(NICE_INCREMENT)
     {
         tracing::warn!(%error, "cannot lower the priority of a rewind thread");
