@@ -15,11 +15,24 @@ from dataclasses import asdict
 from pathlib import Path
 from types import ModuleType
 
-from .cases import commands, fleet, ingest, load, playback, recovery, storage, timeline, upstream
+from .cases import (
+    commands,
+    fleet,
+    gateway,
+    ingest,
+    joins,
+    load,
+    playback,
+    recovery,
+    storage,
+    timeline,
+    upgrade,
+    upstream,
+)
 from .cluster import PROTOCOLS
 from .runner import CaseFunction, Job, format_name, run_job
 
-ISOLATED_MODULES = [storage, load, recovery, upstream, commands, fleet]
+ISOLATED_MODULES = [storage, gateway, load, upgrade, joins, recovery, upstream, commands, fleet]
 SHARED_MODULES = [timeline, playback, ingest]
 PORTS_PER_CLUSTER = 64
 
@@ -27,27 +40,34 @@ PORTS_PER_CLUSTER = 64
 def main() -> int:
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
     parser.add_argument("--program", required=True, metavar="BINARY", help="the livetier binary")
+    parser.add_argument(
+        "--previous-program", metavar="BINARY", help="the last release's binary; the upgrade cases need it"
+    )
     parser.add_argument("--seed", type=int, default=1, help="selects payloads, protocols and faults (default: 1)")
     parser.add_argument("--only", default="", metavar="REGEX", help="run only the cases whose names match")
     parser.add_argument(
         "--jobs", type=int, default=8, help="clusters that run at once, each on about one core (default: 8)"
     )
     parser.add_argument(
-        "--base-port", type=int, default=11000, help="the first of 4,000 loopback ports (default: 11000)"
+        "--base-port", type=int, default=11000, help="the first of 5,000 loopback ports (default: 11000)"
     )
     parser.add_argument("--output-dir", help="the parent of the run's directory (default: the temporary directory)")
     arguments = parser.parse_args()
-    program = shutil.which(arguments.program)
-    if not program:
-        parser.error(f"--program: {arguments.program} is not an executable file")
+    program = resolve_program(parser, arguments.program)
+    previous_program = resolve_program(parser, arguments.previous_program) if arguments.previous_program else ""
     groups = group_cases(arguments.only, arguments.seed)
+    upgrade_names = [name for name, _, _ in groups if name.startswith("upgrade.")]
+    if upgrade_names and not previous_program:
+        print(f"skipped without --previous-program: {', '.join(upgrade_names)}", flush=True)
+        groups = [group for group in groups if group[0] not in upgrade_names]
     if not groups:
         parser.error(f"--only: no case matches {arguments.only}")
 
     output_directory = Path(tempfile.mkdtemp(prefix="livetier-audit-", dir=arguments.output_dir)).resolve()
     jobs = [
         Job(
-            str(Path(program).resolve()),
+            program,
+            previous_program if name in upgrade_names else program,
             arguments.seed,
             output_directory / name,
             arguments.base_port + index * PORTS_PER_CLUSTER,
@@ -65,6 +85,13 @@ def main() -> int:
         f"{len(results)} cases, {check_count} checks, {failure_count} failed cases. Results and logs: {output_directory}"
     )
     return 1 if failure_count else 0
+
+
+def resolve_program(parser: argparse.ArgumentParser, name: str) -> str:
+    program = shutil.which(name)
+    if not program:
+        parser.error(f"{name} is not an executable file")
+    return str(Path(program).resolve())
 
 
 def group_cases(pattern: str, seed: int) -> list[tuple[str, str, list[CaseFunction]]]:

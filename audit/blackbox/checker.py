@@ -167,7 +167,7 @@ class Checker:
             or outcome.status != 503
             or len(self.select_topologies(outcome.sent - 3, outcome.ended)) == 1
         ):
-            delay_s = outcome.started - start
+            delay_s = (outcome.ended if request.source == "hint" else outcome.started) - start
             self._require_timely(
                 predicate,
                 outcome.succeeded and delay_s <= limit_s,

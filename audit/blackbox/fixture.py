@@ -22,6 +22,7 @@ class Case:
     """One run of a case. A failed expectation is recorded, and the case continues."""
 
     cluster: Cluster
+    audited_program: str
     protocol: str
     generator: random.Random
     check_count: int = 0

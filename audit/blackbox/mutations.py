@@ -39,6 +39,7 @@ def mutate_media(record: Record) -> Iterator[tuple[str, str, Record]]:
         ("P3b", "a hold of 7 s", replace(request, outcome=replace(outcome, ended=outcome.sent + 7))),
         ("P4a", "a refused rewind", replace(request, source="rewind", outcome=replace(outcome, status=503))),
         ("D3", "a late hinted part", replace(request, source="hint", outcome=late)),
+        ("D3", "a late last byte", replace(request, source="hint", outcome=replace(late, started=outcome.started))),
     ]:
         yield predicate, description, replace(record, media=[*record.media, mutant])
     yield "P1c", "two values", replace(record, uploads=[*record.uploads, replace(upload, body=b"other")])

@@ -21,7 +21,10 @@ CONCURRENT_CASES = 8
 
 @dataclass
 class Job:
+    """The cluster starts with `initial_program`, which differs from `program` in the upgrade cases."""
+
     program: str
+    initial_program: str
     seed: int
     state_directory: Path
     base_port: int
@@ -47,7 +50,7 @@ def format_name(function: CaseFunction) -> str:
 
 
 async def _run_cases(job: Job) -> list[Result]:
-    cluster = Cluster(job.program, job.state_directory, job.base_port)
+    cluster = Cluster(job.initial_program, job.state_directory, job.base_port)
     semaphore = asyncio.Semaphore(CONCURRENT_CASES)
 
     async def run_limited(function: CaseFunction) -> Result:
@@ -65,7 +68,7 @@ async def _run_cases(job: Job) -> list[Result]:
 
 async def _run_case(job: Job, function: CaseFunction, cluster: Cluster) -> Result:
     name = f"{format_name(function)}[{job.protocol}]"
-    case = Case(cluster, job.protocol, random.Random(f"{job.seed} {name}"))
+    case = Case(cluster, job.program, job.protocol, random.Random(f"{job.seed} {name}"))
     start = time.time()
     try:
         await asyncio.wait_for(function(case), CASE_TIMEOUT_S)

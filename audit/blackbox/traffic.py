@@ -29,10 +29,12 @@ class Traffic:
         self.segment_paths: dict[tuple[str, int], str] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
-    async def start(self, roaming_viewer_count: int = 6) -> None:
+    def start_publisher(self) -> None:
         self._spawn_task(self._measure_host_stalls())
         for track in PART_BYTES:
             self._spawn_task(self._publish_track(track))
+
+    async def start_viewers(self, roaming_viewer_count: int = 6) -> None:
         paths = {
             (track, entry): await self.stream.get_playlist_path(track, entry)
             for track in PART_BYTES
@@ -41,7 +43,7 @@ class Traffic:
         edges = [node.name for node in self.cluster.edges]
         assignments = [[edge] for edge in edges * 2] + [edges] * roaming_viewer_count
         for viewer, (allowed, ((track, _), path)) in enumerate(zip(assignments, itertools.cycle(paths.items()))):
-            self._spawn_task(self._play_live(viewer, allowed, track, path))
+            self._spawn_task(self.play_live(viewer, allowed, track, path))
         for protocol in PROTOCOLS:
             self._spawn_task(self._play_rewinds(protocol))
 
@@ -113,7 +115,7 @@ class Traffic:
         if response.succeeded and not location.done():
             location.set_result(upload.location)
 
-    async def _play_live(self, viewer: int, edges: list[str], track: str, path: str) -> None:
+    async def play_live(self, viewer: int, edges: list[str], track: str, path: str) -> None:
         """With one edge, always keeps a blocking reload open. With several, changes edge on every reload."""
         clients = self._connect_edges(PROTOCOLS[viewer % len(PROTOCOLS)])
         continuous = len(edges) == 1

@@ -185,7 +185,8 @@ async def run_traffic(
     )
     injector = Injector(cluster, network, record, case.generator)
     try:
-        await traffic.start()
+        traffic.start_publisher()
+        await traffic.start_viewers()
         await asyncio.sleep(2)
         for node in cluster.nodes:
             await asyncio.to_thread(save_disk, node)
@@ -200,9 +201,21 @@ async def run_traffic(
         report_violations(case, record)
 
 
-def report_violations(case: Case, record: Record) -> None:
-    """Reports the first violation of each predicate under each combination of faults."""
-    checker = Checker(record)
+def report_violations(case: Case, *records: Record) -> None:
+    checkers = [Checker(record) for record in records]
+    for index, checker in enumerate(checkers):
+        case.failures += summarize_violations(checker)
+        case.check_count += checker.check_counts.total()
+        if case.failures:
+            checker.record.write_json(case.cluster.state_directory / f"record-{index}.json")
+    request_count = sum(len(record.uploads) + len(record.media) + len(record.playlists) for record in records)
+    void_count = sum(checker.void_count for checker in checkers)
+    case.note = f"{request_count} requests, {len(records[0].host_stalls)} host stalls, {void_count} void"
+
+
+def summarize_violations(checker: Checker) -> list[str]:
+    """Returns the first violation of each predicate under each combination of faults."""
+    record = checker.record
     counts: Counter[str] = Counter()
     examples: dict[str, str] = {}
     for violation in checker.check_record():
@@ -214,8 +227,4 @@ def report_violations(case: Case, record: Record) -> None:
             group, f"{violation.predicate} at {violation.time - start:.2f} s: {violation.description} [{faults}]"
         )
         counts[group] += 1
-    case.failures += [f"{counts[group]} x {example}" for group, example in examples.items()]
-    case.check_count += checker.check_counts.total()
-    case.note = f"{len(record.uploads) + len(record.media) + len(record.playlists)} requests, {len(record.host_stalls)} host stalls, {checker.void_count} void"
-    if case.failures:
-        record.write_json(case.cluster.state_directory / "record.json")
+    return [f"{counts[group]} x {example}" for group, example in examples.items()]
