@@ -5,7 +5,10 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, try_join},
+};
 use livetier_wire::{Cursor, Priority, Probe, WireError, client::Connection};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -121,7 +124,7 @@ impl Link {
 
 impl LinkTask {
     async fn run(self, mut commands: mpsc::UnboundedReceiver<Command>) {
-        let mut connections = self.dial_until_connected().await;
+        let mut connections = self.dial_until_connected(false).await;
         loop {
             while commands.try_recv().is_ok() {}
             self.media.send_replace(Some(connections.media.clone()));
@@ -140,7 +143,7 @@ impl LinkTask {
                         delay = REFUSAL_DELAY;
                     }
                     sleep(delay).await;
-                    self.dial_until_connected().await
+                    self.dial_until_connected(false).await
                 }
             };
         }
@@ -177,7 +180,9 @@ impl LinkTask {
                 Command::SendProbe(probe) => probes.send_probe(&probe)?,
                 Command::OpenFeed(cursor) => feed = self.forward_feed(control, cursor).boxed(),
                 Command::CloseFeed => feed = std::future::pending().boxed(),
-                Command::SetReconnecting(true) => replacement = self.dial_until_connected().boxed(),
+                Command::SetReconnecting(true) => {
+                    replacement = self.dial_until_connected(true).boxed()
+                }
                 Command::SetReconnecting(false) => replacement = std::future::pending().boxed(),
             }
         }
@@ -196,13 +201,15 @@ impl LinkTask {
         }
     }
 
-    async fn dial_until_connected(&self) -> Connections {
+    async fn dial_until_connected(&self, mut is_upstream_silent: bool) -> Connections {
         let (mut failure_count, mut dial_timeout) = (0u32, MIN_DIAL_TIMEOUT);
         loop {
-            let error = match timeout(dial_timeout, self.dial_connections()).await {
+            let error = match timeout(dial_timeout, self.dial_connections(is_upstream_silent)).await
+            {
                 Ok(Ok(connections)) => return connections,
                 Ok(Err(error)) => error,
                 Err(elapsed) => {
+                    is_upstream_silent = true;
                     dial_timeout = MAX_DIAL_TIMEOUT.min(dial_timeout * 2);
                     io::Error::from(elapsed).into()
                 }
@@ -215,10 +222,15 @@ impl LinkTask {
         }
     }
 
-    /// Opens the control connection first, so that a stopped upstream accumulates few sockets.
-    async fn dial_connections(&self) -> Result<Connections, WireError> {
-        let control = self.dial_connection().await?;
-        let (live, bulk) = tokio::try_join!(self.dial_connection(), self.dial_connection())?;
+    /// Opens all connections at once, which saves two round trips. If `is_upstream_silent`, the control
+    /// connection goes first, so that a stopped upstream accumulates few sockets.
+    async fn dial_connections(&self, is_upstream_silent: bool) -> Result<Connections, WireError> {
+        let control = self.dial_connection();
+        let media = try_join(self.dial_connection(), self.dial_connection());
+        let (control, (live, bulk)) = match is_upstream_silent {
+            true => (control.await?, media.await?),
+            false => try_join(control, media).await?,
+        };
         Ok(Connections {
             control: control.0,
             media: MediaConnections {

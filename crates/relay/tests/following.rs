@@ -211,6 +211,24 @@ async fn shield_prefetches_every_published_stream_once_across_idle_periods() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cold_node_performs_its_handshakes_concurrently() {
+    let handshake_duration = Duration::from_millis(160);
+    let mut options = build_relay_options(RelayRole::Shield, &[create_upstream(1, 3)]);
+    let connect = options.connector;
+    options.connector = Arc::new(move |name| {
+        let connecting = connect(name);
+        Box::pin(async move {
+            sleep(handshake_duration).await;
+            connecting.await
+        })
+    });
+    let (relay, _) = Relay::start(options);
+    timeout(handshake_duration * 3 / 2, relay.wait_for_barrier())
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn prefill_is_not_prefetched_except_for_its_live_tail() {
     let upstream = create_upstream(1, 1);
     let relay = start_warm_edge(&[&upstream]).await;
