@@ -28,7 +28,7 @@ every HTTP client decodes past the first; that was not tried.
 
 - **Rendering is lazy.** The publication carries an immutable listing, and the first worker that needs
   a variant renders it. A track has 8 variants, and a stream that nobody watches renders none.
-- **Every segment has a date.** With one date at the top, a player sums durations from a start that
+- **Every segment had a date,** until [the section on bytes](#fewer-bytes). With one date at the top, a player sums durations from a start that
   moves, and two playlists can disagree by a rounding step. It triples the text, which gzip absorbs.
 - **Tokens are a path prefix.** Stock players drop a query string when they resolve a relative URI, and
   writing the token into each URI would mean one playlist per viewer. A prefix is inherited for free.
@@ -59,3 +59,30 @@ remaining difference in decoding the longer path. Its share of user time, on bus
 | 10 bits, 4 KiB | 9.5, 12.5 | |
 
 The three pairs are too few and too noisy to show that the cost is under the target of 5%.
+
+## Fewer bytes
+
+On real machines a player with thin media needed 43 kbit/s. After a provider's loss, reloads of the 2-hour
+playlist overflowed an edge's network queue. Each row is one change by itself. The playlist rows were
+measured on sample texts, with gzip.
+
+| Change | Delta, bytes | 2-hour playlist, kB | Decision |
+|---|---|---|---|
+| None | 527 to 530 | 23.3 | |
+| Level 6 instead of 4, for 0.7 µs more | 502 | 23.1 | Yes |
+| Level 9, for 5 µs more | 496 | 21.9 | No |
+| Omit the dates that follow from the durations | 507 | 9.9 | Yes |
+| Without those dates, blocks of 256 segments; also a 1 KiB window | | 8.6; 7.7 | No: each update renders up to 4 times the text |
+| Parts for 2 target durations instead of 3 | 500 | | No: a player that resumes late would lose its parts |
+| Omit a discontinuity sequence of 0 | 518 | | No: 2% |
+| End the stream instead of flushing it | 523 | | No: 1% |
+
+"Gzip absorbs the dates" was wrong: they were 58% of the long playlist. The reason for them still holds, so a date
+is omitted only if the previous duration is a whole number of milliseconds; then the sum is exact from any start.
+AAC segments rarely are, so their playlists do not shrink. Dates in microseconds would cover them, but would
+differ from those of 0.1.0 during an upgrade. hls.js, Shaka, ffmpeg, mpv and GStreamer passed their tests.
+The change weakened the fleet's check of P2b, which compared only stated dates, until 2bb6365.
+
+Response headers were literals, so that one encoded block fitted every connection: about 130 bytes, 12 times a
+second. With HPACK's dynamic table they are 11 to 14 bytes, plus 30 for each new `Date`. A connection stores one byte
+per field, not a table. By these sizes, headers and deltas together save about 13 of the 43 kbit/s.
