@@ -56,6 +56,13 @@ to prove a disk current. Inode numbers and birth times miss a restore in place o
 snapshot. A counter in tmpfs would work within one boot, but puts state outside `data_dir`. Neither
 was built.
 
+Could a restart go on with one report, in some cases? Let A restart while C is down, and B answer. A and C may
+have committed entries that B never saw, and A's disk may be from before them. To A and B that is identical to a
+history without those entries, so no rule on their states is safe, with one exception: B has led without a
+break since before A stopped, as every quorum includes the leader. But B cannot know that A and C did not elect
+C meanwhile, short of a lease on clocks, which a paused VM breaks. A marker of clean shutdown is restored with the old disk.
+So the wait stays.
+
 **The quorum always includes the leader.** Otherwise a follower confirms an entry and loses its disk,
 the other follower reports before it receives the entry, and the leader commits on both confirmations
 and crashes before its own fsync. No report then covers a committed entry. This was found on paper,
@@ -94,7 +101,7 @@ fixes, seeds 0 to 99,999 pass (commit 1f236ff), with 120 faults and 452 commits 
 within 200 seeds. They missed a commit of an earlier term's entry by counting, and a forgotten term.
 Both need one exact message order, and now have scripted tests.
 
-The simulation covers the log only. The copying of bytes is tested with real processes.
+This simulation covers the log only. [Another](origin-simulation.md) runs whole origins.
 
 ## Real processes
 

@@ -36,9 +36,12 @@ within half a second.
 `livetier audit`, through a new shield and edge, then read back all 40,768 acknowledged parts and 679
 segments without a failure. Acknowledgements took 15 ms at p50 and 28 ms at p99.
 
-A control run with fsync stubbed out was inconclusive. We checked only that the stream still existed
-after one cut, and it did; its parts were not audited. So this test has not been shown to fail on a
-missing fsync. The simulation has, for the log.
+That run's control, with fsync stubbed out, was inconclusive: its parts were not audited.
+
+The test was repeated at f55cd60. The origins' logs show 31 cuts in 190 s, of 32 scheduled: 13 of one machine and
+18 of all three. All 40,320 parts and 665 segments were read back. This time the control preloaded a library that
+skips the fsync of part files only, so that the log survives to name what is missing. After one cut of all three, the
+audit stopped at its limit of 50 failures, and the origins counted 2,048 to 2,289 lost parts.
 
 ## What went wrong
 
@@ -66,7 +69,13 @@ The last step was meant to be part of the second. A timeout wrapper hid the body
 test with stalled uploads revealed. During the last run a live stream had acknowledgements of at most
 114 ms.
 
+That flood was too small. 2,000 connections with one such upload each took an origin to 513 MiB over HTTP/1.1 and
+1,150 MiB over HTTP/2, in buffers outside the budget. With a yield to the handlers after every 16 KiB of input,
+and a 16 KiB HTTP/1.1 buffer, the peaks are 318 and 321 MiB. That is a measurement, not a bound: the receive windows
+would allow more. Uploads through the peers beside it had a p99 of 9 and 246 ms and maxima of 5.2 and 0.4 s, but their
+client shared a task with the set-up of the flood, so the benchmark no longer prints them.
+
 **Rewind reads** at first seemed to raise the acknowledgement p50 from 12 to 46 ms, but the benchmark
 ran its readers and its timed client in one task. With separate tasks on idle cores, 1.4 GB/s of reads
 raise p99 from 7 to 24 ms. On a machine with a load of over 100 they raised it from 36 to 392 ms: reads
-are limited to four at a time on the disk, but have no lower CPU priority.
+are limited to four at a time on the disk, but had no lower CPU priority. See [rewind-isolation.md](rewind-isolation.md).
