@@ -77,3 +77,80 @@ It covers the commits up to f2651e1, without `audit/`.
 | 6be29f3, 3aa7a9d, 998b4ef, 0cd089b, a0da95c | A denied hint is reported; higher loads; a real refusing provider; 409 for incompatible media | Stricter |
 | `random`, `soak` | Waive D3, D4 and the audience's gates | Right: they cut every path, and P1a to P5b cannot be waived |
 | `--light` | The test suite judges only the promises, and excuses measured stalls of the host | Right for a shared machine. It is no evidence for a gate. |
+
+## Second review: the changes after 0.1.0
+
+A model that wrote none of the changes read the diff from 827a1f8 to 93bb152. It did not read the fleet's split
+player, the edge's test driver, most of the origin's simulation, or the harness's encoder control. It built
+nothing, and ran release binaries only where a row says so.
+
+| Source | How it was used |
+|---|---|
+| hls.js, Shaka | Opened: how each derives a missing date |
+| ring 0.17.14, Linux `tcp_get_info` | Excerpts only: the VAES dispatch, and the counters |
+| The HLS draft, Apple's authoring rules, RFC 7541 and 9113 | From memory |
+| ffmpeg's muxer | Not opened: the CMAF parser did not change |
+
+### Findings
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| **A restarted gateway froze its stream for a quarter of its downtime** | The pacer of 54ca31f also paced time without input. One spooled part from an hour ago delayed the next live part by 15 minutes. | Fixed in 0032c65; `fast_input_and_time_without_input_cause_no_delay` |
+| **An idle edge refused viewers** | Run on loopback: 250 viewers at 1.2 times their bitrate joined 40 fast ones. They got 1,736 refusals at 14% CPU, and 47 never played. | Fixed in 322d3e1 by a baseline for each connection. The same run has no refusal; `slow-audience.toml`. |
+| One HTTP/2 client made an edge report `Full` | Run: 600 Mbit/s of segments beside 60 viewers, for 9 s | Fixed in 87fe1ed. The same run has a link load of 0. |
+| The fleet's P2b check compared only stated dates, and edges now omit most | A wrongly omitted date passed | Fixed in 2bb6365, with a faulty server |
+| `audit/` reported thousands of false P2b violations | Run: sums of floats differed from stated dates by 0.2 µs | 2574078 rounds to 1 µs. This review made that change, so it is no independent check of it. |
+| The playlist pacer refused viewers who were already playing, had no bound, and was off with a configured link rate | Any plain reload above 4 KiB | Fixed in ccd3f0f and c9fb52f |
+| A rolling upgrade can lose the quorum | A 0.1.0 origin exits at the new log entry `ResumeTrack` | **Not prevented.** The changelog gives the upgrade step. |
+| Joins were sent by low-priority threads after a connection's first rewind | They share the bulk connection | Since 27ab70a only reads have that priority |
+| A capacity search repeated a void trial that had broken a promise | `run_valid_trial` | Fixed in 473385c |
+
+One guess was wrong: that a slow client could make an edge shed admitted viewers. No run showed it.
+
+`load.one_fault_in_each_tier_with_short_parts` reported P3b in both runs on overloaded cores, with 32 and 78 stalls of
+the audit itself. With the same seed on reserved cores, it passed at f55cd60 and at 5088216, with no stall.
+
+### Assumptions that hold
+
+| Area | Checked |
+|---|---|
+| Dates | A date is omitted only if the sum is exact in milliseconds. The first segment of each playlist and delta, and each after a discontinuity, has one. hls.js and Shaka add up durations. A merged delta equals the full playlist in its dates, but not in its text. |
+| HPACK | The encoder refers only to its newest entries, which fit the table together. With a size of 0 it inserts nothing. The size only falls, so one update covers any series of settings. An encoded block is always sent, also for a reset stream. |
+| TLS | One function computes the nonce for both libraries, and the limit of 2^23 records is unchanged. A KeyUpdate that shares a write with data is never encrypted again. |
+| `TCP_INFO` | The counters only rise, and a short structure disables the measurement |
+| Merged updates | Each update is a stream's whole state, and deletions apply first |
+| Bounds | Sessions, baselines, admission permits and rewind reservations end with their connection or request, or after a timeout. A shield drops its event receiver, so the bounded queue cannot block it. |
+| Prefetching and peers | A shield never cancels a held origin fetch for idleness. Redundant fetches go only to peers, which P5a and D1 allow, at up to three times a distant shield's inbound live traffic. |
+| Compatibility | The commands' and the configuration's source had not changed at 2574078, and no documented metric name was lost. Stored formats have fixtures from 0.1.0. |
+
+### Changes to tests and judging
+
+| Commit | Change | Verdict |
+|---|---|---|
+| f55cd60, 0bd74e5 | P5b allows 50 ms for a fetch held through a loss of quorum | Justified by `d`. It also excused a 404, a reset and a missing Retry-After until 0bd74e5. |
+| b2baeb4, da13853 | The simulation did not count a distant shield's transfers from peers | **Weaker;** now one for each peer and part |
+| b75f29c, 41fc88f, 307bae0 | Compacted histories, rounded byte counts | As strict. The oldest position of each instant remains, a merged failure needs one excuse for all its requests, and totals are exact. Counts of violations can fall. |
+| dce7aa4, 23c0f37, 0c3edab, 5c7b902, c96a1cd | Cheaper fleet and proxies, later end times, new player options | As strict: only text that is identical at the same numbers is skipped, and the defaults are unchanged |
+| ffc6127 | A slower ramp in capacity searches | Justified: the workload specifies no ramp, and all servers get it. A gain over 0.1.0 counts only if both ran with it. |
+| 92bce90, 2d9fdf9 | Fewer gates for peers; 8 s trials in most rows | The first favours the peers. **A load that held for 8 s does not meet the workload's 60 s.** |
+| cab7667, 65ec7a8, 8eab0e9, 6dd374a, 5d59acc, 5db0b04 | Restored ramps and gates, larger audiences at the same arrival rate, measured overloads | Stricter. `shield-overload-cpu` has smaller live parts, but more live bytes on less CPU. `miss-storm` has no gate on the rise in lag at its new busy edge. |
+| 9ef5db7, e33ecb3 | Audiences follow a measured capacity; more CPUs for the harness | Justified, but the calibration underestimates capacity. A row counts only if its edge peaked near 70%. |
+| b140cf7, 272dd5c | Light runs drop the names of removed edges; earlier forks | Neutral |
+| 533285e | `unreachable-edge` counts joined viewers instead of timing joins | Stricter: it now fails without the fix |
+| 54ca31f, 0032c65 | In a void run, the ingest audit allows 5 s more loss at a fault, and any positive number of discontinuities | **Weaker for void runs,** and narrowed after review. Only a valid run is evidence for those limits. |
+| 54ca31f | More time for a backlog; `encoder-quorum-loss` waives D3 and `on_time_percent` | Justified: pacing is deliberate, and those players stay 30 s behind |
+| ff6d7f1, cdd07ea, 7e69101, 01912b5, 322d3e1 | Tests and models follow new designs | As strict. The shield's `load.rs` now covers round trips. |
+| 8015c0b, ad3fea5, 628ac38 | New simulation rules, corrected after their first failures | Justified by P2d and P3b. 8015c0b changed every seed's draws, which 628ac38 restored. |
+| f8f0201, 0c8701c | The rejoining track trails; the audit judges D3 at the last byte | Stricter. The first removes the last known deviation above. |
+| 5088216 | A surviving mutant left the list | A gap in coverage, stated in [origin-simulation.md](origin-simulation.md) |
+| 560378d | A new audit case was split, because it overloaded the audit's proxies | Acceptable, but partitions now meet only small parts there |
+
+The corrections in [audit-promises.md](audit-promises.md), judged from that page and today's cases:
+
+| Correction | Verdict |
+|---|---|
+| A silent track is padded | Right: a dead track must not stop the others. The case also requires that a lagging track is not padded. |
+| Space returns within 100 s, not 20 s | Right: no time is promised |
+| An idle stream's media expires | Right: P4a ends one window after the acknowledgement |
+| The largest `msn` is 2^64 − 5 | A documented deviation from "64 bits", without practical effect |
+| For P4b, an origin counts from the start of its process | Right: P4b asks only whether two origins can talk |

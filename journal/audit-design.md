@@ -77,3 +77,25 @@ changes behaviour and needs a test under overload. This was found by reading, an
   delivery crates.
 - No dead public item or unread configuration field was found.
 - Of 421 test functions, 13 contain no assertion macro. Each unwraps a result or calls a checker.
+
+## Second review: the changes after 0.1.0
+
+A model that wrote none of the changes read the diff from 827a1f8 to 93bb152, with the exceptions in
+[audit-assumptions.md](audit-assumptions.md). It also scanned the diff for repeated runs of lines, unbounded channels and
+non-standard words.
+
+| Finding | Outcome |
+|---|---|
+| Relay events and worker mailboxes had no bound (above) | Events have a capacity, and a worker's updates are merged. |
+| Four atomic file writes (above) | `cluster` and `gateway` share one. |
+| `fleet/src/player/mod.rs` had several jobs (above) | Split. |
+| The edge pacer's queue had no bound | 16,384 requests, in ccd3f0f. |
+| 35 pairs of similar runs of lines | Two are textual: a list of fields, and two methods that a trait requires. The others match only in shape. |
+| `origin` and `shield` each build and leak a rewind runtime | Left: a few lines each, with other limits. |
+| `edge/src/admission.rs` keeps tickets, detects surges and predicts capacity | Left. The tickets could be a file of their own. |
+| Five mechanisms can refuse a viewer at an edge: predicted capacity, a handshake surge, a standing backlog, the link meter and the playlist pacer | Left. Their constants were tuned on few machines, and they share the refusal reason `overloaded`. Two of them had false refusals. |
+| `relay/src/engine/job.rs` holds a fill's attempts, and also the rules for choosing and hedging upstreams | Left. The rules belong with `hedging.rs`. |
+| The relay defines TCP slow start twice: by bytes in `overtaken.rs`, by time in `upstream.rs` | Left. |
+| `history` has its own columnar serde format, of about 750 lines | Left: see [fleet-evidence-size.md](fleet-evidence-size.md). |
+| The tests of `relay` depend on `edge`, and `harness` on `cmaf` | Left. The first is for tests only. By the second, the gateway and its audit share one parser. |
+| `livetier_shield_window_bytes` is a constant | Kept, because 0.1.0 documented the name. |
