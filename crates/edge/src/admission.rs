@@ -47,13 +47,13 @@ const BACKLOG_HANDSHAKE_COUNT: usize = 100;
 /// old. The burst after a provider's failure has shrunk by then.
 const SURGE_HANDSHAKE_COUNT: usize = 800;
 /// Where handshakes are slower, a backlog of this much work is enough.
-const SURGE_HANDSHAKE_WORK: Duration = Duration::from_millis(130);
+const SURGE_HANDSHAKE_WORK: Duration = Duration::from_millis(80);
 const SURGE_BACKLOG_AGE: Duration = Duration::from_millis(500);
 /// A surge ends after this long without a backlog: refusing clears it while clients keep arriving.
 const SURGE_HOLD_TIME: Duration = Duration::from_millis(700);
 /// A surge's backlog is also at least this fraction of the predicted capacity: at low bitrates,
 /// joins are faster and many more viewers fit.
-const SURGE_CAPACITY_FRACTION: f64 = 0.1;
+const SURGE_CAPACITY_FRACTION: f64 = 0.0625;
 /// With so few viewers a delay has another cause, such as a stall of the host.
 const MIN_VIEWER_LIMIT: u32 = 100;
 

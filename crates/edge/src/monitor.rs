@@ -24,6 +24,8 @@ const KEY_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// The requests per second of a low-latency viewer with separate audio and 3 parts per second.
 const VIEWER_REQUEST_RATE: f64 = 12.0;
 
+/// Less traffic than this fills no server's link, so its delays come from the viewers' links.
+const MIN_MEASURED_BITS_PER_S: f64 = 100e6;
 /// An older table of the region's reports is ignored.
 const MAX_TABLE_AGE: Duration = Duration::from_secs(5);
 
@@ -139,7 +141,8 @@ impl Monitor {
         let viewer_count =
             connection_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32);
         let link_mbit_per_s = self.context.config().edge.link_mbit_per_s;
-        let delivery = select_delivery_load(threads).filter(|_| link_mbit_per_s.is_none());
+        let delivery = select_delivery_load(threads)
+            .filter(|_| link_mbit_per_s.is_none() && traffic.bits_per_s >= MIN_MEASURED_BITS_PER_S);
         metrics.record_statistics(threads, connection_count);
         let link = self.link_meter.record_sample(LinkSample {
             taken_at: now,

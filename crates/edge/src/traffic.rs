@@ -34,7 +34,7 @@ pub struct TrafficSample {
 pub struct Traffic {
     pub requests_per_s: f64,
     pub steering_requests_per_s: f64,
-    bits_per_s: f64,
+    pub bits_per_s: f64,
     /// The bitrate of one viewer, without the bursts of joins.
     viewer_bits_per_s: f64,
 }

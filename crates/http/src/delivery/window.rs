@@ -16,6 +16,8 @@ const MAX_DELAY: f64 = 3.0;
 const CAP_QUANTILE: f64 = 0.8;
 /// A delay counts as shared if this much of it is growth. The rest may predate the connections.
 const MIN_GROWTH_FRACTION: f64 = 0.5;
+/// A connection with a longer baseline overloads its own link, so its delay grows by itself.
+const MAX_BASELINE_DELAY: f64 = 0.6;
 /// Growth within this many standard errors is noise.
 const NOISE_STANDARD_ERRORS: f64 = 3.0;
 /// The resolution of the delivery rate: well below the length of a burst on a loaded link.
@@ -69,9 +71,12 @@ impl DeliveryWindow {
     pub fn record_delivery(&mut self, mut delivery: Delivery) {
         delivery.delay = delivery.delay.min(MAX_DELAY);
         let baseline = self.baselines.entry(delivery.connection_id).or_default();
+        let own_delay = (baseline.count > 0.0).then(|| baseline.delay_sum / baseline.count);
         self.entries.push_back(Entry {
-            growth: (baseline.count > 0.0)
-                .then(|| delivery.delay - baseline.delay_sum / baseline.count),
+            growth: own_delay.map(|own_delay| match own_delay < MAX_BASELINE_DELAY {
+                true => delivery.delay - own_delay,
+                false => 0.0,
+            }),
             is_in_baseline: false,
             delivery,
         });
@@ -221,6 +226,12 @@ mod tests {
             let connection_id = 10 * second + index;
             (connection_id, f64::from(connection_id > 130))
         });
+        assert_eq!(delay, 0.0);
+    }
+
+    #[test]
+    fn backlog_on_overloaded_own_links_is_not_shared() {
+        let delay = find_max_shared_delay(0.1, |second, index| (index, 1.0 + second as f64 / 10.0));
         assert_eq!(delay, 0.0);
     }
 
