@@ -33,7 +33,7 @@ own lag voided, two of them beside builds; the others ran on an idle 8 vCPU AMD 
   full edge. Their join p99 stayed at the 2 s timeout, for a quarter fewer viewers. The last row
   still missed that join gate on five seeds of six, by 32 to 64 ms: see [edge-surge.md](edge-surge.md).
 
-Shedding admitted viewers was not built.
+Shedding admitted viewers for CPU time was not built.
 
 ## The link
 
@@ -41,6 +41,7 @@ On real machines a 2 Gbit/s link was full with the workers 45% busy. Counting bl
 no setting, but a few hundred frozen clients could then close the edge to everyone, so the rate is a
 setting. The first estimate of the bitrate per viewer credited each joiner with 2 s of media that it had
 not loaded yet, and a surge filled 104% of the link. Taking the highest estimate of the last 2 s gives 75%.
+Without the setting, an edge now measures its link: see [edge-link.md](edge-link.md).
 
 ## Rewind misses
 

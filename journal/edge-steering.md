@@ -64,3 +64,22 @@ parts, which is the limit.
 `provider-failover` and `stale-edge` first showed 1.7% and 1.9% of healthy viewers stalling. In the second,
 22 of them stalled while every judged viewer was on the failed provider. The fleet had counted a stall
 that began before its silence timeout as a healthy viewer's; da6b610 corrected that.
+
+## An edge that viewers cannot reach
+
+In the cup final one edge was cut off from the players, but not from the shields. It looked idle, so it
+was assigned most arrivals. They failed over, returned when it healed, and gave it 2.5 times the mean.
+
+| Option | Outcome |
+|---|---|
+| Count the failovers that steering requests reveal | Not built: any client could take an edge out of steering. |
+| Let a weight grow only with the edge's own traffic | Not built: no effect with one edge per provider, and standbys stay dead. |
+| Treat an edge without requests as down | Not built: a cold edge would never get a viewer. |
+| **Send a silent edge 5 steering polls a second, and let it notice that none arrives** | `Unreachable` 3.7 s after the cut, and `Accepting` 0.1 s after it healed |
+
+An edge that only some viewers can reach passes the probes. So viewers whose edge still serves them are
+also not moved to an edge with over 1.25 times its provider's mean. That rule has a unit test, but no scenario.
+
+The first version of `scenarios/unreachable-edge.toml` gated the arrivals' join time, and the old edge passed
+it: a viewer whose edge fails is judged apart. The arrivals now have no failover of their own. In one run
+each, 759 of 1,000 joined with the old edge, and all with the new.

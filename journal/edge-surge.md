@@ -52,9 +52,40 @@ has the variants of the first three. From the fifth row on, 300 more steered vie
   media at 30% on busy cores, the join p99 of viewers steered during the surge went from 1,163, 1,393
   and 2,130 ms to 1,114, 1,262 and 1,507. Both third runs were void, and in the new one 2.3% stalled.
 
-## State
+## State at the first release
 
 At 3aa7a9d, seeds 1 to 3 passed with join p99 of 1,180, 1,081 and 1,196 ms, and 2,491 to 2,974 viewers
 admitted. At f2651e1 the only full-bitrate runs were three at once on cores that other work already
 filled. All were void, with the fleet 1.4 to 3.5 s late; most viewers stalled, and P3a and P3b were
 broken. They need repeating on an idle machine.
+
+## A quick first 503 after all
+
+"Out of reach" above was wrong. A profile of the surge put the handshakes' cryptography at about 12% of the
+thread. The rest of a refusal was avoidable: a multivariant playlist with its own read and write, retries that
+overtook new clients, two context switches for each accept, and all of that again for each dropped ClientHello.
+
+- During a surge, a multivariant request without steering is refused at once.
+- Retries wait for up to 800 ms while any handshake does.
+- Accepts are batched, and the surge lasts until 700 ms after its backlog.
+- The backlog that starts a surge shrinks with the measured cost of a handshake.
+
+The first three were built together, so their separate gains are unknown. Each figure is from one valid run on 8 vCPUs of a
+32-vCPU VM whose other CPUs ran builds.
+
+| Build | Arrivals per second | CPU for 1,000 viewers | First 503, p50 and p99, ms | Established viewers who stall |
+|---|---|---|---|---|
+| Before | 1,800 | 27% | 1,131 and 7,995 | all, 15 s after the surge |
+| The first three changes | 1,800 | 27% | 80 and 598 | 0 |
+| The same, on a busier host | 1,830 | 37% | 1,163 and 10,355 | 0 |
+| All four, sized from the measured capacity | 1,570 | 29% | 126 and 471 | 0 |
+| The same at 322d3e1 | 1,560 | not recorded | 369 and 4,456 | 0 |
+| A surge starts at 80 ms of queued handshake work instead of 130, seeds 1 and 2 | 1,560 | not recorded | p99 500 and 598 | 0 |
+
+The third row is the limit: a thread refuses about half its capacity in viewers each second, and beyond that
+ClientHellos expire and return. The fifth has no trace; in a void repeat the surge was recognized after 1.3 s
+and 820 admissions, against 0.9 s and 630 in the last row.
+
+The stalls of the first row were another fault. One second at 72% utilization admitted 490 of the waiting
+players, which saturated the thread. In a lasting overload the limit now follows the last 2 s, and stops at 90%.
+The retries of 7,500 refused players take over a third of the thread, so it then admits about half its capacity.
