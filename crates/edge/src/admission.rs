@@ -53,7 +53,7 @@ const SURGE_BACKLOG_AGE: Duration = Duration::from_millis(500);
 const SURGE_HOLD_TIME: Duration = Duration::from_millis(700);
 /// A surge's backlog is also at least this fraction of the predicted capacity: at low bitrates,
 /// joins are faster and many more viewers fit.
-const SURGE_CAPACITY_FRACTION: f64 = 0.0625;
+const SURGE_CAPACITY_FRACTION: f64 = 0.075;
 /// With so few viewers a delay has another cause, such as a stall of the host.
 const MIN_VIEWER_LIMIT: u32 = 100;
 
