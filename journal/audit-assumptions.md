@@ -80,7 +80,7 @@ It covers the commits up to f2651e1, without `audit/`.
 
 ## Second review: the changes after 0.1.0
 
-A model that wrote none of the changes read the diff from 827a1f8 to 93bb152. It did not read the fleet's split
+A model that wrote none of the changes read the diff from 827a1f8 to bf554b6. It did not read the fleet's split
 player, the edge's test driver, most of the origin's simulation, or the harness's encoder control. It built
 nothing, and ran release binaries only where a row says so.
 
@@ -144,6 +144,7 @@ the audit itself. With the same seed on reserved cores, it passed at f55cd60 and
 | f8f0201, 0c8701c | The rejoining track trails; the audit judges D3 at the last byte | Stricter. The first removes the last known deviation above. |
 | 5088216 | A surviving mutant left the list | A gap in coverage, stated in [origin-simulation.md](origin-simulation.md) |
 | 560378d | A new audit case was split, because it overloaded the audit's proxies | Acceptable, but partitions now meet only small parts there |
+| db51a24 | The edge ignores its link below 100 Mbit/s | The links of `audit/slow-links` total 40 Mbit/s, so **that test no longer reaches the link meter.** Above that rate, a unit test covers the new rule for overloaded viewer links. |
 
 The corrections in [audit-promises.md](audit-promises.md), judged from that page and today's cases:
 

@@ -80,7 +80,7 @@ changes behaviour and needs a test under overload. This was found by reading, an
 
 ## Second review: the changes after 0.1.0
 
-A model that wrote none of the changes read the diff from 827a1f8 to 93bb152, with the exceptions in
+A model that wrote none of the changes read the diff from 827a1f8 to bf554b6, with the exceptions in
 [audit-assumptions.md](audit-assumptions.md). It also scanned the diff for repeated runs of lines, unbounded channels and
 non-standard words.
 
