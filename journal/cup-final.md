@@ -2,7 +2,7 @@
 
 **Problem.** Run 3 million players against 131 nodes, each on its own machine, through every fault. We
 could afford the whole event twice. Both runs failed their targets; `docs/cup-final.md` has their
-figures. Every row is one run, and several things changed between rows, so no row isolates one change.
+figures. [The second series](#the-second-series) fixed the causes at a tenth of the size. Every row is one run, and several things changed between rows, so no row isolates one change.
 
 | Run | Commit | Players | On time | Without a stall | Verdict |
 |---|---|---|---|---|---|
@@ -36,7 +36,7 @@ The second whole run had 1.7 million for 3 million viewers, most of them the pro
 0.5 Gbit/s against 1.1 to 1.9. The weight is now also multiplied by the fifth power of the idle fraction.
 The busiest edge then carried 1.2 to 1.3 Gbit/s, where an even share is 1.1. This has a cost. In the
 second whole run the test network cut one edge off from the players, but not from the shields, for about
-two minutes. It attracted arrivals, later carried 2.5 times the mean, and broke P3b. That is not fixed.
+two minutes. It attracted arrivals, later carried 2.5 times the mean, and broke P3b. Edges now detect that they are unreachable (1c353b0).
 
 **Edges saw only their CPUs and connections.** Links saturated with the workers 45% busy, which led to
 `edge.link_mbit_per_s`. Moves were paced by connections, so 100 times too fast for shared ones; the
@@ -62,8 +62,8 @@ bypassed admission.
 tracks to a new origin connection in slow start, were overtaken by a hedge, and tried the other two cold
 origins in turn. About 90,000 viewers stalled. Since 512be86 the change overlaps. In the next run about
 63,000 still stalled just after the heal, and 81,000 at 258 s, when both shields fell behind and their
-edges went to another region. The MTU 1500 run had a similar episode at 313 s. We did not find the
-trigger. This is the first thing to investigate.
+edges went to another region. The MTU 1500 run had a similar episode at 313 s. [Long paths](relay-long-paths.md)
+has the trigger, which we found later.
 
 **A cold start of everything sheds.** The second whole run's refusals outside a declared overload came
 from the Asian shields, at the start of the partition and when every cache restarted for the audit. We
@@ -86,3 +86,65 @@ Checking the 305 MB of the first whole run took four minutes, so files are now r
 
 The power cut and the partition came 13 s late in the second whole run. In the MTU 1500 run we scheduled
 them far too late: the power cut fell into the rewind surge, and the partition after the players had left.
+
+## The second series
+
+The surge was a fifth of the audience again, audio was separate, and every machine logged its counters each
+second. One region with 2 edges has the same load per edge for a quarter of the cost, so we began there. The
+programs were built before rebasing, so most are a commit plus the change of a later one.
+
+| Run | Program | Edge vCPUs, threads | On time | Without a stall | Resume p99 | Violations |
+|---|---|---|---|---|---|---|
+| One region, 50,000 players | 827a1f8 | 6, 3 | 99.18% | 68.2% | 1.7 s | P3a 42, P3b 7, P5b 136 |
+| One region, MTU 1500, 2,000 players | b2baeb4 | 2, 1 | 100% | 100% | 0.3 s | D1 11 |
+| Tenth 1 | 08fea50 + 8b2d233 | 5, 3 | 99.52% | 91.6% with the rewinders | 5.5 s | P3a 94, P3b 16 |
+| One region, 50,000 players | eaf5486 + 14d8897 | 8, 5 | 100.00% | 100.00% | 0.9 s | P5a 1 |
+| Tenth 2 | ee5de35 + 14d8897 | 8, 5 | 99.71% | 94.6% | 1.7 s | P3a 15, P3b 32 |
+| Tenth 3, void at 33 ms | 307bae0 + da13853, a18bc45 | 8, 5 | 99.42% | 94.9% | 2.5 s | P3a 6, P3b 42 |
+| Tenth 4 | 05e5953 without 0032c65 | 8, 5 | 99.99% | 99.90% | 2.2 s | none |
+| MTU 1500, 24,000 players | 05e5953 + ccd3f0f | 4, 2 | 100.00% | 99.84% | 0.5 s | none |
+| Tenth 5 | c9fb52f | 8, 5 | 99.98% | 99.75% | 2.1 s | P3b 1 |
+
+Tenths 4 and 5 are runs A and B in the docs. In no tenth did a judged viewer stall before the provider's loss.
+
+**Whole playlists after a failover.** Half of the moved players drop their directives, so each surviving edge
+owed about 11,000 whole 2-hour playlists within 50 ms. Shared connections make this far more abrupt than 25,000
+handshakes would. The workers were half idle, but the tunnel's queue overflowed, and the edge's own viewers
+waited for retransmissions.
+
+| Change | Live viewers on surviving edges who stalled in the first 3 s |
+|---|---|
+| None (one region) | 2,341 of 40,000 |
+| The playlist shrunk from 23.7 to 10.5 kB (tenth 1) | 6,100 of 240,000 |
+| More edge threads, and twice the fleet machines (tenth 2) | 8,500 |
+| The burst spread at random over 500 ms (tenth 3, `experiments/edge-variants/spread-playlists.patch`) | 12,200 |
+| **A quarter of the link for such playlists, and 503 for the excess (tenth 4)** | 232 |
+| **The same, but no 503 on an established connection (tenth 5)** | 533 |
+
+The second run of one region had only 2 such stalls, and misled us into thinking that threads were the limit.
+A slow machine has about 100 MB/s to spare and needs over a second for the burst, so no delay that fits into
+the 1 s of the resume gate can help. We chose the edge's own viewers and miss that gate. Tenth 4 also had less
+steal time than 2 and 3, so its gain is not from the change alone. DEFLATE with a 1 KiB window and blocks of 256
+segments would save another 24% of the playlist; we did not build it.
+
+The last row protects players that reload whole playlists all the time. In that run one edge refused nothing, sent
+its whole burst, and broke P3b once. Its moved players arrived on established connections, which rose only from 503 to 511. Counting
+plain reloads per connection could tell them from a player's periodic ones; we did not try it.
+
+**The rewind surge had three limits.** At 160 ms, 256 fills at a time allowed 1,500 parts a second; with more
+small fills an edge reached 6,000. The relay's queue then held 2 s of work, and refusals at 850 ms arrived after
+1,000 to 1,110 ms, so both now expire earlier. Last, each refusal and each old segment was a write of its own:
+packets rose from 8,000 to 30,000 a second, and 4,600 live viewers stalled in tenth 2. With rewinds on the 50 ms
+timer, and playlists paced, 4 stalled in tenth 3 and none in tenth 4. The packet rate hardly fell, so our explanation is
+incomplete; the refusals fell from 800,000 to 200,000. The taps cost more CPU time per fetch than the nodes.
+
+**The 442 gaps** of the first whole run were the server's fault, through overload. The fleet reports P2a when a
+viewer's next segment has left the 30 s playlist, and saturated links had delayed viewers that long. That run's
+histories are gone, so this rests on the earlier finding and on reading the rule. No run of this series had a gap.
+A viewer whom every edge refuses for about 30 s would still have one.
+
+**Mistakes in the method.** In tenth 1 we set the clocks after the fleet had started, and it keeps its own time
+base. That gave 12,760 false reports of parts named too early; the row is judged with 60 ms of clock error for P3.
+Its power cut and partition came 8 s late. It was also the only run whose gates included the rewinders. We took
+them out again, because the surge is a real overload and rewinds are shed by design. From tenth 3 to 4 the fleet
+went from 92 machines to 66 larger ones, since a single starved thread voids a run.
