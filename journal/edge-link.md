@@ -73,7 +73,8 @@ Wrong on the way:
   Ignoring delays under a closed receive window would have recognized only the fleet's model of a slow link.
 - On a link below its bitrate, a connection's delay grows by itself. 48 such viewers behind 24 shaped links closed
   an idle edge (`audit/slow-links`: 398 refusals). A connection whose baseline exceeds 0.6 parts now counts as not
-  growing, and under 100 Mbit/s nothing is measured: no refusal. With 384 viewers on the same 24 links, eight times
+  growing, and under 100 Mbit/s nothing is measured. That test then has no refusal, but its 40 Mbit/s exercise only the
+  second rule. With 384 viewers on the same 24 links, eight times
   as fast, there were still 20. Those are 24 shared bottlenecks that fill one after another.
 
 With the rate cap, all 90 established viewers stalled on the old edge and none on the new one.

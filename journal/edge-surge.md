@@ -89,3 +89,7 @@ and 820 admissions, against 0.9 s and 630 in the last row.
 The stalls of the first row were another fault. One second at 72% utilization admitted 490 of the waiting
 players, which saturated the thread. In a lasting overload the limit now follows the last 2 s, and stops at 90%.
 The retries of 7,500 refused players take over a third of the thread, so it then admits about half its capacity.
+
+The margin is small. At bf554b6 seed 3 took 1,589 ms at p99, over the gate of 1,500. On a slower 32-vCPU VM, the build
+before the last row missed it on all three seeds, with 6.4 to 14.2 s. The scenario's arrival rate is at the thread's
+limit for handshakes, so the next gain has to come from a cheaper refusal.
