@@ -14,3 +14,15 @@ The only request between tiers that had no hedge was the page of history, with a
 | Serve the playlist without its history | No: it must list the whole window. |
 | Ask again when the upstream fails its probes | Misses a slow or saturated connection, since probes have their own. |
 | Ask the next upstream too, after 150 ms and two round trips, up to three | Chosen |
+
+## Sweeps
+
+`experiments/dense-faults/random-dense.toml` and `scenarios/random.toml`, with fresh seeds. A dense run needs over one
+core, and most runs were void on a machine that was also compiling. When starved, some also broke P2a, because viewers
+fell out of the live window. The aim of 100 consecutive clean seeds is not reached.
+
+| Code | Valid runs | Violations |
+|---|---|---|
+| After 08fea50 | 26 | Seed 20022, P5b: a held fetch got 503 as a quorum returned, 14 ms after its record could first have arrived. The checker now allows `d`. |
+| a36650e | 4 | Seed 20072, D1: an edge found all shields silent for a moment and moved its fetches; the tap saw the old and the new ones overlap. |
+| Before 5db0b04 | 11 | None |
