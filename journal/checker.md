@@ -68,3 +68,24 @@ Still open at b82ad2e:
   1.25 s after the acknowledgement. Viewers trail by 4 parts.
 - **P3a and P5b, seed 6112.** With one local shield stopped and 74 ms added to an edge's links, the other
   shield refuses that edge's rewinds after 850 ms.
+
+## A stepped clock looked like a broken promise
+
+In three runs of the scenario suite at 5088216, 13 of 72 valid or void scenario runs reported from 181 to
+3,302 violations of P3a, in scenarios that had nothing in common. Release 0.1.0 did the same on that VM.
+Where the table showed a lag, it was too good: `random` had a p99 of 34 ms instead of 120.
+
+The fleet read a monotonic clock that it aligned with the system's clock once, while the publisher and
+the taps read the system's clock. After a forward step, playlists therefore seemed to name parts before
+their upload, and every lag was understated by the step. A step of 100 ms from libfaketime, 12 s into
+`unreachable-edge --light`, gave the same signature: 839 times "before it was published", and a lag p50
+of 0. The VM's evidence was not kept, so that its clock was stepped is an inference. Four of the 13, all
+with seed 1, also missed time limits, with acknowledgements of up to 12 s. A step alone does not explain those.
+
+| Option | Decision |
+|---|---|
+| Every process aligns a monotonic clock once | No: a publisher that has run for hours would disagree with a new fleet |
+| Add the measured drift to the clock error | No: it widens every limit, and the lag stays wrong |
+| The fleet reads the system's clock, and never goes back | Chosen. A forward step counts as a pause of all processes, which can only make a run look worse. |
+
+With the same step, the scenario now passes, with a lag of 15 ms at p50 and 120 ms at p99.

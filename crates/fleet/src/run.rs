@@ -10,7 +10,7 @@ use livetier_history::{CohortSecond, EdgeSecond, History, Merge};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
-use crate::clock::{Clock, SECOND_US, to_microseconds};
+use crate::clock::{SECOND_US, get_time_us, to_microseconds};
 use crate::judge::Judge;
 use crate::net::TlsConfigs;
 use crate::spool::spool_histories;
@@ -106,7 +106,6 @@ pub(crate) struct Run<'a> {
     /// The lines of each group's token file.
     pub tokens: Vec<Arc<[String]>>,
     pub thread_count: usize,
-    pub clock: Clock,
     pub start_us: u64,
     pub is_stopping: AtomicBool,
     status: Mutex<Status>,
@@ -150,11 +149,10 @@ impl<'a> Run<'a> {
             .iter()
             .map(read_tokens)
             .collect::<Result<_, _>>()?;
-        let clock = Clock::new();
         let start_us = config
             .start_at
-            .map_or(clock.get_time_us() + START_DELAY_US, to_microseconds);
-        let lateness_s = clock.get_time_us().saturating_sub(start_us) as f64 / 1e6;
+            .map_or(get_time_us() + START_DELAY_US, to_microseconds);
+        let lateness_s = get_time_us().saturating_sub(start_us) as f64 / 1e6;
         ensure!(
             lateness_s < config.duration_s,
             "start_at was {lateness_s:.0} s ago, so the run is already over"
@@ -168,7 +166,6 @@ impl<'a> Run<'a> {
             tls,
             tokens,
             thread_count,
-            clock,
             start_us,
             is_stopping: AtomicBool::new(false),
             status,
@@ -189,10 +186,10 @@ impl<'a> Run<'a> {
                 .map_or(u64::MAX, to_microseconds),
         );
         while !is_finished()
-            && (self.clock.get_time_us() < setup_deadline_us || self.status.lock().has_playlist)
+            && (get_time_us() < setup_deadline_us || self.status.lock().has_playlist)
         {
             thread::sleep(SUPERVISION_INTERVAL);
-            if self.clock.get_time_us() >= report_us {
+            if get_time_us() >= report_us {
                 let mut total = Progress {
                     elapsed_s: (report_us - self.start_us) / SECOND_US,
                     ..Progress::default()

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::audience::{GroupPlan, split_range};
-use crate::clock::{SECOND_US, to_microseconds};
+use crate::clock::{SECOND_US, get_time_us, to_microseconds};
 use crate::driver::Driver;
 use crate::judge::Judge;
 use crate::net::{Network, Notice};
@@ -107,7 +107,7 @@ impl EventLoop<'_> {
                     network, exchanges, ..
                 } = &mut self.driver;
                 network.handle_event(event, exchanges.now_us, exchanges);
-                exchanges.finish_read(self.run.clock.get_time_us());
+                exchanges.finish_read(get_time_us());
                 self.driver.deliver_responses();
                 self.serve_timers(read_deadline_us);
             }
@@ -118,7 +118,7 @@ impl EventLoop<'_> {
     }
 
     fn update_time(&mut self) -> u64 {
-        self.driver.exchanges.now_us = self.run.clock.get_time_us();
+        self.driver.exchanges.now_us = get_time_us();
         self.driver.exchanges.now_us
     }
 
@@ -130,9 +130,7 @@ impl EventLoop<'_> {
         let due_us = now_us.min(read_deadline_us);
         while self.driver.get_deadline_us() <= due_us {
             self.driver.fire_timer();
-            self.driver
-                .exchanges
-                .finish_read(self.run.clock.get_time_us());
+            self.driver.exchanges.finish_read(get_time_us());
             self.driver.deliver_responses();
             now_us = self.update_time();
         }
