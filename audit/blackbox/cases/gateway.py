@@ -9,27 +9,35 @@ from .commands import expect_exit, load_first_variant
 
 
 async def check_restart_after_long_stop(case: Case) -> None:
-    await restart_after_stop(case, first_expected=0)
+    """Live media that arrives behind the old spool must not wait for the time of the stop."""
+    await restart_after_stop(case, first_expected=0, drains_first=False)
 
 
 async def check_restart_after_stop_beyond_window(case: Case) -> None:
     """What was published before the stop may have expired, but not what waited in the spool."""
     case.cluster.add_settings("[gateway]\nwindow_s = 40")
     await asyncio.sleep(2)
-    await restart_after_stop(case, first_expected=3)
+    await restart_after_stop(case, first_expected=3, drains_first=True)
 
 
-async def restart_after_stop(case: Case, first_expected: int) -> None:
+async def restart_after_stop(case: Case, first_expected: int, drains_first: bool) -> None:
     """After 75 s, the spool is published, and the encoder continues without a new initialization section."""
     cluster, gateways = case.cluster, case.cluster.select_nodes("gateway")
     encoder = await fill_spool(case)
     await cluster.kill_nodes(*gateways, *cluster.origins)
     cluster.start_nodes(*cluster.origins)
     await asyncio.sleep(75)
+    for origin in [] if drains_first else cluster.origins:
+        origin.send_signal(signal.SIGSTOP)
     cluster.start_nodes(*gateways)
-    await asyncio.sleep(5)
-    await encoder.expect_published([*range(first_expected, 6)])
-    await encoder.send_segments(range(46, 49))
+    await asyncio.sleep(1)
+    if drains_first:
+        await asyncio.sleep(4)
+        await encoder.expect_published([*range(first_expected, 6)])
+    await encoder.send_segments(range(46, 47))
+    for origin in cluster.origins:
+        origin.send_signal(signal.SIGCONT)
+    await encoder.send_segments(range(47, 49))
     await encoder.expect_published([*range(first_expected, 6), *range(46, 49)], discontinuity_count=1)
 
 
