@@ -35,6 +35,9 @@ async def join_unwatched_streams(case: Case, part_bytes: dict[str, int], cuts_li
     origins, shields = [node.name for node in cluster.origins], [node.name for node in cluster.shields]
     topologies = [Topology(time.time())]
     streams = [await case.create_stream(" ".join(PART_BYTES)) for _ in range(12)]
+    for stream in streams:
+        # With HTTP/1.1, each hedge to a paused origin is a handshake, and their burst at its return stalls the audit.
+        stream.origins = [cluster.connect(origin, "http2") for origin in cluster.origins]
     workloads = [
         Traffic(stream, Record(0, origins, shields, topologies, 0, 0.333333), part_bytes) for stream in streams
     ]
@@ -61,9 +64,11 @@ async def join_unwatched_streams(case: Case, part_bytes: dict[str, int], cuts_li
     for traffic in workloads:
         traffic.start_publisher()
         await asyncio.sleep(0.03)
-    await asyncio.gather(inject_faults(), *(join_stream(viewer, *pair) for viewer, pair in enumerate(pairs)))
-    await asyncio.gather(*(traffic.stop() for traffic in workloads))
-    report_violations(case, *(traffic.record for traffic in workloads))
+    try:
+        await asyncio.gather(inject_faults(), *(join_stream(viewer, *pair) for viewer, pair in enumerate(pairs)))
+    finally:
+        await asyncio.gather(*(traffic.stop() for traffic in workloads))
+        report_violations(case, *(traffic.record for traffic in workloads))
 
 
 async def check_restarted_edge_with_silent_shield(case: Case) -> None:
