@@ -87,3 +87,20 @@ kept it at 62% of the link, and not at 69%. A lower budget was not tried on real
 Behind a queue of about 10 ms, a publication's burst overflows it at any load: two of 180 viewers lost their
 connection to repeated timeouts at 35%. Admission prevents the collapse there, but not those stalls. The
 edge would have to pace its fan-out at the measured rate, which was not built.
+
+## Why the measurement is off by default
+
+The independent audit repeated its test above the 100 Mbit/s floor: `audit/slow-links PROGRAM 80 4`, which is 80
+shaped links of 2 to 11 Mbit/s with two viewers each.
+
+| Build | Viewers admitted, of 160 | Refusals |
+|---|---|---|
+| 0.1.0, which measures nothing | 158, at 470 Mbit/s | 0 |
+| 07edd3b | 43, at 130 Mbit/s and 3% CPU | 4,332 |
+
+That was the fourth false alarm after three fixes, and every real audience is behind separate links. Delay alone
+cannot tell many full queues from one. So the measurement became `edge.measure_link`, and the two scenarios that
+test it now set it. The goal that no limit needs a setting is missed for the link.
+
+What should separate the cases is the response to load: behind separate links, total throughput keeps growing with
+each admitted viewer, and behind a shared one the rate within a burst does not. That probe was not built.

@@ -140,9 +140,11 @@ impl Monitor {
         // Behind a proxy, one connection carries many viewers.
         let viewer_count =
             connection_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32);
-        let link_mbit_per_s = self.context.config().edge.link_mbit_per_s;
+        let config = self.context.config();
+        let link_mbit_per_s = config.edge.link_mbit_per_s;
+        let is_measured = config.edge.measure_link && link_mbit_per_s.is_none();
         let delivery = select_delivery_load(threads)
-            .filter(|_| link_mbit_per_s.is_none() && traffic.bits_per_s >= MIN_MEASURED_BITS_PER_S);
+            .filter(|_| is_measured && traffic.bits_per_s >= MIN_MEASURED_BITS_PER_S);
         metrics.record_statistics(threads, connection_count);
         let link = self.link_meter.record_sample(LinkSample {
             taken_at: now,

@@ -20,6 +20,11 @@ pub struct EdgeSettings {
     pub cache_mib: u32,
     /// The rate of an edge's link to its viewers. Without it, admission and steering consider only CPU time.
     pub link_mbit_per_s: Option<NonZeroU32>,
+    /// Without `link_mbit_per_s`, infers a saturated link from delivery delays, which prevents a
+    /// collapse behind a link of unknown rate. Off, because many viewers on slow links of their own
+    /// look the same and are refused. Turn it on where clients have fast paths, such as a CDN's
+    /// proxies. See journal/edge-link.md.
+    pub measure_link: bool,
     /// The longest time for which an edge keeps serving after SIGTERM while its viewers move away.
     pub drain_timeout_s: u32,
     /// The number of requests per second that each worker thread logs. 0 disables the access log.
@@ -39,6 +44,7 @@ impl Default for EdgeSettings {
             threads: None,
             cache_mib: 256,
             link_mbit_per_s: None,
+            measure_link: false,
             drain_timeout_s: 5,
             access_log_rate: 1,
             protected_streams: Vec::new(),
