@@ -84,3 +84,18 @@ could let another track join an older one, so that its period went backwards.
 - The dashboard's player takes no playback token.
 - systemd did not run, so neither the units nor the masking were tried under it. Ubuntu, whose
   Chromium is a snap, was not tried.
+
+## A second look, after 0.1.0
+
+Another model repeated the main steps with release builds of 05e5953 to 9e4a715, on a busy machine. It did not
+build, test or install the package, and read the report's text form only.
+
+| Step | Result |
+|---|---|
+| `up`, the first ffmpeg command as written, and 10 `fleet` viewers | Passed with no stall. In two earlier runs viewers stalled on oversubscribed cores; in the one that logged it, ffmpeg ran at 0.84 times real time. |
+| `init` from `deploy/hosts.example`, and each node in its own network namespace | 10 of 10 ready within 4 s, in 3 of 3 runs |
+| SIGKILL of provider `a` under 40 steered viewers, then the runbook's `steer` | No failed check in 3 runs, of which one was void. `status` named both edges and the cause. |
+| The README's scenario with `--light` | Passed, at a load average of 125 |
+| Viewers behind slow links | **Refused by an idle edge**; see [the audit of the promises](audit-promises.md#an-idle-edge-refused-viewers-on-slow-links) |
+
+No command in these pages needed a correction.

@@ -9,7 +9,8 @@ product listed the promises from the requirements and `docs/`, and wrote a secon
 second checker in Python: `audit/`. It read product source only to diagnose a finding.
 
 ```sh
-audit/run --program target/release/livetier [--seed N] [--only REGEX] [--jobs N]
+audit/run --program target/release/livetier [--previous-program BINARY] [--seed N] [--only REGEX] [--jobs N]
+sudo audit/slow-links target/release/livetier
 ```
 
 ## What is promised
@@ -35,6 +36,12 @@ The identifiers are those of [docs/promises.md](../docs/promises.md). Cases are 
 | Playback: variant order, 30 s and full playlists, directives, HEAD, CORS, caching, pathways | `playback.*`, `timeline.sliding_and_delta_playlists` |
 | Commands: flags, defaults, exit statuses, `--json`, `cluster.json`, signals, a second `up`, the admin listener, the gateway | `commands.*` |
 | `fleet` plays any LL-HLS stream, and `fleet` and `check` report a faulty one | `fleet.*`: 9 correct and 10 defective variants of a mock server |
+| What 0.1.0 stored opens whole: log, snapshot, parts, steering policy, spool, history and publisher's record | `upgrade.stored_*` |
+| An upgrade keeps all promises: origins first, edges first, or the origins together | `upgrade.{origins_first,edges_first,origins_together}` |
+| The first viewer of a stream that an edge does not prefetch gets the same promises, and a playlist within 1 s | `joins.unwatched_streams*` |
+| A restarted edge lists the whole window despite a silent shield | `joins.restarted_edge_with_silent_shield` |
+| An idle edge admits slow viewers | `joins.slow_viewers`, `audit/slow-links` |
+| A gateway keeps its spool and initialization sections through a stop of 75 s, and does not delay live media afterwards | `gateway.*` |
 
 ## Method
 
@@ -49,7 +56,7 @@ The identifiers are those of [docs/promises.md](../docs/promises.md). Cases are 
 - The checker computes paths and quorums from the recorded faults. One miss fails a case, also for D3.
   A missed time limit is void only if the audit's own event loop stalled for 100 ms during the request
   or in the second before it. Each case prints the number of void checks.
-- `load.checker_can_fail` applies 17 mutations to a real record, at least one for each predicate that the
+- `load.checker_can_fail` applies 18 mutations to a real record, at least one for each predicate that the
   checker judges, and fails unless each is reported under the right identifier.
 
 ### Not covered
@@ -72,7 +79,7 @@ No run found a wrong byte, a lost part, a fork, a step back or an acknowledgemen
 | `fleet` and `check` exited with 1 from a void run in which nothing was missed. | 20 viewers on a busy host | Fixed in c3afc7d: the exit status is 0, and the verdict stays void. |
 | `"target_duration_s": 2.0` got 400. | `ingest.definition` | Fixed |
 | An `msn` above 2^64 − 5 got 400, which no document said. | `timeline.large_sequence_numbers` | Documented. The case now starts at 2^64 − 10. |
-| **P3b at a cold edge.** With 1,000 abandoned streams of 7 tracks, one of two shields paused and busy CPUs, an edge still answered 503 at least 1.6 s after its start. The allowance is 1 s. | `upstream.live_beside_idle_streams`, at the first request after all 4 edges restart. It failed twice: with the whole cluster on 2 cores, and in the last run below. | **Open.** The start of an edge probably grows with the number of tracks; that was not profiled. |
+| **P3b at a cold edge.** With 1,000 abandoned streams of 7 tracks, one of two shields paused and busy CPUs, an edge still answered 503 at least 1.6 s after its start. The allowance is 1 s. | `upstream.live_beside_idle_streams`, at the first request after all 4 edges restart. It failed twice: with the whole cluster on 2 cores, and in the last run below. | Open in 0.1.0. An edge now prefetches only the streams in demand, and the case passed in every run of the second audit. |
 
 Three behaviours are deliberate, but can surprise a reader of the promises:
 
@@ -94,7 +101,7 @@ Three behaviours are deliberate, but can surprise a reader of the promises:
 - The first attempt at the last run ended in bind errors, because the default ports were in that host's
   ephemeral range. The default is now 11000.
 
-## Full runs
+## Full runs before release 0.1.0
 
 The 32-core host was shared with other work.
 
@@ -108,3 +115,66 @@ The 32-core host was shared with other work.
 
 The last run took 3 min 42 s with 8 clusters at once. Its 11 `load` cases recorded 108,418 requests, with
 no violation and no void check. It was not repeated to obtain a pass.
+
+## The second audit
+
+Another model, which had written none of the product, audited the changes since 0.1.0. It added the `upgrade`,
+`joins` and `gateway` cases and `audit/slow-links`. It also found that the checker judged D3 at a part's first
+byte. It now uses the last, and has a mutation for that.
+
+No run found a wrong byte, a lost part, a fork, a step back or an acknowledgement without a quorum.
+
+### An idle edge refused viewers on slow links
+
+The edge inferred a full link from the delay of its connections. A viewer that fills its own slow link looks
+the same. These are the refusals in single runs of `audit/slow-links`, or of the script that preceded it (*):
+
+| Program | 24 links of 0.5 to 2.8 Mbit/s | 80 links of 2 to 11 Mbit/s |
+|---|---|---|
+| 0.1.0, which does not measure its link | 0 | 0 |
+| 05e5953 | 2* | |
+| 5088216 and c9fb52f: each connection is compared with its own past | 91*, 99*, 398 | |
+| 07edd3b: nothing is measured under 100 Mbit/s | 0 | 4,332, at 3% CPU |
+| f4bdf38: the measurement needs `edge.measure_link` | | 0 |
+
+Two fixes each passed the test that existed at the time. Slow readers on loopback (`joins.slow_viewers`) add no
+delay, and 24 links stay below the threshold that the second fix added. So test a fix beyond its new threshold.
+
+### Other findings
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| **P3b.** After both shields and an edge were killed, 80 ms from the origins, that edge listed 1.13 s after its path returned. The limit is 1.09 s. | A cold shield needed 0.52 to 0.60 s, and once 1.16 s. Acknowledgements were slow in that second too, so the host probably contributed. | 35f0f1b dials all three connections at once. The same seed also passed once without it, so later passes are weak evidence. |
+| **P4a.** On oversubscribed cores, single cold rewinds got 503 after 0.9 to 1.4 s. | The origins' rewind threads yielded to other processes too. Beside 8 busy loops on 2 cores, the slowest of 120 reads took 110 to 300 ms, and 34 to 73 ms with 0.1.0. | Changed in 27ab70a. The audit did not repeat that comparison. |
+
+### Mistakes
+
+`joins.unwatched_streams` failed three times, probably through the audit itself: when its event loop stalls, so do
+the proxies on all links, and the origins hold elections. The first guess was the proxies' byte rate, so the case
+was split into full parts without proxies and small parts with them. It failed again, without a record. A diagnostic
+run then showed stalls of 0.15 to 0.33 s just as a paused origin resumed, also without proxies. Over HTTP/1.1, each
+hedged upload had left a TLS handshake waiting there. The case now publishes over HTTP/2, with the same limits.
+
+### Not covered
+
+The rejoin of a padded track that trails, the 16 KiB limit of ingest headers, a gateway's batches and clock jumps,
+and whether an upgraded shield reuses its store instead of fetching again. The `upgrade` and `gateway` cases were
+never run against a program with a known defect of their kind.
+
+### Runs
+
+| Commit | Cores | Seed | Cases | Checks | Failed |
+|---|---|---|---|---|---|
+| 05e5953 | 10 | 3101 | 172 | 2,243,246 | 1: P3b after a cold start |
+| 05e5953 | 14, oversubscribed | 3102 | 10 new | 784,374 | 4: slow viewers; refused rewinds, twice; unwatched streams |
+| 5088216 | 10 | 3103 | 182 | 2,977,631 | 1: unwatched streams |
+| 05e5953, c9fb52f | 14, oversubscribed | 3104 | 1 `gateway` | 28 each | 0 |
+| 27ab70a | 10 | 3101 | 6 | 279,108 | 0 |
+| 07edd3b | 8 | 3201 | 142, until a port was in use | | 1: unwatched streams |
+| 07edd3b | 14, oversubscribed | 3201 | 2, the diagnostic run | 94,082 | 0 |
+| 07edd3b | 8 | 3101 | 181; 2 more found a port in use | | 0 |
+| **f4bdf38, after the last fix** | 8 | 3301 | 183 | 2,971,654 | **0** |
+| **f4bdf38** | 10 | 3302 | 183 | 3,035,149 | **0** |
+| f4bdf38 | 8 | 3101 | 11 `load` | 2,130,102 | 0 |
+
+No check of the last three runs was void.
