@@ -45,3 +45,16 @@ and no gain of the server.
 
 **The machine.** The same binary took 63 µs per viewer and interval in one run on A, and 84 µs in another,
 depending on the load of other vCPUs. A load is held only if the slowest few seconds fit.
+
+## Result
+
+On A, with the new ramp and gates holding for 8 s, alternating runs gave 3,810, 4,000 and 2,984 viewers per core at
+9e4a715, and 2,984, 3,810 and 3,455 at 827a1f8. The medians differ by 10%, which is within the noise.
+
+On B, 81a66d2 held 2,499, 2,893 and 2,499 for 60 s. Six of its eight failures were only refused or delayed joins,
+with the cores 81 to 90% busy. Once a thread has refused for a second, the lower budget of a sustained overload
+applies, and the refused viewers' retries keep it there. Which rule refused first, that of the CPU or that of the
+link, was not recorded. So admission still limits the capacity.
+
+The order has a cost. Every viewer is near its limit at the same backlog, so beyond it most stall together: 40 to
+47% did in several overloaded runs, where the slot order had at most 12% at similar loads.
