@@ -43,3 +43,11 @@ was one run, from a script that is not kept.
 2. Find why viewers 160 ms from the origins stall on real TCP ([cup-final.md](cup-final.md)). The
    harness's links have no slow start or loss, so no local scenario shows it.
 3. Let an edge measure a saturated link, so that `edge.link_mbit_per_s` is unnecessary.
+
+## The suite at 5088216
+
+`bench/scenarios` on a 32-vCPU VM passed 14, 16 and 19 of 24 scenarios with seeds 1 to 3. The four encoder
+scenarios did not run, because the VM had no ffmpeg. Of the 23 misses, 9 had only the false P3a of
+[a stepped clock](checker.md), by inference. With seed 1, `edge-link-overload`, `shield-overload-cpu`,
+`shield-overload-disk` and `shield-region-loss` also broke P4a or P5b, and the cause is unknown.
+`shield-region-loss` broke P3b with seed 2, and `edge-overload` failed every seed. The suite has not run since.
