@@ -3,18 +3,11 @@
 //! Those that read and verify have a lower CPU and I/O priority than ingest, which throttles the
 //! others too. None of them locks the state, the cache or the store's index.
 
-use std::{
-    cell::Cell,
-    collections::HashMap,
-    io,
-    sync::{Arc, Weak},
-    thread::available_parallelism,
-    time::Duration,
-};
+use std::{cell::Cell, io, sync::Arc, thread::available_parallelism, time::Duration};
 
 use bytes::Bytes;
 use livetier_store::StoredCopy;
-use parking_lot::Mutex;
+use livetier_wire::ConnectionMap;
 use tokio::{
     runtime::{Builder, Handle},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -36,7 +29,7 @@ const CONNECTION_BUDGET_BYTES: u32 = 4 << 20;
 pub(crate) struct RewindThreads {
     pub runtime: Handle,
     /// By connection, so that a stalled shield blocks neither the others nor its own next process.
-    budgets: Mutex<HashMap<u64, Weak<Semaphore>>>,
+    budgets: ConnectionMap<Semaphore>,
 }
 
 /// A share of a connection's budget.
@@ -58,13 +51,15 @@ impl RewindThreads {
             .build()?;
         Ok(Self {
             runtime: Box::leak(Box::new(runtime)).handle().clone(),
-            budgets: Mutex::default(),
+            budgets: ConnectionMap::default(),
         })
     }
 
     /// Waits until the connection has room for a part of `length` bytes.
     pub async fn reserve_memory(&self, connection_id: u64, length: u32) -> Reservation {
-        let budget = self.get_budget(connection_id);
+        let budget = self.budgets.get_or_create(connection_id, || {
+            Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize))
+        });
         let permit = budget.acquire_many_owned(length.min(CONNECTION_BUDGET_BYTES));
         Reservation(permit.await.expect("the semaphore is never closed"))
     }
@@ -77,19 +72,6 @@ impl RewindThreads {
         });
         let result = timeout(READ_TIMEOUT, AbortOnDropHandle::new(task)).await;
         result.ok()?.ok()?.ok()
-    }
-
-    fn get_budget(&self, connection_id: u64) -> Arc<Semaphore> {
-        let mut budgets = self.budgets.lock();
-        budgets
-            .get(&connection_id)
-            .and_then(Weak::upgrade)
-            .unwrap_or_else(|| {
-                let budget = Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize));
-                budgets.retain(|_, budget| budget.strong_count() > 0);
-                budgets.insert(connection_id, Arc::downgrade(&budget));
-                budget
-            })
     }
 }
 

@@ -1,13 +1,12 @@
 //! The resources for which a request below live priority waits, and how long it occupies each.
 
 use std::{
-    collections::HashMap,
-    sync::{Arc, Weak},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use livetier_relay::{Fill, admission::Demand, read_clock};
-use livetier_wire::{Caller, FetchError, FlushGuard, Priority};
+use livetier_wire::{Caller, ConnectionMap, FetchError, FlushGuard, Priority};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -57,7 +56,7 @@ pub(crate) struct Resources {
     pacing: Arc<Gate>,
     writing: Arc<Gate>,
     /// By [`Caller::connection_id`]. A gate without requests has no state, and is dropped.
-    connections: Mutex<HashMap<u64, Weak<Gate>>>,
+    connections: ConnectionMap<Gate>,
     sheds_until: Mutex<Instant>,
     pub(crate) queued_bytes: Gauge,
     pub(crate) shed_requests: Counter,
@@ -82,7 +81,7 @@ impl Resources {
             upstream: Gate::new(UPSTREAM_WINDOW_BYTES),
             pacing: Gate::new(PACING_WINDOW_BYTES),
             writing: Gate::new(WRITE_WINDOW_BYTES_PER_THREAD * thread_count as u64),
-            connections: Mutex::default(),
+            connections: ConnectionMap::default(),
             sheds_until: Mutex::new(read_clock()),
             queued_bytes: Gauge::default(),
             shed_requests: Counter::default(),
@@ -97,7 +96,9 @@ impl Resources {
         priority: Priority,
         length: u32,
     ) -> Result<Ticket<'_>, FetchError> {
-        let connection = self.open_connection_gate(caller.connection_id);
+        let connection = self
+            .connections
+            .get_or_create(caller.connection_id, || Gate::new(CONNECTION_WINDOW_BYTES));
         if connection.is_refusing(&caller.name, priority) {
             return Err(self.record_refusal());
         }
@@ -110,17 +111,6 @@ impl Resources {
             length,
             arrived_at: read_clock(),
         })
-    }
-
-    fn open_connection_gate(&self, connection_id: u64) -> Arc<Gate> {
-        let mut connections = self.connections.lock();
-        if let Some(gate) = connections.get(&connection_id).and_then(Weak::upgrade) {
-            return gate;
-        }
-        let gate = Gate::new(CONNECTION_WINDOW_BYTES);
-        connections.retain(|_, gate| gate.strong_count() > 0);
-        connections.insert(connection_id, Arc::downgrade(&gate));
-        gate
     }
 
     fn is_shedding(&self) -> bool {

@@ -7,6 +7,7 @@ mod backlog;
 mod batcher;
 mod callers;
 pub mod client;
+mod connection_map;
 mod fetch;
 mod flush;
 mod framing;
@@ -18,6 +19,7 @@ mod source;
 
 pub use backlog::Backlog;
 pub use batcher::Batcher;
+pub use connection_map::ConnectionMap;
 pub use fetch::{FetchError, FetchRequest, FlushGuard, PartBody, PartHeader, Priority};
 pub use load::{LoadEntry, LoadReport, MAX_LOAD_REPORT_BYTES};
 pub use message::{
