@@ -142,7 +142,7 @@ impl Monitor {
             connection_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32);
         let config = self.context.config();
         let link_mbit_per_s = config.edge.link_mbit_per_s;
-        let is_measured = config.edge.measure_link && link_mbit_per_s.is_none();
+        let is_measured = config.edge.is_link_measured();
         let delivery = select_delivery_load(threads)
             .filter(|_| is_measured && traffic.bits_per_s >= MIN_MEASURED_BITS_PER_S);
         metrics.record_statistics(threads, connection_count);

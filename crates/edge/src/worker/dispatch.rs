@@ -127,7 +127,9 @@ impl Worker {
                         if let TrackFile::Media(file) = file {
                             let interval = stream.limits.get_media_interval(file);
                             self.admission.record_media_interval(interval);
-                            responder.set_media_interval(request.id, interval);
+                            if self.environment.config.edge.is_link_measured() {
+                                responder.set_media_interval(request.id, interval);
+                            }
                         }
                         stream.report_demand(&self.shared.relay, now);
                         self.tracks.handle_request(stream, request, now, responder);

@@ -55,6 +55,11 @@ impl Default for EdgeSettings {
 }
 
 impl EdgeSettings {
+    /// Whether `measure_link` is in effect.
+    pub fn is_link_measured(&self) -> bool {
+        self.measure_link && self.link_mbit_per_s.is_none()
+    }
+
     /// Whether playback of the stream `name` needs a token.
     pub fn is_protected(&self, name: &str) -> bool {
         self.protected_streams
