@@ -7,7 +7,6 @@ use livetier_checker::time::{Interval, MILLISECOND, SECOND, convert_to_microseco
 use livetier_history::{History, ObjectKey};
 
 use super::record::{EncodedFragment, IngestRecord, PartKey};
-use crate::scenario::IngestFaultKind::{EndStream, KillGateway};
 
 /// A fragment that was encoded this long before a fault may still have been in transit. One that
 /// was encoded this near to another encoder's published fragment is covered by that.
@@ -23,9 +22,6 @@ pub struct IngestAudit<'a> {
     /// They may delay parts, but excuse no loss.
     pub cluster_faults: Vec<Interval>,
     pub promises_only: bool,
-    /// The machine was too slow for the run. The effects of a fault may then last longer, and
-    /// merge with those of the next.
-    pub is_void: bool,
 }
 
 pub fn list_discontinuities(history: &History) -> BTreeSet<(u64, u64)> {
@@ -154,20 +150,12 @@ impl IngestAudit<'_> {
 
     fn may_be_lost(&self, fragment: &EncodedFragment) -> bool {
         let time_us = fragment.encoded_us;
-        let slack_us = if self.is_void { RECOVERY_US } else { 0 };
         time_us + MARGIN_US > self.record.end_us
             || self.record.faults.iter().any(|(fault, interval)| {
                 let end_us = interval.start_us + convert_to_microseconds(fault.max_loss_s);
-                // These two also take the earlier media that a starved gateway has not handled yet.
-                let lead_us = if matches!(fault.kind, KillGateway | EndStream) {
-                    slack_us
-                } else {
-                    0
-                };
                 fault.max_loss_s > 0.0
                     && fault.affects_track(fragment.track)
-                    && (interval.start_us - MARGIN_US - lead_us..end_us + slack_us)
-                        .contains(&time_us)
+                    && (interval.start_us - MARGIN_US..end_us).contains(&time_us)
             })
     }
 
@@ -195,8 +183,7 @@ impl IngestAudit<'_> {
                 .chain(&self.cluster_faults)
                 .chain(&start);
             ensure!(
-                self.is_void
-                    || ack_us <= fragment.encoded_us + limit_us
+                ack_us <= fragment.encoded_us + limit_us
                     || excuses.any(|excuse| is_within_recovery(excuse, ack_us)),
                 "{key:?} was acknowledged {} ms after it was encoded",
                 (ack_us - fragment.encoded_us) / MILLISECOND
@@ -220,7 +207,7 @@ impl IngestAudit<'_> {
             .sum();
         let count = counts.values().max().copied().unwrap_or(0);
         ensure!(
-            count == expected || (self.is_void && expected > 0 && count > 0),
+            count == expected,
             "the stream has {count} discontinuities, but {expected} are expected"
         );
         Ok(())
@@ -287,7 +274,6 @@ mod tests {
             discontinuities: (0..10).map(|msn| (msn, 0)).chain([extra_pair]).collect(),
             cluster_faults: Vec::new(),
             promises_only: false,
-            is_void: false,
         };
         audit.list_failures().concat()
     }

@@ -116,7 +116,6 @@ impl Ingest {
 
     /// Fails the run for each difference between the encoders' media and the stream.
     pub fn audit_stream(&self, testbed: &Testbed) -> Result<()> {
-        let is_void = !testbed.run.lock().void_reasons.is_empty();
         let mut faults = testbed.run.lock().faults.clone();
         faults.retain(|fault| fault.kind != FaultKind::EncoderStall);
         let audit = IngestAudit {
@@ -126,7 +125,6 @@ impl Ingest {
             )?),
             cluster_faults: faults.iter().map(|fault| fault.to_interval()).collect(),
             promises_only: self.options.promises_only,
-            is_void,
         };
         tracing::info!("{}", audit.summarize_record());
         audit
