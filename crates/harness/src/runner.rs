@@ -8,6 +8,7 @@ use livetier_checker::{
     Evidence,
     observation::Observation,
     publication::Publication,
+    report,
     run::{RUN_FILE_NAME, Role},
     selector::Selector,
 };
@@ -28,14 +29,7 @@ use crate::{
 
 /// Marks a directory whose contents an earlier run wrote, and the next may replace.
 const MARKER_FILE_NAME: &str = ".livetier-scenario";
-const OUTPUT_NAMES: [&str; 6] = [
-    "evidence",
-    "logs",
-    RUN_FILE_NAME,
-    "report.json",
-    "report.html",
-    "violations.txt.gz",
-];
+const OUTPUT_NAMES: [&str; 3] = ["evidence", "logs", RUN_FILE_NAME];
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -259,7 +253,7 @@ async fn run_audit(testbed: &Testbed, scenario: &Scenario, options: &RunOptions)
 /// Removes the output of an earlier run, which would otherwise be merged with the new evidence.
 fn prepare_output_directory(options: &RunOptions) -> Result<()> {
     let marker_path = options.output_directory.join(MARKER_FILE_NAME);
-    for name in OUTPUT_NAMES {
+    for name in OUTPUT_NAMES.into_iter().chain(report::FILE_NAMES) {
         let path = options.output_directory.join(name);
         ensure!(
             !path.exists() || marker_path.exists(),

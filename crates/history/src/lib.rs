@@ -33,6 +33,9 @@ pub use intervals::IntervalSet;
 pub use request::{MediaKind, ObjectKey, Position, RequestClass, RequestRecord, TrackId};
 pub use violation::{Predicate, Violation, Violations};
 
+/// P3b: a playlist may trail the live edge by this many parts.
+pub const MAX_TRAIL_PARTS: usize = 3;
+
 /// Combines the records of two disjoint sets of players.
 pub trait Merge {
     /// Adds `other` to `self`.

@@ -1,6 +1,6 @@
 //! P3b: playlists trail the live edge by at most three parts.
 
-use livetier_history::{EdgeFreshness, Position, Predicate};
+use livetier_history::{EdgeFreshness, MAX_TRAIL_PARTS, Position, Predicate};
 
 use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US};
 use crate::{
@@ -8,8 +8,6 @@ use crate::{
     selector::VIEWERS,
     time::{Interval, IntervalSet, SECOND, convert_to_seconds},
 };
-
-const MAX_TRAIL_PARTS: usize = 3;
 
 /// The instant at which one state of one playlist was furthest behind, outside the exceptions.
 struct Trail<'a> {

@@ -23,6 +23,8 @@ use crate::{
     time::{SECOND, convert_to_seconds},
 };
 
+/// The files that [`Report::write_files`] may write.
+pub const FILE_NAMES: [&str; 3] = ["report.json", "report.html", proofs::FILE_NAME];
 const REPORT_VERSION: u32 = 1;
 /// The proofs of each predicate in `report.json` and `report.html`.
 const MAX_PROOFS: usize = 10;
@@ -183,16 +185,14 @@ impl Report {
     /// Writes `report.json`, `report.html` and, if there are any, all proofs in `directory`.
     pub fn write_files(&self, directory: &Path) -> Result<()> {
         let json = serde_json::to_string(self)?;
-        for (name, contents) in [
-            ("report.json", json),
-            ("report.html", html::render_page(self)),
-        ] {
+        let [json_name, html_name, proofs_name] = FILE_NAMES;
+        for (name, contents) in [(json_name, json), (html_name, html::render_page(self))] {
             let path = directory.join(name);
             fs::create_dir_all(directory)
                 .and_then(|()| fs::write(&path, contents))
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        let path = directory.join(proofs::FILE_NAME);
+        let path = directory.join(proofs_name);
         proofs::write_file(&self.violations, &path)
             .with_context(|| format!("cannot write {}", path.display()))
     }

@@ -1,11 +1,11 @@
 //! Evidence for P3b, which the checker judges against the publisher's acknowledgements.
 
+use livetier_history::MAX_TRAIL_PARTS;
+
 use super::{Judge, Track};
 use crate::clock::SECOND_US;
 use crate::exchange::{Exchange, PlaylistReceipt};
 
-/// A playlist may trail the live edge by this many parts.
-const MAX_TRAILING_PARTS: u64 = 3;
 /// Send times this close together are recorded as one interval.
 const MAX_SEND_GAP_US: u64 = 100_000;
 /// Evidence is kept if a clock error of this size could make it a violation.
@@ -68,7 +68,7 @@ impl Track {
             let later = self.schedule.range(position..).map(|(_, entry)| entry);
             later
                 .take_while(|(later_index, _)| {
-                    later_index.wrapping_sub(*index) <= MAX_TRAILING_PARTS + 1
+                    later_index.wrapping_sub(*index) <= MAX_TRAIL_PARTS as u64 + 1
                 })
                 .last()
                 .map(|(_, scheduled_us)| *scheduled_us)
