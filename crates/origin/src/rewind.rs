@@ -1,7 +1,7 @@
 //! The threads on which rewinds are read, verified, encrypted and sent.
 //!
-//! Those that read and verify have a lower CPU and I/O priority than ingest, which throttles the
-//! others too. None of them locks the state, the cache or the store's index.
+//! Ingest preempts all of them. Those that read and verify also have a lower CPU and I/O priority.
+//! None of them locks the state, the cache or the store's index.
 
 use std::{cell::Cell, io, sync::Arc, thread::available_parallelism, time::Duration};
 
@@ -47,6 +47,7 @@ impl RewindThreads {
             .worker_threads((available_parallelism()?.get() / 2).clamp(1, MAX_SENDING_THREADS))
             .max_blocking_threads(MAX_READING_THREADS)
             .thread_name("rewind")
+            .on_thread_start(lengthen_time_slice)
             .enable_time()
             .build()?;
         Ok(Self {
@@ -99,5 +100,29 @@ fn lower_thread_priority() {
         && let Err(error) = rustix::process::nice(NICE_INCREMENT)
     {
         tracing::warn!(%error, "cannot lower the priority of a rewind thread");
+    }
+}
+
+/// Since Linux 6.12, a waking thread preempts one with a longer time slice. Unlike a nice value, the
+/// slice leaves a thread's share of the CPU unchanged, so other processes cannot starve it.
+#[allow(unsafe_code)]
+fn lengthen_time_slice() {
+    #[cfg(target_os = "linux")]
+    {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: 0,
+            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+            sched_priority: 0,
+            sched_runtime: Duration::from_millis(20).as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel reads `size` bytes of `attributes`, which outlives the call.
+        if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
+            let error = io::Error::last_os_error();
+            tracing::warn!(%error, "cannot lengthen the time slice of a rewind thread");
+        }
     }
 }
