@@ -30,6 +30,10 @@ const SHEDDING_START_TIMEOUT: Duration = Duration::from_millis(950);
 const SHEDDING_FETCH_DELAY: Duration = Duration::from_millis(400);
 /// A shield counts as shedding for this long after a refusal.
 const SHEDDING_DURATION: Duration = Duration::from_secs(1);
+/// On a shield that is short of CPU, a request is also read late, and its answer is written late. So
+/// the timeouts shrink by this multiple of the time by which recent refusals missed their deadlines.
+const LATENESS_FACTOR: u32 = 2;
+const MAX_TIMEOUT_REDUCTION: Duration = Duration::from_millis(400);
 /// The bytes of one connection's responses that its socket has not accepted yet.
 pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
 /// The bytes per thread, over all connections, that wait to be encrypted and written. Each task on
@@ -58,6 +62,8 @@ pub(crate) struct Resources {
     /// By [`Caller::connection_id`]. A gate without requests has no state, and is dropped.
     connections: ConnectionMap<Gate>,
     sheds_until: Mutex<Instant>,
+    /// The largest recent reduction of the timeouts, and its expiry.
+    timeout_reduction: Mutex<(Duration, Instant)>,
     pub(crate) queued_bytes: Gauge,
     pub(crate) shed_requests: Counter,
 }
@@ -69,6 +75,7 @@ pub(crate) struct Ticket<'a> {
     caller: Arc<str>,
     priority: Priority,
     length: u32,
+    /// Estimated: see [`LATENESS_FACTOR`].
     arrived_at: Instant,
 }
 
@@ -83,6 +90,7 @@ impl Resources {
             writing: Gate::new(WRITE_WINDOW_BYTES_PER_THREAD * thread_count as u64),
             connections: ConnectionMap::default(),
             sheds_until: Mutex::new(read_clock()),
+            timeout_reduction: Mutex::new((Duration::ZERO, read_clock())),
             queued_bytes: Gauge::default(),
             shed_requests: Counter::default(),
         }
@@ -109,12 +117,28 @@ impl Resources {
             caller: caller.name.clone(),
             priority,
             length,
-            arrived_at: read_clock(),
+            arrived_at: read_clock() - self.get_timeout_reduction(),
         })
     }
 
     fn is_shedding(&self) -> bool {
         read_clock() < *self.sheds_until.lock()
+    }
+
+    fn get_timeout_reduction(&self) -> Duration {
+        let (reduction, expires_at) = *self.timeout_reduction.lock();
+        if read_clock() < expires_at {
+            reduction
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    fn record_lateness(&self, lateness: Duration) {
+        let reduction = (lateness * LATENESS_FACTOR).min(MAX_TIMEOUT_REDUCTION);
+        if reduction >= self.get_timeout_reduction() {
+            *self.timeout_reduction.lock() = (reduction, read_clock() + SHEDDING_DURATION);
+        }
     }
 
     fn record_refusal(&self) -> FetchError {
@@ -208,14 +232,19 @@ impl Ticket<'_> {
         cost: u64,
         max_delay: Duration,
     ) -> Result<Permit, FetchError> {
+        let deadline = self.arrived_at + max_delay;
+        let due_at = deadline.max(read_clock());
         let demand = Demand {
             caller: self.caller.clone(),
             priority: self.priority,
             cost,
-            deadline: self.arrived_at + max_delay,
+            deadline,
         };
         let permit = gate.acquire_permit(demand).await;
-        permit.ok_or_else(|| self.resources.record_refusal())
+        permit.ok_or_else(|| {
+            self.resources.record_lateness(read_clock() - due_at);
+            self.resources.record_refusal()
+        })
     }
 }
 
