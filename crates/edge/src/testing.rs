@@ -194,11 +194,15 @@ impl Responder for ManualServer {
 
     fn defer_retry(&mut self, _: RequestId) {}
 
+    fn record_join(&mut self, _: RequestId) {}
+
     fn set_media_interval(&mut self, _: RequestId, _: Duration) {}
 
     fn set_scan_position(&mut self, _: RequestId, _: f64) {}
 
     fn expedite_response(&mut self, _: RequestId) {}
+
+    fn defer_body(&mut self, _: RequestId) {}
 
     fn prefetch_requests(&mut self, _: &[RequestId]) {}
 

@@ -1,5 +1,6 @@
 //! The state of one response, common to both HTTP versions.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use http::{HeaderValue, StatusCode, header};
@@ -14,6 +15,8 @@ const LOW_WATER_BYTES: usize = 64 * 1024;
 /// A client must read this much to count as making progress, so that it cannot hold a body in
 /// memory by reading one byte at a time.
 const MIN_PROGRESS_BYTES: usize = 16 * 1024;
+/// The start of a bulk body, which leaves with its head. A segment of audio fits.
+const BULK_PREFIX_BYTES: u32 = 64 * 1024;
 
 /// Holds what the handler has produced until the protocol can send it.
 pub struct Exchange {
@@ -26,6 +29,10 @@ pub struct Exchange {
     is_full: bool,
     progress_bytes: usize,
     stall_time: Duration,
+    /// The order of a bulk response among those of its thread.
+    bulk_sequence: Option<NonZeroU64>,
+    /// What a bulk response may still write outside a bulk turn.
+    prefix_bytes: u32,
 }
 
 /// How far the handler has got.
@@ -49,6 +56,8 @@ impl Exchange {
             is_full: false,
             progress_bytes: 0,
             stall_time: Duration::ZERO,
+            bulk_sequence: None,
+            prefix_bytes: BULK_PREFIX_BYTES,
         }
     }
 
@@ -147,6 +156,24 @@ impl Exchange {
             .saturating_sub(usize::from(withholds_last_byte))
     }
 
+    /// The sendable bytes that may be written in this turn.
+    pub fn count_writable_bytes(&self, is_bulk_turn: bool) -> usize {
+        match self.bulk_sequence {
+            Some(_) if !is_bulk_turn => self.count_sendable_bytes().min(self.prefix_bytes as usize),
+            _ => self.count_sendable_bytes(),
+        }
+    }
+
+    pub fn set_bulk_sequence(&mut self, sequence: NonZeroU64) {
+        self.bulk_sequence = Some(sequence);
+    }
+
+    /// Returns `None` unless bytes are waiting for a bulk turn.
+    pub fn get_bulk_sequence(&self) -> Option<NonZeroU64> {
+        self.bulk_sequence
+            .filter(|_| self.count_sendable_bytes() > self.prefix_bytes as usize)
+    }
+
     /// Whether sending `count` more bytes completes the body.
     pub fn ends_after(&self, count: usize) -> bool {
         self.phase == Phase::Finished && self.body.len() == count
@@ -155,6 +182,7 @@ impl Exchange {
     pub fn write_body(&mut self, count: usize, batch: &mut Batch) {
         batch.push_from_queue(&mut self.body, count);
         self.progress_bytes += count;
+        self.prefix_bytes = (self.prefix_bytes as usize).saturating_sub(count) as u32;
     }
 
     /// Returns true once after a full response has drained.

@@ -48,7 +48,10 @@ pub fn run_session_script(mut script: &[u8]) {
                 &[0, second % 2, third, 1],
             ),
             5 => run.receive_frame(kind::RST_STREAM, 0, stream | 1, &[0; 4]),
-            6 | 7 => run.write_output(usize::from(first) * 256 + 1),
+            6 | 7 => {
+                run.context.is_bulk_turn = operation % 16 == 7;
+                run.write_output(usize::from(first) * 256 + 1)
+            }
             8 if second == 0 => run.session.start_drain(),
             8 => {
                 _ = run.session.advance_time(
@@ -177,6 +180,9 @@ impl SessionRun {
         let length = usize::from(length % 4).pow(10);
         match operation % 16 {
             9 | 10 => {
+                if variant % 2 == 1 {
+                    exchange.set_bulk_sequence(std::num::NonZeroU64::MIN);
+                }
                 _ = exchange.start(&ResponseHead::new(
                     StatusCode::OK,
                     [],

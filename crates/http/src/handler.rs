@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 
 use crate::{Chunk, DeliveryLoad, Request, RequestId, ResponseHead};
 
+/// The time in which a new viewer loads its first media.
+pub const JOIN_DURATION: Duration = Duration::from_secs(1);
+
 /// The application logic of one worker thread. No method may block.
 ///
 /// Responses produced by one call, and by all messages that were queued together, leave in one
@@ -92,6 +95,10 @@ pub trait Responder {
     /// Call it with a refusal, so that retries do not delay the answers to new clients.
     fn defer_retry(&mut self, id: RequestId);
 
+    /// Counts the next [`JOIN_DURATION`] of the connection of `id` in [`Load::join_utilization`].
+    /// Call it for each request of a client that is not playing yet.
+    fn record_join(&mut self, id: RequestId);
+
     /// States that the client of `id` needs new media once per `interval`. Only such connections
     /// count in [`Load::delivery`].
     fn set_media_interval(&mut self, id: RequestId, interval: Duration);
@@ -103,6 +110,11 @@ pub trait Responder {
     /// Serves the connection of `id` without waiting for the fan-out scan. Call it before answering a
     /// request that was held only briefly, since it may have waited for one pass already.
     fn expedite_response(&mut self, id: RequestId);
+
+    /// Makes all but the first 64 KiB of the body of `id` yield to other responses. Such bodies are
+    /// sent in the order of these calls. Call it before answering a client that has media in reserve.
+    /// It has no effect during a join.
+    fn defer_body(&mut self, id: RequestId);
 
     /// Loads the state of `ids` into the processor's cache, which makes answering them faster.
     fn prefetch_requests(&mut self, ids: &[RequestId]);
@@ -149,6 +161,8 @@ pub struct ConnectionInfo {
 pub struct Load {
     /// The fraction of wall time in which the thread had work, from 0 to 1.
     pub utilization: f64,
+    /// The part of `utilization` that new, joining and refused connections took.
+    pub join_utilization: f64,
     /// The longest time that a connection with input or a ready response waited for the thread.
     pub queue_delay: Duration,
     /// The shortest time by which the fan-out scan trailed one pass per [`Handler::get_scan_interval`].

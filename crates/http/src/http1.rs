@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::mem::MaybeUninit;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use http::StatusCode;
@@ -63,7 +64,7 @@ impl Session {
             return;
         }
         let count = exchange
-            .count_sendable_bytes()
+            .count_writable_bytes(context.is_bulk_turn)
             .min(target_length.saturating_sub(batch.len()));
         if self.is_chunked && count > 0 {
             push_formatted(batch, format_args!("{count:x}\r\n"));
@@ -107,6 +108,10 @@ impl Session {
         self.exchange
             .as_ref()
             .is_some_and(|exchange| exchange.count_sendable_bytes() > 0)
+    }
+
+    pub fn get_bulk_sequence(&self) -> Option<NonZeroU64> {
+        self.exchange.as_ref()?.get_bulk_sequence()
     }
 
     pub fn is_finished(&self) -> bool {

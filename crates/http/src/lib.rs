@@ -32,7 +32,7 @@ mod worker;
 mod writer;
 
 pub use delivery::{DELIVERY_WINDOW, DeliveryLoad};
-pub use handler::{ConnectionInfo, Handler, Load, Responder, SendState};
+pub use handler::{ConnectionInfo, Handler, JOIN_DURATION, Load, Responder, SendState};
 pub use http::{HeaderName, HeaderValue, StatusCode, header};
 pub use limits::Limits;
 pub use request::{Method, Request, RequestId};

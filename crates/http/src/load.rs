@@ -1,6 +1,9 @@
 //! Measures a thread's load over a sliding window.
 
+use std::mem::take;
 use std::time::{Duration, Instant};
+
+use crate::Load;
 
 /// The window has this many samples, including the one in progress.
 const SAMPLE_COUNT: usize = 10;
@@ -14,6 +17,9 @@ pub struct LoadMeter {
     /// Newest first.
     samples: [Sample; SAMPLE_COUNT],
     idle_time: Duration,
+    /// The time spent on connections in this sample, and the part of it spent on joins.
+    service_time: Duration,
+    join_time: Duration,
     handshake_cost: Duration,
     /// When the current pass of the fan-out scan should have begun.
     pass_due_time: Option<Instant>,
@@ -22,6 +28,7 @@ pub struct LoadMeter {
 #[derive(Clone, Copy, Default)]
 struct Sample {
     utilization: f64,
+    join_utilization: f64,
     queue_delay: Duration,
     min_scan_delay: Option<Duration>,
 }
@@ -29,6 +36,13 @@ struct Sample {
 impl LoadMeter {
     pub fn record_idle_time(&mut self, duration: Duration) {
         self.idle_time += duration;
+    }
+
+    pub fn record_service(&mut self, duration: Duration, is_established: bool) {
+        self.service_time += duration;
+        if !is_established {
+            self.join_time += duration;
+        }
     }
 
     pub fn record_queue_delay(&mut self, delay: Duration) {
@@ -61,8 +75,8 @@ impl LoadMeter {
         *min_delay = delay.min(*min_delay);
     }
 
-    /// See [`crate::Load::standing_delay`].
-    pub fn get_standing_delay(&self) -> Duration {
+    /// See [`Load::standing_delay`].
+    fn get_standing_delay(&self) -> Duration {
         let delays = self
             .samples
             .iter()
@@ -70,21 +84,25 @@ impl LoadMeter {
         delays.min().unwrap_or_default()
     }
 
-    /// Ends a sample that lasted for `elapsed`. Returns the window's mean utilization and its
-    /// maximum queue delay.
-    pub fn finish_sample(&mut self, elapsed: Duration) -> (f64, Duration) {
-        let busy_time = elapsed.saturating_sub(std::mem::take(&mut self.idle_time));
-        self.samples[0].utilization = busy_time.div_duration_f64(elapsed);
-        let utilization = self
-            .samples
-            .iter()
-            .map(|sample| sample.utilization)
-            .sum::<f64>()
-            / SAMPLE_COUNT as f64;
-        let queue_delay = self.get_queue_delay();
+    /// Ends a sample that lasted for `elapsed`, and updates the fields of `load` that cover the window.
+    pub fn finish_sample(&mut self, elapsed: Duration, load: &mut Load) {
+        let utilization = elapsed
+            .saturating_sub(take(&mut self.idle_time))
+            .div_duration_f64(elapsed);
+        // The work outside any connection is divided in the same proportion.
+        let service_time = take(&mut self.service_time).max(Duration::from_nanos(1));
+        let join_share = take(&mut self.join_time).div_duration_f64(service_time);
+        self.samples[0].utilization = utilization;
+        self.samples[0].join_utilization = utilization * join_share;
+        let compute_mean = |select: fn(&Sample) -> f64| {
+            self.samples.iter().map(select).sum::<f64>() / SAMPLE_COUNT as f64
+        };
+        load.utilization = compute_mean(|sample| sample.utilization);
+        load.join_utilization = compute_mean(|sample| sample.join_utilization);
+        load.queue_delay = self.get_queue_delay();
         self.samples.rotate_right(1);
         self.samples[0] = Sample::default();
-        (utilization, queue_delay)
+        load.standing_delay = self.get_standing_delay();
     }
 }
 
@@ -99,7 +117,7 @@ mod tests {
         for duration_ms in pass_durations_ms {
             for _ in 0..duration_ms / 100 {
                 now += SAMPLE_INTERVAL;
-                meter.finish_sample(SAMPLE_INTERVAL);
+                meter.finish_sample(SAMPLE_INTERVAL, &mut Load::default());
                 meter.record_scan(true, Duration::ZERO, now);
             }
             meter.record_scan(true, Duration::from_millis(300), now);
@@ -122,10 +140,18 @@ mod tests {
         let mut meter = LoadMeter::default();
         let delay = Duration::from_millis(80);
         meter.record_queue_delay(delay);
+        meter.record_service(Duration::from_millis(30), true);
+        meter.record_service(Duration::from_millis(30), false);
+        let mut load = Load::default();
         for _ in 0..SAMPLE_COUNT {
-            assert_eq!(meter.finish_sample(SAMPLE_INTERVAL), (0.1, delay));
+            meter.finish_sample(SAMPLE_INTERVAL, &mut load);
+            assert_eq!(
+                (load.utilization, load.join_utilization, load.queue_delay),
+                (0.1, 0.05, delay)
+            );
             meter.record_idle_time(SAMPLE_INTERVAL);
         }
-        assert_eq!(meter.finish_sample(SAMPLE_INTERVAL), (0.0, Duration::ZERO));
+        meter.finish_sample(SAMPLE_INTERVAL, &mut load);
+        assert_eq!(load, Load::default());
     }
 }

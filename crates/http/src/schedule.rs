@@ -1,10 +1,13 @@
 //! The order in which a thread serves its connections.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::num::NonZeroU64;
+use std::time::Instant;
 
 /// A longer queue is served newest first. In arrival order, every client of an overloaded thread
 /// would wait until it had timed out.
-const MAX_FIFO_HANDSHAKES: usize = 1024;
+const MAX_FIFO_HANDSHAKES: usize = 2048;
 /// The resolution of a position in the fan-out scan.
 const RANK_COUNT: usize = 16;
 
@@ -29,6 +32,15 @@ pub struct Schedule {
     handshakes: Queue,
     retries: Queue,
     fan_out: Scan,
+    pub bulk: BulkQueue,
+}
+
+/// The slots with a deferred body, in the order of the requests. In the order of readiness, a slow
+/// socket's first segment would wait behind the later segments of all other clients.
+#[derive(Default)]
+pub struct BulkQueue {
+    order: BinaryHeap<Reverse<(NonZeroU64, usize, Instant)>>,
+    members: SlotSet,
 }
 
 /// Visits its members by rank, and within a rank by slot index.
@@ -61,7 +73,10 @@ impl Schedule {
     }
 
     pub fn has_only_retries(&self) -> bool {
-        self.interactive.order.is_empty() && self.handshakes.order.is_empty() && !self.is_scanning()
+        self.interactive.order.is_empty()
+            && self.handshakes.order.is_empty()
+            && !self.is_scanning()
+            && self.bulk.is_empty()
     }
 
     pub fn count_handshakes(&self) -> usize {
@@ -78,6 +93,11 @@ impl Schedule {
 
     pub fn peek_oldest_handshake(&self) -> Option<usize> {
         self.handshakes.order.front().copied()
+    }
+
+    /// Returns the handshake behind which `newer_count` others wait.
+    pub fn peek_recent_handshake(&self, newer_count: usize) -> Option<usize> {
+        self.handshakes.order.iter().nth_back(newer_count).copied()
     }
 
     pub fn pop_oldest_handshake(&mut self) {
@@ -172,6 +192,25 @@ impl Scan {
             _ => (rank, index + 1),
         };
         Some(index)
+    }
+}
+
+impl BulkQueue {
+    pub fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    pub fn push(&mut self, sequence: NonZeroU64, index: usize, now: Instant) {
+        if self.members.insert(index) {
+            self.order.push(Reverse((sequence, index, now)));
+        }
+    }
+
+    /// Returns a slot index, and the time at which it was pushed.
+    pub fn pop(&mut self) -> Option<(usize, Instant)> {
+        let Reverse((_, index, push_time)) = self.order.pop()?;
+        self.members.remove(index);
+        Some((index, push_time))
     }
 }
 
@@ -283,6 +322,18 @@ mod tests {
         let indexes = Vec::from_iter(0..=MAX_FIFO_HANDSHAKES);
         let order = push_and_drain(&mut Schedule::default(), Class::Handshake, &indexes);
         assert_eq!(order[..3], [MAX_FIFO_HANDSHAKES, 0, 1]);
+    }
+
+    #[test]
+    fn bulk_bodies_keep_the_order_of_their_requests() {
+        let (mut schedule, now) = (Schedule::default(), Instant::now());
+        for (sequence, index) in [(9, 1), (4, 2), (9, 1), (6, 0)] {
+            schedule.bulk.push(sequence.try_into().unwrap(), index, now);
+        }
+        assert!(!schedule.has_only_retries());
+        let order = std::iter::from_fn(|| Some(schedule.bulk.pop()?.0));
+        assert_eq!(Vec::from_iter(order), [2, 0, 1]);
+        assert!(schedule.is_empty());
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The HTTP state of one connection, without I/O: bytes in, requests out, responses in, bytes out.
 
+use std::num::NonZeroU64;
 use std::time::{Duration, SystemTime};
 
 use crate::batch::Batch;
@@ -26,6 +27,8 @@ pub struct SessionContext {
     pub cancelled_streams: Vec<u32>,
     /// Streams whose full response has drained.
     pub writable_streams: Vec<u32>,
+    /// Whether bulk bodies may be written beyond their start.
+    pub is_bulk_turn: bool,
     pub protocol_error_count: u64,
     pub date: Date,
     pub field_buffers: http2::FieldBuffers,
@@ -126,6 +129,15 @@ impl Session {
             Self::Undetected | Self::Closed => false,
             Self::Http1(session) => session.has_unsent_body(),
             Self::Http2(session) => session.has_unsent_body(),
+        }
+    }
+
+    /// Returns the lowest sequence number of the responses that wait for a bulk turn.
+    pub fn get_bulk_sequence(&self) -> Option<NonZeroU64> {
+        match self {
+            Self::Undetected | Self::Closed => None,
+            Self::Http1(session) => session.get_bulk_sequence(),
+            Self::Http2(session) => session.get_bulk_sequence(),
         }
     }
 

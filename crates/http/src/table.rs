@@ -1,5 +1,6 @@
 //! A thread's connections, and the [`Responder`] through which its handler reaches them.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -12,7 +13,9 @@ use crate::exchange::Exchange;
 use crate::prefetch::prefetch_value;
 use crate::schedule::{Class, Schedule};
 use crate::server::WorkerStatus;
-use crate::{Chunk, ConnectionInfo, Load, RequestId, Responder, ResponseHead, SendState};
+use crate::{
+    Chunk, ConnectionInfo, JOIN_DURATION, Load, RequestId, Responder, ResponseHead, SendState,
+};
 
 /// A joining player needs several round trips before it can play, so the responses to a
 /// connection's first requests do not wait for the fan-out scan.
@@ -31,6 +34,7 @@ pub struct ConnectionTable {
     /// When the handler last called [`Responder::defer_retry`].
     pub refusal_time: Option<Instant>,
     generation: u64,
+    bulk_sequence: NonZeroU64,
 }
 
 pub struct Slot {
@@ -41,6 +45,8 @@ pub struct Slot {
     pub request_count: usize,
     /// When the connection was scheduled, if it is waiting to be served.
     pub ready_time: Option<Instant>,
+    /// Until this time, serving the connection counts in [`Load::join_utilization`].
+    join_end_time: Instant,
     /// The handler's last value for [`Responder::set_media_interval`].
     media_interval: Option<Duration>,
     /// Since when output has been waiting for space in the socket.
@@ -66,6 +72,7 @@ impl ConnectionTable {
             step_time: Instant::now(),
             refusal_time: None,
             generation: 0,
+            bulk_sequence: NonZeroU64::MIN,
         }
     }
 
@@ -81,6 +88,7 @@ impl ConnectionTable {
             info,
             request_count: 0,
             ready_time: None,
+            join_end_time: self.step_time + JOIN_DURATION,
             media_interval: None,
             backlog_time: None,
             has_received_large_body: false,
@@ -171,6 +179,11 @@ impl Slot {
         })
     }
 
+    /// Whether the connection costs what it will cost from now on.
+    pub fn is_established(&self, now: Instant) -> bool {
+        now >= self.join_end_time && !self.connection.is_handshaking()
+    }
+
     fn is_joining(&self) -> bool {
         self.request_count <= JOIN_REQUEST_COUNT
     }
@@ -238,6 +251,12 @@ impl Responder for ConnectionTable {
         }
     }
 
+    fn record_join(&mut self, id: RequestId) {
+        if self.is_open(id) {
+            self.slots[to_slot_index(id)].join_end_time = self.step_time + JOIN_DURATION;
+        }
+    }
+
     fn set_media_interval(&mut self, id: RequestId, interval: Duration) {
         if let Some(slot) = self.slots.get_mut(to_slot_index(id))
             && slot.id == id.connection
@@ -257,6 +276,19 @@ impl Responder for ConnectionTable {
             let index = to_slot_index(id);
             self.slots[index].ready_time.get_or_insert(self.step_time);
             self.schedule.push(Class::Interactive, index);
+        }
+    }
+
+    fn defer_body(&mut self, id: RequestId) {
+        if self.is_open(id)
+            && self.slots[to_slot_index(id)].is_established(self.step_time)
+            && let Some(exchange) = self.slots[to_slot_index(id)]
+                .connection
+                .session
+                .get_exchange_mut(id.stream)
+        {
+            self.bulk_sequence = self.bulk_sequence.saturating_add(1);
+            exchange.set_bulk_sequence(self.bulk_sequence);
         }
     }
 

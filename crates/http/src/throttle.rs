@@ -12,9 +12,8 @@ const STRICT_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// While handshakes yield, they get one time slice in each of these intervals.
 const LENIENT_SLICE_INTERVAL: Duration = Duration::from_millis(10);
 const STRICT_SLICE_INTERVAL: Duration = Duration::from_millis(50);
-/// A thread at 35% reaches this smoothed utilization after 1.3 s of saturation, which is longer than
-/// the burst after a provider's failure.
-const BUSY_UTILIZATION: f64 = 0.7;
+/// Of established viewers only, so that the burst after a provider's failure does not throttle itself.
+const BUSY_UTILIZATION: f64 = 0.8;
 const SMOOTHING_TIME: Duration = Duration::from_secs(1);
 /// A ClientHello that waits this long on a strict thread shows that it has no idle time.
 pub const STARVATION_DELAY: Duration = Duration::from_millis(800);

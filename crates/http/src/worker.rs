@@ -28,10 +28,20 @@ const TIME_SLICES: [(Class, Duration); 4] = [
     (Class::Handshake, Duration::from_micros(500)),
     (Class::Retry, Duration::from_micros(2000)),
 ];
+/// The slice for a backlog of handshakes that has stopped growing, as after a provider's failure. While
+/// clients keep arriving, it would admit too many before the handler recognizes a surge.
+const BURST_TIME_SLICE: Duration = Duration::from_micros(2000);
+/// A burst has ended once fewer than this many ClientHellos have arrived within this time.
+const BURST_END: (usize, Duration) = (16, Duration::from_millis(30));
+const BULK_TIME_SLICE: Duration = Duration::from_micros(500);
+/// Only a bulk body's wait beyond this counts as queue delay, because its client has media in reserve.
+const BULK_DELAY_ALLOWANCE: Duration = Duration::from_secs(1);
 /// A ClientHello that has waited this long is dropped, so that its client tries another server.
 const MAX_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// The same, while the handler is refusing requests or newer handshakes overtake the oldest.
-const OVERLOAD_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(1);
+const OVERLOAD_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_millis(1400);
+/// A thread counts as refusing for this long after a refusal.
+const REFUSAL_HOLD_TIME: Duration = Duration::from_secs(1);
 /// The longest time for which a refused client's retry yields to all other work.
 const MAX_RETRY_DEFERRAL: Duration = Duration::from_millis(400);
 /// The same, while new clients wait for their first answer.
@@ -87,9 +97,18 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
         worker.table.step_time = Instant::now();
         for (class, time_slice) in TIME_SLICES {
             if worker.claim_slice(class) {
-                worker.serve_class(class, time_slice);
+                let has_burst_ended = class == Class::Handshake && worker.has_burst_ended();
+                worker.serve_class(
+                    class,
+                    if has_burst_ended {
+                        BURST_TIME_SLICE
+                    } else {
+                        time_slice
+                    },
+                );
             }
         }
+        worker.serve_bulk_bodies();
         worker.measure_scan();
     }
     Ok(())
@@ -229,13 +248,14 @@ impl<H: Handler> Worker<H> {
 
     fn publish_statistics(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.sample_time, now);
-        (self.table.load.utilization, self.table.load.queue_delay) =
-            self.meter.finish_sample(elapsed);
+        self.meter.finish_sample(elapsed, &mut self.table.load);
         self.table.load.delivery = self.delivery_meter.finish_sample(now);
-        self.table.load.standing_delay = self.meter.get_standing_delay();
-        self.throttle
-            .record_utilization(self.table.load.utilization, elapsed);
-        self.table.load.are_joins_starved = self.are_joins_starved();
+        self.throttle.record_utilization(
+            self.table.load.utilization - self.table.load.join_utilization,
+            elapsed,
+        );
+        self.table.load.are_joins_starved = self.throttle.is_strict(self.is_refusing())
+            && self.get_handshake_delay() > STARVATION_DELAY;
         self.statistics.load = self.table.get_load();
         self.statistics.sent_bytes = self.buffers.write.sent_bytes;
         self.statistics.protocol_errors = self.buffers.context.protocol_error_count;
@@ -313,23 +333,29 @@ impl<H: Handler> Worker<H> {
         let state = ThreadState {
             queue_delay: self.meter.get_queue_delay(),
             is_scanning: schedule.is_scanning(),
-            has_interactive_work: schedule.peek(Class::Interactive).is_some(),
+            has_interactive_work: schedule.peek(Class::Interactive).is_some()
+                || !schedule.bulk.is_empty(),
             is_refusing: self.is_refusing(),
         };
         self.throttle.claim_slice(state, self.table.step_time)
     }
 
-    fn is_refusing(&self) -> bool {
-        let refusal_time = self.table.refusal_time;
-        refusal_time
-            .is_some_and(|time| self.table.step_time - time < OVERLOAD_HANDSHAKE_QUEUE_DELAY)
+    fn has_burst_ended(&self) -> bool {
+        let (count, window) = BURST_END;
+        let index = self.table.schedule.peek_recent_handshake(count);
+        index.is_some_and(|index| self.table.is_overdue(index, window)) && !self.is_refusing()
     }
 
-    fn are_joins_starved(&self) -> bool {
+    fn is_refusing(&self) -> bool {
+        let refusal_time = self.table.refusal_time;
+        refusal_time.is_some_and(|time| self.table.step_time - time < REFUSAL_HOLD_TIME)
+    }
+
+    /// Returns how long the oldest ClientHello has waited.
+    fn get_handshake_delay(&self) -> Duration {
         let oldest = self.table.schedule.peek_oldest_handshake();
         let ready_time = oldest.and_then(|index| self.table.slots.get(index)?.ready_time);
-        self.throttle.is_strict(self.is_refusing())
-            && ready_time.is_some_and(|time| self.table.step_time - time > STARVATION_DELAY)
+        ready_time.map_or(Duration::ZERO, |time| self.table.step_time - time)
     }
 
     fn serve_class(&mut self, class: Class, time_slice: Duration) {
@@ -342,21 +368,44 @@ impl<H: Handler> Worker<H> {
                 continue;
             };
             slot.connection.prefetch_state();
-            let is_handshaking = slot.connection.is_handshaking();
             if let Some(next_index) = self.table.schedule.peek(class) {
                 prefetch_value(&self.handler_states[next_index]);
                 self.table.prefetch_slot(next_index);
             }
-            let result = if is_handshaking {
-                self.serve_handshake(index)
-            } else {
-                self.serve_connection(index)
-            };
-            if let Err(reason) = result {
-                self.close_connection(index, reason);
-            }
-            self.table.step_time = Instant::now();
+            self.serve_slot(index);
         }
+    }
+
+    fn serve_slot(&mut self, index: usize) {
+        let start = self.table.step_time;
+        let result = if self.table.slots[index].connection.is_handshaking() {
+            self.serve_handshake(index)
+        } else {
+            self.serve_connection(index)
+        };
+        let is_established = self.table.slots[index].is_established(start);
+        if let Err(reason) = result {
+            self.close_connection(index, reason);
+        }
+        self.table.step_time = Instant::now();
+        self.meter
+            .record_service(self.table.step_time - start, is_established);
+    }
+
+    fn serve_bulk_bodies(&mut self) {
+        let deadline = self.table.step_time + BULK_TIME_SLICE;
+        self.buffers.context.is_bulk_turn = true;
+        while self.table.step_time < deadline
+            && let Some((index, push_time)) = self.table.schedule.bulk.pop()
+        {
+            let slot = self.table.slots.get(index);
+            if slot.is_some_and(|slot| slot.connection.session.get_bulk_sequence().is_some()) {
+                let delay = (self.table.step_time - push_time).saturating_sub(BULK_DELAY_ALLOWANCE);
+                self.meter.record_queue_delay(delay);
+                self.serve_slot(index);
+            }
+        }
+        self.buffers.context.is_bulk_turn = false;
     }
 
     fn serve_handshake(&mut self, index: usize) -> Result<(), CloseReason> {
@@ -408,8 +457,19 @@ impl<H: Handler> Worker<H> {
         let sent_bytes_before = self.buffers.write.sent_bytes;
         let has_more_output = connection.flush(&mut self.buffers)?;
         let sent_bytes = self.buffers.write.sent_bytes - sent_bytes_before;
-        slot.has_received_large_body =
-            sent_bytes >= LARGE_WRITE_BYTES && !connection.has_unsent_body();
+        let has_unsent_body = connection.has_unsent_body();
+        slot.has_received_large_body = sent_bytes >= LARGE_WRITE_BYTES && !has_unsent_body;
+        // After a bulk turn, the connection returns through the interactive queue if it can write more.
+        if has_unsent_body
+            && !connection.is_blocked()
+            && !self.buffers.context.is_bulk_turn
+            && let Some(sequence) = connection.session.get_bulk_sequence()
+        {
+            self.table
+                .schedule
+                .bulk
+                .push(sequence, index, self.table.step_time);
+        }
         if has_more_output
             || connection.has_unread_input()
             || (had_pipelined_input && connection.session.is_idle())

@@ -44,6 +44,8 @@ pub struct Assembly {
     is_waiting_for_parts: bool,
     /// The file is at the live edge, so its readers may have waited for it to exist.
     pub is_live: bool,
+    /// The file is a closed segment or an old part, so its readers are not at the live edge.
+    pub is_bulk: bool,
 }
 
 struct Reader {
@@ -73,6 +75,7 @@ impl Assembly {
             progress_at: now,
             is_waiting_for_parts: false,
             is_live: false,
+            is_bulk: false,
         }
     }
 
@@ -120,6 +123,9 @@ impl Assembly {
         arrived_at: Instant,
         responder: &mut dyn Responder,
     ) {
+        if self.is_bulk {
+            responder.defer_body(id);
+        }
         if self.is_complete() && range.is_none() {
             responder.respond(id, &self.full_head, &self.chunks);
             return;

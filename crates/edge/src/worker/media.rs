@@ -363,6 +363,10 @@ fn apply_layout(assembly: &mut Assembly, layout: Layout, key: MediaKey, relay: &
             let fills = indices.skip(assembly.part_count()).map(open_fill);
             assembly.append_parts(fills, length);
             assembly.is_live = priority == Priority::Live;
+            assembly.is_bulk = match key.file {
+                MediaFile::Segment(_) => length.is_some(),
+                _ => priority == Priority::Rewind,
+            };
         }
     }
 }

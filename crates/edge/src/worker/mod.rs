@@ -197,6 +197,9 @@ impl Worker {
             }
             Resource::Document(_) => false,
         };
+        if !self.admission.is_viewer(connection.ticket) {
+            responder.record_join(request.id);
+        }
         if needs_admission && !self.admit_request(connection, request, &route) {
             responder.defer_retry(request.id);
             return Err(Refusal::Overloaded);

@@ -10,6 +10,7 @@ mod send;
 #[cfg(test)]
 mod tests;
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 pub use fields::FieldBuffers;
@@ -144,6 +145,13 @@ impl Session {
         self.streams
             .iter()
             .any(|stream| stream.exchange.count_sendable_bytes() > 0)
+    }
+
+    pub fn get_bulk_sequence(&self) -> Option<NonZeroU64> {
+        let streams = self.streams.iter();
+        streams
+            .filter_map(|stream| stream.exchange.get_bulk_sequence())
+            .min()
     }
 
     pub fn is_finished(&self) -> bool {

@@ -58,7 +58,12 @@ impl Session {
             earned_credit = CREDIT_PER_RESPONSE;
         }
         let window_before = self.send_window;
-        stream.write_data(&mut self.send_window, batch, target_length);
+        stream.write_data(
+            &mut self.send_window,
+            batch,
+            target_length,
+            context.is_bulk_turn,
+        );
         if stream.exchange.phase() == Phase::Reset {
             stream.write_reset(ErrorCode::Internal, batch);
         } else if stream.is_response_sent && !stream.is_request_complete {
@@ -87,12 +92,18 @@ impl Stream {
         }
     }
 
-    fn write_data(&mut self, connection_window: &mut i32, batch: &mut Batch, target_length: usize) {
+    fn write_data(
+        &mut self,
+        connection_window: &mut i32,
+        batch: &mut Batch,
+        target_length: usize,
+        is_bulk_turn: bool,
+    ) {
         while !self.is_response_sent && batch.len() < target_length {
             let window = self.send_window.min(*connection_window).max(0) as usize;
             let count = self
                 .exchange
-                .count_sendable_bytes()
+                .count_writable_bytes(is_bulk_turn)
                 .min(window)
                 .min(MAX_DATA_BYTES);
             self.is_response_sent = self.exchange.ends_after(count);

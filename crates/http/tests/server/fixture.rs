@@ -165,6 +165,10 @@ impl Handler for TestHandler {
         ];
         match request.path {
             "/whole" => _ = responder.respond(id, &build_head(Some(length)), &body),
+            "/deferred" => {
+                responder.defer_body(id);
+                responder.respond(id, &build_head(Some(length)), &body);
+            }
             "/too-short" => _ = responder.respond(id, &build_head(Some(length + 1)), &body),
             "/too-long" => _ = responder.respond(id, &build_head(Some(length - 1)), &body),
             "/streamed" | "/chunked" => {

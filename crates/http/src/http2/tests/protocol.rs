@@ -206,6 +206,28 @@ fn small_response_overtakes_a_large_one() {
 }
 
 #[test]
+fn deferred_body_starts_at_once_and_ends_in_a_bulk_turn() {
+    let mut peer = Peer::connect();
+    peer.set_initial_window(1 << 20);
+    peer.send_window_update(0, 1 << 20);
+    let sequence = std::num::NonZeroU64::MIN;
+    peer.send_request(1);
+    peer.send_request(3);
+    peer.session
+        .get_exchange_mut(1)
+        .unwrap()
+        .set_bulk_sequence(sequence);
+    peer.answer_request(1, 300_000);
+    peer.answer_request(3, 200_000);
+    assert_eq!(peer.read_data_length(), 65_536 + 200_000);
+    assert_eq!(peer.read_data_length(), 0);
+    assert_eq!(peer.session.get_bulk_sequence(), Some(sequence));
+    peer.context.is_bulk_turn = true;
+    assert_eq!(peer.read_data_length(), 300_000 - 65_536);
+    assert!(peer.session.is_idle());
+}
+
+#[test]
 fn large_response_head_uses_continuation() {
     let mut peer = Peer::connect();
     peer.send_request(1);

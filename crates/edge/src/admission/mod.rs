@@ -1,0 +1,335 @@
+//! Decides whether one worker thread takes another viewer. It performs no I/O and reads no clock.
+//!
+//! The limit follows the CPU time of established viewers, and the delay with which the thread serves
+//! a key frame to all of them. See `journal/edge-admission.md`.
+
+mod capacity;
+mod surge;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use livetier_http::{JOIN_DURATION, Load};
+
+use self::{capacity::CapacityModel, surge::SurgeDetector};
+
+/// A connection counts as a viewer for one to two of these periods after its last request.
+const ACTIVITY_PERIOD: Duration = Duration::from_secs(3);
+/// The time over which the server measures [`Load`].
+const LOAD_WINDOW: Duration = Duration::from_secs(1);
+/// Established viewers may take this much of the thread. The rest is for a processor that slows
+/// down, since all viewers of a saturated thread stall together.
+const MAX_UTILIZATION: f64 = 0.9;
+/// An audience that needs less is admitted whatever the delay, which then comes from its joins. So a
+/// thread absorbs a provider's failure without a refusal.
+const BUSY_UTILIZATION: f64 = 0.8;
+/// The tolerated queue delay, in media intervals. The last players of a scan stall at 3.
+const DELAY_BUDGET: f64 = 2.4;
+/// The lower budget of a thread that has been refusing for [`SUSTAINED_OVERLOAD`]. Waiting viewers
+/// take any capacity at once, so the full budget would ratchet up to the thread's best moment.
+const OVERLOAD_DELAY_BUDGET: f64 = 1.0;
+/// Below this, viewers have left, and the thread reopens without waiting for the peak to expire.
+const REOPENING_UTILIZATION: f64 = 0.6;
+const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
+/// During an overload, the delay budget allows at most this multiple of the mean viewer count over
+/// [`LOAD_WINDOW`], so that the cost of new viewers is measured before more are admitted.
+const MAX_OVERLOAD_GROWTH: f64 = 1.05;
+/// Nobody is admitted while [`Load::standing_delay`] exceeds this many media intervals. The next key
+/// frame adds up to 2.
+const STANDING_DELAY_BUDGET: f64 = 0.8;
+/// The demand is extrapolated from its growth over the first of these times, for the second.
+const DEMAND_WINDOW: Duration = Duration::from_millis(200);
+const DEMAND_HORIZON: Duration = Duration::from_millis(1500);
+/// With so few viewers a delay has another cause, such as a stall of the host.
+const MIN_VIEWER_LIMIT: u32 = 100;
+
+/// The admission state of one thread.
+pub struct Admission {
+    period: u32,
+    period_started_at: Instant,
+    /// The period of each viewer's last request, by the sequence number of its admission.
+    viewers: BTreeMap<u64, u32>,
+    /// The same for viewers that were shed and have not sent a request since.
+    shed_viewers: BTreeMap<u64, u32>,
+    admission_count: u64,
+    /// Changes whenever every ticket must be looked up again.
+    generation: u32,
+    viewer_limit: u32,
+    capacity: CapacityModel,
+    surge: SurgeDetector,
+    /// Whether a viewer was refused since the last sample.
+    has_refused: bool,
+    /// The times of the first and the last refusal of the current overload.
+    overload: Option<Range<Instant>>,
+    /// The shortest duration of the media that was requested since the last sample.
+    media_interval: Duration,
+    /// The samples of the last [`LOAD_WINDOW`].
+    samples: VecDeque<Sample>,
+}
+
+/// The admission state of one connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Ticket {
+    /// 0 until the connection is admitted.
+    sequence_number: u64,
+    /// [`Admission::generation`] at the last request.
+    generation: u32,
+}
+
+struct Sample {
+    taken_at: Instant,
+    viewer_count: u32,
+    /// The viewers that were admitted at least [`JOIN_DURATION`] earlier.
+    established_count: usize,
+    admission_count: u64,
+    queued_handshake_count: usize,
+    utilization: f64,
+    queue_delay: Duration,
+    media_interval: Duration,
+    was_full: bool,
+}
+
+impl Sample {
+    /// Returns the viewers and the clients that wait for a handshake.
+    fn compute_demand(&self) -> f64 {
+        f64::from(self.viewer_count) + self.queued_handshake_count as f64
+    }
+}
+
+impl Admission {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            period: 0,
+            period_started_at: now,
+            viewers: BTreeMap::new(),
+            shed_viewers: BTreeMap::new(),
+            admission_count: 0,
+            generation: 1,
+            viewer_limit: u32::MAX,
+            capacity: CapacityModel::default(),
+            surge: SurgeDetector::default(),
+            has_refused: false,
+            overload: None,
+            media_interval: Duration::MAX,
+            samples: VecDeque::new(),
+        }
+    }
+
+    pub fn viewer_count(&self) -> u32 {
+        self.viewers.len() as u32
+    }
+
+    /// Whether the thread was at its limit within the last second.
+    pub fn was_full_recently(&self) -> bool {
+        self.samples.iter().any(|sample| sample.was_full)
+    }
+
+    /// Whether clients arrive faster than the thread could admit them.
+    pub fn is_in_surge(&self) -> bool {
+        self.surge.is_active()
+    }
+
+    /// Whether the connection with `ticket` is admitted and has not become idle since.
+    #[inline]
+    pub fn is_viewer(&self, ticket: Ticket) -> bool {
+        ticket.generation == self.generation || self.viewers.contains_key(&ticket.sequence_number)
+    }
+
+    /// Whether the connection with `ticket` may request a playlist or media. A full thread takes a new
+    /// connection only if `is_viewer_admitted`, which means through another connection.
+    #[inline]
+    pub fn admit_request(
+        &mut self,
+        ticket: &mut Ticket,
+        is_viewer_admitted: impl FnOnce() -> bool,
+    ) -> bool {
+        ticket.generation == self.generation || self.renew_ticket(ticket, is_viewer_admitted)
+    }
+
+    /// Treats the newest `fraction` of the viewers as new again, so that a full thread refuses them.
+    /// `random_fraction`, from 0 to 1, rounds their number.
+    pub fn shed_viewers(&mut self, fraction: f64, random_fraction: f64) {
+        let shed_count = (fraction * self.viewers.len() as f64 + random_fraction) as usize;
+        let newest = std::iter::from_fn(|| self.viewers.pop_last());
+        self.shed_viewers.extend(newest.take(shed_count));
+        self.generation += 1;
+    }
+
+    /// Records a request from a player that needs new media once per `interval`.
+    #[inline]
+    pub fn record_media_interval(&mut self, interval: Duration) {
+        self.media_interval = self.media_interval.min(interval);
+    }
+
+    /// Returns the shortest interval that was recorded within [`LOAD_WINDOW`].
+    pub fn get_media_interval(&self) -> Duration {
+        let intervals = self.samples.iter().map(|sample| sample.media_interval);
+        intervals.fold(Duration::MAX, Duration::min)
+    }
+
+    pub fn release_ticket(&mut self, ticket: Ticket) {
+        self.viewers.remove(&ticket.sequence_number);
+        self.shed_viewers.remove(&ticket.sequence_number);
+    }
+
+    /// Recomputes the limit. A `load` that covers time before `running_since` is ignored.
+    pub fn handle_load(&mut self, load: Load, running_since: Instant, now: Instant) {
+        if now >= self.period_started_at + ACTIVITY_PERIOD {
+            self.viewers.retain(|_, period| *period == self.period);
+            self.period += 1;
+            self.generation += 1;
+            self.period_started_at = now;
+        }
+        if std::mem::take(&mut self.has_refused) {
+            self.overload.get_or_insert(now..now).end = now;
+        }
+        self.overload
+            .take_if(|overload| now > overload.end + LOAD_WINDOW);
+        let load = (now > running_since + LOAD_WINDOW).then_some(load);
+        self.record_sample(load, now);
+        let load = load.unwrap_or_default();
+        let capacity = self.capacity.predict_viewer_count(MAX_UTILIZATION);
+        let [earlier_demand, demand] = [DEMAND_WINDOW, Duration::ZERO].map(|age| {
+            self.find_sample(now, age)
+                .map_or(0.0, Sample::compute_demand)
+        });
+        // The burst after a provider's failure has stopped growing once its backlog is old.
+        let growth =
+            (demand - earlier_demand).max(0.0) * DEMAND_HORIZON.div_duration_f64(DEMAND_WINDOW);
+        self.surge
+            .handle_load(load, demand + growth > capacity, now);
+        let is_surge = self.surge.is_active();
+        let limit = if is_surge {
+            0.0
+        } else {
+            self.compute_limit(load, capacity)
+        };
+        self.viewer_limit = (limit as u32).max(MIN_VIEWER_LIMIT);
+        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, capacity, is_surge, load.utilization, load.join_utilization, ?load.queue_delay, ?load.standing_delay, load.queued_handshake_count);
+    }
+
+    /// Lowers the limit to `viewer_limit` until the next [`Self::handle_load`].
+    pub fn restrict_limit(&mut self, viewer_limit: u32) {
+        self.viewer_limit = self.viewer_limit.min(viewer_limit);
+    }
+
+    fn renew_ticket(
+        &mut self,
+        ticket: &mut Ticket,
+        is_viewer_admitted: impl FnOnce() -> bool,
+    ) -> bool {
+        let was_shed = self.shed_viewers.remove(&ticket.sequence_number).is_some();
+        if was_shed {
+            *ticket = Ticket::default();
+        }
+        if ticket.sequence_number == 0 && self.is_full() && (was_shed || !is_viewer_admitted()) {
+            self.has_refused = true;
+            return false;
+        }
+        if !self.is_viewer(*ticket) {
+            self.admission_count += 1;
+            ticket.sequence_number = self.admission_count;
+        }
+        ticket.generation = self.generation;
+        self.viewers.insert(ticket.sequence_number, self.period);
+        true
+    }
+
+    fn is_full(&self) -> bool {
+        self.viewer_count() >= self.viewer_limit
+    }
+
+    /// `load` is absent just after a pause.
+    fn record_sample(&mut self, load: Option<Load>, now: Instant) {
+        let elapsed = self.samples.back().map(|sample| now - sample.taken_at);
+        let earlier = self.find_sample(now, JOIN_DURATION);
+        let first_joining = earlier.map_or(0, |sample| sample.admission_count) + 1;
+        let established_count = self.viewers.len() - self.viewers.range(first_joining..).count();
+        self.samples
+            .retain(|sample| now < sample.taken_at + LOAD_WINDOW);
+        let Load {
+            utilization,
+            join_utilization,
+            queue_delay,
+            queued_handshake_count,
+            ..
+        } = load.unwrap_or_default();
+        self.samples.push_back(Sample {
+            taken_at: now,
+            viewer_count: self.viewer_count(),
+            established_count,
+            admission_count: self.admission_count,
+            queued_handshake_count,
+            utilization,
+            queue_delay,
+            was_full: self.is_full(),
+            media_interval: std::mem::replace(&mut self.media_interval, Duration::MAX),
+        });
+        if let Some((elapsed, _)) = elapsed.zip(load) {
+            let established_count = self.compute_mean(|sample| sample.established_count as f64);
+            self.capacity
+                .record_sample(established_count, utilization - join_utilization, elapsed);
+        }
+    }
+
+    /// Returns the newest sample that is `age` old, or else the oldest.
+    fn find_sample(&self, now: Instant, age: Duration) -> Option<&Sample> {
+        let mut samples = self.samples.iter();
+        samples
+            .rfind(|sample| now >= sample.taken_at + age)
+            .or(self.samples.front())
+    }
+
+    fn compute_mean(&self, select: impl Fn(&Sample) -> f64) -> f64 {
+        self.samples.iter().map(select).sum::<f64>() / self.samples.len() as f64
+    }
+
+    /// Each sample is itself a maximum or a mean over one window, so together they include a key frame.
+    fn compute_limit(&self, load: Load, capacity: f64) -> f64 {
+        let samples = || self.samples.iter();
+        let viewer_count = self.compute_mean(|sample| f64::from(sample.viewer_count));
+        let peak_utilization = samples()
+            .map(|sample| sample.utilization)
+            .fold(0.0, f64::max);
+        let delay = samples()
+            .map(|sample| sample.queue_delay)
+            .fold(Duration::from_micros(1), Duration::max);
+        let interval = self.get_media_interval();
+        let headroom = interval.div_duration_f64(delay);
+        let is_late = load.standing_delay.div_duration_f64(interval) > STANDING_DELAY_BUDGET;
+        let delay_limit = if is_late {
+            0.0
+        } else {
+            viewer_count * DELAY_BUDGET * headroom
+        };
+        let guaranteed_limit = self.capacity.predict_viewer_count(BUSY_UTILIZATION);
+        let limit = delay_limit.max(guaranteed_limit).min(capacity);
+        let has_room_for_all = (load.connection_count as f64) < guaranteed_limit;
+        let Some(overload) = self.overload.as_ref().filter(|_| !has_room_for_all) else {
+            return if peak_utilization > BUSY_UTILIZATION {
+                limit
+            } else {
+                f64::INFINITY
+            };
+        };
+        // Refused viewers keep their connections, and would all enter within one retry interval.
+        let mut growth = MAX_OVERLOAD_GROWTH;
+        if overload.end > overload.start + SUSTAINED_OVERLOAD {
+            // The oldest sample covers the window before the current one. Both include the retries.
+            let oldest_utilization = samples().next().map_or(0.0, |sample| sample.utilization);
+            growth = growth
+                .min(OVERLOAD_DELAY_BUDGET * headroom)
+                .min(MAX_UTILIZATION / oldest_utilization.midpoint(load.utilization));
+        }
+        let idle_growth = f64::max(
+            BUSY_UTILIZATION / peak_utilization,
+            REOPENING_UTILIZATION / load.utilization,
+        );
+        limit.min(viewer_count * growth.max(idle_growth))
+    }
+}
