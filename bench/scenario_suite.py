@@ -21,6 +21,8 @@ MAX_TABLE_LENGTH = 1890
 CALIBRATION_PATH = Path(__file__).resolve().parent / "calibration.toml"
 # The viewers per edge thread for which the audiences of SCALED_SCENARIOS are written.
 REFERENCE_CAPACITY = 4000
+# An edge admits viewers until they take this share of a thread, so that is its capacity.
+MAX_EDGE_UTILIZATION = 0.9
 SCALED_SCENARIOS = {
     "cold-edge",
     "cold-start-storm",
@@ -73,6 +75,8 @@ PLACEMENTS = {
     "cold-start-storm": Placement((1, 2, 3, 75, 107), 12, 3, 12, "rise@healthy"),
     "edge-link-overload": Placement((1, 2), 0, 2, 5, "503@displaced"),
     "edge-overload": Placement((1, 2), 0, 6, 2, "first503@surge"),
+    # ffmpeg runs on the harness's CPUs, and the origins then commit at four times real time.
+    "encoder-quorum-loss": Placement((), 1, 1, 6, "ack"),
     "goal": Placement((5,), 3, 3, 9, "seek"),
     "match": Placement((1,), 0, 3, 3),
     "misbehaving-viewers": Placement((1,), 1, 4, 3, "join"),
@@ -86,6 +90,7 @@ PLACEMENTS = {
     "shield-overload": Placement((), 2, 2, 3, "answer"),
     "shield-overload-cpu": Placement((), 3, 2, 3, "answer"),
     "shield-overload-disk": Placement((), 3, 2, 3, "answer"),
+    "shield-overload-three-edges": Placement((), 2, 2, 3, "answer"),
     "shield-region-loss": Placement((5,), 2, 4, 4),
     "stale-edge": Placement((1, 2), 2, 8, 4, "join"),
     "steer-and-drain": Placement((1, 2, 3, 4), 1, 7, 4, "join"),
@@ -232,7 +237,7 @@ def execute_runs(runs: list[Run]) -> None:
 
 
 def measure_capacity(options: argparse.Namespace) -> int:
-    """Returns the viewers whose CPU time fills one edge thread, with all CPUs in use as in the suite."""
+    """Returns the viewers that one edge thread admits, with all CPUs in use as in the suite."""
     run_count = len(os.sched_getaffinity(0)) // Run(CALIBRATION_PATH, options).cpu_count
     runs = [Run(CALIBRATION_PATH, options) for _ in range(run_count)]
     for index, run in enumerate(runs):
@@ -244,7 +249,7 @@ def measure_capacity(options: argparse.Namespace) -> int:
     costs_us: list[float] = [
         report["measurements"]["edge_cpu_us_per_viewer_second"] for report in reports
     ]
-    return round(1e6 / statistics.median(costs_us))
+    return round(MAX_EDGE_UTILIZATION * 1e6 / statistics.median(costs_us))
 
 
 def format_table(heading: str, results: list[tuple[str, str]]) -> str:
