@@ -33,7 +33,8 @@ const SHEDDING_DURATION: Duration = Duration::from_secs(1);
 /// On a shield that is short of CPU, a request is also read late, and its answer is written late. So
 /// the timeouts shrink by this multiple of the time by which recent refusals missed their deadlines.
 const LATENESS_FACTOR: u32 = 2;
-const MAX_TIMEOUT_REDUCTION: Duration = Duration::from_millis(400);
+/// Below every timeout, so that a request is never refused by a free resource.
+const MAX_TIMEOUT_REDUCTION: Duration = Duration::from_millis(300);
 /// The bytes of one connection's responses that its socket has not accepted yet.
 pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
 /// The bytes per thread, over all connections, that wait to be encrypted and written. Each task on
@@ -256,4 +257,36 @@ impl Drop for Ticket<'_> {
 
 fn compute_cost(length: u32) -> u64 {
     u64::from(length) + REQUEST_COST_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use livetier_wire::CallerRole;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn late_refusal_shortens_the_next_waits_but_a_free_resource_still_admits() {
+        let (resources, gate) = (Resources::new(), Gate::new(1));
+        let caller = Caller::new("edge-1", CallerRole::Edge);
+        let acquire_permit = async || {
+            let ticket = resources.create_ticket(&caller, Priority::Rewind, 1)?;
+            ticket.acquire_permit(&gate, 1, SHEDDING_FETCH_DELAY).await
+        };
+        let permit = acquire_permit().await.unwrap();
+        let pause = tokio::time::advance(Duration::from_secs(5));
+        assert!(tokio::join!(biased; acquire_permit(), pause).0.is_err());
+
+        let start = read_clock();
+        assert!(acquire_permit().await.is_err());
+        assert_eq!(
+            read_clock() - start,
+            SHEDDING_FETCH_DELAY - MAX_TIMEOUT_REDUCTION
+        );
+        drop(permit);
+        assert!(acquire_permit().await.is_ok());
+
+        sleep(SHEDDING_DURATION).await;
+        assert_eq!(resources.get_timeout_reduction(), Duration::ZERO);
+    }
 }
