@@ -7,6 +7,7 @@ use livetier_checker::time::{Interval, MILLISECOND, SECOND, convert_to_microseco
 use livetier_history::{History, ObjectKey};
 
 use super::record::{EncodedFragment, IngestRecord, PartKey};
+use crate::scenario::IngestFaultKind::{Delay, KillGateway, PauseGateway};
 
 /// A fragment that was encoded this long before a fault may still have been in transit. One that
 /// was encoded this near to another encoder's published fragment is covered by that.
@@ -159,7 +160,7 @@ impl IngestAudit<'_> {
             })
     }
 
-    /// A fault of one track is no excuse for the others.
+    /// Only a fault that causes a backlog is an excuse, and only for its own tracks.
     fn check_delays(&self) -> Result<()> {
         let limit_us = if self.promises_only {
             3 * SECOND
@@ -173,11 +174,10 @@ impl IngestAudit<'_> {
         let start = start_us.map(|start_us| Interval::new(start_us, start_us));
         for (key, fragment) in self.list_published() {
             let ack_us = self.record.parts[key].ack_us;
-            let faults = self
-                .record
-                .faults
-                .iter()
-                .filter(|(fault, _)| fault.affects_track(key.track));
+            let faults = self.record.faults.iter().filter(|(fault, _)| {
+                fault.affects_track(key.track)
+                    && matches!(fault.kind, Delay | KillGateway | PauseGateway)
+            });
             let mut excuses = faults
                 .map(|(_, interval)| interval)
                 .chain(&self.cluster_faults)
