@@ -91,7 +91,7 @@ pub trait Responder {
     /// `Connection: close`). Call it before answering `id`.
     fn drain_connection(&mut self, id: RequestId);
 
-    /// Makes the next requests on the connection of `id` wait for idle time, for up to 800 ms.
+    /// Makes the next requests on the connection of `id` wait for idle time, for up to 700 ms.
     /// Call it with a refusal, so that retries do not delay the answers to new clients.
     fn defer_retry(&mut self, id: RequestId);
 

@@ -169,7 +169,10 @@ impl Slot {
         let offer_time = self
             .backlog_time
             .map_or(now, |time| time.max(now - MAX_BACKLOG_AGE));
-        self.backlog_time = self.connection.is_blocked().then_some(offer_time);
+        let is_backlog_left = self.connection.is_blocked()
+            || (self.backlog_time.is_some()
+                && self.connection.session.get_bulk_sequence().is_some());
+        self.backlog_time = is_backlog_left.then_some(offer_time);
         Some(Transmission {
             connection_id: self.id,
             byte_count,

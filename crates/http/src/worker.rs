@@ -45,7 +45,7 @@ const REFUSAL_HOLD_TIME: Duration = Duration::from_secs(1);
 /// The longest time for which a refused client's retry yields to all other work.
 const MAX_RETRY_DEFERRAL: Duration = Duration::from_millis(400);
 /// The same, while new clients wait for their first answer.
-const MAX_RETRY_DEFERRAL_FOR_HANDSHAKES: Duration = Duration::from_millis(800);
+const MAX_RETRY_DEFERRAL_FOR_HANDSHAKES: Duration = Duration::from_millis(700);
 /// More than the playlists and the audio of one part interval.
 const LARGE_WRITE_BYTES: u64 = 16 * 1024;
 const MAX_EVENTS_PER_TURN: usize = 1024;

@@ -16,7 +16,10 @@ use std::{
 
 use livetier_http::{JOIN_DURATION, Load};
 
-use self::{capacity::CapacityModel, surge::SurgeDetector};
+use self::{
+    capacity::CapacityModel,
+    surge::{Demand, SurgeDetector},
+};
 
 /// A connection counts as a viewer for one to two of these periods after its last request.
 const ACTIVITY_PERIOD: Duration = Duration::from_secs(3);
@@ -39,9 +42,12 @@ const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
 /// During an overload, the delay budget allows at most this multiple of the mean viewer count over
 /// [`LOAD_WINDOW`], so that the cost of new viewers is measured before more are admitted.
 const MAX_OVERLOAD_GROWTH: f64 = 1.05;
-/// Nobody is admitted while [`Load::standing_delay`] exceeds this many media intervals. The next key
+/// A thread is late while [`Load::standing_delay`] exceeds this many media intervals. The next key
 /// frame adds up to 2.
 const STANDING_DELAY_BUDGET: f64 = 0.8;
+/// A late thread admits only up to [`BUSY_UTILIZATION`]. After this long, the cause is no burst of
+/// joins, and it admits nobody.
+const MAX_LATE_DURATION: Duration = Duration::from_secs(1);
 /// The demand is extrapolated from its growth over the first of these times, for the second.
 const DEMAND_WINDOW: Duration = Duration::from_millis(200);
 const DEMAND_HORIZON: Duration = Duration::from_millis(1500);
@@ -62,6 +68,8 @@ pub struct Admission {
     viewer_limit: u32,
     capacity: CapacityModel,
     surge: SurgeDetector,
+    late_since: Option<Instant>,
+    session_count: u64,
     /// Whether a viewer was refused since the last sample.
     has_refused: bool,
     /// The times of the first and the last refusal of the current overload.
@@ -87,18 +95,12 @@ struct Sample {
     /// The viewers that were admitted at least [`JOIN_DURATION`] earlier.
     established_count: usize,
     admission_count: u64,
+    session_count: u64,
     queued_handshake_count: usize,
     utilization: f64,
     queue_delay: Duration,
     media_interval: Duration,
     was_full: bool,
-}
-
-impl Sample {
-    /// Returns the viewers and the clients that wait for a handshake.
-    fn compute_demand(&self) -> f64 {
-        f64::from(self.viewer_count) + self.queued_handshake_count as f64
-    }
 }
 
 impl Admission {
@@ -113,6 +115,8 @@ impl Admission {
             viewer_limit: u32::MAX,
             capacity: CapacityModel::default(),
             surge: SurgeDetector::default(),
+            late_since: None,
+            session_count: 0,
             has_refused: false,
             overload: None,
             media_interval: Duration::MAX,
@@ -172,6 +176,11 @@ impl Admission {
         intervals.fold(Duration::MAX, Duration::min)
     }
 
+    /// Records that a client starts to play, as opposed to one that comes from another edge.
+    pub fn record_new_session(&mut self) {
+        self.session_count += 1;
+    }
+
     pub fn release_ticket(&mut self, ticket: Ticket) {
         self.viewers.remove(&ticket.sequence_number);
         self.shed_viewers.remove(&ticket.sequence_number);
@@ -192,22 +201,26 @@ impl Admission {
             .take_if(|overload| now > overload.end + LOAD_WINDOW);
         let load = (now > running_since + LOAD_WINDOW).then_some(load);
         self.record_sample(load, now);
-        let load = load.unwrap_or_default();
+        let (is_measured, load) = (load.is_some(), load.unwrap_or_default());
         let capacity = self.capacity.predict_viewer_count(MAX_UTILIZATION);
-        let [earlier_demand, demand] = [DEMAND_WINDOW, Duration::ZERO].map(|age| {
-            self.find_sample(now, age)
-                .map_or(0.0, Sample::compute_demand)
-        });
-        // The burst after a provider's failure has stopped growing once its backlog is old.
-        let growth =
-            (demand - earlier_demand).max(0.0) * DEMAND_HORIZON.div_duration_f64(DEMAND_WINDOW);
         self.surge
-            .handle_load(load, demand + growth > capacity, now);
+            .handle_load(load, self.predict_demand(now), capacity, now);
+        let is_late = load
+            .standing_delay
+            .div_duration_f64(self.get_media_interval())
+            > STANDING_DELAY_BUDGET;
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         let is_surge = self.surge.is_active();
-        let limit = if is_surge {
+        let limit = if is_surge
+            || self
+                .late_since
+                .is_some_and(|since| now >= since + MAX_LATE_DURATION)
+        {
             0.0
-        } else {
+        } else if is_measured {
             self.compute_limit(load, capacity)
+        } else {
+            capacity
         };
         self.viewer_limit = (limit as u32).max(MIN_VIEWER_LIMIT);
         tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, capacity, is_surge, load.utilization, load.join_utilization, ?load.queue_delay, ?load.standing_delay, load.queued_handshake_count);
@@ -264,6 +277,7 @@ impl Admission {
             viewer_count: self.viewer_count(),
             established_count,
             admission_count: self.admission_count,
+            session_count: self.session_count,
             queued_handshake_count,
             utilization,
             queue_delay,
@@ -285,6 +299,24 @@ impl Admission {
             .or(self.samples.front())
     }
 
+    fn predict_demand(&self, now: Instant) -> Demand {
+        let Some((earlier, present)) = self
+            .find_sample(now, DEMAND_WINDOW)
+            .zip(self.samples.back())
+        else {
+            return Demand::default();
+        };
+        let count_clients =
+            |sample: &Sample| f64::from(sample.viewer_count) + sample.queued_handshake_count as f64;
+        let increase = (count_clients(present) - count_clients(earlier)).max(0.0);
+        Demand {
+            client_count: count_clients(present),
+            growth: increase * DEMAND_HORIZON.div_duration_f64(DEMAND_WINDOW),
+            is_from_new_sessions: 2 * (present.session_count - earlier.session_count)
+                > present.admission_count - earlier.admission_count,
+        }
+    }
+
     fn compute_mean(&self, select: impl Fn(&Sample) -> f64) -> f64 {
         self.samples.iter().map(select).sum::<f64>() / self.samples.len() as f64
     }
@@ -299,13 +331,10 @@ impl Admission {
         let delay = samples()
             .map(|sample| sample.queue_delay)
             .fold(Duration::from_micros(1), Duration::max);
-        let interval = self.get_media_interval();
-        let headroom = interval.div_duration_f64(delay);
-        let is_late = load.standing_delay.div_duration_f64(interval) > STANDING_DELAY_BUDGET;
-        let delay_limit = if is_late {
-            0.0
-        } else {
-            viewer_count * DELAY_BUDGET * headroom
+        let headroom = self.get_media_interval().div_duration_f64(delay);
+        let delay_limit = match self.late_since {
+            Some(_) => 0.0,
+            None => viewer_count * DELAY_BUDGET * headroom,
         };
         let guaranteed_limit = self.capacity.predict_viewer_count(BUSY_UTILIZATION);
         let limit = delay_limit.max(guaranteed_limit).min(capacity);

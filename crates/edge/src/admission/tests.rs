@@ -111,8 +111,10 @@ impl Thread {
 fn burst_that_saturates_the_thread_is_admitted_if_its_viewers_will_fit() {
     for established_count in [0, 200, 800] {
         let mut thread = Thread::with_viewers(established_count);
+        let arrival_rate = (1560 - established_count) / 2;
+        assert_eq!(thread.simulate(1, arrival_rate), 0);
         thread.load.standing_delay = PART_TARGET;
-        assert_eq!(thread.simulate(2, (1560 - established_count) / 2), 0);
+        assert_eq!(thread.simulate(1, arrival_rate), 0);
         assert!(!thread.admission.was_full_recently());
     }
 }
@@ -135,11 +137,14 @@ fn gradual_growth_stops_before_the_thread_saturates() {
 }
 
 #[test]
-fn large_key_frames_lower_the_limit() {
-    let mut thread = Thread::with_viewers(1400);
-    thread.key_frame_factor = 4.0;
-    thread.simulate(30, 20);
-    thread.assert_viewer_count(1580..1620);
+fn large_key_frames_lower_the_limit_down_to_the_guaranteed_one() {
+    // A delay of 2.4 intervals is reached at 1,714 and at 1,200 viewers.
+    for (key_frame_factor, expected) in [(2.8, 1630..1715), (4.0, 1580..1620)] {
+        let mut thread = Thread::with_viewers(1400);
+        thread.key_frame_factor = key_frame_factor;
+        thread.simulate(30, 20);
+        thread.assert_viewer_count(expected);
+    }
 }
 
 #[test]
@@ -154,20 +159,81 @@ fn thread_that_falls_behind_admits_nobody_although_each_wait_is_short() {
 }
 
 #[test]
-fn overload_stops_at_capacity_and_waiting_viewers_enter_gradually() {
+fn thread_that_stays_late_admits_nobody_although_its_viewers_seem_to_fit() {
+    let mut thread = Thread::with_viewers(1000);
+    thread.load.standing_delay = PART_TARGET;
+    thread.simulate(3, 20);
+    thread.assert_viewer_count(1020..1022);
+}
+
+#[test]
+fn fast_period_of_a_lasting_overload_admits_nobody() {
+    let mut thread = Thread::new();
+    thread.key_frame_factor = 2.0;
+    thread.simulate(20, 200);
+    let admitted_count = thread.admission.viewer_count();
+    thread.utilization_per_viewer *= 0.9;
+    thread.simulate(5, 0);
+    assert_eq!(thread.admission.viewer_count(), admitted_count);
+}
+
+#[test]
+fn waiting_viewers_enter_gradually_when_the_capacity_jumps() {
+    let mut thread = Thread::new();
+    thread.simulate(20, 200);
+    let admitted_count = thread.admission.viewer_count();
+    thread.media_interval = 6 * PART_TARGET;
+    thread.utilization_per_viewer *= 0.6;
+    thread.simulate(2, 0);
+    thread.assert_viewer_count(admitted_count + 1..admitted_count * 5 / 4);
+}
+
+#[test]
+fn overloaded_thread_keeps_its_limit_after_a_pause() {
+    let mut thread = Thread::new();
+    thread.simulate(20, 200);
+    thread.now += Duration::from_secs(2);
+    thread.started_at = thread.now;
+    thread.simulate(2, 0);
+    thread.assert_viewer_count(1600..1820);
+}
+
+#[test]
+fn returning_viewer_is_never_refused_and_joins_again() {
+    let mut thread = Thread::with_viewers(200);
+    let mut ticket = thread.tickets.pop().unwrap();
+    thread.simulate(7, 0);
+    let (admission, admission_count) = (&mut thread.admission, 200);
+    admission.restrict_limit(0);
+    assert!(!admission.is_viewer(ticket) && admission.admit_request(&mut ticket, || false));
+    assert_eq!(ticket.sequence_number, admission_count + 1);
+}
+
+#[test]
+fn surge_is_recognized_on_a_cold_thread_and_sooner_if_it_consists_of_new_sessions() {
+    for (viewer_count, has_new_sessions, expected) in
+        [(0, true, 16), (600, false, 16), (600, true, 5)]
+    {
+        let mut thread = Thread::with_viewers(viewer_count);
+        let first_surge_sample = (1..40).find(|count| {
+            thread.load.queued_handshake_count = 50 * count;
+            if has_new_sessions {
+                thread.admission.record_new_session();
+            }
+            thread.simulate_sample(1);
+            thread.admission.is_in_surge()
+        });
+        assert_eq!(first_surge_sample, Some(expected));
+    }
+}
+
+#[test]
+fn overload_stops_at_capacity_and_ends_when_viewers_leave() {
     let mut thread = Thread::new();
     thread.simulate(20, 200);
     thread.assert_viewer_count(1600..1820);
     assert!(thread.admission.was_full_recently());
 
-    let admitted_count = thread.admission.viewer_count();
-    thread.utilization_per_viewer *= 0.9;
-    thread.media_interval = 6 * PART_TARGET;
-    thread.simulate(1, 0);
-    thread.assert_viewer_count(admitted_count..admitted_count * 11 / 10);
-
-    thread.utilization_per_viewer = UTILIZATION_PER_VIEWER;
-    thread.simulate(10, 0);
     thread.remove_viewers(0..1000);
     thread.simulate(10, 0);
     thread.assert_viewer_count(1400..1820);

@@ -193,6 +193,7 @@ impl Worker {
         let needs_admission = match route.resource {
             Resource::Track { .. } => true,
             Resource::Document(DocumentKind::Multivariant(_)) => {
+                self.admission.record_new_session();
                 self.admission.is_in_surge() && !documents::is_steered(request.query)
             }
             Resource::Document(_) => false,
