@@ -21,7 +21,8 @@ MAX_TABLE_LENGTH = 1890
 CALIBRATION_PATH = Path(__file__).resolve().parent / "calibration.toml"
 # The viewers per edge thread for which the audiences of SCALED_SCENARIOS are written.
 REFERENCE_CAPACITY = 4000
-# An edge admits viewers until they take this share of a thread, so that is its capacity.
+# An edge admits viewers until they take this share of a thread, so that is its capacity. Only
+# edge-overload is sized by the whole thread.
 MAX_EDGE_UTILIZATION = 0.9
 SCALED_SCENARIOS = {
     "cold-edge",
@@ -75,8 +76,6 @@ PLACEMENTS = {
     "cold-start-storm": Placement((1, 2, 3, 75, 107), 12, 3, 12, "rise@healthy"),
     "edge-link-overload": Placement((1, 2), 0, 2, 5, "503@displaced"),
     "edge-overload": Placement((1, 2), 0, 6, 2, "first503@surge"),
-    # ffmpeg runs on the harness's CPUs, and the origins then commit at four times real time.
-    "encoder-quorum-loss": Placement((), 1, 1, 6, "ack"),
     "goal": Placement((5,), 3, 3, 9, "seek"),
     "match": Placement((1,), 0, 3, 3),
     "misbehaving-viewers": Placement((1,), 1, 4, 3, "join"),
@@ -155,9 +154,9 @@ class Run:
         ]
         command += [f"--output-dir={self.output_directory}"]
         if self.path.stem in SCALED_SCENARIOS:
-            command += [
-                f"--viewers={round(self.viewer_count * self.options.capacity / REFERENCE_CAPACITY)}"
-            ]
+            share = 1 if self.path.stem == "edge-overload" else MAX_EDGE_UTILIZATION
+            scale = share * self.options.capacity / REFERENCE_CAPACITY
+            command += [f"--viewers={round(self.viewer_count * scale)}"]
         self.output_directory.mkdir(parents=True, exist_ok=True)
         (self.output_directory / "report.json").unlink(missing_ok=True)
         print(f"{self.path.stem} starts on CPUs {format_cpus(cpus)}", file=sys.stderr)
@@ -237,7 +236,7 @@ def execute_runs(runs: list[Run]) -> None:
 
 
 def measure_capacity(options: argparse.Namespace) -> int:
-    """Returns the viewers that one edge thread admits, with all CPUs in use as in the suite."""
+    """Returns the viewers whose CPU time fills one edge thread, with all CPUs in use as in the suite."""
     run_count = len(os.sched_getaffinity(0)) // Run(CALIBRATION_PATH, options).cpu_count
     runs = [Run(CALIBRATION_PATH, options) for _ in range(run_count)]
     for index, run in enumerate(runs):
@@ -249,7 +248,7 @@ def measure_capacity(options: argparse.Namespace) -> int:
     costs_us: list[float] = [
         report["measurements"]["edge_cpu_us_per_viewer_second"] for report in reports
     ]
-    return round(MAX_EDGE_UTILIZATION * 1e6 / statistics.median(costs_us))
+    return round(1e6 / statistics.median(costs_us))
 
 
 def format_table(heading: str, results: list[tuple[str, str]]) -> str:
@@ -281,7 +280,7 @@ def main() -> int:
     parser.add_argument(
         "--capacity",
         type=int,
-        help="viewers per edge thread, to size audiences; default: measured",
+        help="viewers whose CPU time fills an edge thread, to size audiences; default: measured",
     )
     options = parser.parse_intermixed_args()
     options.output_dir = options.output_dir or Path(f"runs/scenarios-{options.seed}")
