@@ -155,3 +155,24 @@ The corrections in [audit-promises.md](audit-promises.md), judged from that page
 | An idle stream's media expires | Right: P4a ends one window after the acknowledgement |
 | The largest `msn` is 2^64 − 5 | A documented deviation from "64 bits", without practical effect |
 | For P4b, an origin counts from the start of its process | Right: P4b asks only whether two origins can talk |
+
+## Third review: admission by cost, and the bulk queue
+
+A model that wrote none of it read the diff from 8b1e00e to 0ea286f and the saved runs. It built nothing. The fixes below were not reviewed again.
+
+| Finding | Outcome |
+|---|---|
+| **A late shield refused every miss for a second,** because its timeout could shrink to zero | Fixed; `late_refusal_shortens_the_next_waits_but_a_free_resource_still_admits` |
+| A late edge thread kept admitting if its viewers seemed to need under 80% | Fixed; `thread_that_stays_late_admits_nobody_although_its_viewers_seem_to_fit` |
+| A cold thread recognized no surge | Fixed; `surge_is_recognized_on_a_cold_thread_and_sooner_if_it_consists_of_new_sessions` |
+| No limit for a second after a pause | Fixed; `overloaded_thread_keeps_its_limit_after_a_pause` |
+| The link meter lost a bulk body's wait | Fixed, without a test |
+| The first segment of a seek is bulk | Documented |
+| The new unit tests no longer pinned the delay budget, the ratchet or the growth limit | Tests added |
+
+| Change to judging | Verdict |
+|---|---|
+| No allowances for void encoder runs | Stricter. [Three more gaps](encoder-scenarios.md#the-allowances-removed) were closed. |
+| The shield scenarios' ramp, and the size of the rows at 70% | [Accepted on conditions](edge-scenarios.md#two-corrections-and-their-review), which were met |
+| A lighter `edge-overload`; more CPUs for `encoder-quorum-loss` | **Weaker;** reverted |
+| 560378d, the split of `joins.unwatched_streams` | **Weaker,** against the second review; reverted |

@@ -92,7 +92,7 @@ non-standard words.
 | The edge pacer's queue had no bound | 16,384 requests, in ccd3f0f. |
 | 35 pairs of similar runs of lines | Two are textual: a list of fields, and two methods that a trait requires. The others match only in shape. |
 | `origin` and `shield` each build and leak a rewind runtime | Left: a few lines each, with other limits. |
-| `edge/src/admission.rs` keeps tickets, detects surges and predicts capacity | Left. The tickets could be a file of their own. |
+| `edge/src/admission.rs` keeps tickets, detects surges and predicts capacity | Split in be98d7f |
 | Five mechanisms can refuse a viewer at an edge: predicted capacity, a handshake surge, a standing backlog, the link meter and the playlist pacer | Left. Their constants were tuned on few machines, and they share the refusal reason `overloaded`. Two of them had false refusals. |
 | `relay/src/engine/job.rs` holds a fill's attempts, and also the rules for choosing and hedging upstreams | Left. The rules belong with `hedging.rs`. |
 | The relay defines TCP slow start twice: by bytes in `overtaken.rs`, by time in `upstream.rs` | Left. |

@@ -54,3 +54,30 @@ No live viewer stalled in any version on this one edge.
 | no limit | about 5,800 | about 9,000 | 1.14 to 1.20 | 11.5 to 13.2 | 5, 9, 5 |
 | 16 | about 3,500 | 0 | 0.89 to 0.93 | 14.8 to 19.4 | 0 |
 | 48, with the relay's new retry budget | about 5,900 | 0 | 0.89 to 0.91 | 8.9 to 10.5 | 0 |
+
+## Capacity from the cost of established viewers
+
+Three of seven failures in two runs of the suite at 8b1e00e were refusals with the audience at 70%: in a ramp, after a
+provider's silence, and while an edge was drained. Two of them refused moving viewers, which breaks P3b or the resume gate.
+The limit came from the total utilization and the longest wait, and both are at their maximum during any burst of joins.
+The rule for slow growth had the opposite fault: it filled a thread to 98%, where a small slowdown stalls half of its viewers.
+
+The server now times each connection's turn, and counts a new client's first second apart. The limit is the audience whose
+established cost would be 90% of the thread. In one trace that prediction stayed between 3,490 and 3,750 through two failovers that
+held the thread at 100%. It replaced the rules for slow growth, for the peak second and for a backlog's share of the capacity.
+
+| Wrong on the way | Seen in | Correction |
+|---|---|---|
+| Established viewers were the audience less the last second's admissions | 600 joins a second with sessions of 1 s: 2,302 refused | Count those who are still present: none refused |
+| A fixed 5% was subtracted as overhead | The unit model overshot by 4.5% | No prediction below 10% utilization |
+| Steering polls counted as viewers' cost | A standby edge with 130 viewers predicted 634 | Only admitted, active connections count |
+| Idle time could override the limit in an overload | The unit model admitted 2,607 of 1,800 | It only sets the pace |
+| An unknown capacity excluded a surge | A cold ramp left 846 handshakes waiting for 2 s | A long backlog that still grows is one |
+| An audience below 80% was admitted however late the thread was | Review | Only for a second |
+| No limit for a second after a pause, as in 0.1.0 | Review | The last capacity applies |
+
+The strict throttle of handshakes used the total utilization too, so a failover throttled its own last handshakes, which is the
+probable cause of a resume p99 of 3.8 s. It now uses the established part.
+
+Shedding for CPU time is still not built. The signal that it would need, a standing delay, also follows an encoder's
+catch-up and a host's stall, where a 503 to an admitted viewer breaks P3a and lateness alone may not.

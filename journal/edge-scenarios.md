@@ -28,3 +28,20 @@ and scales the audiences, and with them the arrival rates. Peak CPU is above 70%
 
 With all processes on the same 8 vCPUs, the simultaneous start made the rise of lag worse: 623 ms instead of 377,
 both void. The starting edges need CPUs of their own, as they would have on separate machines.
+
+## Two corrections, and their review
+
+Both were made after failed runs, so a model that wrote neither judged them.
+
+**The shield scenarios' crowd.** 2,700 viewers arrived at one thread in 2 s, which is more than it can join. Runs passed
+only because 675 to 924 of them got 503 and moved, so the thread was at 51 to 56% CPU during the faults instead of 70%.
+They now arrive over 6 s, cannot move, and must meet the join gates by themselves. The faults start 4 s later. The old file
+is `experiments/edge-variants/join-burst.toml`.
+
+**70% of which capacity, again.** The calibration gave the audience that fills 100% of a thread, which no edge admits. Rows
+then peaked at 69 to 100% CPU. They are now sized by 90% of it. The review accepted that for the rows at 70%, and rejected it for
+`edge-overload`, which keeps its load. So a pass of those rows is partly due to 10% less load, and is no evidence for a change
+of the product. The comparisons in the other entries are at equal load.
+
+The review also rejected three more CPUs for `encoder-quorum-loss`, whose acknowledgement p99 had been 211 ms in one run, from
+the first batch after the outage. That was reverted.

@@ -93,3 +93,33 @@ The retries of 7,500 refused players take over a third of the thread, so it then
 The margin is small. At bf554b6 seed 3 took 1,589 ms at p99, over the gate of 1,500. On a slower 32-vCPU VM, the build
 before the last row missed it on all three seeds, with 6.4 to 14.2 s. The scenario's arrival rate is at the thread's
 limit for handshakes, so the next gain has to come from a cheaper refusal.
+
+## The cliff, and two kinds of burst
+
+On a machine whose speed varied by 40% from minute to minute, 8b1e00e missed the first 503 in 4 of 11 runs, with 1.8 to
+6.5 s. A profile of the surge had 51% in `sendto`, 18 points of it in waking the loopback client, and about 10% in the
+handshakes' cryptography. A refusal already takes only two writes. The budget is about 42% for the admitted viewers, 48% for
+1,700 handshakes a second and 10 to 20% for retries, so the outcome depends on the 530 players who get in before the surge is
+recognized.
+
+| Change (cumulative) | Runs that pass | First 503, p99, ms |
+|---|---|---|
+| The new [admission](edge-admission.md), and a faster drain of ended bursts | 8 of 15 | 393 to 8,192 |
+| Arrival order up to 2,048 ClientHellos, dropped after 1.4 s | 5 of 7 | 406 to 4,784 |
+| A surge of new sessions is recognized after 0.1 s | 6 of 6; 8b1e00e beside it passed 3 of 3 | 137 to 901; 385 to 999 |
+
+In its first 300 ms a surge has the arrival rate of a provider's failure, which must not be refused. But its players start
+with the multivariant playlist, and moving viewers do not. With that signal, 195 got in instead of 530 in the traced run. The price is that a
+flash crowd of new viewers that would fit can be refused for about a second.
+
+A failover has the opposite need: its 1,000 handshakes took 750 ms at their usual share of the thread.
+
+| Share of handshakes | `provider-failover` | `edge-overload` |
+|---|---|---|
+| Unchanged | 4 of 6 pass; resume p99 up to 1,065 and 2,163 ms | |
+| Three times, on a thread below 85% (`larger-handshake-share.patch`) | 3 of 3 | 0 of 2: 9.7 and 9.8 s |
+| **Four times, once arrivals have stopped** | 6 of 6; up to 532 and 1,802 ms | The first row above |
+
+Serving the newest ClientHello first while the oldest had waited 100 to 900 ms (`newest-handshake-first.patch`) was meant to
+lower the median join of an overloaded ramp. It gave 389 to 1,556 ms in four runs, so no clear gain, and it delays
+the further connections of admitted players. Both patches are in `experiments/http-variants`, and were made just before be98d7f.

@@ -43,3 +43,10 @@ the conflict for a takeover, and discarded its spool.
 - Each takeover pauses the stream for 1.1 to 1.9 s, which stalls every player once.
 - `livetier publish` exits if one of its tracks is padded. That happened once, at a load of 100, when a
   round of history batches took 8 s.
+
+## The allowances removed
+
+The 5 s of further loss, the free count of discontinuities and the skipped delay check of void runs are gone. A review then
+found three more gaps. The recovery allowance followed every fault, and so covered nearly the whole of three scenarios; it now follows only
+faults that cause a backlog. A takeover could lose 3.5 s, and may now lose one segment. And no scenario crashed a gateway with a
+full spool, which `encoder-spool` does. The product passed all of that unchanged.

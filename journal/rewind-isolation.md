@@ -61,3 +61,24 @@ runtimes. Not built.
 - The idle I/O class was not tried: `mq-deadline` can postpone it for 10 s. The bound of four reads, and four repeated ones, applies under every scheduler.
 - The memory budget is per connection. Per shield, the dead connection of a machine that lost power would
   block that shield's next process until the keep-alive fails.
+
+## Time slices instead of priorities
+
+What ingest needs is to run first, not to get a larger share. Since Linux 6.12 a thread can ask for a time slice without
+privileges, and a waking thread preempts one with a longer slice. Acknowledgement p99 in ms, without and with rewinds, from
+single runs of four variants at a time. The machine was half as fast in the second series.
+
+| Slice of ingest; of rewinds | First series | Second series | With 12 spinners | Rewinds with spinners, MB/s |
+|---|---|---|---|---|
+| Default; default | 2.4, 15.7 | | 38, 39 | 207 |
+| Default; 3 ms as `SCHED_BATCH` | | 7.1, 17.6 | 46, 43 | 209 |
+| **Default; 20 ms** | 2.8, 7.0 | 6.5, 13.2 | 38, 53 | 196 |
+| Default; 100 ms | | 7.3, 14.5 | 42, 48 | 204 |
+| 0.3 ms; 3 ms | 2.5, 6.4 | | 15, 28 | 212 |
+| The same, and rewinds at nice 4 | 2.9, 6.3 | | 14, 21 | 119 |
+| 0.1 ms; 100 ms | | 6.7, 9.3 | 21, 26 | 175 |
+
+The long slice removes about two thirds of the added delay, and costs rewinds nothing on a busy machine. Short slices for
+ingest are better still here, but they also shorten the slices of every other process on those CPUs, and a
+[starved shield](shield-admission.md) beside the origins then failed. At a shield, long slices for rewinds made live parts
+later, probably because those threads lock the cache.

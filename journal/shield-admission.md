@@ -86,12 +86,36 @@ The wrong guess was that bytes filled the run queue. It was requests: thousands 
 threads were not measured without the window. The last row gained nothing, and risks refusals without an overload
 (`experiments/relay-variants/presumed-overload.patch`; apply it in reverse at 5d59acc).
 
-**Three edges on links of 40 Mbit/s (open).** In `experiments/relay-variants/three-edge-link-overload.toml`, 6% of live
+**Three edges on links of 40 Mbit/s.** In what is now `scenarios/shield-overload-three-edges.toml`, 6% of live
 viewers stalled. A live connection then has a fifth of the link, and a segment's first parts need 400 ms. Hedges made it
 700 ms, by moving the part to the other saturated shield and back. Without them, 0, 3.5 and 1% stalled. Pausing rewinds
 during a live part would help little, since socket buffers hold 200 ms of such a link. It needs a limit on undelivered
 bytes while shedding, which is the first design's ping, or priority in the kernel's queue. `shield-overload` therefore keeps its
-two edges, and reaches five times the capacity with larger rewind parts.
+two edges, and reaches five times the capacity with larger rewind parts. Those runs shared their machine with builds. On an
+idle one the same file had no stall in six runs, so it is a scenario again. The worst lag of the first was 490 ms, against a margin of 670. Live
+parts still have no precedence on a link.
+
+**A starved shield, again.** With four copies of `shield-overload-cpu` at a time, 8b1e00e passed 3 of 6 runs. The taps
+showed live parts 400 to 700 ms inside the shield, while rewinds went on. Each row is 3 to 6 such runs, just before bb379d2.
+
+| Variant | Worst second's lag p99, ms | Longest answer, ms | Goodput, Mbit/s |
+|---|---|---|---|
+| 8b1e00e | 590 to 2,621 | 1,329 to 1,429 | 461 to 531 |
+| Short time slices for the live threads of origins and shields | 1,311 to 2,359 | 1,411 to 1,574 | 377 to 428 |
+| Short slices at the origins only | 1,049 to 2,359 | 1,259 to 1,678 | 438 to 448 |
+| That, and CPU permits are released by the live runtime (`release-on-main-runtime.patch`) | 590 to 1,573 | 1,235 to 1,504 | 183 to 267 |
+| Instead, rewinds at nice 10 | 328 to 360 | 1,794 to 1,940 | 154 to 202 |
+| Instead, one rewind thread of three | 328 to 852 | 1,454 to 1,889 | 195 to 217 |
+| No short slices; long ones for the origins' rewinds | 213 to 492 | 1,114 to 1,256 | 544 to 689 |
+| **That, and timeouts shrink with the lateness of refusals** | 246 to 360 | 1,052 to 1,135 | 484 to 565 |
+| That, with two rewind threads | 262 to 459 | 1,257 to 1,357 | 412 to 438 |
+| That, with rewinds at nice 3 | 246 to 655 | 1,164 to 1,467 | 355 to 394 |
+
+Refusals run on the rewind threads, so every form of priority for live parts made them late. Only the last change is a
+gain of the shield: about 120 ms of margin, for a tenth of the goodput. The origins' slices probably changed the fault itself.
+`cpu-limit` stops the shield from a timer on the same CPUs, so the shield gets 25 to 30% of a core instead of the nominal 6%,
+and anything that changes that timer's delay changes its share. The first reduction was capped at 400 ms, which equals the
+shortest timeout; a review found that it then refused every miss for a second.
 
 **A late record.** In `shield-faults`, a shield cut off from the origins got a record from a peer 490 ms late, and then
 allowed itself 1,050 ms for the bytes. The timeout now runs from the last probe that proved the part uncommitted.
