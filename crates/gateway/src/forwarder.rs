@@ -15,7 +15,7 @@ use crate::{
     clock::get_time_us,
     definition,
     health::FailureReason,
-    pacing::Pacer,
+    pacing::{BatchSizer, Pacer},
     segmenter::PartInfo,
     spool::SpooledPart,
     stream::Stream,
@@ -93,7 +93,8 @@ struct PeriodForwarder<'a> {
 
 #[derive(Default)]
 struct TrackProgress {
-    is_uploading: bool,
+    upload_started_at: Option<Instant>,
+    batch_sizer: BatchSizer,
     retry_time: Option<Instant>,
     /// The track has missed segments, and waits until the origin has padded it with gaps.
     is_rejoining: bool,
@@ -217,15 +218,18 @@ impl<'a> PeriodForwarder<'a> {
             return None;
         }
         let track = self.tracks.entry(info.track.clone()).or_default();
-        if track.is_uploading || track.retry_time.is_some_and(|time| time > Instant::now()) {
+        if track.upload_started_at.is_some()
+            || track.retry_time.is_some_and(|time| time > Instant::now())
+        {
             return None;
         }
-        track.is_uploading = true;
+        track.upload_started_at = Some(Instant::now());
         let init = info.init.clone().filter(|_| info.init != track.sent_init);
         let mut excess_us = track.excess_us;
         let mut batch = vec![part.clone()];
         if track.unbatched_segment != Some(info.segment) {
-            batch.extend(self.list_successors(&part));
+            let max_duration_us = track.batch_sizer.get_batch_duration_us();
+            batch.extend(self.list_successors(&part, max_duration_us));
         }
         let uploads = batch.iter().map(|part| {
             let upload = self.describe_upload(part.info(), excess_us);
@@ -241,17 +245,19 @@ impl<'a> PeriodForwarder<'a> {
 
     /// Returns the queued parts that can share a commit with `head`. With one part for each commit,
     /// a track would fall behind for as long as a commit takes longer than a part lasts.
-    fn list_successors(&self, head: &Arc<SpooledPart>) -> Batch {
+    fn list_successors(&self, head: &Arc<SpooledPart>, max_duration_us: i64) -> Batch {
         let state = self.stream.state.lock();
         let queue = state
             .spool
             .list_queues()
             .find(|queue| Arc::ptr_eq(&queue[0], head));
-        let mut total_bytes = head.header.length;
+        let (mut total_bytes, mut total_us) = (head.header.length, head.info().duration_us);
         let can_join = |part: &&Arc<SpooledPart>| {
             let (info, first) = (part.info(), head.info());
             total_bytes += part.header.length;
+            total_us += info.duration_us;
             total_bytes <= MAX_BATCH_BYTES
+                && total_us <= max_duration_us
                 && (info.period, info.segment) == (first.period, first.segment)
                 && definition::check_part(&self.status, info).is_ok()
         };
@@ -292,7 +298,12 @@ impl<'a> PeriodForwarder<'a> {
     ) -> Option<PeriodEnd> {
         let first = batch[0].info();
         let track = self.tracks.entry(first.track.clone()).or_default();
-        (track.is_uploading, track.is_rejoining) = (false, false);
+        track.is_rejoining = false;
+        if let Some(started_at) = track.upload_started_at.take().filter(|_| result.is_ok()) {
+            track
+                .batch_sizer
+                .record_upload(started_at.elapsed().as_micros() as i64);
+        }
         match result {
             Ok(()) => batch.iter().fold(None, |end, part| {
                 self.handle_acknowledgement(part.info()).or(end)

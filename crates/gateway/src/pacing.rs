@@ -19,6 +19,13 @@ pub(crate) struct Pacer {
     next_upload_at_us: i64,
 }
 
+/// Sizes one track's batches.
+#[derive(Default)]
+pub(crate) struct BatchSizer {
+    /// The last two, because the upload that ends an outage has lasted as long as the outage.
+    upload_durations_us: [i64; 2],
+}
+
 impl Pacer {
     pub fn record_acknowledgement(&mut self, part: &PartInfo, now_us: i64) {
         let interval_us = (part.received_at_us - self.newest_arrival_us).max(0);
@@ -29,6 +36,19 @@ impl Pacer {
 
     pub fn is_due(&self, part: &PartInfo, now_us: i64) -> bool {
         now_us >= self.next_upload_at_us || part.received_at_us <= self.newest_arrival_us
+    }
+}
+
+impl BatchSizer {
+    pub fn record_upload(&mut self, duration_us: i64) {
+        self.upload_durations_us = [self.upload_durations_us[1], duration_us];
+    }
+
+    /// Returns how much media one upload must carry to publish a backlog at full speed. More would
+    /// only delay its acknowledgement.
+    pub fn get_batch_duration_us(&self) -> i64 {
+        let [earlier_us, later_us] = self.upload_durations_us;
+        earlier_us.min(later_us) * SPEED_FACTOR
     }
 }
 
@@ -59,6 +79,16 @@ mod tests {
     #[test]
     fn backlog_is_published_at_four_times_its_arrival_rate() {
         assert_eq!(measure_backlog_s(&Vec::from_iter(1..=30)), 6);
+    }
+
+    #[test]
+    fn batches_grow_on_slow_origins_but_not_after_an_outage() {
+        let mut sizer = BatchSizer::default();
+        for (upload_ms, expected_ms) in [(20, 0), (30_000, 80), (600, 2400), (600, 2400), (20, 80)]
+        {
+            sizer.record_upload(upload_ms * 1000);
+            assert_eq!(sizer.get_batch_duration_us(), expected_ms * 1000);
+        }
     }
 
     #[test]
