@@ -26,8 +26,9 @@ const REMOTE_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// An upstream gets this many rewinds more than the other followed one. A burst thus uses two TCP
 /// windows, of which one carries only about 200 Mbit/s over a round trip of 160 ms.
 const REWIND_BATCH_SIZE: usize = 32;
-/// An edge hedges to an overloaded shield only after this long without a byte.
-const OVERLOAD_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
+/// An edge hedges to an overloaded shield only after this long without a byte. On a saturated link, a
+/// part can wait for most of that behind the previous key frames.
+const OVERLOAD_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_ATTEMPTS: usize = 3;
 
 pub(super) struct Job {
@@ -308,10 +309,18 @@ impl Job {
     /// Whether no attempt, except redundant ones, is on an upstream that can be expected to deliver.
     pub(super) fn is_impaired(&self, upstreams: &Upstreams) -> bool {
         !self.is_reading_disk
-            && self
-                .attempts
-                .iter()
-                .all(|attempt| attempt.is_redundant || upstreams.is_impaired(attempt.upstream))
+            && self.attempts.iter().all(|attempt| {
+                attempt.is_redundant
+                    || upstreams
+                        .get(attempt.upstream)
+                        .is_none_or(|upstream| self.has_evidence_against(upstream))
+            })
+    }
+
+    /// After a hedge, an earlier penalty does not count: the alternative was slow more recently, and
+    /// each move leaves cancelled bytes in the queue of a saturated link.
+    fn has_evidence_against(&self, upstream: &Upstream) -> bool {
+        upstream.health > Health::Unknown || (upstream.is_penalized && self.hedge_count == 0)
     }
 
     /// Whether some attempt has made enough progress since its checkpoint.
@@ -322,7 +331,9 @@ impl Job {
             };
             let checkpoint = &attempt.checkpoint;
             let progress = attempt.offset - checkpoint.offset;
-            if upstream.is_impaired() && now >= self.last_progress_at + IMPAIRED_IDLE_TIMEOUT {
+            if self.has_evidence_against(upstream)
+                && now >= self.last_progress_at + IMPAIRED_IDLE_TIMEOUT
+            {
                 return false;
             }
             if attempt.priority != Priority::Live {
