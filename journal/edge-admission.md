@@ -81,3 +81,10 @@ probable cause of a resume p99 of 3.8 s. It now uses the established part.
 
 Shedding for CPU time is still not built. The signal that it would need, a standing delay, also follows an encoder's
 catch-up and a host's stall, where a 503 to an admitted viewer breaks P3a and lateness alone may not.
+
+## Late refusals at the start of an overload
+
+Two runs of the shield overloads broke P3a with 503s after 1,002 to 1,028 ms, although a queued miss expires after 600. Earlier
+cases had been blamed on edges that were short of CPU, and so was the first of these. The taps showed that those requests had never reached
+a shield. At the first refusal the edge starts to pace rewinds, which moved its whole queue of misses into the pacer, behind the
+newest requests. They returned to the queue in that order, and only its front was checked for expiry. The queue is now ordered by arrival.

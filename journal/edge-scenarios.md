@@ -45,3 +45,7 @@ of the product. The comparisons in the other entries are at equal load.
 
 The review also rejected three more CPUs for `encoder-quorum-loss`, whose acknowledgement p99 had been 211 ms in one run, from
 the first batch after the outage. That was reverted.
+
+An opening ramp of 580 joins a second still saturates the thread of `misbehaving-viewers` in a slow minute, and its median
+join was then 520 ms. Limiting handshakes to 5% of a saturated thread, so that fewer joins share it
+(`experiments/http-variants/bounded-join-concurrency.patch`, at c2af1cf), gave 217 to 655 ms against 215 to 279 beside it. Rejected.

@@ -50,3 +50,7 @@ The 5 s of further loss, the free count of discontinuities and the skipped delay
 found three more gaps. The recovery allowance followed every fault, and so covered nearly the whole of three scenarios; it now follows only
 faults that cause a backlog. A takeover could lose 3.5 s, and may now lose one segment. And no scenario crashed a gateway with a
 full spool, which `encoder-spool` does. The product passed all of that unchanged.
+
+**Batches after an outage.** Two of six runs of `encoder-quorum-loss` missed the acknowledgement gate, with 178 and 211 ms.
+The first upload after the outage carried a whole segment of every track, 4.7 MB, although the origins were fast. A batch now
+holds four times the duration of the shorter of the last two uploads, which is what publishing at four times real time needs.

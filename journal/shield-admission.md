@@ -92,7 +92,14 @@ viewers stalled. A live connection then has a fifth of the link, and a segment's
 during a live part would help little, since socket buffers hold 200 ms of such a link. It needs a limit on undelivered
 bytes while shedding, which is the first design's ping, or priority in the kernel's queue. `shield-overload` therefore keeps its
 two edges, and reaches five times the capacity with larger rewind parts. Those runs shared their machine with builds. On an
-idle one the same file had no stall in six runs, so it is a scenario again. The worst lag of the first was 490 ms, against a margin of 670. Live
+idle one the same file had no stall in six runs, so it is a scenario again. It then failed twice in six further runs, each time through hedges:
+
+| Failure | Cause in the taps | Change |
+|---|---|---|
+| 4.5% stalled | A part waited 280 ms for its first byte behind the key frames, so the edge left for the other saturated shield, which then had all three edges | An overloaded shield is a target only after 500 ms without a byte, instead of 250 |
+| 15.5% stalled, and P3b twice, before the first refusal | The hedge's target still had a penalty from 2 s earlier, so after 30 ms the fetch returned to the slow shield, behind its own cancelled bytes. Some parts moved three times. | After a hedge, a penalty no longer shortens the wait |
+
+With both, 8 of 8 runs passed, and the worst second's lag p99 was 460 to 720 ms. A player's margin is 670 to 1,000 ms. Live
 parts still have no precedence on a link.
 
 **A starved shield, again.** With four copies of `shield-overload-cpu` at a time, 8b1e00e passed 3 of 6 runs. The taps

@@ -1,9 +1,6 @@
 //! Answers, holds and releases the requests for playlists and media: the hot path.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use livetier_http::{RequestId, Responder};
 use livetier_manifest::{Encoding, MediaFile, PlaylistVariant};
@@ -12,7 +9,7 @@ use livetier_timeline::{Epoch, TrackId};
 
 use super::{
     media::{MediaError, MediaStore},
-    pacing::{PLAYLIST_QUEUE_TIMEOUT, Pacer},
+    pacing::{ArrivalQueue, PLAYLIST_QUEUE_TIMEOUT, Pacer},
     refusals::Refusals,
     view::{StreamView, View},
 };
@@ -64,7 +61,7 @@ pub struct TrackService {
     relay: Relay,
     refusals: Refusals,
     probe_waiters: Vec<(Epoch, TrackRequest)>,
-    rewind_queue: VecDeque<(Epoch, TrackRequest)>,
+    rewind_queue: ArrivalQueue<(Epoch, TrackRequest)>,
     pacer: Pacer<(Epoch, TrackRequest)>,
 }
 
@@ -80,7 +77,7 @@ impl TrackService {
             relay,
             refusals,
             probe_waiters: Vec::new(),
-            rewind_queue: VecDeque::new(),
+            rewind_queue: ArrivalQueue::new(),
             pacer: Pacer::new(),
         }
     }
@@ -95,9 +92,9 @@ impl TrackService {
         match self.try_answer(stream, &request, now, responder) {
             Decision::WaitForMedia => hold_for_media(stream, request, responder),
             Decision::WaitForProbe => self.hold_for_probe(stream, request, responder),
-            Decision::WaitForFetchSlot => {
-                self.rewind_queue.push_back((stream.listing.epoch, request))
-            }
+            Decision::WaitForFetchSlot => self
+                .rewind_queue
+                .insert_request((stream.listing.epoch, request), request.arrived_at),
             Decision::Serve | Decision::Refuse(_) | Decision::WaitForTimer => {}
         }
     }
@@ -143,8 +140,8 @@ impl TrackService {
         now: Instant,
         responder: &mut dyn Responder,
     ) {
-        while let Some(waiter) = self.rewind_queue.pop_front_if(|(_, request)| {
-            self.media.can_fetch_rewind() || now >= request.arrived_at + REWIND_QUEUE_TIMEOUT
+        while let Some(waiter) = self.rewind_queue.pop_oldest_if(|arrived_at| {
+            self.media.can_fetch_rewind() || now >= arrived_at + REWIND_QUEUE_TIMEOUT
         }) {
             self.retry_request(view, waiter, now, responder);
         }
@@ -276,7 +273,7 @@ impl TrackService {
                 Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
                 Err(MediaError::Busy)
                     if now < arrived_at + REWIND_QUEUE_TIMEOUT
-                        && self.rewind_queue.len() < MAX_REWIND_QUEUE_LENGTH =>
+                        && self.rewind_queue.count_requests() < MAX_REWIND_QUEUE_LENGTH =>
                 {
                     Decision::WaitForFetchSlot
                 }
