@@ -38,9 +38,10 @@ The identifiers are those of [docs/promises.md](../docs/promises.md). Cases are 
 | `fleet` plays any LL-HLS stream, and `fleet` and `check` report a faulty one | `fleet.*`: 9 correct and 10 defective variants of a mock server |
 | What 0.1.0 stored opens whole: log, snapshot, parts, steering policy, spool, history and publisher's record | `upgrade.stored_*` |
 | An upgrade keeps all promises: origins first, edges first, or the origins together | `upgrade.{origins_first,edges_first,origins_together}` |
-| The first viewer of a stream that an edge does not prefetch gets the same promises, and a playlist within 1 s | `joins.unwatched_streams*` |
+| The first viewer of a stream that an edge does not prefetch gets the same promises, and a playlist within 1 s | `joins.unwatched_streams` |
 | A restarted edge lists the whole window despite a silent shield | `joins.restarted_edge_with_silent_shield` |
 | An idle edge admits slow viewers | `joins.slow_viewers`, `audit/slow-links` |
+| Closed segments, old parts and their ranges are whole on established connections, do not delay live parts, and never complete after a truncation | `bulk.*` |
 | A gateway keeps its spool and initialization sections through a stop of 75 s, and does not delay live media afterwards | `gateway.*` |
 
 ## Method
@@ -178,3 +179,63 @@ never run against a program with a known defect of their kind.
 | f4bdf38 | 8 | 3101 | 11 `load` | 2,130,102 | 0 |
 
 No check of the last three runs was void.
+
+## The third audit
+
+A third model, which had written none of the product, audited 64d28ef, with 8b1e00e as the previous program. The changes
+between them are admission by cost, the bulk queue, the shields' timeouts, hedging and the gateway's batch sizes.
+
+**The one full run was not clean.** It found no wrong byte, lost part, fork, step back or acknowledgement without a quorum,
+but four cases missed time limits, and two failed through mistakes of the audit. It needs repeating on an idle host.
+
+### Changes to the cases
+
+- `joins.unwatched_streams` is one case again, with full-size parts and link cuts. After its split, no case had both.
+- `bulk.segments_beside_live_parts` reads segments of 2.4 MB, old parts and ranges around 64 KiB, on connections older than 1 s.
+  It uses all three protocols and an HTTP/2 window of 20,000 bytes, with cancellations, six frozen readers and live hints.
+- `bulk.segments_with_shield_failures` kills one shield or both while a segment of 6 MB crosses a slow link.
+
+### Runs
+
+The host ran other tests at the same time, and its load average reached 61. During the diagnostic runs, the hypervisor
+took 37 to 39% of the audit's CPU time as steal time. That was not measured during the full run, which also ran 10 clusters
+at once instead of the default 8.
+
+| Commit | Purpose | Cores | Seed | Cases | Checks | Failed |
+|---|---|---|---|---|---|---|
+| **64d28ef** | **The full run** | 14 | 3401 | 184 | 2,831,170 | **6**; 29 checks were void, all in `joins.unwatched_streams` |
+| 64d28ef | Diagnosis: five of those cases, two at once | 7 | 3401 | 5 | 431,371 | 2: unwatched streams, stored state |
+| 8b1e00e | The same, at the same time | 7 | 3401 | 5 | 439,973 | 2: the same cases |
+| 64d28ef | The sixth case, corrected | 7 | 3401 | 1 | 470 | 0 |
+
+A pass in a diagnostic run does not cancel a failure of the full run.
+
+### Failures
+
+| Case | Evidence | Diagnosis |
+|---|---|---|
+| `load.one_fault_in_each_tier_with_short_parts`: **P3b and D3** | The leading origin and a shield were paused together. Acknowledgements resumed after 0.4 s, but three healthy edges listed nothing for at least 1.4 s, and answered 503. Hints took up to 1.07 s. The audit's event loop did not stall then. | **Open.** It is a valid counter-example, of the kind that 512be86 addressed. Some acknowledgements took 0.3 s in that second, so the host probably contributed. The cause of the delay was not found. |
+| `joins.unwatched_streams` | Five first playlists: four took 1.00 to 1.38 s, and one got 503. The event loop, which also runs the proxies, stalled 67 times in 37 s. | **Open.** Three fell into nearly continuous stalls, and prove nothing. Two span a pause of the leader and a shield, with no stall during the request. The diagnostic run missed four first playlists and P3b twice, with 51 stalls. 8b1e00e ended at a 503 for a multivariant playlist, with 43. |
+| `upstream.rewind_surge` | 62 of 360 cold reads started or were refused after 1.5 to 2.0 s. | Probably the host, but the case does not record its own stalls. Both programs passed the diagnostic run, without a refusal. |
+| `commands.publish_and_fleet_through_faults` | One of 20 players stalled while the leader and a shield were paused and a provider was killed. | `fleet` declared its own run void. Both programs passed the diagnostic run. |
+| `upgrade.stored_state` | 409 for the first audio part, from the previous program, before the upgrade. | A mistake of the audit: it publishes 240 video parts first, and if they take over 6 s, the origin pads the silent audio track, as documented. The case is unchanged, and should interleave the tracks. |
+| `bulk.segments_with_shield_failures` | A 503 after 0.88 s, before the kill; and complete, correct bodies after both shields were killed. | Two mistakes of the new case. A rewind that has not started may be refused, and the proxies delivered what they had buffered. It now caches the first part and resets the links. |
+
+Three of the four missed limits involve a pause of the leader and a shield. So a script, which is not part of the audit,
+repeated that fault 14 times a run, with parts of 0.16 s and seed 3402. Both programs ran at once, twice, and swapped CPUs.
+
+| Commit | Slowest hint of each pause, median and maximum of 28 | Pauses that broke P3b |
+|---|---|---|
+| 8b1e00e | 167 and 578 ms | 1, by 0.08 s |
+| 64d28ef | 177 and 427 ms | 1, by 0.01 s |
+
+That shows no regression, and it did not reproduce the delay of over 1 s. It does show that on such a host, this fault
+sometimes exceeds 3 parts of 0.16 s with either program.
+
+### Not covered
+
+- No case saturates an edge thread or a shield's CPU. So admission near 90%, surges, the bulk queue's share of a
+  saturated thread and the shortened timeouts of a shield are left to the scenarios.
+- Hedging on a saturated link, and a gateway's batch sizes with slow origins. The `gateway` cases only drain a spool.
+- `upgrade.stored_state` never reached its upgrade. The other four `upgrade` cases passed.
+- `audit/slow-links` was not run, and the `bulk` cases were never run against a program with a known defect.

@@ -16,6 +16,7 @@ from pathlib import Path
 from types import ModuleType
 
 from .cases import (
+    bulk,
     commands,
     fleet,
     gateway,
@@ -32,7 +33,7 @@ from .cases import (
 from .cluster import PROTOCOLS
 from .runner import CaseFunction, Job, format_name, run_job
 
-ISOLATED_MODULES = [storage, gateway, load, upgrade, joins, recovery, upstream, commands, fleet]
+ISOLATED_MODULES = [storage, gateway, load, upgrade, joins, bulk, recovery, upstream, commands, fleet]
 SHARED_MODULES = [timeline, playback, ingest]
 PORTS_PER_CLUSTER = 64
 

@@ -164,6 +164,7 @@ class Http2Client(Client):
 
     def __init__(self, base_url: str, ca_certificate: str) -> None:
         super().__init__(base_url, ca_certificate)
+        self.stream_window_bytes = HTTP2_WINDOW_BYTES
         self._session: _Http2Session | None = None
         self._connect_lock = asyncio.Lock()
 
@@ -177,7 +178,7 @@ class Http2Client(Client):
     ) -> None:
         async with self._connect_lock:
             if not self._session or self._session.receiver.done():
-                self._session = _Http2Session(await self._open_socket())
+                self._session = _Http2Session(await self._open_socket(), self.stream_window_bytes)
         pseudo_headers = {":method": method, ":scheme": self.url.scheme, ":authority": self.url.netloc, ":path": path}
         await self._session.run_stream(pseudo_headers | headers, body, response)
 
@@ -193,11 +194,11 @@ async def iterate_chunks(chunks: list[bytes], delay_s: float = 0, cut: bool = Fa
 
 
 class _Http2Session:
-    def __init__(self, socket: Socket) -> None:
+    def __init__(self, socket: Socket, stream_window_bytes: int) -> None:
         self._reader, self._writer = socket
         self._codec = h2.connection.H2Connection(h2.config.H2Configuration())
         self._codec.initiate_connection()
-        self._codec.update_settings({h2.settings.SettingCodes.INITIAL_WINDOW_SIZE: HTTP2_WINDOW_BYTES})
+        self._codec.update_settings({h2.settings.SettingCodes.INITIAL_WINDOW_SIZE: stream_window_bytes})
         self._codec.increment_flow_control_window(HTTP2_WINDOW_BYTES)
         self._streams: dict[int, tuple[Response, asyncio.Event]] = {}
         self.receiver = asyncio.create_task(self._receive_frames())

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import time
-from collections.abc import Coroutine, Mapping
+from collections.abc import Coroutine
 from typing import Any, Literal
 
 from .client import Client
@@ -20,10 +20,9 @@ HOST_STALL_S = 0.1
 
 
 class Traffic:
-    def __init__(self, stream: Stream, record: Record, part_bytes: Mapping[str, int] = PART_BYTES) -> None:
+    def __init__(self, stream: Stream, record: Record) -> None:
         self.stream = stream
         self.record = record
-        self.part_bytes = part_bytes
         self.cluster = stream.case.cluster
         self.generator = random.Random(stream.case.generator.random())
         self.locations: dict[str, list[str]] = {track: [] for track in PART_BYTES}
@@ -91,7 +90,7 @@ class Traffic:
         start = time.time()
         for index in itertools.count():
             await asyncio.sleep(start + index * self.record.part_duration_s - time.time())
-            size = round(self.part_bytes[track] * (0.8 if index % PARTS_PER_SEGMENT else 2))
+            size = round(PART_BYTES[track] * (0.8 if index % PARTS_PER_SEGMENT else 2))
             bodies = [self.generator.randbytes(size) for _ in range(2 if index % 5 == 4 else 1)]
             origins = itertools.cycle(self.generator.sample(self.stream.origins, 3))
             location = asyncio.Future[str]()

@@ -19,28 +19,16 @@ from .load import report_violations, run_faults
 
 
 async def check_unwatched_streams(case: Case) -> None:
-    await join_unwatched_streams(case, PART_BYTES, cuts_links=False)
-
-
-async def check_unwatched_streams_with_partitions(case: Case) -> None:
-    """The parts are small, because the audit's proxies cannot carry 12 full streams without stalling every link."""
-    await join_unwatched_streams(case, dict.fromkeys(PART_BYTES, min(PART_BYTES.values())), cuts_links=True)
-
-
-async def join_unwatched_streams(case: Case, part_bytes: dict[str, int], cuts_links: bool) -> None:
     """Each of 12 live streams gets its first viewer at each edge, while origins and shields fail."""
     cluster, network = case.cluster, Network()
-    if cuts_links:
-        await network.install_proxies(cluster)
+    await network.install_proxies(cluster)
     origins, shields = [node.name for node in cluster.origins], [node.name for node in cluster.shields]
     topologies = [Topology(time.time())]
     streams = [await case.create_stream(" ".join(PART_BYTES)) for _ in range(12)]
     for stream in streams:
         # With HTTP/1.1, each hedge to a paused origin is a handshake, and their burst at its return stalls the audit.
         stream.origins = [cluster.connect(origin, "http2") for origin in cluster.origins]
-    workloads = [
-        Traffic(stream, Record(0, origins, shields, topologies, 0, 0.333333), part_bytes) for stream in streams
-    ]
+    workloads = [Traffic(stream, Record(0, origins, shields, topologies, 0, 0.333333)) for stream in streams]
     injector = Injector(cluster, network, workloads[0].record, case.generator)
 
     async def join_stream(viewer: int, traffic: Traffic, edge: str) -> None:
@@ -56,8 +44,7 @@ async def join_unwatched_streams(case: Case, part_bytes: dict[str, int], cuts_li
         for shield in cluster.shields:
             await run_faults(injector.pause_nodes([(await cluster.sort_origins())[0], shield], 3))
             await run_faults(injector.restart_node(shield, 1, "empty"))
-            if cuts_links:
-                await run_faults(injector.cut_links([shield], cluster.origins, "both", 3))
+            await run_faults(injector.cut_links([shield], cluster.origins, "both", 3))
 
     pairs = list(itertools.product(workloads, [edge.name for edge in cluster.edges]))
     case.generator.shuffle(pairs)
