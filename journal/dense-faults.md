@@ -26,3 +26,4 @@ fell out of the live window. The aim of 100 consecutive clean seeds is not reach
 | After 08fea50 | 26 | Seed 20022, P5b: a held fetch got 503 as a quorum returned, 14 ms after its record could first have arrived. The checker now allows `d`. |
 | a36650e | 4 | Seed 20072, D1: an edge found all shields silent for a moment and moved its fetches; the tap saw the old and the new ones overlap. |
 | Before 5db0b04 | 11 | None |
+| 64d28ef, seeds 30000 to 30101, on VMs with 4 vCPUs | 97, and 5 void | Seed 30007, P3a: a rewind at an edge 160 ms from the origins got 503 after 0.87 s. One local shield was paused; within that second an origin was paused and the other shield was cut. Each detection and retry costs about 0.4 s there. Not fixed. |

@@ -51,3 +51,25 @@ scenarios did not run, because the VM had no ffmpeg. Of the 23 misses, 9 had onl
 [a stepped clock](checker.md), by inference. With seed 1, `edge-link-overload`, `shield-overload-cpu`,
 `shield-overload-disk` and `shield-region-loss` also broke P4a or P5b, and the cause is unknown.
 `shield-region-loss` broke P3b with seed 2, and `edge-overload` failed every seed. The suite has not run since.
+
+## The suite from 8b1e00e to 35c3ded
+
+Every run of `bench/scenarios`, in order, on a 32-vCPU VM whose speed varied by 40% within minutes. From the fourth row on, the rows
+at 70% are [10% lighter](edge-scenarios.md#two-corrections-and-their-review), and so is `edge-overload` in that row only.
+
+| Code | Seed | Passed | Misses |
+|---|---|---|---|
+| 8b1e00e | 1 | 24 of 28 | `goal`: P3a, stalls. `shield-overload-cpu`: P3b. `misbehaving-viewers`: join. `stale-edge`: stalls. |
+| 8b1e00e | 2 | 25 of 28 | `steer-and-drain`: P3b. `provider-failover`: resume. `encoder-quorum-loss`: acknowledgement. |
+| A draft of be98d7f | 3 | 26 of 29 | `provider-failover`: P3b, resume. `shield-overload-cpu`: P5b, stalls. `stale-edge`: on time. |
+| 0ea286f | 1 | 28 of 29 | `edge-overload`: a retry took 1,008 ms |
+| c2af1cf | 1 | 28 of 30 | `encoder-quorum-loss`: acknowledgement. `misbehaving-viewers`: join. |
+| c2af1cf | 2 | 27 of 30 | `goal`: seek 1,130 ms. `provider-failover`: resume 2,032 ms. `shield-overload-three-edges`: stalls. |
+| 64d28ef | 1 | 29 of 30 | `shield-overload-cpu`: P3a |
+| 64d28ef | 2 | 28 of 30 | `shield-overload`: P3a. `goal`: stalls. |
+| 64d28ef | 3 | 16 of 30 | 6 void. P3b in `provider-failover`; P3a and P3b in `shield-region-loss`; gates in six others. |
+| 35c3ded, the four shield overloads, `goal` and `rewind-surge` | 1, 2 | 6 of 12 | 4 void. `goal`: stalls twice, once with P3a and P3b. |
+
+During the last row, `/proc/stat` counted 4,880 s of steal against 5,220 s of work, and the row before it probably had the same cause.
+The void rule did not catch most of that: it watches the fleet's timers, and a fleet with idle CPUs stays within 20 ms while a busy edge
+loses half of its time. The harness should record the steal of each edge's CPU. No run had a wrong byte, a lost part or a fork.

@@ -82,3 +82,6 @@ The long slice removes about two thirds of the added delay, and costs rewinds no
 ingest are better still here, but they also shorten the slices of every other process on those CPUs, and a
 [starved shield](shield-admission.md) beside the origins then failed. At a shield, long slices for rewinds made live parts
 later, probably because those threads lock the cache.
+
+Three alternating runs of 8b1e00e and 64d28ef on another VM gave a smaller gain. Without and with rewinds: 12 and 21, 16 and 26, 14 and
+29 ms before; 8 and 22, 16 and 18, 12 and 17 after. With spinners there was none: 59 to 94 before, and 63 to 70 after.
