@@ -182,7 +182,7 @@ No check of the last three runs was void.
 
 ## The third audit
 
-A third model, which had written none of the product, audited 64d28ef, with 8b1e00e as the previous program. The changes
+A third model, which had written none of the product, audited 35c3ded, with 8b1e00e as the previous program. The changes
 between them are admission by cost, the bulk queue, the shields' timeouts, hedging and the gateway's batch sizes.
 
 **The one full run was not clean.** It found no wrong byte, lost part, fork, step back or acknowledgement without a quorum,
@@ -203,10 +203,10 @@ at once instead of the default 8.
 
 | Commit | Purpose | Cores | Seed | Cases | Checks | Failed |
 |---|---|---|---|---|---|---|
-| **64d28ef** | **The full run** | 14 | 3401 | 184 | 2,831,170 | **6**; 29 checks were void, all in `joins.unwatched_streams` |
-| 64d28ef | Diagnosis: five of those cases, two at once | 7 | 3401 | 5 | 431,371 | 2: unwatched streams, stored state |
+| **35c3ded** | **The full run** | 14 | 3401 | 184 | 2,831,170 | **6**; 29 checks were void, all in `joins.unwatched_streams` |
+| 35c3ded | Diagnosis: five of those cases, two at once | 7 | 3401 | 5 | 431,371 | 2: unwatched streams, stored state |
 | 8b1e00e | The same, at the same time | 7 | 3401 | 5 | 439,973 | 2: the same cases |
-| 64d28ef | The sixth case, corrected | 7 | 3401 | 1 | 470 | 0 |
+| 35c3ded | The sixth case, corrected | 7 | 3401 | 1 | 470 | 0 |
 
 A pass in a diagnostic run does not cancel a failure of the full run.
 
@@ -227,7 +227,7 @@ repeated that fault 14 times a run, with parts of 0.16 s and seed 3402. Both pro
 | Commit | Slowest hint of each pause, median and maximum of 28 | Pauses that broke P3b |
 |---|---|---|
 | 8b1e00e | 167 and 578 ms | 1, by 0.08 s |
-| 64d28ef | 177 and 427 ms | 1, by 0.01 s |
+| 35c3ded | 177 and 427 ms | 1, by 0.01 s |
 
 That shows no regression, and it did not reproduce the delay of over 1 s. It does show that on such a host, this fault
 sometimes exceeds 3 parts of 0.16 s with either program.

@@ -54,3 +54,4 @@ full spool, which `encoder-spool` does. The product passed all of that unchanged
 **Batches after an outage.** Two of six runs of `encoder-quorum-loss` missed the acknowledgement gate, with 178 and 211 ms.
 The first upload after the outage carried a whole segment of every track, 4.7 MB, although the origins were fast. A batch now
 holds four times the duration of the shorter of the last two uploads, which is what publishing at four times real time needs.
+That also ended the batching of small parts, which a test noticed, so a batch may always have 256 KiB.

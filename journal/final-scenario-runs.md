@@ -68,7 +68,7 @@ at 70% are [10% lighter](edge-scenarios.md#two-corrections-and-their-review), an
 | 64d28ef | 1 | 29 of 30 | `shield-overload-cpu`: P3a |
 | 64d28ef | 2 | 28 of 30 | `shield-overload`: P3a. `goal`: stalls. |
 | 64d28ef | 3 | 16 of 30 | 6 void. P3b in `provider-failover`; P3a and P3b in `shield-region-loss`; gates in six others. |
-| 35c3ded, the four shield overloads, `goal` and `rewind-surge` | 1, 2 | 6 of 12 | 4 void. `goal`: stalls twice, once with P3a and P3b. |
+| 35c3ded, the four shield overloads, `goal` and `rewind-surge` | 1 to 3 | 7 of 18 | 6 void. `goal`: stalls three times, once with P3a and P3b. P3a in `rewind-surge` and `shield-overload-three-edges`. |
 
 During the last row, `/proc/stat` counted 4,880 s of steal against 5,220 s of work, and the row before it probably had the same cause.
 The void rule did not catch most of that: it watches the fleet's timers, and a fleet with idle CPUs stays within 20 ms while a busy edge

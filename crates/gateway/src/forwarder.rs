@@ -28,6 +28,8 @@ const MAX_PERIOD_OVERLAP_US: i64 = 10_000_000;
 const TRACK_IDLE_MARGIN_US: i64 = 600_000;
 /// A larger body is among the first that an origin refuses when it is short of memory.
 const MAX_BATCH_BYTES: usize = 2 << 20;
+/// A batch of this size is acknowledged about as fast as one part, so its duration is not limited.
+const SMALL_BATCH_BYTES: usize = 256 << 10;
 const MAX_BATCH_PARTS: usize = 256;
 
 /// Publishes one period after another. `stored` is the period that was open before a restart.
@@ -257,7 +259,7 @@ impl<'a> PeriodForwarder<'a> {
             total_bytes += part.header.length;
             total_us += info.duration_us;
             total_bytes <= MAX_BATCH_BYTES
-                && total_us <= max_duration_us
+                && (total_us <= max_duration_us || total_bytes <= SMALL_BATCH_BYTES)
                 && (info.period, info.segment) == (first.period, first.segment)
                 && definition::check_part(&self.status, info).is_ok()
         };
