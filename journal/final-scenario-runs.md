@@ -52,7 +52,7 @@ scenarios did not run, because the VM had no ffmpeg. Of the 23 misses, 9 had onl
 `shield-overload-disk` and `shield-region-loss` also broke P4a or P5b, and the cause is unknown.
 `shield-region-loss` broke P3b with seed 2, and `edge-overload` failed every seed. The suite has not run since.
 
-## The suite from 8b1e00e to 35c3ded
+## The suite from 8b1e00e to 29c23d0
 
 Every run of `bench/scenarios`, in order, on a 32-vCPU VM whose speed varied by 40% within minutes. From the fourth row on, the rows
 at 70% are [10% lighter](edge-scenarios.md#two-corrections-and-their-review), and so is `edge-overload` in that row only.
@@ -69,7 +69,9 @@ at 70% are [10% lighter](edge-scenarios.md#two-corrections-and-their-review), an
 | 64d28ef | 2 | 28 of 30 | `shield-overload`: P3a. `goal`: stalls. |
 | 64d28ef | 3 | 16 of 30 | 6 void. P3b in `provider-failover`; P3a and P3b in `shield-region-loss`; gates in six others. |
 | 35c3ded, the four shield overloads, `goal` and `rewind-surge` | 1 to 3 | 7 of 18 | 6 void. `goal`: stalls three times, once with P3a and P3b. P3a in `rewind-surge` and `shield-overload-three-edges`. |
+| 29c23d0 | 3 | 26 of 30 | No violation of P1 to P5. `miss-storm`: 14% stalled, in its opening seconds. `edge-overload`: the median first 503 took 852 ms. `shield-overload-cpu`: 2% stalled. `encoder-restart`: 98.8% on time, not diagnosed. |
 
-During the last row, `/proc/stat` counted 4,880 s of steal against 5,220 s of work, and the row before it probably had the same cause.
+During the runs of 35c3ded, `/proc/stat` counted 4,880 s of steal against 5,220 s of work, and during those of 29c23d0, 1,360 against 3,410.
+Seed 3 of 64d28ef probably had the same cause, but steal was not read then.
 The void rule did not catch most of that: it watches the fleet's timers, and a fleet with idle CPUs stays within 20 ms while a busy edge
 loses half of its time. The harness should record the steal of each edge's CPU. No run had a wrong byte, a lost part or a fork.
