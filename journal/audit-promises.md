@@ -239,3 +239,9 @@ sometimes exceeds 3 parts of 0.16 s with either program.
 - Hedging on a saturated link, and a gateway's batch sizes with slow origins. The `gateway` cases only drain a spool.
 - `upgrade.stored_state` never reached its upgrade. The other four `upgrade` cases passed.
 - `audit/slow-links` was not run, and the `bulk` cases were never run against a program with a known defect.
+
+### Repeat at 29c23d0
+
+After one further change, to the gateway's batches, the product's author ran the unchanged audit once more, with the new seed 3501, 8 clusters
+at once and 22 cores. All 184 cases passed, with 2,945,527 checks, at 19% steal time. The open failures above were not fixed in between,
+so this does not close them.
