@@ -38,6 +38,7 @@ SCALED_SCENARIOS = {
     "steer-and-drain",
 }
 POLL_INTERVAL_S = 0.2
+MAX_UNREPORTED_STEAL_PERCENT = 10
 # The label of each metric in the table.
 METRICS = {
     "ack": "ack_max_ms",
@@ -179,6 +180,9 @@ class Run:
             report["measurements"].get("edge_peak_cpu_percent", 0)
             / self.edge_thread_count
         )
+        steal_percent = report["measurements"].get("peak_steal_percent", 0)
+        if steal_percent > MAX_UNREPORTED_STEAL_PERCENT:
+            figures.append(f"steal={steal_percent:.0f}%")
         verdict = "ok" if report["verdict"] == "passed" else report["verdict"].upper()
         line = " ".join([self.path.stem, verdict, f"{cpu_percent:.0f}%", *figures])
         return line, "" if verdict == "ok" else " ".join(

@@ -110,6 +110,7 @@ define_metrics! {
     DiskGrowthPercent, AtMost, None, "The same for disk space";
     DescriptorGrowthPercent, AtMost, None, "The same for file descriptors";
     AuditedPercent, AtLeast, None, "Acknowledged parts in the window that the audit requested";
+    PeakStealPercent, AtMost, None, "Time that the hypervisor withheld from the CPUs of any process, in its worst second";
     FleetLagP99Ms, AtMost, None, "Scheduling lag of the fleet's slowest thread, p99; over 20 ms voids the run";
 }
 

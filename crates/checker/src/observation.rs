@@ -131,6 +131,9 @@ pub struct ResourceSample {
     pub time_us: u64,
     /// User and kernel time, summed over the lifetimes of the node.
     pub cpu_us: u64,
+    /// The time that the hypervisor has withheld from the process's CPUs, as the mean per CPU.
+    #[serde(default)]
+    pub steal_us: Option<u64>,
     pub resident_bytes: u64,
     pub descriptor_count: u64,
     pub disk_bytes: u64,

@@ -19,6 +19,7 @@ use livetier_checker::{
 };
 use livetier_history::{Histogram, Worker};
 use livetier_synthetic::get_unix_time_us;
+use procfs::{CpuTime, CurrentSI, KernelStats};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -85,7 +86,7 @@ fn monitor_processes(testbed: &Testbed, finished: &CancellationToken) -> Result<
             .for_each(|node| detect_crash(testbed, node));
         if Instant::now() >= next_sample {
             next_sample += interval;
-            sample_resources(testbed, &mut accounts);
+            sample_resources(testbed, &mut accounts)?;
         }
         sleep(CRASH_POLL_INTERVAL);
     }
@@ -198,7 +199,7 @@ fn detect_crash(testbed: &Testbed, Node { name, .. }: &Node) {
     }
 }
 
-fn sample_resources(testbed: &Testbed, accounts: &mut HashMap<String, CpuAccount>) {
+fn sample_resources(testbed: &Testbed, accounts: &mut HashMap<String, CpuAccount>) -> Result<()> {
     let clients: Vec<_> = testbed.clients.lock().keys().copied().collect();
     let names = testbed
         .nodes
@@ -206,19 +207,25 @@ fn sample_resources(testbed: &Testbed, accounts: &mut HashMap<String, CpuAccount
         .map(|node| node.name.as_str())
         .chain(clients);
     let processes = names.filter_map(|name| Some((name, testbed.find_process(name).ok()?.pid())));
+    let cpu_times = KernelStats::current()?.cpu_time;
     for (name, pid) in processes.chain([("harness", std::process::id())]) {
-        if let Some(mut sample) =
-            read_sample(name, pid, accounts.entry(name.to_owned()).or_default())
-        {
+        let account = accounts.entry(name.to_owned()).or_default();
+        if let Some(mut sample) = read_sample(name, pid, account, &cpu_times) {
             sample.disk_bytes = testbed
                 .find_data_directory(name)
                 .map_or(0, |path| measure_disk_usage(&path));
             testbed.recorder.record(Observation::Resources(sample));
         }
     }
+    Ok(())
 }
 
-fn read_sample(name: &str, pid: u32, account: &mut CpuAccount) -> Option<ResourceSample> {
+fn read_sample(
+    name: &str,
+    pid: u32,
+    account: &mut CpuAccount,
+    cpu_times: &[CpuTime],
+) -> Option<ResourceSample> {
     let process = procfs::process::Process::new(pid.try_into().ok()?).ok()?;
     let stat = process.stat().ok()?;
     if std::mem::replace(&mut account.pid, pid) != pid {
@@ -229,8 +236,16 @@ fn read_sample(name: &str, pid: u32, account: &mut CpuAccount) -> Option<Resourc
         name: name.to_owned(),
         time_us: get_unix_time_us(),
         cpu_us: account.earlier_us + account.current_us,
+        steal_us: compute_mean_steal_us(&process.status().ok()?.cpus_allowed_list?, cpu_times),
         resident_bytes: stat.rss * procfs::page_size(),
         descriptor_count: process.fd_count().ok()? as u64,
         disk_bytes: 0,
     })
+}
+
+/// Each of `cpu_ranges` is the first and the last of consecutive indexes into `cpu_times`.
+fn compute_mean_steal_us(cpu_ranges: &[(u32, u32)], cpu_times: &[CpuTime]) -> Option<u64> {
+    let cpus = cpu_ranges.iter().flat_map(|&(first, last)| first..=last);
+    let steals_ms = Vec::from_iter(cpus.filter_map(|cpu| cpu_times.get(cpu as usize)?.steal_ms()));
+    (1000 * steals_ms.iter().sum::<u64>()).checked_div(steals_ms.len() as u64)
 }

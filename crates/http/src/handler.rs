@@ -95,7 +95,7 @@ pub trait Responder {
     /// Call it with a refusal, so that retries do not delay the answers to new clients.
     fn defer_retry(&mut self, id: RequestId);
 
-    /// Counts the next [`JOIN_DURATION`] of the connection of `id` in [`Load::join_utilization`].
+    /// Leaves the next [`JOIN_DURATION`] of the connection of `id` out of [`Load::established_utilization`].
     /// Call it for each request of a client that is not playing yet.
     fn record_join(&mut self, id: RequestId);
 
@@ -161,8 +161,8 @@ pub struct ConnectionInfo {
 pub struct Load {
     /// The fraction of wall time in which the thread had work, from 0 to 1.
     pub utilization: f64,
-    /// The part of `utilization` that new, joining and refused connections took.
-    pub join_utilization: f64,
+    /// `utilization` without the part that new, joining and refused connections took.
+    pub established_utilization: f64,
     /// The longest time that a connection with input or a ready response waited for the thread.
     pub queue_delay: Duration,
     /// The shortest time by which the fan-out scan trailed one pass per [`Handler::get_scan_interval`].

@@ -28,7 +28,7 @@ pub struct LoadMeter {
 #[derive(Clone, Copy, Default)]
 struct Sample {
     utilization: f64,
-    join_utilization: f64,
+    established_utilization: f64,
     queue_delay: Duration,
     min_scan_delay: Option<Duration>,
 }
@@ -93,12 +93,12 @@ impl LoadMeter {
         let service_time = take(&mut self.service_time).max(Duration::from_nanos(1));
         let join_share = take(&mut self.join_time).div_duration_f64(service_time);
         self.samples[0].utilization = utilization;
-        self.samples[0].join_utilization = utilization * join_share;
+        self.samples[0].established_utilization = utilization * (1.0 - join_share);
         let compute_mean = |select: fn(&Sample) -> f64| {
             self.samples.iter().map(select).sum::<f64>() / SAMPLE_COUNT as f64
         };
         load.utilization = compute_mean(|sample| sample.utilization);
-        load.join_utilization = compute_mean(|sample| sample.join_utilization);
+        load.established_utilization = compute_mean(|sample| sample.established_utilization);
         load.queue_delay = self.get_queue_delay();
         self.samples.rotate_right(1);
         self.samples[0] = Sample::default();
@@ -146,7 +146,11 @@ mod tests {
         for _ in 0..SAMPLE_COUNT {
             meter.finish_sample(SAMPLE_INTERVAL, &mut load);
             assert_eq!(
-                (load.utilization, load.join_utilization, load.queue_delay),
+                (
+                    load.utilization,
+                    load.established_utilization,
+                    load.queue_delay
+                ),
                 (0.1, 0.05, delay)
             );
             meter.record_idle_time(SAMPLE_INTERVAL);

@@ -19,7 +19,7 @@ use crate::{
 
 /// A joining player needs several round trips before it can play, so the responses to a
 /// connection's first requests do not wait for the fan-out scan.
-const JOIN_REQUEST_COUNT: usize = 24;
+const EXPEDITED_REQUEST_COUNT: usize = 24;
 /// A socket can stay full for ever, while each response waits for a limited time.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(2);
 
@@ -45,7 +45,7 @@ pub struct Slot {
     pub request_count: usize,
     /// When the connection was scheduled, if it is waiting to be served.
     pub ready_time: Option<Instant>,
-    /// Until this time, serving the connection counts in [`Load::join_utilization`].
+    /// Until this time, serving the connection is left out of [`Load::established_utilization`].
     join_end_time: Instant,
     /// The handler's last value for [`Responder::set_media_interval`].
     media_interval: Option<Duration>,
@@ -127,7 +127,7 @@ impl ConnectionTable {
             .slots
             .get_mut(index)
             .filter(|slot| slot.id == id.connection)?;
-        let is_joining = slot.is_joining();
+        let is_expedited = slot.is_expedited();
         let exchange = slot
             .connection
             .session
@@ -136,7 +136,7 @@ impl ConnectionTable {
         if slot.ready_time.is_none() {
             slot.ready_time = Some(self.step_time);
             self.schedule.push(
-                if is_joining {
+                if is_expedited {
                     Class::Interactive
                 } else {
                     Class::FanOut
@@ -155,7 +155,7 @@ impl Slot {
             Class::Handshake
         } else if self.was_refused {
             Class::Retry
-        } else if self.has_received_large_body && !self.is_joining() {
+        } else if self.has_received_large_body && !self.is_expedited() {
             // Its next requests must not overtake viewers that still wait for the current part.
             // They are read at its next position in the scan, all at once.
             Class::FanOut
@@ -177,7 +177,7 @@ impl Slot {
             connection_id: self.id,
             byte_count,
             offer_time,
-            is_joining: self.is_joining(),
+            is_expedited: self.is_expedited(),
             media_interval: self.media_interval?,
         })
     }
@@ -187,8 +187,8 @@ impl Slot {
         now >= self.join_end_time && !self.connection.is_handshaking()
     }
 
-    fn is_joining(&self) -> bool {
-        self.request_count <= JOIN_REQUEST_COUNT
+    fn is_expedited(&self) -> bool {
+        self.request_count <= EXPEDITED_REQUEST_COUNT
     }
 }
 
@@ -358,7 +358,7 @@ mod tests {
             let socket = mio::net::TcpStream::connect(info.peer_address).unwrap();
             let index = table.insert(Connection::new(socket, false), info);
             let slot = &mut table.slots[index];
-            slot.request_count = JOIN_REQUEST_COUNT + 1;
+            slot.request_count = EXPEDITED_REQUEST_COUNT + 1;
             slot.connection
                 .session
                 .receive(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n", &mut context);

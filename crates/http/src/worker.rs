@@ -20,20 +20,20 @@ use crate::throttle::{HandshakeThrottle, STARVATION_DELAY, ThreadState};
 use crate::tls::HandshakeConfigs;
 use crate::{ConnectionInfo, Handler, Limits, RequestId, Responder, Statistics};
 
-/// The time that each class may use in one turn. A class without work uses none, so these are
-/// shares of a saturated thread.
-const TIME_SLICES: [(Class, Duration); 4] = [
-    (Class::Interactive, Duration::from_micros(2000)),
-    (Class::FanOut, Duration::from_micros(2000)),
-    (Class::Handshake, Duration::from_micros(500)),
-    (Class::Retry, Duration::from_micros(2000)),
+const CLASS_ORDER: [Class; 4] = [
+    Class::Interactive,
+    Class::FanOut,
+    Class::Handshake,
+    Class::Retry,
 ];
-/// The slice for a backlog of handshakes that has stopped growing, as after a provider's failure. While
-/// clients keep arriving, it would admit too many before the handler recognizes a surge.
-const BURST_TIME_SLICE: Duration = Duration::from_micros(2000);
+/// The time that a class may use in one turn. A class without work uses none, so slices are
+/// shares of a saturated thread.
+const TIME_SLICE: Duration = Duration::from_micros(2000);
+/// For bulk bodies, and for handshakes until their burst has ended. While clients keep arriving, a
+/// whole slice would admit too many before the handler recognizes a surge.
+const SHORT_TIME_SLICE: Duration = Duration::from_micros(500);
 /// A burst has ended once fewer than this many ClientHellos have arrived within this time.
 const BURST_END: (usize, Duration) = (16, Duration::from_millis(30));
-const BULK_TIME_SLICE: Duration = Duration::from_micros(500);
 /// Only a bulk body's wait beyond this counts as queue delay, because its client has media in reserve.
 const BULK_DELAY_ALLOWANCE: Duration = Duration::from_secs(1);
 /// A ClientHello that has waited this long is dropped, so that its client tries another server.
@@ -95,17 +95,9 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
         worker.handle_timers();
         worker.expire_handshakes();
         worker.table.step_time = Instant::now();
-        for (class, time_slice) in TIME_SLICES {
-            if worker.claim_slice(class) {
-                let has_burst_ended = class == Class::Handshake && worker.has_burst_ended();
-                worker.serve_class(
-                    class,
-                    if has_burst_ended {
-                        BURST_TIME_SLICE
-                    } else {
-                        time_slice
-                    },
-                );
+        for class in CLASS_ORDER {
+            if let Some(time_slice) = worker.claim_slice(class) {
+                worker.serve_class(class, time_slice);
             }
         }
         worker.serve_bulk_bodies();
@@ -250,10 +242,8 @@ impl<H: Handler> Worker<H> {
         let elapsed = now - std::mem::replace(&mut self.sample_time, now);
         self.meter.finish_sample(elapsed, &mut self.table.load);
         self.table.load.delivery = self.delivery_meter.finish_sample(now);
-        self.throttle.record_utilization(
-            self.table.load.utilization - self.table.load.join_utilization,
-            elapsed,
-        );
+        self.throttle
+            .record_utilization(self.table.load.established_utilization, elapsed);
         self.table.load.are_joins_starved = self.throttle.is_strict(self.is_refusing())
             && self.get_handshake_delay() > STARVATION_DELAY;
         self.statistics.load = self.table.get_load();
@@ -312,23 +302,25 @@ impl<H: Handler> Worker<H> {
         }
     }
 
-    /// Whether `class` may use its time slice in this turn.
-    fn claim_slice(&mut self, class: Class) -> bool {
+    /// Returns the time that `class` may use in this turn, unless it yields.
+    fn claim_slice(&mut self, class: Class) -> Option<Duration> {
         let schedule = &self.table.schedule;
         match class {
-            Class::Interactive | Class::FanOut => true,
+            Class::Interactive | Class::FanOut => Some(TIME_SLICE),
             Class::Handshake => self.claim_handshake_slice(),
-            Class::Retry => schedule.peek_oldest_retry().is_some_and(|index| {
+            Class::Retry => {
+                let index = schedule.peek_oldest_retry()?;
                 let timeout = match schedule.count_handshakes() {
                     0 => MAX_RETRY_DEFERRAL,
                     _ => MAX_RETRY_DEFERRAL_FOR_HANDSHAKES,
                 };
-                schedule.has_only_retries() || self.table.is_overdue(index, timeout)
-            }),
+                (schedule.has_only_retries() || self.table.is_overdue(index, timeout))
+                    .then_some(TIME_SLICE)
+            }
         }
     }
 
-    fn claim_handshake_slice(&mut self) -> bool {
+    fn claim_handshake_slice(&mut self) -> Option<Duration> {
         let schedule = &self.table.schedule;
         let state = ThreadState {
             queue_delay: self.meter.get_queue_delay(),
@@ -337,7 +329,13 @@ impl<H: Handler> Worker<H> {
                 || !schedule.bulk.is_empty(),
             is_refusing: self.is_refusing(),
         };
-        self.throttle.claim_slice(state, self.table.step_time)
+        let time_slice = match self.has_burst_ended() {
+            true => TIME_SLICE,
+            false => SHORT_TIME_SLICE,
+        };
+        self.throttle
+            .claim_slice(state, self.table.step_time)
+            .then_some(time_slice)
     }
 
     fn has_burst_ended(&self) -> bool {
@@ -393,7 +391,7 @@ impl<H: Handler> Worker<H> {
     }
 
     fn serve_bulk_bodies(&mut self) {
-        let deadline = self.table.step_time + BULK_TIME_SLICE;
+        let deadline = self.table.step_time + SHORT_TIME_SLICE;
         self.buffers.context.is_bulk_turn = true;
         while self.table.step_time < deadline
             && let Some((index, push_time)) = self.table.schedule.bulk.pop()

@@ -6,7 +6,8 @@ mod traffic;
 use livetier_history::{Cohort, CohortSecond, Histogram, Merge};
 
 pub use self::resources::{
-    MEBIBYTE, ProcessUsage, compute_cpu_cores, group_samples, measure_usage,
+    MEBIBYTE, ProcessUsage, compute_cpu_cores, compute_steal_percent, find_peak_steal,
+    group_samples, measure_usage,
 };
 use self::{
     resources::{measure_capacity, measure_growth},

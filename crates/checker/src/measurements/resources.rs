@@ -75,6 +75,24 @@ pub fn compute_cpu_cores(first: &ResourceSample, last: &ResourceSample) -> f64 {
         / last.time_us.saturating_sub(first.time_us).max(1) as f64
 }
 
+/// Returns the share of the time between two samples that the hypervisor withheld.
+pub fn compute_steal_percent(first: &ResourceSample, last: &ResourceSample) -> Option<f64> {
+    compute_percent(
+        last.steal_us?.saturating_sub(first.steal_us?),
+        last.time_us.saturating_sub(first.time_us),
+    )
+}
+
+/// Returns the highest steal time of any process while the players ran, and that process's name.
+pub fn find_peak_steal<'a>(context: &Context<'a>) -> Option<(f64, &'a str)> {
+    let (samples, span) = (group_samples(context), context.span);
+    let pairs = samples.values().flat_map(|samples| samples.array_windows());
+    pairs
+        .filter(|[first, last]| span.start_us < last.time_us && first.time_us < span.end_us)
+        .filter_map(|[first, last]| Some((compute_steal_percent(first, last)?, last.name.as_str())))
+        .max_by(|left, right| left.0.total_cmp(&right.0))
+}
+
 pub(super) fn measure_capacity(context: &Context, usage: &[ProcessUsage]) -> Candidates {
     let period = find_measured_period(context);
     let first_second = period.start_us.div_ceil(SECOND);
@@ -120,6 +138,10 @@ pub(super) fn measure_capacity(context: &Context, usage: &[ProcessUsage]) -> Can
         (
             Metric::EdgeMemoryKibPerViewer,
             per_viewer(|edge| edge.peak_memory_mib * 1024.0),
+        ),
+        (
+            Metric::PeakStealPercent,
+            find_peak_steal(context).map(|(percent, _)| percent),
         ),
         (Metric::EdgeMemoryMib, find_peak_memory(Role::Edge)),
         (Metric::ShieldMemoryMib, find_peak_memory(Role::Shield)),

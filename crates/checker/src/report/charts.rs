@@ -6,7 +6,9 @@ use livetier_history::{Histogram, Merge};
 use serde::Serialize;
 
 use crate::{
-    measurements::{MEBIBYTE, compute_cpu_cores, get_quantile_ms, group_samples},
+    measurements::{
+        MEBIBYTE, compute_cpu_cores, compute_steal_percent, get_quantile_ms, group_samples,
+    },
     observation::ResourceSample,
     predicates::Context,
     run::Role,
@@ -55,25 +57,31 @@ pub(super) fn build_charts(context: &Context) -> Vec<Chart> {
             context,
             "CPU of the busiest process",
             "cores",
-            compute_cpu_cores,
+            |first, last| Some(compute_cpu_cores(first, last)),
+        ),
+        build_resource_chart(
+            context,
+            "CPU time withheld by the hypervisor",
+            "%",
+            compute_steal_percent,
         ),
         build_resource_chart(
             context,
             "Memory of the largest process",
             "MiB",
-            |_, sample| sample.resident_bytes as f64 / MEBIBYTE,
+            |_, sample| Some(sample.resident_bytes as f64 / MEBIBYTE),
         ),
         build_resource_chart(
             context,
             "Disk space of the largest node",
             "MiB",
-            |_, sample| sample.disk_bytes as f64 / MEBIBYTE,
+            |_, sample| Some(sample.disk_bytes as f64 / MEBIBYTE),
         ),
         build_resource_chart(
             context,
             "File descriptors",
             "most in one process",
-            |_, sample| sample.descriptor_count as f64,
+            |_, sample| Some(sample.descriptor_count as f64),
         ),
         build_throughput_chart(context),
     ];
@@ -182,7 +190,7 @@ fn build_resource_chart(
     context: &Context,
     title: &'static str,
     unit: &'static str,
-    read: fn(&ResourceSample, &ResourceSample) -> f64,
+    read: fn(&ResourceSample, &ResourceSample) -> Option<f64>,
 ) -> Chart {
     let mut builder = ChartBuilder::new(context);
     for (name, samples) in group_samples(context) {
@@ -190,11 +198,9 @@ fn build_resource_chart(
             continue;
         };
         for pair in samples.windows(2) {
-            builder.add_peak(
-                node.role.as_str(),
-                pair[1].time_us / SECOND,
-                read(pair[0], pair[1]),
-            );
+            if let Some(value) = read(pair[0], pair[1]) {
+                builder.add_peak(node.role.as_str(), pair[1].time_us / SECOND, value);
+            }
         }
     }
     builder.build_chart(title, unit)

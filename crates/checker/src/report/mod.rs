@@ -17,7 +17,9 @@ pub use crate::measurements::ProcessUsage;
 use crate::{
     Evidence,
     gates::{Bound, Metric, MetricValues},
-    measurements::{find_measured_period, measure_cohort, measure_run, measure_usage},
+    measurements::{
+        find_measured_period, find_peak_steal, measure_cohort, measure_run, measure_usage,
+    },
     predicates::{Context, Findings, check_predicates},
     run::{Fault, FaultKind, Role, Run},
     time::{SECOND, convert_to_seconds},
@@ -28,6 +30,7 @@ pub const FILE_NAMES: [&str; 3] = ["report.json", "report.html", proofs::FILE_NA
 const REPORT_VERSION: u32 = 1;
 /// The proofs of each predicate in `report.json` and `report.html`.
 const MAX_PROOFS: usize = 10;
+const MAX_UNREPORTED_STEAL_PERCENT: f64 = 10.0;
 
 const PREDICATE_TITLES: [(Predicate, &str); 18] = [
     (Predicate::P1a, "Every body is the published one"),
@@ -362,10 +365,18 @@ fn list_notes(context: &Context) -> Vec<String> {
             "Under 60 s were measured, which is too short for a capacity figure.",
         ),
     ];
+    let steal_note = find_peak_steal(context)
+        .filter(|(percent, _)| *percent > MAX_UNREPORTED_STEAL_PERCENT)
+        .map(|(percent, name)| {
+            format!(
+                "The hypervisor withheld up to {percent:.0}% of the CPU time of {name}. That can cause a missed time limit, but the verdict does not excuse it."
+            )
+        });
     notes
         .into_iter()
         .filter(|(applies, _)| *applies)
         .map(|(_, note)| note.to_owned())
         .chain(run.void_reasons.clone())
+        .chain(steal_note)
         .collect()
 }

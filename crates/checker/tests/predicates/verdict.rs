@@ -2,7 +2,7 @@ use std::fs;
 
 use livetier_checker::{
     gates::Metric,
-    observation::{Observation, ObservationWriter, Traffic, read_observations},
+    observation::{Observation, ObservationWriter, ResourceSample, Traffic, read_observations},
     report::Status,
     run::FaultKind,
 };
@@ -184,6 +184,31 @@ fn every_violation_has_a_proof_in_the_output_directory() {
         .write_files(directory.path())
         .unwrap();
     assert!(!path.exists());
+}
+
+#[test]
+fn steal_time_is_reported_but_excuses_no_missed_gate() {
+    let mut fixture = Fixture::new();
+    for (time_ms, steal_ms) in [
+        (1000, 700),
+        (2000, 750),
+        (3000, 1150),
+        (21_000, 1150),
+        (22_000, 2100),
+    ] {
+        fixture.evidence.resources.push(ResourceSample {
+            name: "edge-1".into(),
+            time_us: to_time_us(time_ms),
+            steal_us: Some(1000 * steal_ms),
+            ..ResourceSample::default()
+        });
+    }
+    add_cohort(&mut fixture, "live", None, 100).stalled_viewers = 50;
+    let report = fixture.build_report();
+    assert_eq!(report.measurements[&Metric::PeakStealPercent], 40.0);
+    let expected_text = "40% of the CPU time of edge-1";
+    assert!(report.notes.iter().any(|note| note.contains(expected_text)));
+    assert_eq!(report.verdict, Status::Failed);
 }
 
 #[test]

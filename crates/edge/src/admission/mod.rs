@@ -223,7 +223,7 @@ impl Admission {
             capacity
         };
         self.viewer_limit = (limit as u32).max(MIN_VIEWER_LIMIT);
-        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, capacity, is_surge, load.utilization, load.join_utilization, ?load.queue_delay, ?load.standing_delay, load.queued_handshake_count);
+        tracing::trace!(viewer_count = self.viewer_count(), self.viewer_limit, capacity, is_surge, load.utilization, load.established_utilization, ?load.queue_delay, ?load.standing_delay, load.queued_handshake_count);
     }
 
     /// Lowers the limit to `viewer_limit` until the next [`Self::handle_load`].
@@ -267,7 +267,7 @@ impl Admission {
             .retain(|sample| now < sample.taken_at + LOAD_WINDOW);
         let Load {
             utilization,
-            join_utilization,
+            established_utilization,
             queue_delay,
             queued_handshake_count,
             ..
@@ -287,7 +287,7 @@ impl Admission {
         if let Some((elapsed, _)) = elapsed.zip(load) {
             let established_count = self.compute_mean(|sample| sample.established_count as f64);
             self.capacity
-                .record_sample(established_count, utilization - join_utilization, elapsed);
+                .record_sample(established_count, established_utilization, elapsed);
         }
     }
 

@@ -80,7 +80,7 @@ impl Thread {
             established + joining_count as f64 * JOIN_COST_FACTOR * self.utilization_per_viewer;
         let load = Load {
             utilization: total.min(1.0),
-            join_utilization: (total.min(1.0) - established).max(0.0),
+            established_utilization: established.min(1.0),
             queue_delay: PART_TARGET.mul_f64(total * self.key_frame_factor),
             connection_count: self.tickets.len(),
             ..self.load

@@ -21,8 +21,8 @@ use crate::{
     route::{DocumentKind, PlaylistQuery, Resource, Route},
 };
 
-/// For this long after its first reload, a connection's viewer counts as joining.
-const JOIN_DURATION: Duration = Duration::from_secs(6);
+/// For this long after a connection's first reload, the pacer may refuse its plain reloads.
+const REFUSABLE_RELOAD_DURATION: Duration = Duration::from_secs(6);
 /// A document waits this long for the read barrier, which reveals a stream that was just deleted
 /// or replaced. After that a recent confirmation is enough, so that joins in far regions stay fast.
 const DOCUMENT_BARRIER_TIMEOUT: Duration = Duration::from_millis(25);
@@ -264,6 +264,7 @@ fn parse_track_request(
         target,
         may_request_probe: !(is_periodic_reload && context.is_thread_busy),
         was_paced: false,
-        is_joining: is_plain_reload && context.arrived_at < context.first_reload_at + JOIN_DURATION,
+        is_refusable_reload: is_plain_reload
+            && context.arrived_at < context.first_reload_at + REFUSABLE_RELOAD_DURATION,
     })
 }

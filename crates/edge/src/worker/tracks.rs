@@ -37,7 +37,7 @@ pub struct TrackRequest {
     /// A rewind is delayed by the [`Pacer`] at most once.
     pub was_paced: bool,
     /// A plain reload on a new connection. The [`Pacer`] delays other reloads, but never refuses them.
-    pub is_joining: bool,
+    pub is_refusable_reload: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -249,7 +249,7 @@ impl TrackService {
                         {
                             return self.hold_for_timer(stream, request);
                         }
-                        if request.is_joining {
+                        if request.is_refusable_reload {
                             self.refusals.send(Refusal::Overloaded, id, responder);
                             return Decision::Refuse(Refusal::Overloaded);
                         }

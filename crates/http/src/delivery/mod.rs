@@ -40,7 +40,7 @@ pub struct Transmission {
     pub offer_time: Instant,
     /// The unit of the delay.
     pub media_interval: Duration,
-    pub is_joining: bool,
+    pub is_expedited: bool,
 }
 
 /// The kernel's counters of one socket.
@@ -160,7 +160,7 @@ impl Probe {
         Delivery {
             connection_id: self.transmission.connection_id,
             time: now,
-            is_joining: self.transmission.is_joining,
+            is_expedited: self.transmission.is_expedited,
             represented_bytes: self.represented_bytes,
             delay: delay.div_duration_f64(self.transmission.media_interval),
             retransmitted_fraction: (retransmitted_bytes as f64 / acknowledged_bytes as f64)
@@ -224,7 +224,7 @@ mod tests {
                 byte_count: MIN_PROBE_SPACING_BYTES,
                 offer_time: start,
                 media_interval: Duration::from_secs(1),
-                is_joining: false,
+                is_expedited: false,
             };
             meter.record_transmission(transmission, || read_progress(connection_id, 0));
         }

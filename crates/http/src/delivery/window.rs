@@ -40,7 +40,7 @@ pub struct Delivery {
     pub connection_id: u64,
     pub time: Instant,
     /// A join fills the client's own link, so it says nothing about the usual delay there.
-    pub is_joining: bool,
+    pub is_expedited: bool,
     pub delay: f64,
     pub retransmitted_fraction: f64,
     pub represented_bytes: u64,
@@ -110,7 +110,7 @@ impl DeliveryWindow {
     fn update_baselines(&mut self, growth: f64, now: Instant) {
         for entry in &mut self.entries {
             if entry.delivery.time + DELIVERY_WINDOW / 2 <= now
-                && !entry.delivery.is_joining
+                && !entry.delivery.is_expedited
                 && !std::mem::replace(&mut entry.is_in_baseline, true)
                 && let Some(baseline) = self.baselines.get_mut(&entry.delivery.connection_id)
             {
@@ -201,7 +201,7 @@ mod tests {
                 window.record_delivery(Delivery {
                     connection_id,
                     time,
-                    is_joining: false,
+                    is_expedited: false,
                     delay,
                     retransmitted_fraction,
                     represented_bytes: 1,
