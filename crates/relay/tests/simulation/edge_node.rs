@@ -59,6 +59,7 @@ impl EdgeNode {
             let queue_delay = Duration::from_millis(PART_INTERVAL_MS).mul_f64(load);
             self.edge.set_load(Load {
                 utilization: load.min(1.0),
+                established_utilization: load.min(1.0),
                 queue_delay,
                 ..Load::default()
             });
