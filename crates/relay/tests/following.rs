@@ -94,6 +94,28 @@ async fn live_fetch_is_hedged_to_an_overloaded_shield_only_when_it_stalls() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shield_waits_longer_for_its_peer_only_while_the_peer_answers() {
+    // An idle peer is probed once a second, so the fault begins at several phases of that period.
+    let cases = [(ProbeMode::Hold, 1), (ProbeMode::Answer, 0)];
+    for (start_ms, (peer_mode, expected_fetch_count)) in
+        (3000..4000).step_by(125).zip(cases.into_iter().cycle())
+    {
+        let upstreams = [0; 3].map(|_| create_upstream(1, 1));
+        let [silent_origin, origin, peer] = &upstreams;
+        let mut options = build_relay_options(RelayRole::Shield, &upstreams);
+        options.upstreams[2].is_peer = true;
+        let (_relay, _) = Relay::start(options);
+        sleep(Duration::from_millis(start_ms)).await;
+        silent_origin.set_probe_mode(ProbeMode::Hold);
+        peer.set_probe_mode(peer_mode);
+        sleep(Duration::from_millis(200)).await;
+        let key = publish_parts(origin, 1);
+        sleep(Duration::from_millis(200)).await;
+        assert_eq!(origin.count_fetches(key), expected_fetch_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rewinds_are_spread_and_not_hedged_while_a_shield_sheds_load() {
     let (upstreams, relay, key) = start_edge_of_overloaded_shields().await;
     let keys = (500..520).map(|index| PartKey { index, ..key });

@@ -524,7 +524,9 @@ impl Job {
             .iter()
             .filter_map(|attempt| upstreams.get(attempt.upstream));
         let peer_round_trip = used_upstreams
-            .filter(|upstream| upstream.spec.is_peer && upstream.health == Health::Healthy)
+            .filter(|upstream| {
+                upstream.spec.is_peer && upstream.is_answering_promptly(environment.now)
+            })
             .map(Upstream::get_link_round_trip)
             .min();
         let (start, delay) = match attempt.priority {

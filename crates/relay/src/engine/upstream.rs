@@ -293,6 +293,16 @@ impl Upstream {
         Some(self.get_silence_start()? + self.get_silence_timeout())
     }
 
+    /// Whether it is healthy and no answer is late. Unlike the silence timeout, this allows nothing
+    /// for the deviation, which one earlier fault inflates for many idle probes.
+    pub(super) fn is_answering_promptly(&self, now: Instant) -> bool {
+        let timeout = self.path_round_trip.mean().unwrap_or_default() + MIN_SILENCE_MARGIN;
+        self.health == Health::Healthy
+            && self
+                .get_silence_start()
+                .is_none_or(|start| now < start + timeout)
+    }
+
     pub(super) fn needs_reconnect(&self, now: Instant) -> bool {
         let is_preferred = !self.spec.is_remote && !self.spec.is_peer;
         // A connection that has never answered is new, so it is not in retransmission backoff.

@@ -382,14 +382,28 @@ impl Upstreams {
     }
 
     fn update_health(&mut self, environment: &mut Environment) {
+        let mut has_parent_failed = false;
         for (&id, upstream) in &mut self.upstreams {
             if upstream.update_health(environment.now) {
                 self.is_ranking_stale = true;
+                has_parent_failed |= !upstream.spec.is_peer && upstream.health == Health::Failing;
                 tracing::debug!(name = &*upstream.spec.name, health = ?upstream.health, upstream.is_penalized, "upstream changed");
             }
             if upstream.needs_reconnect(environment.now) != upstream.is_reconnecting {
                 upstream.is_reconnecting = !upstream.is_reconnecting;
                 environment.push_action(Action::SetReconnecting(id, upstream.is_reconnecting));
+            }
+        }
+        if has_parent_failed && environment.is_shield() {
+            self.probe_peers(environment);
+        }
+    }
+
+    /// The fetches at a failed origin go to a peer next, which may have failed since its last idle probe.
+    fn probe_peers(&mut self, environment: &mut Environment) {
+        for rank in 0..self.ranking.len() {
+            if self.upstreams[&self.ranking[rank]].spec.is_peer {
+                self.send_probe(rank, true, environment);
             }
         }
     }
