@@ -196,6 +196,8 @@ impl Responder for ManualServer {
 
     fn record_join(&mut self, _: RequestId) {}
 
+    fn record_seek(&mut self, _: RequestId) {}
+
     fn set_media_interval(&mut self, _: RequestId, _: Duration) {}
 
     fn set_scan_position(&mut self, _: RequestId, _: f64) {}

@@ -99,6 +99,9 @@ pub trait Responder {
     /// Call it for each request of a client that is not playing yet.
     fn record_join(&mut self, id: RequestId);
 
+    /// Like [`Self::record_join`], for a client that refills its buffer. [`Self::defer_body`] still applies.
+    fn record_seek(&mut self, id: RequestId);
+
     /// States that the client of `id` needs new media once per `interval`. Only such connections
     /// count in [`Load::delivery`].
     fn set_media_interval(&mut self, id: RequestId, interval: Duration);
@@ -161,7 +164,7 @@ pub struct ConnectionInfo {
 pub struct Load {
     /// The fraction of wall time in which the thread had work, from 0 to 1.
     pub utilization: f64,
-    /// `utilization` without the part that new, joining and refused connections took.
+    /// `utilization` without the part that new, joining, seeking and refused connections took.
     pub established_utilization: f64,
     /// The longest time that a connection with input or a ready response waited for the thread.
     pub queue_delay: Duration,

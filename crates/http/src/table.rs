@@ -45,8 +45,9 @@ pub struct Slot {
     pub request_count: usize,
     /// When the connection was scheduled, if it is waiting to be served.
     pub ready_time: Option<Instant>,
-    /// Until this time, serving the connection is left out of [`Load::established_utilization`].
+    /// Until both of these times, serving the connection is left out of [`Load::established_utilization`].
     join_end_time: Instant,
+    seek_end_time: Instant,
     /// The handler's last value for [`Responder::set_media_interval`].
     media_interval: Option<Duration>,
     /// Since when output has been waiting for space in the socket.
@@ -89,6 +90,7 @@ impl ConnectionTable {
             request_count: 0,
             ready_time: None,
             join_end_time: self.step_time + JOIN_DURATION,
+            seek_end_time: self.step_time,
             media_interval: None,
             backlog_time: None,
             has_received_large_body: false,
@@ -184,7 +186,7 @@ impl Slot {
 
     /// Whether the connection costs what it will cost from now on.
     pub fn is_established(&self, now: Instant) -> bool {
-        now >= self.join_end_time && !self.connection.is_handshaking()
+        now >= self.join_end_time.max(self.seek_end_time) && !self.connection.is_handshaking()
     }
 
     fn is_expedited(&self) -> bool {
@@ -260,6 +262,12 @@ impl Responder for ConnectionTable {
         }
     }
 
+    fn record_seek(&mut self, id: RequestId) {
+        if self.is_open(id) {
+            self.slots[to_slot_index(id)].seek_end_time = self.step_time + JOIN_DURATION;
+        }
+    }
+
     fn set_media_interval(&mut self, id: RequestId, interval: Duration) {
         if let Some(slot) = self.slots.get_mut(to_slot_index(id))
             && slot.id == id.connection
@@ -284,7 +292,7 @@ impl Responder for ConnectionTable {
 
     fn defer_body(&mut self, id: RequestId) {
         if self.is_open(id)
-            && self.slots[to_slot_index(id)].is_established(self.step_time)
+            && self.step_time >= self.slots[to_slot_index(id)].join_end_time
             && let Some(exchange) = self.slots[to_slot_index(id)]
                 .connection
                 .session

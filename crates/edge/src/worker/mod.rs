@@ -8,6 +8,7 @@ mod inbox;
 mod media;
 mod pacing;
 mod refusals;
+mod seek;
 mod tracks;
 mod view;
 
@@ -18,6 +19,7 @@ use std::{
 };
 
 use livetier_http::{ConnectionInfo, Handler, Load, Mailbox, Method, Request, Responder};
+use livetier_manifest::TrackFile;
 use livetier_node::Config;
 use livetier_relay::Relay;
 use parking_lot::Mutex;
@@ -29,6 +31,7 @@ use self::{
     dispatch::{DeferredRequest, RequestContext},
     media::MediaStore,
     refusals::Refusals,
+    seek::SeekDetector,
     tracks::TrackService,
     view::View,
 };
@@ -117,6 +120,7 @@ pub struct Connection {
     is_tls: bool,
     first_reload_at: Option<Instant>,
     is_http1: bool,
+    seek_detector: SeekDetector,
     ticket: Ticket,
     membership: Option<Membership>,
     grant: Option<Grant>,
@@ -204,6 +208,14 @@ impl Worker {
         if needs_admission && !self.admit_request(connection, request, &route) {
             responder.defer_retry(request.id);
             return Err(Refusal::Overloaded);
+        }
+        if let Resource::Track {
+            file: TrackFile::Media(file),
+            ..
+        } = route.resource
+            && connection.seek_detector.detect_seek(file)
+        {
+            responder.record_seek(request.id);
         }
         let is_first_reload = route.is_media_playlist() && connection.first_reload_at.is_none();
         if is_first_reload {
@@ -317,6 +329,7 @@ impl Handler for Worker {
             is_tls: info.is_tls,
             first_reload_at: None,
             is_http1: info.is_http1,
+            seek_detector: SeekDetector::default(),
             ticket: Ticket::default(),
             membership: None,
             grant: None,
