@@ -100,10 +100,10 @@ async fn shield_waits_longer_for_its_peer_only_while_the_peer_answers() {
     for (start_ms, (peer_mode, expected_fetch_count)) in
         (3000..4000).step_by(125).zip(cases.into_iter().cycle())
     {
-        let upstreams = [0; 3].map(|_| create_upstream(1, 1));
-        let [silent_origin, origin, peer] = &upstreams;
+        let upstreams = [0; 4].map(|_| create_upstream(1, 1));
+        let [silent_origin, origin, _, peer] = &upstreams;
         let mut options = build_relay_options(RelayRole::Shield, &upstreams);
-        options.upstreams[2].is_peer = true;
+        options.upstreams[3].is_peer = true;
         let (_relay, _) = Relay::start(options);
         sleep(Duration::from_millis(start_ms)).await;
         silent_origin.set_probe_mode(ProbeMode::Hold);
