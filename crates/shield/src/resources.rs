@@ -97,20 +97,30 @@ impl Resources {
         }
     }
 
-    /// Begins a request for `length` bytes. One that its overloaded connection could not carry is
-    /// refused here, before it costs a read or a fetch.
+    /// Refuses a request that its overloaded connection could not carry, before it costs a read or a fetch.
+    pub(crate) fn check_connection(
+        &self,
+        caller: &Caller,
+        priority: Priority,
+    ) -> Result<(), FetchError> {
+        match self.connections.get(caller.connection_id) {
+            Some(gate) if gate.is_refusing(&caller.name, priority) => Err(self.record_refusal()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Begins a request for `length` bytes.
     pub(crate) fn create_ticket(
         &self,
         caller: &Caller,
         priority: Priority,
         length: u32,
     ) -> Result<Ticket<'_>, FetchError> {
+        // Requests that arrived together have all passed `check_connection` before the first was queued.
+        self.check_connection(caller, priority)?;
         let connection = self
             .connections
             .get_or_create(caller.connection_id, || Gate::new(CONNECTION_WINDOW_BYTES));
-        if connection.is_refusing(&caller.name, priority) {
-            return Err(self.record_refusal());
-        }
         self.queued_bytes.inc_by(length.into());
         Ok(Ticket {
             resources: self,

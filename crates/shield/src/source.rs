@@ -239,6 +239,15 @@ impl Source for Shield {
         self.rewind_runtime.as_ref()
     }
 
+    fn check_admission(&self, caller: &Caller, priority: Priority) -> Result<(), FetchError> {
+        self.resources
+            .check_connection(caller, priority)
+            .inspect_err(|_| {
+                self.requests.inc();
+                self.unavailable_requests.inc();
+            })
+    }
+
     async fn probe_commit(&self, caller: &Caller, urgent: bool) -> Commit {
         let (arrived_at, mut states) = (read_clock(), self.relay.watch_state());
         if urgent {

@@ -17,6 +17,11 @@ impl<T> Default for ConnectionMap<T> {
 }
 
 impl<T> ConnectionMap<T> {
+    /// Returns `None` if no request of `connection_id` holds a value.
+    pub fn get(&self, connection_id: u64) -> Option<Arc<T>> {
+        self.0.lock().get(&connection_id)?.upgrade()
+    }
+
     /// Calls `create_value` if no request of `connection_id` holds a value.
     pub fn get_or_create(
         &self,

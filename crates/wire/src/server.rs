@@ -20,7 +20,7 @@ use crate::{
     callers::{CallerRegistry, MAX_REQUESTS},
     flush::{FlushMonitor, MonitoredTransport},
     load::LoadRegistry,
-    session::Session,
+    session::{Session, send_fetch_error},
 };
 
 /// Allows about 4,000 unread probes. The default closes the connection at about 130.
@@ -33,10 +33,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-
-fn is_rewind(uri: &http::Uri) -> bool {
-    FetchRequest::parse_uri(uri).is_some_and(|request| request.priority == Priority::Rewind)
-}
 
 /// Serves one [`Source`] to the next tier.
 pub struct Server<S> {
@@ -145,12 +141,23 @@ impl<S: Source> Server<S> {
             })
             .await
             {
-                let (request, responder) = accepted?;
-                let session = session.clone();
-                if let Some(token) = first_rewind.take_if(|_| is_rewind(request.uri())) {
-                    token.cancel();
+                let (request, mut responder) = accepted?;
+                let fetch = FetchRequest::parse_uri(request.uri());
+                if let Some(FetchRequest { priority, .. }) = fetch {
+                    if let Some(token) = first_rewind.take_if(|_| priority == Priority::Rewind) {
+                        token.cancel();
+                    }
+                    let source = &session.server.source;
+                    if let Err(error) = source.check_admission(&session.caller, priority) {
+                        // This fails only if the caller has cancelled the request.
+                        let _ = send_fetch_error(&mut responder, error);
+                        continue;
+                    }
                 }
-                tokio::spawn(async move { session.handle_request(request, responder).await });
+                let session = session.clone();
+                tokio::spawn(
+                    async move { session.handle_request(request, fetch, responder).await },
+                );
             }
             Ok(())
         };

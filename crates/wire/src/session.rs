@@ -34,9 +34,11 @@ pub(crate) struct Session<S> {
 }
 
 impl<S: Source> Session<S> {
+    /// `fetch` is the parsed URI of `request`, if that names a part.
     pub(crate) async fn handle_request(
         &self,
         request: Request<RecvStream>,
+        fetch: Option<FetchRequest>,
         mut responder: Responder,
     ) -> Result<(), WireError> {
         let (head, body) = request.into_parts();
@@ -74,7 +76,7 @@ impl<S: Source> Session<S> {
                 .await
                 .unwrap_or(Ok(())),
             "/v1/history" => self.serve_history(body, responder).await,
-            _ => match FetchRequest::parse_uri(&head.uri) {
+            _ => match fetch {
                 Some(request) => self.serve_fetch(request, responder).await,
                 None => send_refusal(
                     &mut responder,
@@ -243,7 +245,10 @@ async fn send_part(
     Ok(())
 }
 
-fn send_fetch_error(responder: &mut Responder, error: FetchError) -> Result<(), WireError> {
+pub(crate) fn send_fetch_error(
+    responder: &mut Responder,
+    error: FetchError,
+) -> Result<(), WireError> {
     let response = match error {
         FetchError::Gone => Response::builder().status(StatusCode::GONE),
         FetchError::Unavailable { retry_after } => Response::builder()

@@ -10,7 +10,7 @@ use std::{
 
 use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 
-use crate::{Backlog, ClusterId, Commit, FetchError, FetchRequest, PartBody};
+use crate::{Backlog, ClusterId, Commit, FetchError, FetchRequest, PartBody, Priority};
 
 /// An origin or a shield, as the next tier sees it. The server drops a returned future when the
 /// requester cancels.
@@ -34,6 +34,11 @@ pub trait Source: Send + Sync + 'static {
         caller: &Caller,
         request: FetchRequest,
     ) -> impl Future<Output = Result<PartBody, FetchError>> + Send;
+
+    /// Refuses a fetch before it gets a task, which makes the refusal cheaper. It must not block.
+    fn check_admission(&self, _caller: &Caller, _priority: Priority) -> Result<(), FetchError> {
+        Ok(())
+    }
 
     /// The runtime to which a connection moves at its first rewind fetch, with all later requests.
     fn get_rewind_runtime(&self) -> Option<&tokio::runtime::Handle> {

@@ -136,7 +136,7 @@ impl FaultSpec {
             self.read_delay_ms
                 .map(|delay| format!("{delay} ms per read")),
             self.mbit_per_s.map(|rate| format!("{rate:.2} Mbit/s")),
-            self.cpu_share.map(|share| format!("{share} of the time")),
+            self.cpu_share.map(|share| format!("{share} of a core")),
             self.age_s.map(|age| format!("{age} s old")),
         ];
         descriptions.into_iter().flatten().chain(weights)
