@@ -167,7 +167,10 @@ pub struct Load {
     /// `utilization` without the part that new, joining, seeking and refused connections took.
     pub established_utilization: f64,
     /// The longest time that a connection with input or a ready response waited for the thread.
+    /// The first second of a deferred body's wait does not count.
     pub queue_delay: Duration,
+    /// The same without deferred bodies.
+    pub live_delay: Duration,
     /// The shortest time by which the fan-out scan trailed one pass per [`Handler::get_scan_interval`].
     /// It grows for as long as the thread is overloaded, which `queue_delay` does not.
     pub standing_delay: Duration,

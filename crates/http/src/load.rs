@@ -9,6 +9,8 @@ use crate::Load;
 const SAMPLE_COUNT: usize = 10;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const AVERAGED_HANDSHAKE_COUNT: u32 = 128;
+/// Only a bulk body's wait beyond this counts as queue delay, because its client has media in reserve.
+const BULK_DELAY_ALLOWANCE: Duration = Duration::from_secs(1);
 /// A longer handshake was preempted.
 const MAX_HANDSHAKE_COST: Duration = Duration::from_millis(1);
 
@@ -29,7 +31,8 @@ pub struct LoadMeter {
 struct Sample {
     utilization: f64,
     established_utilization: f64,
-    queue_delay: Duration,
+    live_delay: Duration,
+    bulk_delay: Duration,
     min_scan_delay: Option<Duration>,
 }
 
@@ -45,8 +48,12 @@ impl LoadMeter {
         }
     }
 
-    pub fn record_queue_delay(&mut self, delay: Duration) {
-        self.samples[0].queue_delay = self.samples[0].queue_delay.max(delay);
+    pub fn record_live_delay(&mut self, delay: Duration) {
+        self.samples[0].live_delay = self.samples[0].live_delay.max(delay);
+    }
+
+    pub fn record_bulk_delay(&mut self, delay: Duration) {
+        self.samples[0].bulk_delay = self.samples[0].bulk_delay.max(delay);
     }
 
     /// Returns the moving average of `cost`.
@@ -57,13 +64,15 @@ impl LoadMeter {
         self.handshake_cost
     }
 
-    /// The maximum over the window.
+    /// See [`Load::queue_delay`].
     pub fn get_queue_delay(&self) -> Duration {
-        self.samples
-            .iter()
-            .map(|sample| sample.queue_delay)
-            .max()
-            .unwrap_or_default()
+        let bulk_delay = self.find_max_delay(|sample| sample.bulk_delay);
+        self.find_max_delay(|sample| sample.live_delay)
+            .max(bulk_delay.saturating_sub(BULK_DELAY_ALLOWANCE))
+    }
+
+    fn find_max_delay(&self, select: fn(&Sample) -> Duration) -> Duration {
+        self.samples.iter().map(select).max().unwrap_or_default()
     }
 
     /// Records that the fan-out scan has finished passes that deliver `delivered_media` to each client.
@@ -100,6 +109,7 @@ impl LoadMeter {
         load.utilization = compute_mean(|sample| sample.utilization);
         load.established_utilization = compute_mean(|sample| sample.established_utilization);
         load.queue_delay = self.get_queue_delay();
+        load.live_delay = self.find_max_delay(|sample| sample.live_delay);
         self.samples.rotate_right(1);
         self.samples[0] = Sample::default();
         load.standing_delay = self.get_standing_delay();
@@ -139,7 +149,7 @@ mod tests {
     fn busy_sample_leaves_the_window_after_one_second() {
         let mut meter = LoadMeter::default();
         let delay = Duration::from_millis(80);
-        meter.record_queue_delay(delay);
+        meter.record_live_delay(delay);
         meter.record_service(Duration::from_millis(30), true);
         meter.record_service(Duration::from_millis(30), false);
         let mut load = Load::default();

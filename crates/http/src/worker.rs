@@ -34,8 +34,6 @@ const TIME_SLICE: Duration = Duration::from_micros(2000);
 const SHORT_TIME_SLICE: Duration = Duration::from_micros(500);
 /// A burst has ended once fewer than this many ClientHellos have arrived within this time.
 const BURST_END: (usize, Duration) = (16, Duration::from_millis(30));
-/// Only a bulk body's wait beyond this counts as queue delay, because its client has media in reserve.
-const BULK_DELAY_ALLOWANCE: Duration = Duration::from_secs(1);
 /// A ClientHello that has waited this long is dropped, so that its client tries another server.
 const MAX_HANDSHAKE_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// The same, while the handler is refusing requests or newer handshakes overtake the oldest.
@@ -398,8 +396,8 @@ impl<H: Handler> Worker<H> {
         {
             let slot = self.table.slots.get(index);
             if slot.is_some_and(|slot| slot.connection.session.get_bulk_sequence().is_some()) {
-                let delay = (self.table.step_time - push_time).saturating_sub(BULK_DELAY_ALLOWANCE);
-                self.meter.record_queue_delay(delay);
+                self.meter
+                    .record_bulk_delay(self.table.step_time - push_time);
                 self.serve_slot(index);
             }
         }
@@ -442,7 +440,7 @@ impl<H: Handler> Worker<H> {
         let ready_time = *slot.ready_time.get_or_insert(self.table.step_time);
         if !slot.was_refused {
             self.meter
-                .record_queue_delay(self.table.step_time - ready_time);
+                .record_live_delay(self.table.step_time - ready_time);
         }
         let receive_result = slot.connection.receive(&mut self.buffers);
         self.dispatch_requests(index);

@@ -25,6 +25,11 @@ impl CapacityModel {
         self.utilization += weight * (utilization - self.utilization);
     }
 
+    /// Replaces the averages, which lag, with the knowledge that `viewer_count` viewers fill the thread.
+    pub fn record_saturation(&mut self, viewer_count: f64) {
+        (self.viewer_count, self.utilization) = (viewer_count, 1.0);
+    }
+
     /// Returns the audience that would cause `utilization`. It is infinite on a nearly idle thread.
     pub fn predict_viewer_count(&self, utilization: f64) -> f64 {
         if self.utilization < MIN_UTILIZATION {

@@ -4,6 +4,7 @@
 //! a key frame to all of them. See `journal/edge-admission.md`.
 
 mod capacity;
+mod shedding;
 mod surge;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use livetier_http::{JOIN_DURATION, Load};
 
 use self::{
     capacity::CapacityModel,
+    shedding::SheddingPolicy,
     surge::{Demand, SurgeDetector},
 };
 
@@ -68,6 +70,7 @@ pub struct Admission {
     viewer_limit: u32,
     capacity: CapacityModel,
     surge: SurgeDetector,
+    shedding: SheddingPolicy,
     late_since: Option<Instant>,
     session_count: u64,
     /// Whether a viewer was refused since the last sample.
@@ -99,6 +102,7 @@ struct Sample {
     queued_handshake_count: usize,
     utilization: f64,
     queue_delay: Duration,
+    standing_delay: Duration,
     media_interval: Duration,
     was_full: bool,
 }
@@ -115,6 +119,7 @@ impl Admission {
             viewer_limit: u32::MAX,
             capacity: CapacityModel::default(),
             surge: SurgeDetector::default(),
+            shedding: SheddingPolicy::default(),
             late_since: None,
             session_count: 0,
             has_refused: false,
@@ -202,6 +207,7 @@ impl Admission {
         let load = (now > running_since + LOAD_WINDOW).then_some(load);
         self.record_sample(load, now);
         let (is_measured, load) = (load.is_some(), load.unwrap_or_default());
+        self.shed_if_overloaded(load, now);
         let capacity = self.capacity.predict_viewer_count(MAX_UTILIZATION);
         self.surge
             .handle_load(load, self.predict_demand(now), capacity, now);
@@ -229,6 +235,21 @@ impl Admission {
     /// Lowers the limit to `viewer_limit` until the next [`Self::handle_load`].
     pub fn restrict_limit(&mut self, viewer_limit: u32) {
         self.viewer_limit = self.viewer_limit.min(viewer_limit);
+    }
+
+    fn shed_if_overloaded(&mut self, load: Load, now: Instant) {
+        let earlier = self.find_sample(now, LOAD_WINDOW);
+        let earlier_delay = earlier.map_or(Duration::ZERO, |sample| sample.standing_delay);
+        let interval = self.get_media_interval();
+        if let Some(fraction) = self
+            .shedding
+            .handle_load(load, earlier_delay, interval, now)
+            && self.viewer_count() > MIN_VIEWER_LIMIT
+        {
+            tracing::warn!(viewer_count = self.viewer_count(), fraction, ?load.live_delay, ?load.standing_delay, "a worker thread is overloaded; shedding its newest viewers");
+            self.shed_viewers(fraction, 0.0);
+            self.capacity.record_saturation(self.viewer_count().into());
+        }
     }
 
     fn renew_ticket(
@@ -269,6 +290,7 @@ impl Admission {
             utilization,
             established_utilization,
             queue_delay,
+            standing_delay,
             queued_handshake_count,
             ..
         } = load.unwrap_or_default();
@@ -281,6 +303,7 @@ impl Admission {
             queued_handshake_count,
             utilization,
             queue_delay,
+            standing_delay,
             was_full: self.is_full(),
             media_interval: std::mem::replace(&mut self.media_interval, Duration::MAX),
         });

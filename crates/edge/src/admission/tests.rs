@@ -317,6 +317,53 @@ fn shedding_refuses_the_newest_viewers_until_there_is_room() {
 }
 
 #[test]
+fn thread_that_slows_down_sheds_its_newest_viewers_until_the_others_fit() {
+    let mut thread = Thread::with_viewers(1600);
+    thread.utilization_per_viewer *= 2.0;
+    let mut delay_s = 0.0_f64;
+    for _ in 0..15 * SAMPLES_PER_SECOND {
+        let demand = f64::from(thread.admission.viewer_count()) * thread.utilization_per_viewer;
+        delay_s = (delay_s + (1.0 - 1.0 / demand) / SAMPLES_PER_SECOND as f64).max(0.0);
+        thread.load.standing_delay = Duration::from_secs_f64(delay_s);
+        thread.simulate_sample(0);
+    }
+    assert_eq!(delay_s, 0.0);
+    thread.assert_viewer_count(700..1000);
+    let is_viewer = |ticket: &Ticket| thread.admission.is_viewer(*ticket);
+    assert!(thread.tickets[..700].iter().all(is_viewer));
+}
+
+#[test]
+fn saturated_thread_sheds_only_if_its_waits_stay_long() {
+    for (sample_count, expected) in [
+        (SAMPLES_PER_SECOND, 1600..1601),
+        (2 * SAMPLES_PER_SECOND, 1280..1281),
+    ] {
+        let mut thread = Thread::with_viewers(1600);
+        thread.utilization_per_viewer *= 1.3;
+        thread.load.live_delay = 4 * PART_TARGET;
+        for _ in 0..sample_count {
+            thread.simulate_sample(0);
+        }
+        thread.assert_viewer_count(expected);
+    }
+}
+
+#[test]
+fn thread_sheds_nobody_while_it_catches_up_or_has_idle_time() {
+    let mut thread = Thread::with_viewers(1600);
+    thread.load.live_delay = 4 * PART_TARGET;
+    thread.load.standing_delay = Duration::from_secs(3);
+    assert_eq!(thread.simulate(3, 0), 0);
+    thread.load.live_delay = PART_TARGET;
+    thread.utilization_per_viewer *= 1.3;
+    for _ in 0..4 {
+        thread.load.standing_delay -= Duration::from_millis(500);
+        assert_eq!(thread.simulate(1, 0), 0);
+    }
+}
+
+#[test]
 fn idle_connections_are_not_viewers() {
     let mut thread = Thread::new();
     thread.simulate(1, 100);
