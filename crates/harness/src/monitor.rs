@@ -236,7 +236,10 @@ fn read_sample(
         name: name.to_owned(),
         time_us: get_unix_time_us(),
         cpu_us: account.earlier_us + account.current_us,
-        steal_us: compute_mean_steal_us(&process.status().ok()?.cpus_allowed_list?, cpu_times),
+        steal_us: process
+            .status()
+            .ok()
+            .and_then(|status| compute_mean_steal_us(&status.cpus_allowed_list?, cpu_times)),
         resident_bytes: stat.rss * procfs::page_size(),
         descriptor_count: process.fd_count().ok()? as u64,
         disk_bytes: 0,

@@ -7,6 +7,15 @@ use proptest::{prelude::*, test_runner::RngSeed};
 const HEADER: &str = "duration_s = 30\n[[audience]]\nviewers = 10\n";
 
 #[test]
+fn light_load_replaces_a_cpu_quota_with_pauses() {
+    let fault = "[[fault]]\nat_s = 1\nkind = 'cpu-limit'\ntarget = 'shields'\ncpu_cores = 0.5";
+    let mut scenario = Scenario::parse(&format!("{HEADER}{fault}")).unwrap();
+    scenario.reduce_load();
+    let fault = &scenario.faults[0];
+    assert_eq!((fault.cpu_share, fault.cpu_cores), (Some(0.02), None));
+}
+
+#[test]
 fn mistake_names_its_line_and_key() {
     let cases = [
         (
@@ -45,6 +54,10 @@ fn mistake_names_its_line_and_key() {
         (
             "[[fault]]\nat_s = 1\nkind = 'kill'\ntarget = 'leader'\ndelay_ms = 5",
             "line 8, key `fault[0].delay_ms`: does not apply",
+        ),
+        (
+            "[[fault]]\nat_s = 1\nkind = 'cpu-limit'\ntarget = 'shields'\ncpu_share = 1\ncpu_cores = 1",
+            "line 8, key `fault[0].cpu_share`: does not apply",
         ),
         ("[gates]\nwaive = ['P3b']", "line 5, key `gates.waive[0]`"),
         ("[gates.limits]\nstalls = 0", "line 5, key `gates.limits"),

@@ -45,7 +45,7 @@ pub struct Slot {
     pub request_count: usize,
     /// When the connection was scheduled, if it is waiting to be served.
     pub ready_time: Option<Instant>,
-    /// Until both of these times, serving the connection is left out of [`Load::established_utilization`].
+    /// Until the later of these times, serving the connection is left out of [`Load::established_utilization`].
     join_end_time: Instant,
     seek_end_time: Instant,
     /// The handler's last value for [`Responder::set_media_interval`].

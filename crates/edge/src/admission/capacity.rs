@@ -25,7 +25,8 @@ impl CapacityModel {
         self.utilization += weight * (utilization - self.utilization);
     }
 
-    /// Replaces the averages, which lag, with the knowledge that `viewer_count` viewers fill the thread.
+    /// Replaces the averages, which lag, as if `viewer_count` viewers filled the thread. Later samples raise
+    /// the prediction once the thread has caught up.
     pub fn record_saturation(&mut self, viewer_count: f64) {
         (self.viewer_count, self.utilization) = (viewer_count, 1.0);
     }

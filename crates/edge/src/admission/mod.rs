@@ -4,6 +4,7 @@
 //! a key frame to all of them. See `journal/edge-admission.md`.
 
 mod capacity;
+mod intervals;
 mod shedding;
 mod surge;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use livetier_http::{JOIN_DURATION, Load};
 
 use self::{
     capacity::CapacityModel,
+    intervals::MediaIntervals,
     shedding::SheddingPolicy,
     surge::{Demand, SurgeDetector},
 };
@@ -73,12 +75,15 @@ pub struct Admission {
     shedding: SheddingPolicy,
     late_since: Option<Instant>,
     session_count: u64,
+    seek_count: usize,
     /// Whether a viewer was refused since the last sample.
     has_refused: bool,
     /// The times of the first and the last refusal of the current overload.
     overload: Option<Range<Instant>>,
-    /// The shortest duration of the media that was requested since the last sample.
-    media_interval: Duration,
+    /// Of the requests since the last sample.
+    media_intervals: MediaIntervals,
+    /// Of the requests within [`LOAD_WINDOW`].
+    recent_intervals: MediaIntervals,
     /// The samples of the last [`LOAD_WINDOW`].
     samples: VecDeque<Sample>,
 }
@@ -95,15 +100,16 @@ pub struct Ticket {
 struct Sample {
     taken_at: Instant,
     viewer_count: u32,
-    /// The viewers that were admitted at least [`JOIN_DURATION`] earlier.
+    /// The viewers that have neither joined nor sought within [`JOIN_DURATION`].
     established_count: usize,
     admission_count: u64,
     session_count: u64,
+    seek_count: usize,
     queued_handshake_count: usize,
     utilization: f64,
     queue_delay: Duration,
     standing_delay: Duration,
-    media_interval: Duration,
+    media_intervals: MediaIntervals,
     was_full: bool,
 }
 
@@ -122,9 +128,11 @@ impl Admission {
             shedding: SheddingPolicy::default(),
             late_since: None,
             session_count: 0,
+            seek_count: 0,
             has_refused: false,
             overload: None,
-            media_interval: Duration::MAX,
+            media_intervals: MediaIntervals::default(),
+            recent_intervals: MediaIntervals::default(),
             samples: VecDeque::new(),
         }
     }
@@ -172,18 +180,22 @@ impl Admission {
     /// Records a request from a player that needs new media once per `interval`.
     #[inline]
     pub fn record_media_interval(&mut self, interval: Duration) {
-        self.media_interval = self.media_interval.min(interval);
+        self.media_intervals.record_request(interval);
     }
 
-    /// Returns the shortest interval that was recorded within [`LOAD_WINDOW`].
+    /// Returns the mean of the intervals that were recorded within [`LOAD_WINDOW`].
     pub fn get_media_interval(&self) -> Duration {
-        let intervals = self.samples.iter().map(|sample| sample.media_interval);
-        intervals.fold(Duration::MAX, Duration::min)
+        self.recent_intervals.get_mean()
     }
 
     /// Records that a client starts to play, as opposed to one that comes from another edge.
     pub fn record_new_session(&mut self) {
         self.session_count += 1;
+    }
+
+    /// Records that a viewer's cost is left out of the established utilization for [`JOIN_DURATION`].
+    pub fn record_seek(&mut self) {
+        self.seek_count += 1;
     }
 
     pub fn release_ticket(&mut self, ticket: Ticket) {
@@ -283,7 +295,9 @@ impl Admission {
         let elapsed = self.samples.back().map(|sample| now - sample.taken_at);
         let earlier = self.find_sample(now, JOIN_DURATION);
         let first_joining = earlier.map_or(0, |sample| sample.admission_count) + 1;
-        let established_count = self.viewers.len() - self.viewers.range(first_joining..).count();
+        let seeking_count = self.seek_count - earlier.map_or(0, |sample| sample.seek_count);
+        let unsteady_count = self.viewers.range(first_joining..).count() + seeking_count;
+        let established_count = self.viewers.len().saturating_sub(unsteady_count);
         self.samples
             .retain(|sample| now < sample.taken_at + LOAD_WINDOW);
         let Load {
@@ -300,13 +314,19 @@ impl Admission {
             established_count,
             admission_count: self.admission_count,
             session_count: self.session_count,
+            seek_count: self.seek_count,
             queued_handshake_count,
             utilization,
             queue_delay,
             standing_delay,
             was_full: self.is_full(),
-            media_interval: std::mem::replace(&mut self.media_interval, Duration::MAX),
+            media_intervals: std::mem::take(&mut self.media_intervals),
         });
+        self.recent_intervals = self
+            .samples
+            .iter()
+            .map(|sample| sample.media_intervals)
+            .sum();
         if let Some((elapsed, _)) = elapsed.zip(load) {
             let established_count = self.compute_mean(|sample| sample.established_count as f64);
             self.capacity
@@ -354,7 +374,7 @@ impl Admission {
         let delay = samples()
             .map(|sample| sample.queue_delay)
             .fold(Duration::from_micros(1), Duration::max);
-        let headroom = self.get_media_interval().div_duration_f64(delay);
+        let headroom = self.recent_intervals.get_shortest().div_duration_f64(delay);
         let delay_limit = match self.late_since {
             Some(_) => 0.0,
             None => viewer_count * DELAY_BUDGET * headroom,

@@ -15,6 +15,8 @@ const MIN_UTILIZATION: f64 = 0.98;
 const MIN_ESTABLISHED_UTILIZATION: f64 = 0.6;
 /// In media intervals. With the next key frame, a scan that trails by this much stalls its players.
 const MAX_STANDING_DELAY: f64 = 1.5;
+/// The standing delay can rise by less than this through the key frames alone.
+const MIN_EXCESS: f64 = 0.1;
 /// In media intervals. This is the whole buffer of a low-latency player.
 const MAX_LIVE_DELAY: f64 = 3.0;
 /// Longer than one stall of the host stays in the maxima of [`Load`].
@@ -28,7 +30,7 @@ const MAX_SHED_FRACTION: f64 = 0.5;
 #[derive(Default)]
 pub struct SheddingPolicy {
     /// Since when single waits have been too long.
-    late_since: Option<Instant>,
+    live_late_since: Option<Instant>,
     shed_at: Option<Instant>,
 }
 
@@ -45,17 +47,19 @@ impl SheddingPolicy {
         let is_saturated = load.utilization >= MIN_UTILIZATION
             && load.established_utilization >= MIN_ESTABLISHED_UTILIZATION;
         let is_late = load.live_delay.div_duration_f64(media_interval) > MAX_LIVE_DELAY;
-        self.late_since = (is_saturated && is_late).then(|| self.late_since.unwrap_or(now));
+        self.live_late_since =
+            (is_saturated && is_late).then(|| self.live_late_since.unwrap_or(now));
         // A scan that loses this share of each second has that share of its viewers too many.
         let excess = load
             .standing_delay
             .saturating_sub(earlier_delay)
             .div_duration_f64(LOAD_WINDOW);
+        // One stall of the host raises the delay in a single step, so both ends must be high.
         let is_falling_behind = is_saturated
-            && excess > 0.0
-            && load.standing_delay.div_duration_f64(media_interval) > MAX_STANDING_DELAY;
+            && excess > MIN_EXCESS
+            && earlier_delay.div_duration_f64(media_interval) > MAX_STANDING_DELAY;
         let has_stayed_late = self
-            .late_since
+            .live_late_since
             .is_some_and(|since| now >= since + MIN_LATE_DURATION);
         let is_allowed = self
             .shed_at

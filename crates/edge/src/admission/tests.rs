@@ -350,17 +350,59 @@ fn saturated_thread_sheds_only_if_its_waits_stay_long() {
 }
 
 #[test]
-fn thread_sheds_nobody_while_it_catches_up_or_has_idle_time() {
+fn thread_with_idle_time_sheds_nobody() {
     let mut thread = Thread::with_viewers(1600);
     thread.load.live_delay = 4 * PART_TARGET;
-    thread.load.standing_delay = Duration::from_secs(3);
-    assert_eq!(thread.simulate(3, 0), 0);
-    thread.load.live_delay = PART_TARGET;
-    thread.utilization_per_viewer *= 1.3;
     for _ in 0..4 {
-        thread.load.standing_delay -= Duration::from_millis(500);
+        thread.load.standing_delay += Duration::from_millis(600);
         assert_eq!(thread.simulate(1, 0), 0);
     }
+}
+
+#[test]
+fn thread_that_catches_up_after_a_stall_or_a_pause_sheds_nobody() {
+    for is_pause in [false, true] {
+        let mut thread = Thread::with_viewers(1600);
+        if is_pause {
+            thread.started_at = thread.now;
+        }
+        thread.utilization_per_viewer *= 1.3;
+        for delay_ms in [2000, 1820, 1880, 1500] {
+            thread.load.standing_delay = Duration::from_millis(delay_ms);
+            assert_eq!(thread.simulate(1, 0), 0);
+        }
+    }
+}
+
+#[test]
+fn one_viewer_of_short_parts_causes_no_shedding() {
+    let mut thread = Thread::with_viewers(1600);
+    thread.utilization_per_viewer *= 1.3;
+    thread.load.live_delay = 2 * PART_TARGET;
+    for _ in 0..3 * SAMPLES_PER_SECOND {
+        (0..400).for_each(|_| thread.admission.record_media_interval(PART_TARGET));
+        thread
+            .admission
+            .record_media_interval(Duration::from_millis(100));
+        assert_eq!(thread.simulate_sample(0), 0);
+    }
+}
+
+#[test]
+fn seek_of_half_the_viewers_does_not_raise_the_capacity() {
+    let mut thread = Thread::with_viewers(1600);
+    (0..800).for_each(|_| thread.admission.record_seek());
+    // The server's mean over the last second omits a growing share of their cost.
+    for index in 0..SAMPLES_PER_SECOND {
+        let omitted_share = 0.5 * index as f64 / SAMPLES_PER_SECOND as f64;
+        thread.utilization_per_viewer = UTILIZATION_PER_VIEWER * (1.0 - omitted_share);
+        thread.simulate_sample(0);
+    }
+    let capacity = thread
+        .admission
+        .capacity
+        .predict_viewer_count(MAX_UTILIZATION);
+    assert!((1750.0..1830.0).contains(&capacity), "{capacity}");
 }
 
 #[test]

@@ -215,6 +215,7 @@ impl Worker {
         } = route.resource
             && connection.seek_detector.detect_seek(file)
         {
+            self.admission.record_seek();
             responder.record_seek(request.id);
         }
         let is_first_reload = route.is_media_playlist() && connection.first_reload_at.is_none();

@@ -1,6 +1,7 @@
 //! Injects the faults of a schedule at their times, and records them for the checker.
 
 mod admin;
+mod cpu;
 mod disks;
 mod links;
 mod processes;

@@ -1,16 +1,15 @@
-//! Kills, restarts, pauses and throttles processes.
+//! Kills, restarts and pauses processes.
 
-use std::{mem::replace, pin::pin, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use livetier_checker::{run::FaultKind, selector::PUBLISHER};
 use livetier_cluster::Signal;
-use nix::{time::clock_getcpuclockid, unistd::Pid};
 use tokio::{
     net::TcpStream,
     task::block_in_place,
-    time::{Instant, interval, sleep},
+    time::{Instant, sleep},
 };
 
 use super::Injection;
@@ -19,9 +18,6 @@ use crate::testbed::{Hold, get_unix_time_s};
 /// Long enough for an origin to refill a full window.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
 const PORT_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// A CPU-limited process gets a quota of CPU time for each period, as in a control group.
-const THROTTLE_PERIOD: Duration = Duration::from_millis(50);
-const QUOTA_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Injection<'_> {
     /// Stops the targets, calls `edit_disk` for each, and starts them again when the fault ends.
@@ -74,60 +70,13 @@ impl Injection<'_> {
         Ok(())
     }
 
-    pub(super) async fn limit_cpu(&self) -> Result<()> {
-        let fault_id = self.record_start();
-        try_join_all(self.targets.iter().map(|name| self.enforce_cpu_quota(name))).await?;
-        self.record_end(fault_id);
-        Ok(())
-    }
-
-    /// Pauses `name` whenever it has used its quota. What it uses before the pause takes effect is
-    /// deducted from the next quota, so that its share does not depend on this task's delay.
-    async fn enforce_cpu_quota(&self, name: &str) -> Result<()> {
-        let quota = THROTTLE_PERIOD.mul_f64(self.spec.cpu_share.unwrap_or(1.0));
-        let (mut end, mut periods) = (pin!(self.wait_for_end()), interval(THROTTLE_PERIOD));
-        let (mut cpu_time, mut used_time) = (self.read_cpu_time(name), Duration::ZERO);
-        let mut is_paused = false;
-        loop {
-            let is_new_period = tokio::select! {
-                () = &mut end => break,
-                _ = periods.tick() => true,
-                () = sleep(QUOTA_POLL_INTERVAL), if !is_paused => false,
-            };
-            let previous_cpu_time = replace(&mut cpu_time, self.read_cpu_time(name));
-            used_time += cpu_time.saturating_sub(previous_cpu_time);
-            if is_new_period {
-                used_time = used_time.saturating_sub(quota);
-            }
-            if is_paused != (used_time >= quota) {
-                is_paused = !is_paused;
-                self.set_process_paused(name, is_paused)?;
-            }
-        }
-        if is_paused {
-            self.set_process_paused(name, false)?;
-        }
-        Ok(())
-    }
-
-    /// Returns zero while another fault has stopped `name`.
-    fn read_cpu_time(&self, name: &str) -> Duration {
-        let process = self.testbed.find_process(name).ok();
-        let clock = process.and_then(|process| {
-            clock_getcpuclockid(Pid::from_raw(process.pid().cast_signed())).ok()
-        });
-        clock
-            .and_then(|clock| clock.now().ok())
-            .map_or(Duration::ZERO, Duration::from)
-    }
-
     pub(super) fn set_paused(&self, is_paused: bool) -> Result<()> {
         let publisher = (self.spec.kind == FaultKind::EncoderStall).then_some(PUBLISHER);
         let mut names = self.targets.iter().map(String::as_str).chain(publisher);
         names.try_for_each(|name| self.set_process_paused(name, is_paused))
     }
 
-    fn set_process_paused(&self, name: &str, is_paused: bool) -> Result<()> {
+    pub(super) fn set_process_paused(&self, name: &str, is_paused: bool) -> Result<()> {
         let process = self.testbed.find_process(name)?;
         if is_paused {
             self.testbed.acquire_hold(name, Hold::Paused);

@@ -11,6 +11,9 @@ use serde::Deserialize;
 
 use super::{MAX_SECONDS, Scenario};
 
+/// The resolution of the timer, as a share of the period.
+pub(super) const MIN_CPU_SHARE: f64 = 0.02;
+
 /// The terms of a selector that are resolved when the fault starts, with their candidates.
 const RUN_TIME_TERMS: [(&str, &str); 4] = [
     ("leader", "origin"),
@@ -47,6 +50,8 @@ pub struct FaultSpec {
     pub mbit_per_s: Option<f64>,
     /// The fraction of the time for which a CPU-limited node runs.
     pub cpu_share: Option<f64>,
+    /// Instead, the CPU time per second that the node may use.
+    pub cpu_cores: Option<f64>,
     /// How long before the fault the old disk's snapshot is taken.
     pub age_s: Option<f64>,
     /// The providers' new weights.
@@ -102,6 +107,7 @@ impl FaultSpec {
             read_delay_ms: None,
             mbit_per_s: None,
             cpu_share: None,
+            cpu_cores: None,
             age_s: None,
             weights: None,
         }
@@ -136,7 +142,8 @@ impl FaultSpec {
             self.read_delay_ms
                 .map(|delay| format!("{delay} ms per read")),
             self.mbit_per_s.map(|rate| format!("{rate:.2} Mbit/s")),
-            self.cpu_share.map(|share| format!("{share} of a core")),
+            self.cpu_share.map(|share| format!("{share} of the time")),
+            self.cpu_cores.map(|count| format!("{count} cores")),
             self.age_s.map(|age| format!("{age} s old")),
         ];
         descriptions.into_iter().flatten().chain(weights)
@@ -177,7 +184,8 @@ impl FaultSpec {
         require_range("delay_ms", self.delay_ms, 0.0..=60_000.0)?;
         require_range("read_delay_ms", self.read_delay_ms, 0.0..=60_000.0)?;
         require_range("mbit_per_s", self.mbit_per_s, 0.001..=1e6)?;
-        require_range("cpu_share", self.cpu_share, 0.02..=1.0)?;
+        require_range("cpu_share", self.cpu_share, MIN_CPU_SHARE..=1.0)?;
+        require_range("cpu_cores", self.cpu_cores, 0.02..=1024.0)?;
         require_range("age_s", self.age_s, 0.0..=self.at_s)?;
         for provider in self.weights.iter().flat_map(BTreeMap::keys) {
             let exists = nodes
@@ -266,8 +274,14 @@ impl FaultSpec {
             (
                 "cpu_share",
                 self.cpu_share.is_some(),
-                kind == FaultKind::CpuLimit,
+                kind == FaultKind::CpuLimit && self.cpu_cores.is_none(),
                 false,
+            ),
+            (
+                "cpu_cores",
+                self.cpu_cores.is_some(),
+                false,
+                kind == FaultKind::CpuLimit,
             ),
             (
                 "age_s",

@@ -103,6 +103,7 @@ impl Scenario {
     }
 
     /// Applies [`Self::light`]. Rate caps shrink with the media, so that they bind as before.
+    /// A light load would never reach a CPU quota, so that becomes the lowest share of the time.
     pub fn reduce_load(&mut self) {
         let light = self.light.clone();
         self.set_duration(self.duration_s.min(light.duration_s));
@@ -127,6 +128,11 @@ impl Scenario {
         fault_rates
             .chain(viewer_rates)
             .for_each(|rate| *rate *= factor);
+        for fault in &mut self.faults {
+            if fault.cpu_cores.take().is_some() {
+                fault.cpu_share = Some(fault::MIN_CPU_SHARE);
+            }
+        }
         self.limit_edges(light.edges_per_region);
     }
 

@@ -523,16 +523,14 @@ impl Job {
             .attempts
             .iter()
             .filter_map(|attempt| upstreams.get(attempt.upstream));
+        let has_origin_failed = origin.health > other.health.max(Health::Unknown);
         let peer_round_trip = used_upstreams
-            .filter(|upstream| {
-                upstream.spec.is_peer && upstream.is_answering_promptly(environment.now)
-            })
+            .filter(|upstream| upstream.spec.is_peer && upstream.health == Health::Healthy)
+            .filter(|peer| !(has_origin_failed && peer.is_answer_late(environment.now)))
             .map(Upstream::get_link_round_trip)
             .min();
         let (start, delay) = match attempt.priority {
-            _ if origin.health > other.health.max(Health::Unknown) => {
-                (self.last_progress_at, other.get_silence_margin())
-            }
+            _ if has_origin_failed => (self.last_progress_at, other.get_silence_margin()),
             Priority::Live => (due_at, SLOW_ORIGIN_DELAY),
             _ => (self.last_progress_at, 2 * SLOW_ORIGIN_DELAY),
         };

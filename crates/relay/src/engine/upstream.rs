@@ -293,14 +293,12 @@ impl Upstream {
         Some(self.get_silence_start()? + self.get_silence_timeout())
     }
 
-    /// Whether it is healthy and no answer is late. Unlike the silence timeout, this allows nothing
-    /// for the deviation, which one earlier fault inflates for many idle probes.
-    pub(super) fn is_answering_promptly(&self, now: Instant) -> bool {
+    /// Unlike the silence timeout, this allows nothing for the deviation, which one earlier fault
+    /// inflates for many idle probes.
+    pub(super) fn is_answer_late(&self, now: Instant) -> bool {
         let timeout = self.path_round_trip.mean().unwrap_or_default() + MIN_SILENCE_MARGIN;
-        self.health == Health::Healthy
-            && self
-                .get_silence_start()
-                .is_none_or(|start| now < start + timeout)
+        self.get_silence_start()
+            .is_some_and(|start| now >= start + timeout)
     }
 
     pub(super) fn needs_reconnect(&self, now: Instant) -> bool {
