@@ -38,7 +38,6 @@ SCALED_SCENARIOS = {
     "steer-and-drain",
 }
 POLL_INTERVAL_S = 0.2
-MAX_UNREPORTED_STEAL_PERCENT = 10
 # The label of each metric in the table.
 METRICS = {
     "ack": "ack_max_ms",
@@ -181,10 +180,8 @@ class Run:
             / self.edge_thread_count
         )
         steal_percent = report["measurements"].get("peak_steal_percent", 0)
-        if steal_percent > MAX_UNREPORTED_STEAL_PERCENT:
-            figures.append(f"steal={steal_percent:.0f}%")
         verdict = "ok" if report["verdict"] == "passed" else report["verdict"].upper()
-        line = " ".join([self.path.stem, verdict, f"{cpu_percent:.0f}%", *figures])
+        line = " ".join([self.path.stem, verdict, f"{cpu_percent:.0f}/{steal_percent:.0f}%", *figures])
         return line, "" if verdict == "ok" else " ".join(
             list_misses(report)
         ) or "see report.html"
@@ -301,7 +298,7 @@ def main() -> int:
     heading = f"seed {options.seed}: {passed_count} of {len(runs)} passed in {time.monotonic() - start_time:.0f} s"
     print(
         format_table(
-            f"{heading}, capacity {options.capacity} (peak edge CPU; ms)", results
+            f"{heading}, capacity {options.capacity} (peak edge CPU/steal; ms)", results
         )
     )
     return int(passed_count < len(runs))

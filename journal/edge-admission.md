@@ -33,8 +33,6 @@ own lag voided, two of them beside builds; the others ran on an idle 8 vCPU AMD 
   full edge. Their join p99 stayed at the 2 s timeout, for a quarter fewer viewers. The last row
   still missed that join gate on five seeds of six, by 32 to 64 ms: see [edge-surge.md](edge-surge.md).
 
-Shedding admitted viewers for CPU time was not built.
-
 ## The link
 
 On real machines a 2 Gbit/s link was full with the workers 45% busy. Counting blocked sockets would need
@@ -79,8 +77,7 @@ held the thread at 100%. It replaced the rules for slow growth, for the peak sec
 The strict throttle of handshakes used the total utilization too, so a failover throttled its own last handshakes, which is the
 probable cause of a resume p99 of 3.8 s. It now uses the established part.
 
-Shedding for CPU time is still not built. The signal that it would need, a standing delay, also follows an encoder's
-catch-up and a host's stall, where a 503 to an admitted viewer breaks P3a and lateness alone may not.
+Shedding for CPU time came later: see [edge-shedding.md](edge-shedding.md).
 
 ## Late refusals at the start of an overload
 
@@ -88,3 +85,19 @@ Two runs of the shield overloads broke P3a with 503s after 1,002 to 1,028 ms, al
 cases had been blamed on edges that were short of CPU, and so was the first of these. The taps showed that those requests had never reached
 a shield. At the first refusal the edge starts to pace rewinds, which moved its whole queue of misses into the pacer, behind the
 newest requests. They returned to the queue in that order, and only its front was checked for expiry. The queue is now ordered by arrival.
+
+## The first seek
+
+The `rewind` benchmark missed its join gate at 1,950 viewers per core, which f55cd60 had held. The guess was the handshake throttle.
+The trace showed refusals instead, with a queue delay of only 130 ms: each viewer loads three segments 2 to 4 s after its join, and during the
+ramp that read as the cost of an established viewer. The predicted capacity fell to 1,200, and was 2,400 once the ramp had ended. 8b1e00e failed the same load in one of two runs.
+
+| Option | Assessment |
+|---|---|
+| Leave all bulk work out of the prediction | Not built: it is the whole cost of a whole-segment player, and a backlog shows too late to stop a surge |
+| Leave out each connection's first bulk second | Not built: the same, for an audience that is still young |
+| Leave out every change from parts to segments | Not built: a proxy's connection does that all the time |
+| **Leave out one second after a connection's first segment that follows a part** | Chosen (e870d96) |
+
+Side by side, for 10 s, 1,950 and 2,200 viewers per core then passed, and both failed without it, with a join p99 of 12 and 15 s.
+A review added that those viewers must not count as established in that second, or a goal would raise the prediction by up to 39%.

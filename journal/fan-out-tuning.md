@@ -187,5 +187,4 @@ once the client has it, which an acknowledgement does not prove on loopback, and
 At c2af1cf the main rows were repeated with the workload's full 60 s. nginx lost more than livetier: on `thin` it fell from 2,477 to
 about 1,550, and on `steady` by parts on time from 1,000 to about 650. The admission limit of 90% did not visibly cost capacity; the
 rounds differ by 25% through the host alone. `rewind` missed a join gate in all six trials, with the cores 57 to 82% busy on average.
-The suspect is the handshake throttle, which no longer counts the cost of joins, so that more joins share the thread. A
-rewinder's first three segments fall into its join, where they are not deferred. That is not tested.
+The suspect was the handshake throttle, but the cause was [admission](edge-admission.md#the-first-seek).

@@ -62,3 +62,22 @@ quadrupled only after this process has missed a timer, which is the case in whic
 
 On real machines, the end of a partition moved a region's shields to new 160 ms connections, and 90,000 of
 450,000 viewers stalled during slow start. The previous peer now overlaps for 5 s. The harness cannot test this.
+
+## A silent origin and a silent peer
+
+The audit broke P3b with parts of 0.16 s when the leader and a shield were paused together.
+`experiments/relay-variants/leader-and-shield-pause.toml` repeats that ten times. Acknowledgements resumed within 120 ms, but the taps showed the
+remaining shield waiting 280 to 340 ms for its paused peer. It doubles the wait for a second origin while a healthy peer is asked, and an idle
+peer is probed only once a second. With more than two shields the next peer answers, which is why the simulation never showed it.
+
+| Build | Worst lag of each of three runs, ms | Most parts trailed |
+|---|---|---|
+| Before | 426, 459, 492 | 3, 3, 3 |
+| Probe the peers when an origin fails | 393, 492, 524 | 2, 3, 3 |
+| Also stop doubling once that answer is 120 ms late (794699f) | 328, 328, 360 | 2, 2, 2 |
+
+The probe alone did little, because one earlier pause had raised the peer's silence timeout to over 300 ms.
+
+Counting the wait from the origin's silence instead of from each part's commit would save another 120 ms. It was not built: on a long
+path a record can outrun its part while probes are being retransmitted, and the second fetch would break P5a. The wait is still quadrupled after the shield has
+missed a timer, so such short parts can still trail by more than 3 on a starved machine.

@@ -124,6 +124,31 @@ gain of the shield: about 120 ms of margin, for a tenth of the goodput. The orig
 and anything that changes that timer's delay changes its share. The first reduction was capped at 400 ms, which equals the
 shortest timeout; a review found that it then refused every miss for a second.
 
+**A fault with a fixed capacity.** That dependence made the goodput target meaningless: the shield got 0.21 cores at a low load and 0.29 at the scenario's.
+It also punished every form of precedence, because a shield that left CPUs idle was stopped sooner. `cpu_cores` is a quota of CPU
+time instead, which held within 1%. The scenario has 0.22, less than it ever got before. An independent review accepted that for the full
+load, and rejected it for the light one, which would never reach the quota. So a light run keeps the old pauses.
+
+The variants ran again under the quota, four at a time. The host's speed varied by a factor of 2.7 within 20 minutes, so compare only within a group.
+
+| Cores | Variant | Goodput, Mbit/s | Runs with a stall or a violation |
+|---|---|---|---|
+| 0.25 | Control | 559, 597, 575 | 0 of 3 |
+| | Long time slices for the shield's rewind threads | 502, 532, 522 | 0 of 3 |
+| | **Refuse in the connection's task, before spawning one (7ebfd24)** | 560, 643, 645 | 1 of 3 |
+| | Both | 488, 464, 573 | 0 of 3 |
+| 0.17 | Control, from here on with the early refusal | 263 to 402 | 2 of 6 |
+| | `release-on-main-runtime.patch` | 174 to 267 | 0 of 6 |
+| 0.17 | Control | 288 to 328 | 1 of 4 |
+| | At most 0, 512 or 1,536 KiB of rewinds per turn of the live runtime (`bytes-per-main-turn.patch`, at 7ebfd24) | 176, 208, 264 on average | 0, 1 and 1 of 4 |
+| 0.25 | Control | 633 to 925 | 0 of 12 |
+| | At most 1,536 KiB | 594 to 846 | 0 of 12 |
+
+Precedence costs 10 to 40% of the goodput, and did not clearly remove the failures, so it is not in use. Those at 0.17 cores came at 9 to 18
+times the goodput, mostly as answers after 1.5 s. The profile is flat, with a tenth in `malloc`, and a refusal costs about 35 µs. The real fix is for edges to limit their
+open rewinds to what a shield completes. That was not built, because the shield would then never be offered five times its capacity, and these
+scenarios would stop testing it.
+
 **A late record.** In `shield-faults`, a shield cut off from the origins got a record from a peer 490 ms late, and then
 allowed itself 1,050 ms for the bytes. The timeout now runs from the last probe that proved the part uncommitted.
 
