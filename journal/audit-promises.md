@@ -42,6 +42,7 @@ The identifiers are those of [docs/promises.md](../docs/promises.md). Cases are 
 | A restarted edge lists the whole window despite a silent shield | `joins.restarted_edge_with_silent_shield` |
 | An idle edge admits slow viewers | `joins.slow_viewers`, `audit/slow-links` |
 | Closed segments, old parts and their ranges are whole on established connections, do not delay live parts, and never complete after a truncation | `bulk.*` |
+| A paused edge sheds nobody; one that sheds stays correct and recovers; a shield with saturated links refuses rewinds in time and serves live parts | `overload.*` |
 | A gateway keeps its spool and initialization sections through a stop of 75 s, and does not delay live media afterwards | `gateway.*` |
 
 ## Method
@@ -245,3 +246,62 @@ sometimes exceeds 3 parts of 0.16 s with either program.
 After one further change, to the gateway's batches, the product's author ran the unchanged audit once more, with the new seed 3501, 8 clusters
 at once and 22 cores. All 184 cases passed, with 2,945,527 checks, at 19% steal time. The open failures above were not fixed in between,
 so this does not close them.
+
+## The fourth audit
+
+A fourth model, which had written none of the product, audited bf7d7a0. Since 71970cf, an edge thread sheds viewers when it has
+fallen behind, a shield refuses rewinds earlier, and a shield leaves a silent origin sooner when its peer is silent too.
+
+**Neither full run was clean.** They found no wrong byte, lost part, fork, step back or acknowledgement without a quorum.
+But P3b broke in both, after a pause of the leader and a shield on saturated CPUs. 794699f has not closed that finding.
+
+### Changes to the cases
+
+- `upgrade.stored_state` alternates its tracks by segment, with the same parts and checks. It passed in both runs.
+- `load.leader_and_shield_pauses_with_short_parts` repeats that fault 14 times, with parts of 0.16 s.
+- `overload.*` has three cases: pauses of an edge with 400 viewers, such an edge with starved threads, and rewinds at three times
+  the rate of the shields' links. The last two fail unless the product sheds. All three passed in each run, and in one trial with seed 4000.
+
+### Runs
+
+Each ran alone on a virtual machine with 8 AMD EPYC cores, with the default 8 clusters at once. The audit itself
+saturates such a machine: in about a fifth of the seconds, the CPUs were under 5% idle.
+
+| Seed | Previous program | Steal time | Cases | Checks | Void | Failed |
+|---|---|---|---|---|---|---|
+| 4101 | 71970cf | 0.8% | 188 | 3,836,402 | 10 | **3** |
+| 4102 | 8b1e00e | 0.3% | 188 | 3,969,501 | 17 | **3** |
+
+| Case | Seeds | Evidence | Diagnosis |
+|---|---|---|---|
+| `load.leader_and_shield_pauses_with_short_parts`: **P3b** | Both | In one pause of each run, viewers were over 3 parts behind, for up to 0.18 and 0.04 s. The elections ended after 0.43 and 0.65 s, and edges listed the next part 0.5 to 0.7 s after its acknowledgement. | **Open**; see below. |
+| `joins.unwatched_streams` | 4101 | A multivariant playlist got 503 during the same fault. All four edges were unready until 0.6 s after the election. | **Open**, and probably the same cause. The exception ended the case early, without a record. |
+| `commands.publish_fleet_and_check` | Both | 5 s after the start of `publish --prefill 60`, 29 and 27 of 30 segments were listed. | No document promises that speed. The case is unchanged, and should wait for the history. |
+| `fleet.opaque_streams` | 4102 | 3 of 40 players stalled, without a violation, at a lag p99 of 28 and 38 ms in their two fleets. | Probably the audit's publisher was late. The case records no upload times, so that is unproven. |
+
+The last three passed on both machines with two clusters at once. That cancels no failure.
+
+### The pause of the leader and a shield
+
+Diagnostic runs repeated the new case with both programs at once, on both machines, with the same seeds. The last column is the time from
+the first acknowledgement after the election until the slowest viewer's next playlist. Times are the median and the maximum.
+
+| CPUs | Commit | Runs that broke P3b | Pauses | Election, s | Playlist, s |
+|---|---|---|---|---|---|
+| About 60% idle | 71970cf | 0 of 6 | 84 | 0.21, 0.28 | 0.07, 0.35 |
+| About 60% idle | bf7d7a0 | 0 of 6 | 84 | 0.21, 0.38 | 0.06, 0.28 |
+| Saturated, with debug logs | 71970cf | 6 of 8 | 112 | 0.50, 0.88 | 0.22, 1.51 |
+| Saturated, with debug logs | bf7d7a0 | 5 of 8 | 112 | 0.47, 1.09 | 0.30, 1.25 |
+
+In the three slowest pauses of bf7d7a0 without a stall of the audit, the running shield judged the new leader or its follower healthy within 0.05 s of
+the election, yet edges answered 503 for about 0.7 s more. So the time is probably lost in the fetches at the paused origin. `may_repeat_origin_fetch`
+waits for a multiple of the other origin's silence margin, from the time at which that origin answers again. Jitter widens the margin,
+a late timer multiplies it by 4, and a slow election restarts the wait. No log shows single fetches, so this is an inference.
+The audit's proxies were short of CPU time too, and add to these delays.
+
+### Not covered
+
+- Time limits at an edge while it is starved, whether its remaining viewers recover under a lasting overload, and shedding after a rise of the bitrate.
+- A shield that is short of CPU time. P5b is still seen only through edges.
+- While a fault is active, a rewind's 503 is not retried, so the 3 s of P4a are judged only without faults and after overloads.
+- `audit/slow-links` was not run. The `overload` cases were never run against a program with a known defect.

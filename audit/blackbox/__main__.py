@@ -23,6 +23,7 @@ from .cases import (
     ingest,
     joins,
     load,
+    overload,
     playback,
     recovery,
     storage,
@@ -33,7 +34,7 @@ from .cases import (
 from .cluster import PROTOCOLS
 from .runner import CaseFunction, Job, format_name, run_job
 
-ISOLATED_MODULES = [storage, gateway, load, upgrade, joins, bulk, recovery, upstream, commands, fleet]
+ISOLATED_MODULES = [storage, gateway, load, overload, upgrade, joins, bulk, recovery, upstream, commands, fleet]
 SHARED_MODULES = [timeline, playback, ingest]
 PORTS_PER_CLUSTER = 64
 

@@ -31,7 +31,7 @@ class Injector:
     _active: list[tuple[str, list[Node], list[Direction]]] = field(default_factory=list)
 
     async def pause_nodes(self, nodes: list[Node], duration_s: float) -> None:
-        with self._record_fault(f"pause {format_names(nodes)}", nodes, []):
+        with self.record_fault(f"pause {format_names(nodes)}", nodes, []):
             for node in nodes:
                 node.send_signal(signal.SIGSTOP)
             await asyncio.sleep(duration_s)
@@ -42,7 +42,7 @@ class Injector:
         self, node: Node, downtime_s: float, disk: DiskState = "intact", stop_signal: signal.Signals = signal.SIGKILL
     ) -> None:
         """An origin counts as failed until it is ready, and any other node until its port is open."""
-        with self._record_fault(f"{stop_signal.name} {node.name}, {disk} disk", [node], []):
+        with self.record_fault(f"{stop_signal.name} {node.name}, {disk} disk", [node], []):
             await self.cluster.kill_nodes(node, signal_number=stop_signal)
             await asyncio.to_thread(change_disk, node, disk, self.generator)
             await asyncio.sleep(downtime_s)
@@ -59,7 +59,7 @@ class Injector:
         outbound = [(node.name, peer.name) for node, peer in itertools.product(nodes, peers) if node is not peer]
         inbound = [(peer, node) for node, peer in outbound]
         directions = {"outbound": outbound, "inbound": inbound}.get(kind, outbound + inbound)
-        with self._record_fault(f"cut {kind} {format_names(nodes)} | {format_names(peers)}", [], directions):
+        with self.record_fault(f"cut {kind} {format_names(nodes)} | {format_names(peers)}", [], directions):
             for direction in directions:
                 conditions = self.network.conditions[direction]
                 conditions.silent, conditions.reset = kind != "reset", kind == "reset"
@@ -69,7 +69,7 @@ class Injector:
                 conditions.silent = conditions.reset = False
 
     @contextlib.contextmanager
-    def _record_fault(self, description: str, nodes: list[Node], directions: list[Direction]) -> Iterator[None]:
+    def record_fault(self, description: str, nodes: list[Node], directions: list[Direction]) -> Iterator[None]:
         self._active.append((description, nodes, directions))
         self._record_topology()
         yield

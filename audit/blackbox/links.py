@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import socket
 import time
 import tomllib
 from collections import Counter, defaultdict
@@ -34,7 +35,9 @@ class Conditions:
 
 
 class Network:
-    def __init__(self) -> None:
+    def __init__(self, has_small_buffers: bool = False) -> None:
+        """With `has_small_buffers`, a limited rate blocks the server's writes after a few hundred KiB."""
+        self._has_small_buffers = has_small_buffers
         self.conditions: defaultdict[Direction, Conditions] = defaultdict(Conditions)
         self.byte_counts: Counter[Direction] = Counter()
 
@@ -65,9 +68,11 @@ class Network:
             cleanup.callback(writer.close)
             server_reader, server_writer = await asyncio.open_connection("127.0.0.1", port)
             cleanup.callback(server_writer.close)
+            if self._has_small_buffers:
+                server_writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
             async with asyncio.TaskGroup() as tasks:
                 for key, source, sink in ((direction, reader, server_writer), (direction[::-1], server_reader, writer)):
-                    queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(64)
+                    queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(1 if self._has_small_buffers else 64)
                     tasks.create_task(self._read_chunks(source, queue))
                     tasks.create_task(self._write_chunks(key, queue, sink))
 

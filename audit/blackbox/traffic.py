@@ -43,9 +43,12 @@ class Traffic:
         edges = [node.name for node in self.cluster.edges]
         assignments = [[edge] for edge in edges * 2] + [edges] * roaming_viewer_count
         for viewer, (allowed, ((track, _), path)) in enumerate(zip(assignments, itertools.cycle(paths.items()))):
-            self._spawn_task(self.play_live(viewer, allowed, track, path))
+            self.start_viewer(viewer, allowed, track, path)
         for protocol in PROTOCOLS:
             self._spawn_task(self._play_rewinds(protocol))
+
+    def start_viewer(self, viewer: int, edges: list[str], track: str, path: str) -> None:
+        self._spawn_task(self.play_live(viewer, edges, track, path))
 
     async def stop(self) -> None:
         for task in self._tasks:

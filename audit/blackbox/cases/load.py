@@ -111,6 +111,13 @@ async def check_one_fault_in_each_tier_with_short_parts(case: Case) -> None:
         await fail_each_tier(injector)
 
 
+async def check_leader_and_shield_pauses_with_short_parts(case: Case) -> None:
+    cluster = case.cluster
+    async with run_traffic(case, part_duration_s=0.16) as injector:
+        for shield in cluster.shields * 7:
+            await run_faults(injector.pause_nodes([(await cluster.sort_origins())[0], shield], 2.2), rest_s=1.6)
+
+
 async def check_random_faults(case: Case) -> None:
     async with run_traffic(case) as injector:
         await run_random_faults(injector)
@@ -169,8 +176,16 @@ async def run_faults(*faults: Awaitable[None], rest_s: float = 1.5) -> None:
 async def run_traffic(
     case: Case, one_way_delay_s: float = 0, part_duration_s: float = 0.333333
 ) -> AsyncIterator[Injector]:
+    async with run_workload(case, Network(), one_way_delay_s, part_duration_s) as (_, injector):
+        yield injector
+
+
+@contextlib.asynccontextmanager
+async def run_workload(
+    case: Case, network: Network, one_way_delay_s: float = 0, part_duration_s: float = 0.333333
+) -> AsyncIterator[tuple[Traffic, Injector]]:
     """Records traffic during the block, reads everything back through empty caches, and checks the record."""
-    cluster, network = case.cluster, Network()
+    cluster = case.cluster
     origins, shields = [node.name for node in cluster.origins], [node.name for node in cluster.shields]
     for origin in origins:
         for shield in shields:
@@ -190,7 +205,7 @@ async def run_traffic(
         await asyncio.sleep(2)
         for node in cluster.nodes:
             await asyncio.to_thread(save_disk, node)
-        yield injector
+        yield traffic, injector
         await traffic.stop()
         await cluster.kill_nodes(case.generator.choice(cluster.origins))
         await cluster.replace_nodes(*cluster.shields, *cluster.edges)
@@ -210,7 +225,7 @@ def report_violations(case: Case, *records: Record) -> None:
             checker.record.write_json(case.cluster.state_directory / f"record-{index}.json")
     request_count = sum(len(record.uploads) + len(record.media) + len(record.playlists) for record in records)
     void_count = sum(checker.void_count for checker in checkers)
-    case.note = f"{request_count} requests, {len(records[0].host_stalls)} host stalls, {void_count} void"
+    case.note += f"{request_count} requests, {len(records[0].host_stalls)} host stalls, {void_count} void"
 
 
 def summarize_violations(checker: Checker) -> list[str]:

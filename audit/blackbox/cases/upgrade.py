@@ -22,8 +22,11 @@ async def check_stored_state(case: Case) -> None:
     await cluster.start()
     live, ended, deleted = [await case.create_stream("v0 a0") for _ in range(3)]
     for stream in (live, ended, deleted):
-        await stream.publish_segments(range(40), size=60_000)
-        await stream.publish_segments(range(38), "a0")
+        # The tracks alternate, because an origin pads one that is silent for 6 s. Audio ends two segments early.
+        for msn in range(40):
+            await stream.publish_segments(range(msn, msn + 1), size=60_000)
+            if msn < 38:
+                await stream.publish_segments(range(msn, msn + 1), "a0")
         msn = await stream.insert_discontinuity()
         for track in ("v0", "a0"):
             await stream.publish_segments(range(msn, msn + 2), track)
