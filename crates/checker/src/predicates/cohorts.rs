@@ -7,7 +7,7 @@ use livetier_history::{Cohort, Merge};
 use super::Context;
 use crate::{
     run::FaultKind,
-    time::{IntervalSet, SECOND},
+    time::{Interval, IntervalSet, SECOND},
 };
 
 /// Parts count in the second of their scheduled send, which can precede the fault that delays them.
@@ -19,6 +19,7 @@ impl<'a> Context<'a> {
     /// Returns the judged viewers by group, and apart from them those whose own edge was faulty.
     pub fn split_cohorts(&self) -> (BTreeMap<&'a str, Cohort>, Cohort) {
         let (mut groups, mut displaced) = (BTreeMap::<_, Cohort>::new(), Cohort::default());
+        let schedule_gaps = self.evidence.publication.find_schedule_gaps();
         for (key, cohort) in self
             .evidence
             .history
@@ -30,6 +31,7 @@ impl<'a> Context<'a> {
                 groups.entry(key.group.as_str()).or_default(),
                 cohort.clone(),
             );
+            remove_unproduced_parts(&mut cohort, &schedule_gaps);
             let fault_times = key
                 .failed_edge
                 .as_deref()
@@ -61,6 +63,15 @@ impl<'a> Context<'a> {
             .flat_map(|outage| stalls.find_gaps(outage));
         let outages = outages.map(|outage| outage.widen(BEFORE_FAULT_US, 0));
         self.widen_intervals(outages, AFTER_FAULT_US)
+    }
+}
+
+/// A player that gives up infers its missing parts from the clock, also while the encoder produces none.
+fn remove_unproduced_parts(cohort: &mut Cohort, schedule_gaps: &IntervalSet) {
+    for (second, counts) in &mut cohort.seconds {
+        if schedule_gaps.overlaps(Interval::new(second * SECOND, (second + 1) * SECOND)) {
+            counts.due_parts = counts.due_parts.saturating_sub(counts.missing_parts);
+        }
     }
 }
 

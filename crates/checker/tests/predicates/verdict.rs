@@ -140,6 +140,29 @@ fn timeliness_counts_from_the_acknowledgement_and_its_gate_from_the_schedule() {
 }
 
 #[test]
+fn missing_part_is_late_unless_the_encoder_produced_none() {
+    let mut fixture = Fixture::new();
+    let counts = CohortSecond {
+        due_parts: 100,
+        on_time_parts: 99,
+        missing_parts: 1,
+        ..CohortSecond::default()
+    };
+    let seconds = &mut add_cohort(&mut fixture, "all", None, 100).seconds;
+    seconds.insert(to_time_us(10_000) / 1_000_000, counts);
+    fixture.assert_broken(&[D3]);
+    for upload in &mut fixture.uploads[31..] {
+        upload.first_byte_us += 2_000_000;
+        upload.reply_us = upload.reply_us.map(|time_us| time_us + 2_000_000);
+    }
+    fixture.assert_broken(&[D3]);
+    for upload in &mut fixture.uploads[31..] {
+        upload.scheduled_us += 2_000_000;
+    }
+    fixture.assert_broken(&[]);
+}
+
+#[test]
 fn page_shows_the_proving_request_as_text() {
     let mut fixture = Fixture::new();
     fixture.evidence.run.name = "<script>".into();
