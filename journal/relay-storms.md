@@ -79,5 +79,8 @@ peer is probed only once a second. With more than two shields the next peer answ
 The probe alone did little, because one earlier pause had raised the peer's silence timeout to over 300 ms.
 
 Counting the wait from the origin's silence instead of from each part's commit would save another 120 ms. It was not built: on a long
-path a record can outrun its part while probes are being retransmitted, and the second fetch would break P5a. The wait is still quadrupled after the shield has
-missed a timer, so such short parts can still trail by more than 3 on a starved machine.
+path a record can outrun its part while probes are being retransmitted, and the second fetch would break P5a.
+
+The next audit still broke P3b with this fault, on saturated CPUs. Elections took 0.5 s or more there, which made all origins look silent and
+widened their margins, and the factor of 4 then applied from the end of the election. An origin that is near and has been silent for
+500 ms is now left 120 ms after another answers, with no factor. A test on the virtual clock has that sequence.

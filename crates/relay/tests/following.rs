@@ -116,6 +116,26 @@ async fn shield_waits_longer_for_its_peer_only_while_the_peer_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn starved_shield_leaves_a_silent_origin_promptly_after_a_slow_election() {
+    let origins = [0; 3].map(|_| create_upstream(1, 1));
+    let _relay = start_warm_relay(RelayRole::Shield, &origins.each_ref()).await;
+    sleep(Duration::from_secs(3)).await;
+    for origin in &origins {
+        origin.set_probe_mode(ProbeMode::Hold);
+    }
+    sleep(Duration::from_millis(600)).await;
+    // The shield's timer fires late.
+    tokio::time::advance(Duration::from_millis(100)).await;
+    sleep(Duration::from_millis(50)).await;
+    origins[1].set_probe_mode(ProbeMode::Answer);
+    let key = publish_parts(&origins[1], 1);
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(origins[1].count_fetches(key), 0);
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(origins[1].count_fetches(key), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn rewinds_are_spread_and_not_hedged_while_a_shield_sheds_load() {
     let (upstreams, relay, key) = start_edge_of_overloaded_shields().await;
     let keys = (500..520).map(|index| PartKey { index, ..key });

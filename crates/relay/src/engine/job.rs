@@ -9,7 +9,7 @@ use livetier_wire::{FetchRequest, PartHeader, Priority};
 
 use super::{
     Action, AttemptId, Environment, UpstreamId,
-    upstream::{Health, Upstream},
+    upstream::{Health, MIN_SILENCE_MARGIN, Upstream},
     upstreams::Upstreams,
 };
 use crate::Fill;
@@ -21,6 +21,9 @@ const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
 /// The time before a shield asks a second origin while the first answers its probes.
 /// It is doubled below live priority.
 const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
+/// An origin that has been silent for this long has failed, whatever the jitter of the others' answers
+/// and the load of this machine.
+const CONCLUSIVE_SILENCE: Duration = Duration::from_millis(500);
 /// An edge leaves a slow local shield for a distant one this long after the shield's round trip to the origins.
 const REMOTE_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// An upstream gets this many rewinds more than the other followed one. A burst thus uses two TCP
@@ -519,11 +522,22 @@ impl Job {
         let Some((due_at, answering_since)) = self.due_at.zip(other.answering_since) else {
             return false;
         };
+        let has_origin_failed = origin.health > other.health.max(Health::Unknown);
+        // A slow election restarts `answering_since` and widens the margins below, just when parts are late.
+        if has_origin_failed
+            && !origin.is_distant()
+            && origin.is_silent_for(CONCLUSIVE_SILENCE, environment.now)
+        {
+            let start = self
+                .last_progress_at
+                .max(attempt.started_at)
+                .max(answering_since);
+            return environment.now >= start + MIN_SILENCE_MARGIN;
+        }
         let used_upstreams = self
             .attempts
             .iter()
             .filter_map(|attempt| upstreams.get(attempt.upstream));
-        let has_origin_failed = origin.health > other.health.max(Health::Unknown);
         let peer_round_trip = used_upstreams
             .filter(|upstream| upstream.spec.is_peer && upstream.health == Health::Healthy)
             .filter(|peer| !(has_origin_failed && peer.is_answer_late(environment.now)))

@@ -14,7 +14,7 @@ use crate::PathState;
 
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time by which an answer must be overdue before the upstream counts as silent.
-const MIN_SILENCE_MARGIN: Duration = Duration::from_millis(120);
+pub(super) const MIN_SILENCE_MARGIN: Duration = Duration::from_millis(120);
 /// TCP's retransmission backoff can outlast an outage, so a silent connection is replaced.
 const RECONNECT_AFTER: Duration = Duration::from_millis(1500);
 /// The same for peers and remote shields, whose handshakes would add to a general overload.
@@ -380,7 +380,7 @@ impl Upstream {
         }
     }
 
-    fn is_silent_for(&self, duration: Duration, now: Instant) -> bool {
+    pub(super) fn is_silent_for(&self, duration: Duration, now: Instant) -> bool {
         self.health == Health::Failing
             && self
                 .get_silence_start()
