@@ -172,7 +172,8 @@ pub struct Load {
     /// The same without deferred bodies.
     pub live_delay: Duration,
     /// The shortest time by which the fan-out scan trailed one pass per [`Handler::get_scan_interval`].
-    /// It grows for as long as the thread is overloaded, which `queue_delay` does not.
+    /// It grows for as long as the thread is overloaded, which `queue_delay` does not. It is at least
+    /// the wait that some connection had in every 100 ms.
     pub standing_delay: Duration,
     /// New clients have waited long for idle time. They are served sooner once the handler refuses one.
     pub are_joins_starved: bool,

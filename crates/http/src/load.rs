@@ -84,8 +84,8 @@ impl LoadMeter {
         *min_delay = delay.min(*min_delay);
     }
 
-    /// See [`Load::standing_delay`].
-    fn get_standing_delay(&self) -> Duration {
+    /// The shortest time by which the scan trailed within the window.
+    fn get_scan_delay(&self) -> Duration {
         let delays = self
             .samples
             .iter()
@@ -110,9 +110,11 @@ impl LoadMeter {
         load.established_utilization = compute_mean(|sample| sample.established_utilization);
         load.queue_delay = self.get_queue_delay();
         load.live_delay = self.find_max_delay(|sample| sample.live_delay);
+        // A client that has fallen behind is answered on arrival, and so never enters the scan.
+        let lasting_delay = self.samples.iter().map(|sample| sample.live_delay).min();
         self.samples.rotate_right(1);
         self.samples[0] = Sample::default();
-        load.standing_delay = self.get_standing_delay();
+        load.standing_delay = self.get_scan_delay().max(lasting_delay.unwrap_or_default());
     }
 }
 
@@ -132,9 +134,9 @@ mod tests {
             }
             meter.record_scan(true, Duration::from_millis(300), now);
         }
-        let delay = meter.get_standing_delay();
+        let delay = meter.get_scan_delay();
         meter.record_scan(false, Duration::ZERO, now);
-        assert_eq!(meter.get_standing_delay(), Duration::ZERO);
+        assert_eq!(meter.get_scan_delay(), Duration::ZERO);
         delay.as_millis()
     }
 
@@ -143,6 +145,17 @@ mod tests {
         assert_eq!(measure_standing_delay_ms(&[400; 10]), 800);
         assert_eq!(measure_standing_delay_ms(&[200, 200, 700]), 0);
         assert_eq!(measure_standing_delay_ms(&[600, 200, 200]), 100);
+    }
+
+    #[test]
+    fn wait_outside_the_scan_is_a_standing_delay_once_it_has_lasted_for_the_window() {
+        let (mut meter, mut load) = (LoadMeter::default(), Load::default());
+        for delay_ms in (400..410).rev() {
+            assert_eq!(load.standing_delay, Duration::ZERO);
+            meter.record_live_delay(Duration::from_millis(delay_ms));
+            meter.finish_sample(SAMPLE_INTERVAL, &mut load);
+        }
+        assert_eq!(load.standing_delay, Duration::from_millis(400));
     }
 
     #[test]

@@ -14,6 +14,9 @@ const LENIENT_SLICE_INTERVAL: Duration = Duration::from_millis(10);
 const STRICT_SLICE_INTERVAL: Duration = Duration::from_millis(50);
 /// Of established viewers only, so that the burst after a provider's failure does not throttle itself.
 const BUSY_UTILIZATION: f64 = 0.8;
+/// In scan intervals. With this standing delay, joins take time that established viewers need, and
+/// so make their utilization look low.
+const MAX_STANDING_DELAY: f64 = 0.6;
 const SMOOTHING_TIME: Duration = Duration::from_secs(1);
 /// A ClientHello that waits this long on a strict thread shows that it has no idle time.
 pub const STARVATION_DELAY: Duration = Duration::from_millis(800);
@@ -30,6 +33,7 @@ pub struct ThreadState {
 #[derive(Default)]
 pub struct HandshakeThrottle {
     smoothed_utilization: f64,
+    is_behind: bool,
     slice_time: Option<Instant>,
 }
 
@@ -39,8 +43,12 @@ impl HandshakeThrottle {
         self.smoothed_utilization += weight * (utilization - self.smoothed_utilization);
     }
 
+    pub fn record_standing_delay(&mut self, delay: Duration, scan_interval: Duration) {
+        self.is_behind = delay.div_duration_f64(scan_interval) > MAX_STANDING_DELAY;
+    }
+
     pub fn is_strict(&self, is_refusing: bool) -> bool {
-        !is_refusing && self.smoothed_utilization > BUSY_UTILIZATION
+        !is_refusing && (self.is_behind || self.smoothed_utilization > BUSY_UTILIZATION)
     }
 
     /// Whether handshakes may use a time slice now.
@@ -70,6 +78,15 @@ impl HandshakeThrottle {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn standing_delay_makes_the_throttle_strict_at_any_utilization() {
+        let (mut throttle, interval) = (HandshakeThrottle::default(), Duration::from_millis(333));
+        for (delay, is_strict) in [(interval, true), (interval / 2, false)] {
+            throttle.record_standing_delay(delay, interval);
+            assert_eq!(throttle.is_strict(false), is_strict);
+        }
+    }
 
     #[test]
     fn joins_yield_to_all_work_only_on_a_thread_that_stays_busy_and_admits() {

@@ -242,6 +242,10 @@ impl<H: Handler> Worker<H> {
         self.table.load.delivery = self.delivery_meter.finish_sample(now);
         self.throttle
             .record_utilization(self.table.load.established_utilization, elapsed);
+        self.throttle.record_standing_delay(
+            self.table.load.standing_delay,
+            self.handler.get_scan_interval(),
+        );
         self.table.load.are_joins_starved = self.throttle.is_strict(self.is_refusing())
             && self.get_handshake_delay() > STARVATION_DELAY;
         self.statistics.load = self.table.get_load();

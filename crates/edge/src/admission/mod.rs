@@ -42,6 +42,9 @@ const DELAY_BUDGET: f64 = 2.4;
 const OVERLOAD_DELAY_BUDGET: f64 = 1.0;
 /// Below this, viewers have left, and the thread reopens without waiting for the peak to expire.
 const REOPENING_UTILIZATION: f64 = 0.6;
+/// Viewers are admitted up to this share even if retries fill the rest. Otherwise enough refused
+/// clients would keep a thread closed by themselves.
+const RESERVED_UTILIZATION: f64 = 0.6;
 const SUSTAINED_OVERLOAD: Duration = Duration::from_secs(1);
 /// During an overload, the delay budget allows at most this multiple of the mean viewer count over
 /// [`LOAD_WINDOW`], so that the cost of new viewers is measured before more are admitted.
@@ -394,9 +397,11 @@ impl Admission {
         if overload.end > overload.start + SUSTAINED_OVERLOAD {
             // The oldest sample covers the window before the current one. Both include the retries.
             let oldest_utilization = samples().next().map_or(0.0, |sample| sample.utilization);
-            growth = growth
-                .min(OVERLOAD_DELAY_BUDGET * headroom)
-                .min(MAX_UTILIZATION / oldest_utilization.midpoint(load.utilization));
+            let cpu_growth = f64::max(
+                MAX_UTILIZATION / oldest_utilization.midpoint(load.utilization),
+                self.capacity.predict_viewer_count(RESERVED_UTILIZATION) / viewer_count,
+            );
+            growth = growth.min(OVERLOAD_DELAY_BUDGET * headroom).min(cpu_growth);
         }
         let idle_growth = f64::max(
             BUSY_UTILIZATION / peak_utilization,

@@ -14,6 +14,8 @@ struct Thread {
     utilization_per_viewer: f64,
     /// The cost of a key frame, as a multiple of that of a mean part.
     key_frame_factor: f64,
+    /// What refused clients take, whatever their number.
+    retry_utilization: f64,
     /// The fields that the model does not compute.
     load: Load,
     media_interval: Duration,
@@ -31,6 +33,7 @@ impl Thread {
             tickets: Vec::new(),
             utilization_per_viewer: UTILIZATION_PER_VIEWER,
             key_frame_factor: 1.7,
+            retry_utilization: 0.0,
             load: Load::default(),
             media_interval: PART_TARGET,
             window: vec![(0, 0); SAMPLES_PER_SECOND].into(),
@@ -79,7 +82,7 @@ impl Thread {
         let total =
             established + joining_count as f64 * JOIN_COST_FACTOR * self.utilization_per_viewer;
         let load = Load {
-            utilization: total.min(1.0),
+            utilization: (total + self.retry_utilization).min(1.0),
             established_utilization: established.min(1.0),
             queue_delay: PART_TARGET.mul_f64(total * self.key_frame_factor),
             connection_count: self.tickets.len(),
@@ -403,6 +406,18 @@ fn seek_of_half_the_viewers_does_not_raise_the_capacity() {
         .capacity
         .predict_viewer_count(MAX_UTILIZATION);
     assert!((1750.0..1830.0).contains(&capacity), "{capacity}");
+}
+
+#[test]
+fn retries_that_fill_the_thread_do_not_keep_it_closed() {
+    let mut thread = Thread::with_viewers(400);
+    (thread.retry_utilization, thread.key_frame_factor) = (1.0, 1.0);
+    thread.load.are_joins_starved = true;
+    thread.simulate(3, 1000);
+    thread.assert_viewer_count(400..500);
+    thread.load.are_joins_starved = false;
+    thread.simulate(30, 0);
+    thread.assert_viewer_count(1150..1300);
 }
 
 #[test]
