@@ -58,7 +58,7 @@ The identifiers are those of [docs/promises.md](../docs/promises.md). Cases are 
 - The checker computes paths and quorums from the recorded faults. One miss fails a case, also for D3.
   A missed time limit is void only if the audit's own event loop stalled for 100 ms during the request
   or in the second before it. Each case prints the number of void checks.
-- `load.checker_can_fail` applies 18 mutations to a real record, at least one for each predicate that the
+- `load.checker_can_fail` applies 19 mutations to a real record, at least one for each predicate that the
   checker judges, and fails unless each is reported under the right identifier.
 
 ### Not covered
@@ -305,3 +305,59 @@ The audit's proxies were short of CPU time too, and add to these delays.
 - A shield that is short of CPU time. P5b is still seen only through edges.
 - While a fault is active, a rewind's 503 is not retried, so the 3 s of P4a are judged only without faults and after overloads.
 - `audit/slow-links` was not run. The `overload` cases were never run against a program with a known defect.
+
+## The fifth audit
+
+A fifth model, which had written none of the product, audited eefc922. Since bf7d7a0, a shield leaves a near origin that has
+been silent for 500 ms without further margins.
+
+**Both full runs were clean.** On saturated CPUs the fix shortens the slowest pauses, but **one of 48 diagnostic runs broke D3**.
+
+### Changes to the audit
+
+All were made before the first run.
+
+- **P3b applies the documented exception for a catch-up burst.** It covers the second after an overdue part was acknowledged faster than real time.
+  The old rule looked only at the four missing parts, and only at the end of a request. The new one judges every 10 ms of a lag, and has a mutation.
+  It is stricter at the start of a lag, and more lenient after an election. Each case prints the number of excused checks and saves their record.
+- The fourth audit's two P3b failures came within that second, with the publisher about 3 s or more behind its schedule. So they broke no documented promise.
+- `commands.publish_fleet_and_check` waits for the history, and then expects 40 segments from 60 s of history and 20 s of live media.
+- A case saves its record after an exception too. `joins.unwatched_streams` records a refused multivariant playlist as a failure, and continues.
+- `fleet.opaque_streams` prints its publisher's delay. Its verdict is unchanged.
+- The default is one cluster for every two cores, because the audit's proxies need one. One run kept the former 8.
+
+### Runs
+
+Each ran alone on a virtual machine with 8 AMD EPYC cores. Both also pass under the old rule for P3b.
+
+| Seed | Previous program | Clusters | Idle | Steal time | Cases | Checks | Void | Excused | Failed |
+|---|---|---|---|---|---|---|---|---|---|
+| 5101 | 71970cf | 4 | 43% | 7.2% | 188 | 4,213,737 | 0 | 0 | **0** |
+| 5102 | 8b1e00e | 8 | 27% | 1.8% | 188 | 4,117,861 | 6 | 4 | **0** |
+
+Unlike in the fourth audit, no second was under 5% idle. So these passes alone do not show that the fix works.
+
+### The pause of the leader and a shield
+
+Two such machines each ran `load.leader_and_shield_pauses_with_short_parts` eight times at once, with both programs and the same four seeds.
+They were 5 to 8% idle, with 0.3 to 7% steal time. Each row has 24 runs and 336 pauses. By mistake, the first series also logged every HTTP/2 frame.
+"Playlist" is measured as in the fourth audit. Times are the median, p95 and maximum.
+
+| Seeds | Commit | Election, s | Playlist, s | Pauses over 0.45 s | Failed runs | Runs that break the old P3b rule |
+|---|---|---|---|---|---|---|
+| 5211 to 5334 | bf7d7a0 | 0.56, 0.87, 1.15 | 0.24, 1.08, 3.03 | 115 | 1: P3b | 21 |
+| 5211 to 5334 | eefc922 | 0.57, 0.85, 1.35 | 0.21, 0.82, 2.11 | 78 | **1: D3** | 18 |
+| 6211 to 6334 | bf7d7a0 | 0.50, 0.82, 1.09 | 0.18, 0.97, 2.78 | 93 | 1: P3b | 21 |
+| 6211 to 6334 | eefc922 | 0.49, 0.77, 1.33 | 0.17, 0.65, 1.34 | 56 | 0 | 14 |
+
+**Open: D3 with seed 5214.** Three hints missed the limit, the first with 1.06 s, while the audit's event loop did not stall.
+The running shield judged the paused origin silent 0.78 s into the pause, and the paused peer only after 1.52 s. By its HTTP/2 frames, it asked the peer
+at 0.82 s, and a second origin at 1.39 s. While the peer counts as healthy, the job is next examined after the hedge delay of up to 400 ms and a round trip.
+That timer, and not `may_repeat_origin_fetch`, probably sets the remaining delay. The frames name no parts, so this is an inference.
+
+### Not covered
+
+- The exception hides much of this fault from P3b. It covered 56% of the case in run 5102, and up to 86% on saturated CPUs, where the publisher
+  fell up to 32 s behind. D3 and the playlist times above are the better evidence there.
+- The audit still allows no stale 200 in the second after an edge starts or its path returns, which is stricter than the promise.
+- P5a on a starved shield, where the fix removes the factor of 4. `audit/slow-links` was not run. The fourth audit's gaps remain.

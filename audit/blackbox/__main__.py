@@ -5,6 +5,7 @@ Exit status: 0 if every case passed, 1 otherwise, 2 for a usage error.
 
 import argparse
 import json
+import os
 import random
 import re
 import shutil
@@ -37,6 +38,8 @@ from .runner import CaseFunction, Job, format_name, run_job
 ISOLATED_MODULES = [storage, gateway, load, overload, upgrade, joins, bulk, recovery, upstream, commands, fleet]
 SHARED_MODULES = [timeline, playback, ingest]
 PORTS_PER_CLUSTER = 64
+# One for the process that runs the clients and the proxies, and one for the nodes.
+CORES_PER_CLUSTER = 2
 
 
 def main() -> int:
@@ -48,7 +51,10 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="selects payloads, protocols and faults (default: 1)")
     parser.add_argument("--only", default="", metavar="REGEX", help="run only the cases whose names match")
     parser.add_argument(
-        "--jobs", type=int, default=8, help="clusters that run at once, each on about one core (default: 8)"
+        "--jobs",
+        type=int,
+        default=max(len(os.sched_getaffinity(0)) // CORES_PER_CLUSTER, 1),
+        help=f"clusters that run at once (default: one for every {CORES_PER_CLUSTER} cores)",
     )
     parser.add_argument(
         "--base-port", type=int, default=11000, help="the first of 5,000 loopback ports (default: 11000)"

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 
@@ -11,6 +12,7 @@ from .record import PARTS_PER_SEGMENT, MediaRequest, Outcome, PlaylistRequest, R
 RECOVERY_S = 1.0
 HOLD_LIMIT_S = 6.5
 MAX_LAG_PARTS = 3
+SAMPLE_INTERVAL_S = 0.01
 
 
 @dataclass
@@ -26,6 +28,7 @@ class Checker:
         self.violations: list[Violation] = []
         self.check_counts: Counter[str] = Counter()
         self.void_count = 0
+        self.excused_count = 0
         self._delay_s = record.one_way_delay_s + 0.05
         self._values: dict[object, object] = {}
         self._attempts: defaultdict[tuple[str, int], list[Upload]] = defaultdict(list)
@@ -36,6 +39,7 @@ class Checker:
             if upload.outcome.succeeded:
                 self._acknowledged.setdefault((upload.track, upload.index), upload)
         self._tracks = {request.path: request.track for request in record.playlists}
+        self._catch_up_times = {track: self._list_catch_up_times(track) for track in set(self._tracks.values())}
 
     def check_record(self) -> list[Violation]:
         for upload in self.record.uploads:
@@ -94,12 +98,18 @@ class Checker:
         upload = self._acknowledged.get((track, index))
         return upload.outcome.ended if upload else float("inf")
 
-    def _is_catching_up(self, track: str, index: int) -> bool:
-        """Whether the parts up to `index` were acknowledged faster than real time."""
-        elapsed_s = self._get_acknowledgement_time(track, index) - self._get_acknowledgement_time(
-            track, index - MAX_LAG_PARTS
-        )
-        return elapsed_s < (MAX_LAG_PARTS - 1) * self.record.part_duration_s
+    def _list_catch_up_times(self, track: str) -> list[float]:
+        """Returns the times at which an overdue part of `track` was acknowledged faster than real time."""
+        duration_s, times = self.record.part_duration_s, []
+        start = min((upload.outcome.sent for upload in self._attempts[track, 0]), default=math.inf)
+        for index in sorted(index for name, index in self._acknowledged if name == track and index):
+            previous, current = (self._get_acknowledgement_time(track, entry) for entry in (index - 1, index))
+            if previous > start + index * duration_s and current - previous < duration_s:
+                times.append(current)
+        return times
+
+    def _is_after_catch_up(self, track: str, time: float) -> bool:
+        return any(0 <= time - start <= RECOVERY_S for start in self._catch_up_times[track])
 
     def _check_upload(self, upload: Upload) -> None:
         outcome, key = upload.outcome, (upload.track, upload.index)
@@ -195,18 +205,22 @@ class Checker:
             newest_index = last_index
 
     def _check_freshness(self, request: PlaylistRequest, known_index: int, time: float) -> None:
-        """At `time`, the viewer had been told of `known_index` at most."""
-        index = known_index + MAX_LAG_PARTS + 1
-        overdue_s = time - self._delay_s - self._get_acknowledgement_time(request.track, index)
-        is_reply_stale = time == request.outcome.sent
-        if (is_reply_stale or self._has_path(request.edge, time, time)) and (
-            overdue_s > RECOVERY_S or not self._is_catching_up(request.track, index)
-        ):
+        """From the start of `request` until `time`, the viewer had been told of `known_index` at most."""
+        outcome = request.outcome
+        overdue = self._get_acknowledgement_time(request.track, known_index + MAX_LAG_PARTS + 1) + self._delay_s
+        start = max(overdue, outcome.sent)
+        sample_count = math.ceil((time - start) / SAMPLE_INTERVAL_S) if time > start else 0
+        samples = [time, *(start + index * SAMPLE_INTERVAL_S for index in range(sample_count))]
+        is_reply_stale = time == outcome.sent
+        samples = [sample for sample in samples if is_reply_stale or self._has_path(request.edge, sample, sample)]
+        if time > overdue and samples and all(self._is_after_catch_up(request.track, sample) for sample in samples):
+            self.excused_count += 1
+        elif samples:
             self._require_timely(
                 "P3b",
-                overdue_s <= 0,
-                request.outcome,
-                f"{request.edge} was over 3 parts behind for {overdue_s:.2f} s, until {time - request.outcome.sent:.2f} s after the request",
+                time <= overdue,
+                outcome,
+                f"{request.edge} was over 3 parts behind for {time - overdue:.2f} s, until {time - outcome.sent:.2f} s after the request",
             )
 
     def _check_timeline(self, request: PlaylistRequest, playlist: MediaPlaylist) -> None:

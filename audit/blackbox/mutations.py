@@ -58,3 +58,5 @@ def mutate_playlists(record: Record) -> Iterator[tuple[str, str, Record]]:
         ("P3b", "a stale playlist", requests[-8].text),
     ]:
         yield predicate, description, replace(record, playlists=[*record.playlists, replace(requests[-1], text=mutant)])
+    held = replace(requests[-8], outcome=replace(requests[-8].outcome, ended=requests[-1].outcome.ended))
+    yield "P3b", "a reload that is held for 7 parts", replace(record, playlists=[*requests[:-8], held])

@@ -164,12 +164,16 @@ async def check_publish_fleet_and_check(case: Case) -> None:
     )
     await asyncio.sleep(5)
     playlist = await load_first_variant(case, "final")
-    case.expect(len(playlist.segments) >= 30, f"--prefill 60 wrote {len(playlist.segments)} segments")
+    while len(playlist.segments) < 30 and not publisher.done():
+        await asyncio.sleep(0.1)
+        playlist = await load_first_variant(case, "final")
     urls = " ".join(f"{edge.http_url}/live/final/master.m3u8" for edge in cluster.edges)
     await expect_exit(case, 0, f"fleet {urls} --viewers 20 --duration 6 --json --output-dir history")
     await expect_exit(case, 0, "check history --json")
     await expect_exit(case, 0, f"fleet {urls} --viewers 2 --duration 3")
     await publisher
+    segment_count = len((await load_first_variant(case, "final")).segments)
+    case.expect(segment_count >= 40, f"--prefill 60 --duration 20 wrote {segment_count} segments of 2 s")
     await expect_exit(case, 0, "publish --stream final --config livetier.toml --duration 1")
     continued = await load_first_variant(case, "final")
     case.expect_equal((continued.segments[0], continued.segments[-1].discontinuity_count), (playlist.segments[0], 1))

@@ -47,14 +47,20 @@ async def check_opaque_streams(case: Case) -> None:
     async def play_stream(history_count: int, date: str | None) -> None:
         stream = await case.create_stream("v0 v1 a0")
         url = f"{case.cluster.edges[0].http_url}/live/{stream.name}/master.m3u8"
-        start = time.time()
+        start, max_delay_s, max_upload_s = time.time(), 0.0, 0.0
         for index in range(history_count + 36):
             if index == history_count:
                 start = time.time()
                 fleet = asyncio.create_task(expect_exit(case, 0, f"fleet {url} --viewers 10 --duration 8"))
-            await asyncio.sleep(start + (index - history_count) / 3 - time.time())
+            scheduled = start + (index - history_count) / 3
+            await asyncio.sleep(scheduled - time.time())
             for track in ("v0", "v1", "a0"):
+                sent = time.time()
                 await stream.publish_part((track, (1 << 63) + index // 6, index % 6), date=date)
+                if index >= history_count:
+                    max_delay_s = max(max_delay_s, time.time() - scheduled)
+                    max_upload_s = max(max_upload_s, time.time() - sent)
+        case.note += f"{stream.name}: up to {max_delay_s:.2f} s behind schedule, slowest upload {max_upload_s:.2f} s. "
         await fleet
 
     await asyncio.gather(

@@ -33,7 +33,11 @@ async def check_unwatched_streams(case: Case) -> None:
 
     async def join_stream(viewer: int, traffic: Traffic, edge: str) -> None:
         await asyncio.sleep(3 + viewer * 0.55)
-        path = await traffic.stream.get_playlist_path("v1", "master" if viewer % 4 < 2 else "dvr")
+        try:
+            path = await traffic.stream.get_playlist_path("v1", "master" if viewer % 4 < 2 else "dvr")
+        except RuntimeError as error:
+            case.expect(False, f"at {time.time() - topologies[0].start:.2f} s: {error}")
+            return
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(traffic.play_live(viewer, [edge], "v1", path), 3)
         first = next((request.outcome for request in traffic.record.playlists if request.viewer == viewer), None)

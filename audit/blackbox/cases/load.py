@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import signal
+import sys
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable
@@ -217,15 +218,17 @@ async def run_workload(
 
 
 def report_violations(case: Case, *records: Record) -> None:
+    """Saves the records after a failure, an exception or a lag that a catch-up burst excused."""
     checkers = [Checker(record) for record in records]
     for index, checker in enumerate(checkers):
         case.failures += summarize_violations(checker)
         case.check_count += checker.check_counts.total()
-        if case.failures:
+        if case.failures or checker.excused_count or sys.exception():
             checker.record.write_json(case.cluster.state_directory / f"record-{index}.json")
     request_count = sum(len(record.uploads) + len(record.media) + len(record.playlists) for record in records)
     void_count = sum(checker.void_count for checker in checkers)
     case.note += f"{request_count} requests, {len(records[0].host_stalls)} host stalls, {void_count} void"
+    case.note += f", {sum(checker.excused_count for checker in checkers)} excused by catch-up bursts"
 
 
 def summarize_violations(checker: Checker) -> list[str]:
