@@ -1,6 +1,9 @@
 //! The publisher's record, arranged by track and position.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use anyhow::Result;
 use livetier_history::{Fingerprint, MediaKind, Position, TrackId};
@@ -9,7 +12,7 @@ use walkdir::WalkDir;
 
 use crate::{
     observation::PartId,
-    time::{Interval, IntervalSet, SECOND},
+    time::{Interval, SECOND},
 };
 
 /// Everything that publishers sent.
@@ -131,19 +134,10 @@ impl Publication {
         self.list_parts().filter(|(_, part)| !part.is_prefill)
     }
 
-    /// Returns the times at which a part was expected, but the encoder produced none on any track.
-    /// A part that was only sent late is no such gap.
-    pub fn find_schedule_gaps(&self) -> IntervalSet {
-        let part_targets_s = self.tracks.values().map(|track| track.part_target_s);
-        let part_target_us = (part_targets_s.fold(0.0, f64::max) * 1e6) as u64;
-        let mut times_us =
-            Vec::from_iter(self.list_live_parts().map(|(_, part)| part.scheduled_us));
-        times_us.sort_unstable();
-        times_us
-            .array_windows()
-            .filter(|[earlier_us, later_us]| later_us - earlier_us > 2 * part_target_us)
-            .map(|[earlier_us, later_us]| Interval::new(earlier_us + part_target_us, *later_us))
-            .collect()
+    /// Returns the Unix seconds for which any live part was scheduled, also one that was sent late.
+    pub fn list_scheduled_seconds(&self) -> BTreeSet<u64> {
+        let parts = self.list_live_parts();
+        parts.map(|(_, part)| part.scheduled_us / SECOND).collect()
     }
 
     /// Returns the mean rate of all tracks together.

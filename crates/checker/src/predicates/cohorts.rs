@@ -1,13 +1,13 @@
 //! Separates the viewers whose own edge was faulty, who are judged by how fast they resume.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use livetier_history::{Cohort, Merge};
 
 use super::Context;
 use crate::{
     run::FaultKind,
-    time::{Interval, IntervalSet, SECOND},
+    time::{IntervalSet, SECOND},
 };
 
 /// Parts count in the second of their scheduled send, which can precede the fault that delays them.
@@ -19,7 +19,7 @@ impl<'a> Context<'a> {
     /// Returns the judged viewers by group, and apart from them those whose own edge was faulty.
     pub fn split_cohorts(&self) -> (BTreeMap<&'a str, Cohort>, Cohort) {
         let (mut groups, mut displaced) = (BTreeMap::<_, Cohort>::new(), Cohort::default());
-        let schedule_gaps = self.evidence.publication.find_schedule_gaps();
+        let scheduled_seconds = self.evidence.publication.list_scheduled_seconds();
         for (key, cohort) in self
             .evidence
             .history
@@ -31,7 +31,7 @@ impl<'a> Context<'a> {
                 groups.entry(key.group.as_str()).or_default(),
                 cohort.clone(),
             );
-            remove_unproduced_parts(&mut cohort, &schedule_gaps);
+            remove_unproduced_parts(&mut cohort, &scheduled_seconds);
             let fault_times = key
                 .failed_edge
                 .as_deref()
@@ -67,9 +67,12 @@ impl<'a> Context<'a> {
 }
 
 /// A player that gives up infers its missing parts from the clock, also while the encoder produces none.
-fn remove_unproduced_parts(cohort: &mut Cohort, schedule_gaps: &IntervalSet) {
-    for (second, counts) in &mut cohort.seconds {
-        if schedule_gaps.overlaps(Interval::new(second * SECOND, (second + 1) * SECOND)) {
+fn remove_unproduced_parts(cohort: &mut Cohort, scheduled_seconds: &BTreeSet<u64>) {
+    let Some((&first, &last)) = scheduled_seconds.first().zip(scheduled_seconds.last()) else {
+        return;
+    };
+    for (second, counts) in cohort.seconds.range_mut(first..=last) {
+        if !scheduled_seconds.contains(second) {
             counts.due_parts = counts.due_parts.saturating_sub(counts.missing_parts);
         }
     }

@@ -93,6 +93,8 @@ impl HedgePolicy {
     /// The time after which `attempt` is judged by its progress.
     fn get_hedge_delay(&self, job: &Job, attempt: &Attempt, upstreams: &Upstreams) -> Duration {
         let delay = match attempt.priority {
+            // The origin's failure has raised the measured durations, and the peer may have failed with it.
+            Priority::Live if job.is_peer_replacing_origin(attempt, upstreams) => MIN_HEDGE_DELAY,
             Priority::Live => self
                 .live_fetch_duration
                 .get_upper_bound(MIN_HEDGE_DELAY)

@@ -378,6 +378,19 @@ impl Job {
             && self.has_answering_upstream(upstreams)
     }
 
+    /// Whether `attempt` is at a peer, while this shield's fetch at a failed origin is still open.
+    pub(super) fn is_peer_replacing_origin(
+        &self,
+        attempt: &Attempt,
+        upstreams: &Upstreams,
+    ) -> bool {
+        let find_upstream = |attempt: &Attempt| upstreams.get(attempt.upstream);
+        let mut used = self.attempts.iter().filter_map(find_upstream);
+        find_upstream(attempt)
+            .is_some_and(|upstream| upstream.spec.is_peer && !attempt.is_redundant)
+            && used.any(|upstream| !upstream.spec.is_peer && upstream.health == Health::Failing)
+    }
+
     fn has_answering_upstream(&self, upstreams: &Upstreams) -> bool {
         let mut used = self
             .attempts
