@@ -89,3 +89,15 @@ with seed 1, also missed time limits, with acknowledgements of up to 12 s. A ste
 | The fleet reads the system's clock, and never goes back | Chosen. A forward step counts as a pause of all processes, which can only make a run look worse. |
 
 With the same step, the scenario now passes, with a lag of 15 ms at p50 and 120 ms at p99.
+
+## Steal time
+
+Many failed runs had coincided with a hypervisor that withheld a third or more of the CPU time, which the fleet's timers did not show. The report now
+plots it. It does not void a run: that would have excused time limits in every light run on a busy host, and the workload defines a void run by the fleet alone.
+
+## Parts that never existed
+
+`encoder-restart` twice reported under 99% on time, with no lag above 200 ms. A player that falls back at its third stall counts the parts since its last
+one as missing, by the clock, and that stall was an outage of the encoder. Ignoring missing parts in every second that touches an outage gave 100%, and
+an independent review rejected it, because it also excused real parts. Ignoring only seconds without any part turns one run's 96.7% into 98.3%, which
+still fails. An exact answer needs the time of each inferred part in the history.

@@ -101,3 +101,26 @@ ramp that read as the cost of an established viewer. The predicted capacity fell
 
 Side by side, for 10 s, 1,950 and 2,200 viewers per core then passed, and both failed without it, with a join p99 of 12 and 15 s.
 A review added that those viewers must not count as established in that second, or a goal would raise the prediction by up to 39%.
+
+## A long ramp
+
+A benchmark above the capacity stalled 70 to 95% of its viewers, where admission should only have refused some.
+`experiments/edge-variants/long-ramp-*.toml` reproduce it: arrivals saturate one thread for 10 s, but too slowly for a surge. The traces showed two faults.
+
+**The standing delay was blind.** A viewer who has fallen behind is answered on arrival, from the interactive queue, so the scan looked punctual while
+each turn of that queue took 400 ms. The established viewers' utilization looked low too, because joins had taken their time. The standing delay now includes
+the wait that some connection had in every 100 ms of a second, and above 0.6 part intervals handshakes yield.
+
+**Retries kept a thread closed.** In a lasting overload the audience grew only into idle time, and 13,000 refused clients leave none. One thread, on CPUs that a
+benchmark also used, held 2,382 viewers for 40 s with a predicted capacity over 6,000. Viewers are now admitted up to 60% whatever the retries take. In one pair of
+`edge-overload` runs, that raised the admitted audience from 2,101 to 2,361.
+
+| Build | Viewers without a stall, %: HTTP/1.1 | Thin |
+|---|---|---|
+| Before, without and with the reserved 60% | 0, 9.3 | 17, 7.5 |
+| **With the new standing delay (e587524)** | 93, 99.9 | 21, 41 |
+| Also a slice of 0.2 ms for retries while the thread is behind (`experiments/http-variants/short-retry-slice.patch`) | 0.8, 0 | 0.1, 100 |
+
+So this is only partly fixed, and two runs a row are weak evidence. With thin media a retry costs as much as a part, and took 30% of the thread from viewers
+who needed 80%. Starving the retries makes players time out and reconnect. The prediction should count the cost of the refused clients who remain,
+and it is too high on a saturated thread, whose viewers get less than they need.

@@ -84,3 +84,6 @@ path a record can outrun its part while probes are being retransmitted, and the 
 The next audit still broke P3b with this fault, on saturated CPUs. Elections took 0.5 s or more there, which made all origins look silent and
 widened their margins, and the factor of 4 then applied from the end of the election. An origin that is near and has been silent for
 500 ms is now left 120 ms after another answers, with no factor. A test on the virtual clock has that sequence.
+
+One of 48 such runs then still missed D3. The hedge timer had grown to 400 ms with the fault's own slow fetches, so the shield looked at its paused peer
+only after 570 ms. A peer that replaces a failed origin is now checked after 120 ms. That has no test of its own; [the audit](audit-promises.md) repeated the fault.
