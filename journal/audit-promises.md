@@ -361,3 +361,69 @@ That timer, and not `may_repeat_origin_fetch`, probably sets the remaining delay
   fell up to 32 s behind. D3 and the playlist times above are the better evidence there.
 - The audit still allows no stale 200 in the second after an edge starts or its path returns, which is stricter than the promise.
 - P5a on a starved shield, where the fix removes the factor of 4. `audit/slow-links` was not run. The fourth audit's gaps remain.
+
+## The sixth audit
+
+A sixth model, which had written none of the product, ran the unchanged audit on b2ee345. Since eefc922, an edge's standing delay includes
+waits outside its scan, it admits despite retries, and a shield checks a peer that replaces a failed origin after 120 ms.
+
+**One of the two full runs was not clean.** Neither found a wrong byte, lost part, fork, step back or acknowledgement without a quorum.
+The fifth audit's D3 failure did not recur in 96 diagnostic runs.
+
+### Runs
+
+Each ran alone on a virtual machine with 8 AMD EPYC cores. No case was rerun.
+
+| Seed | Previous program | Clusters | Idle | Steal time | Cases | Checks | Void | Excused | Failed |
+|---|---|---|---|---|---|---|---|---|---|
+| 7101 | 71970cf | 4 | 49% | 0.8% | 188 | 4,187,789 | 0 | 0 | **0** |
+| 7102 | 8b1e00e | 8 | 21% | 0.05% | 188 | 4,107,878 | 49 | 12 | **1** |
+
+**Open: `joins.unwatched_streams` with seed 7102**, which also has all the void checks. Five first playlists got 503, because the edge could not
+confirm the live edge. The CPUs were 2 to 9% idle. Two fell into nearly continuous stalls of the audit's proxies. Three followed a pause of the leader
+and a shield, with an election that ended after 0.93 s, and the audit did not stall while they were refused. Two of those ended 0.06 s after the election.
+The third was sent 0.19 s after it. The edges were under 2% busy, so admission was not the cause. The third and fourth audits saw such refusals too.
+
+### The pause of the leader and a shield
+
+Two such machines each ran `load.leader_and_shield_pauses_with_short_parts` 48 times, eight at once, with seed 5214 once on each.
+Times are the median, p95 and maximum, as in the fifth audit. Four runs of the first row saved no record, so it has no times for them.
+
+| Seeds | Idle | Steal time | Void | Excused | Pauses | Election, s | Playlist, s | Pauses over 0.45 s | Failed runs |
+|---|---|---|---|---|---|---|---|---|---|
+| 5211 to 5268 | 11% | 0.1% | 0 | 533 | 616 | 0.32, 0.47, 0.63 | 0.08, 0.31, 0.52 | 1 | **0** |
+| 5311 to 5368, 5214 | 7% | 1.2% | 7 | 1,591 | 672 | 0.51, 0.73, 0.95 | 0.19, 0.54, 1.13 | 80 | **0** |
+
+Only the second row has elections as slow as the fifth audit's. There, 12% of the pauses exceeded 0.45 s, against 17% for eefc922 without
+logs of frames. No older program ran beside it, and the failure had occurred once in 48 runs, so this is weak evidence for the fix.
+
+### Review of the changes
+
+- **A burst of joins can now count as a surge on a thread with room.** The waits of joining clients are part of the standing delay. Above 0.6 part targets,
+  the throttle becomes strict at any established utilization. A ClientHello that is 0.8 s old then sets `are_joins_starved`, which starts a surge
+  whatever the capacity. That partly undoes the rule that a failover must not throttle itself. This is from reading; the runs below neither confirm nor exclude it.
+- With a part target of 0.1 s or less, every sample contains a whole scan, so an ordinary scan counts as a standing delay. A thread would then be strict
+  from about 60% utilization, and refuse from about 80%. This was not run.
+- The shield's change only moves a timer, and `may_repeat_origin_fetch` still guards P5a. It has no test. A peer that was asked before the origin
+  counted as failing appears to keep the longer timer.
+- **The checker's narrower exception is accepted.** A second with any scheduled part, even a late one, is judged in full. But a missing part is dated by the clock,
+  so one that an encoder delivers after its stall can fall into an empty second, as can one with a part target above 1 s. No test fails under the rejected rule.
+
+For the first point, `scenarios/provider-failover.toml` ran alternately with both programs. The edge of bf7d7a0 is that of eefc922.
+
+| Machine and seeds | Commit | Passed | Broke P3a or P3b | Resume after a crash, p99, s |
+|---|---|---|---|---|
+| First, 7211 and 7212 | bf7d7a0 | 2 | 0 | 0.37, 0.37 |
+| | b2ee345 | 2 | 0 | 0.39, 0.37 |
+| Second, 7311 and 7312 | bf7d7a0 | 0 | 1 | 1.11, 0.99 |
+| | b2ee345 | 0 | 0 | 1.08, 0.37 |
+| Third, 7201 to 7203 | bf7d7a0 | 0 | 3 | 1.43, 2.82, 3.70 |
+| | b2ee345 | 0 | 2 | **4.85, 4.92**, 1.13 |
+
+The scenario is sized for a faster machine than the last two. On the second, traces show no surge, but a standing delay of up to 191 ms, against
+a threshold of 200 ms; bf7d7a0 measured 0. The third has the two slowest resumes, and no trace.
+
+### Not covered
+
+- No case of the audit saturates an edge thread with joins or retries, so the changes to admission are barely exercised.
+- P5a on a starved shield. `audit/slow-links` was not run. The gaps of the fourth and fifth audits remain.
