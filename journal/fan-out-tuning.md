@@ -188,3 +188,12 @@ At c2af1cf the main rows were repeated with the workload's full 60 s. nginx lost
 about 1,550, and on `steady` by parts on time from 1,000 to about 650. The admission limit of 90% did not visibly cost capacity; the
 rounds differ by 25% through the host alone. `rewind` missed a join gate in all six trials, with the cores 57 to 82% busy on average.
 The suspect was the handshake throttle, but the cause was [admission](edge-admission.md#the-first-seek).
+
+## At f774c86
+
+On A with a quiet host, `steady` held 3,200 per core three times at 82 to 86 µs, which equals the roofline loop's 82 to 89. The distance to its capacity is
+therefore the idle time that key frames and admission's 90% need, not cost. No higher load was tried.
+
+`cleartext` collapses above its capacity: 2 to 26% of the viewers were without a stall at 2,500 to 3,200 per core. Every throttle on joins acts on TLS
+handshakes, which it does not have. That is the probable cause, and it is not tested. 50 streams cost 26% more than one at 6,000 thin viewers per core, in one run:
+11% of the edge's samples were outside its workers, and the profile is otherwise flat.

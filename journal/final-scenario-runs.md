@@ -75,3 +75,26 @@ During the runs of 35c3ded, `/proc/stat` counted 4,880 s of steal against 5,220 
 Seed 3 of 64d28ef probably had the same cause, but steal was not read then.
 The void rule did not catch most of that: it watches the fleet's timers, and a fleet with idle CPUs stays within 20 ms while a busy edge
 loses half of its time. The harness should record the steal of each edge's CPU. No run had a wrong byte, a lost part or a fork.
+
+## The suite from 71970cf to f774c86
+
+Every run, in order. Reports now give the steal time of the worst second, which the last column has for the worst scenario.
+
+| Code | Seed | Passed | Misses | Steal, % |
+|---|---|---|---|---|
+| 71970cf | 1 | 30 of 30 | | About 4 on average |
+| a7d9e13 | 2 | 8 of 30 | 17 void. P3b in `provider-failover`, and the acknowledgement gate in four others. | 53 to 73 in every scenario |
+| bf7d7a0, on 30 CPUs | 1 | 18 of 30 | 2 void. P3a or P3b in `misbehaving-viewers`, `provider-failover`, `stale-edge` and `steer-and-drain`; P5b in `shield-overload-cpu`; gates in five others. | 28 to 57 in every scenario |
+| 4ad0fc0, on 30 CPUs | 3 | 29 of 30 | `misbehaving-viewers`: join p50 557 ms | 37 |
+| e587524 | 1 | 30 of 30 | | 8 |
+| **f774c86** | 1 | 30 of 30 | | 2 |
+| **f774c86** | 2 | 29 of 30 | `misbehaving-viewers`: join p50 573 ms | 5 |
+| **f774c86** | 3 | 30 of 30 | | 11 |
+
+The later runs began only after a probe had shown no steal. The changes between these commits do not address the failures under steal, so the later passes do not
+close them: a busy edge that loses a third of its processor is overloaded, and still breaks time limits.
+
+A slower opening ramp for `misbehaving-viewers` was proposed, with new joins during the misbehaviour. An independent review rejected it: no other scenario
+requires the join gate at that rate, so the miss is a limit of the product. It would accept a split that keeps the burst as a scenario of its own. The file is unchanged.
+
+All 633 tests passed on 2 cores at bf7d7a0, in 27 minutes.

@@ -144,6 +144,9 @@ The variants ran again under the quota, four at a time. The host's speed varied 
 | 0.25 | Control | 633 to 925 | 0 of 12 |
 | | At most 1,536 KiB | 594 to 846 | 0 of 12 |
 
+At f774c86 and 0.22 cores, side by side, `--viewers` 35, 70 and 700 gave 692 to 721, 556 to 654 and 374 to 447 Mbit/s. So the goodput is 53 to 63%, and the
+69 to 77% of the old fault was too high.
+
 Precedence costs 10 to 40% of the goodput, and did not clearly remove the failures, so it is not in use. Those at 0.17 cores came at 9 to 18
 times the goodput, mostly as answers after 1.5 s. The profile is flat, with a tenth in `malloc`, and a refusal costs about 35 µs. The real fix is for edges to limit their
 open rewinds to what a shield completes. That was not built, because the shield would then never be offered five times its capacity, and these

@@ -149,7 +149,7 @@ fn missing_part_is_late_unless_the_encoder_produced_none() {
         ..CohortSecond::default()
     };
     let seconds = &mut add_cohort(&mut fixture, "all", None, 100).seconds;
-    seconds.insert(to_time_us(11_000) / 1_000_000, counts);
+    seconds.insert(to_time_us(11_000) / 1_000_000, counts.clone());
     fixture.assert_broken(&[D3]);
     for upload in &mut fixture.uploads[31..] {
         upload.first_byte_us += 2_000_000;
@@ -160,6 +160,10 @@ fn missing_part_is_late_unless_the_encoder_produced_none() {
         upload.scheduled_us += 2_000_000;
     }
     fixture.assert_broken(&[]);
+    // The outage begins in this second, which also has a part.
+    let seconds = &mut add_cohort(&mut fixture, "all", None, 100).seconds;
+    seconds.insert(to_time_us(10_000) / 1_000_000, counts);
+    fixture.assert_broken(&[D3]);
 }
 
 #[test]
