@@ -181,7 +181,14 @@ class Run:
         )
         steal_percent = report["measurements"].get("peak_steal_percent", 0)
         verdict = "ok" if report["verdict"] == "passed" else report["verdict"].upper()
-        line = " ".join([self.path.stem, verdict, f"{cpu_percent:.0f}/{steal_percent:.0f}%", *figures])
+        line = " ".join(
+            [
+                self.path.stem,
+                verdict,
+                f"{cpu_percent:.0f}/{steal_percent:.0f}%",
+                *figures,
+            ]
+        )
         return line, "" if verdict == "ok" else " ".join(
             list_misses(report)
         ) or "see report.html"
