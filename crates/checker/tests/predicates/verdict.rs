@@ -151,12 +151,12 @@ fn missing_part_is_late_unless_the_encoder_produced_none() {
     let seconds = &mut add_cohort(&mut fixture, "all", None, 100).seconds;
     seconds.insert(to_time_us(11_000) / 1_000_000, counts.clone());
     fixture.assert_broken(&[D3]);
-    for upload in &mut fixture.uploads[31..] {
+    for upload in &mut fixture.uploads[32..] {
         upload.first_byte_us += 2_000_000;
         upload.reply_us = upload.reply_us.map(|time_us| time_us + 2_000_000);
     }
     fixture.assert_broken(&[D3]);
-    for upload in &mut fixture.uploads[31..] {
+    for upload in &mut fixture.uploads[32..] {
         upload.scheduled_us += 2_000_000;
     }
     fixture.assert_broken(&[]);
