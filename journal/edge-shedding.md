@@ -34,3 +34,16 @@ viewer of a stream with 100 ms parts lowered them for all. They now use the harm
 - Refused viewers with no other edge keep retrying, and take a quarter or more of the thread. So it sheds more than it must, and readmits at 5% a second.
 - An audience of whole-segment players is not shed. A rule on the wait of bulk bodies fired only at 8 s, long after the players had
   timed out and reconnected, and it was removed. A reconnected player's segment is not bulk, so that overload feeds itself.
+
+## A regression above the capacity
+
+The `cleartext` benchmark at 2,500 viewers on one core fails with and without these changes, but now fails worse. Two runs each, side by side:
+
+| Build | Viewers without a stall, % | Gap (P2a) |
+|---|---|---|
+| 71970cf | 24, 41 | Neither run |
+| f774c86 | 2, 10 | Both |
+| Also requiring that established viewers take 95% (`experiments/edge-variants/shed-only-without-joins.patch`; not in use) | 5, 25 | Both |
+
+The gap first appeared with shedding, before the later changes to admission. The probable cause is that shed viewers have no other edge, are not preferred
+when room appears, and fall out of the 30 s playlist. Shedding by connection also hits more HTTP/1.1 viewers than it removes. Neither is confirmed.
