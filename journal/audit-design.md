@@ -94,7 +94,7 @@ non-standard words.
 | `origin` and `shield` each build and leak a rewind runtime | Left: a few lines each, with other limits. |
 | `edge/src/admission.rs` keeps tickets, detects surges and predicts capacity | Split in be98d7f |
 | Five mechanisms can refuse a viewer at an edge: predicted capacity, a handshake surge, a standing backlog, the link meter and the playlist pacer | Left. Their constants were tuned on few machines, and they share the refusal reason `overloaded`. Two of them had false refusals. |
-| `relay/src/engine/job.rs` holds a fill's attempts, and also the rules for choosing and hedging upstreams | Left. The rules belong with `hedging.rs`. |
+| `relay/src/engine/job.rs` holds a fill's attempts, and also the rules for choosing and hedging upstreams | Left at first; the rules are now in `routing.rs`. |
 | The relay defines TCP slow start twice: by bytes in `overtaken.rs`, by time in `upstream.rs` | Left. |
 | `history` has its own columnar serde format, of about 750 lines | Left: see [fleet-evidence-size.md](fleet-evidence-size.md). |
 | The tests of `relay` depend on `edge`, and `harness` on `cmaf` | Left. The first is for tests only. By the second, the gateway and its audit share one parser. |

@@ -1,4 +1,4 @@
-//! The fetches that supply one fill: when they are too slow, and where the next one goes.
+//! The fetches that supply one fill: how they start and end, and when they are too slow.
 
 use std::{
     sync::Arc,
@@ -9,7 +9,7 @@ use livetier_wire::{FetchRequest, PartHeader, Priority};
 
 use super::{
     Action, AttemptId, Environment, UpstreamId,
-    upstream::{Health, MIN_SILENCE_MARGIN, Upstream},
+    upstream::{Health, Upstream},
     upstreams::Upstreams,
 };
 use crate::Fill;
@@ -18,20 +18,6 @@ use crate::Fill;
 pub(super) const IMPAIRED_IDLE_TIMEOUT: Duration = Duration::from_millis(30);
 /// A link that carries this many bytes a second is busy, not slow.
 const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
-/// The time before a shield asks a second origin while the first answers its probes.
-/// It is doubled below live priority.
-const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
-/// An origin that has been silent for this long has failed, whatever the jitter of the others' answers
-/// and the load of this machine.
-const CONCLUSIVE_SILENCE: Duration = Duration::from_millis(500);
-/// An edge leaves a slow local shield for a distant one this long after the shield's round trip to the origins.
-const REMOTE_HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// An upstream gets this many rewinds more than the other followed one. A burst thus uses two TCP
-/// windows, of which one carries only about 200 Mbit/s over a round trip of 160 ms.
-const REWIND_BATCH_SIZE: usize = 32;
-/// An edge hedges to an overloaded shield only after this long without a byte. On a saturated link, a
-/// part can wait for most of that behind the previous key frames.
-const OVERLOAD_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_ATTEMPTS: usize = 3;
 
 pub(super) struct Job {
@@ -77,7 +63,7 @@ pub(super) struct Attempt {
 pub(super) struct Checkpoint {
     pub(super) instant: Instant,
     offset: u32,
-    link_byte_count: u64,
+    pub(super) link_byte_count: u64,
 }
 
 impl Checkpoint {
@@ -351,33 +337,6 @@ impl Job {
         })
     }
 
-    /// While a shield sheds load, an edge spreads its rewinds over the region's shields, also those
-    /// whose live parts are slow. It does not hedge them, which would only move them between queues.
-    fn is_rewind_in_overload(&self, upstreams: &Upstreams, environment: &Environment) -> bool {
-        self.priority == Priority::Rewind
-            && !environment.is_shield()
-            && upstreams
-                .iter_ranked()
-                .any(|(_, upstream)| environment.now < upstream.overloaded_until)
-    }
-
-    /// A live part that still progresses would be no faster on the link of an overloaded shield.
-    fn is_hedge_futile(
-        &self,
-        target: UpstreamId,
-        upstreams: &Upstreams,
-        environment: &Environment,
-    ) -> bool {
-        let now = environment.now;
-        let is_target_no_faster = !environment.is_shield()
-            && now < self.last_progress_at + OVERLOAD_IDLE_TIMEOUT
-            && upstreams
-                .get(target)
-                .is_some_and(|upstream| now < upstream.overloaded_until);
-        (is_target_no_faster || self.is_rewind_in_overload(upstreams, environment))
-            && self.has_answering_upstream(upstreams)
-    }
-
     /// Whether `attempt` is at a peer, while this shield's fetch at a failed origin is still open.
     pub(super) fn is_peer_replacing_origin(
         &self,
@@ -389,95 +348,6 @@ impl Job {
         find_upstream(attempt)
             .is_some_and(|upstream| upstream.spec.is_peer && !attempt.is_redundant)
             && used.any(|upstream| !upstream.spec.is_peer && upstream.health == Health::Failing)
-    }
-
-    fn has_answering_upstream(&self, upstreams: &Upstreams) -> bool {
-        let mut used = self
-            .attempts
-            .iter()
-            .filter_map(|attempt| upstreams.get(attempt.upstream));
-        used.any(|upstream| upstream.health <= Health::Leaderless)
-    }
-
-    /// Whether an edge refuses this rewind itself, because even its best shield has just refused one.
-    pub(super) fn is_throttled(&self, upstreams: &Upstreams, environment: &Environment) -> bool {
-        self.priority == Priority::Rewind
-            && !environment.is_shield()
-            && self
-                .choose_upstream(upstreams, environment)
-                .and_then(|id| upstreams.get(id))
-                .is_some_and(|upstream| environment.now < upstream.throttled_until)
-    }
-
-    /// Chooses the upstream of a further attempt.
-    pub(super) fn choose_upstream(
-        &self,
-        upstreams: &Upstreams,
-        environment: &Environment,
-    ) -> Option<UpstreamId> {
-        let now = environment.now;
-        let origin_attempt = self.find_origin_attempt(upstreams, environment);
-        let may_use_parent = |parent| {
-            origin_attempt.is_none_or(|first| {
-                self.may_repeat_origin_fetch(first, parent, upstreams, environment)
-            })
-        };
-        let prefers_peers = self.has_used_origin || origin_attempt.is_some();
-        // A region's overload must not spread to the others.
-        let may_use_remote = self.priority != Priority::Rewind
-            || self.has_used_origin
-            || (origin_attempt.is_some() && self.is_impaired(upstreams))
-            || upstreams
-                .iter_ranked()
-                .all(|(_, upstream)| upstream.spec.is_remote || upstream.is_impaired());
-        let candidates = upstreams.iter_ranked().filter(|(id, upstream)| {
-            let is_allowed = match upstream.spec.is_peer {
-                true => self.may_use_peers,
-                // A peer that needs a second origin fetch must make its own.
-                false => may_use_parent(upstream) && (self.may_use_peers || !prefers_peers),
-            };
-            let is_usable = upstream.is_connected()
-                && (self.attempts.is_empty() || upstream.health <= Health::Leaderless);
-            is_allowed
-                && is_usable
-                && (may_use_remote || !upstream.spec.is_remote)
-                && self.attempts.iter().all(|attempt| attempt.upstream != *id)
-        });
-        let is_spread = self.is_rewind_in_overload(upstreams, environment);
-        let best = candidates.min_by_key(|(id, upstream)| {
-            (
-                self.tried_upstreams.contains(id) || upstream.health >= Health::Failing,
-                self.tried_upstreams.iter().position(|tried| tried == id),
-                prefers_peers && !upstream.spec.is_peer,
-                is_spread.then(|| (now < upstream.throttled_until, upstream.count_rewinds())),
-                (self.priority != Priority::Live && !environment.is_shield())
-                    .then(|| upstream.refuses_until.max(now)),
-                (self.priority == Priority::Rewind)
-                    .then(|| count_rewind_batches(upstream, environment)),
-            )
-        });
-        best.map(|(id, _)| id)
-    }
-
-    /// Whether a live fetch from a local shield that is still sending will probably end before one
-    /// from `target`, if that is distant and therefore in TCP slow start.
-    fn is_faster_than(&self, target: UpstreamId, upstreams: &Upstreams, now: Instant) -> bool {
-        let is_sending = |attempt: &Attempt| {
-            upstreams
-                .get(attempt.upstream)
-                .zip(self.due_at)
-                .is_some_and(|(upstream, due_at)| {
-                    !upstream.spec.is_remote
-                        && !upstream.is_impaired()
-                        && upstream.live_byte_count > attempt.checkpoint.link_byte_count
-                        && now < due_at + upstream.get_origin_round_trip() + REMOTE_HEDGE_DELAY
-                })
-        };
-        self.priority == Priority::Live
-            && upstreams
-                .get(target)
-                .is_some_and(|target| target.spec.is_remote && target.is_distant())
-            && self.attempts.iter().any(is_sending)
     }
 
     /// Returns the index of the attempt that a hedge replaces, if any.
@@ -523,57 +393,6 @@ impl Job {
             .filter(|_| attempt_count >= limit)
     }
 
-    /// A second origin fetch needs evidence that the first origin is at fault, and not this shield
-    /// or its network: `other` must have answered probes throughout the wait.
-    fn may_repeat_origin_fetch(
-        &self,
-        (attempt, origin): (&Attempt, &Upstream),
-        other: &Upstream,
-        upstreams: &Upstreams,
-        environment: &Environment,
-    ) -> bool {
-        let Some((due_at, answering_since)) = self.due_at.zip(other.answering_since) else {
-            return false;
-        };
-        let has_origin_failed = origin.health > other.health.max(Health::Unknown);
-        // A slow election restarts `answering_since` and widens the margins below, just when parts are late.
-        if has_origin_failed
-            && !origin.is_distant()
-            && origin.is_silent_for(CONCLUSIVE_SILENCE, environment.now)
-        {
-            let start = self
-                .last_progress_at
-                .max(attempt.started_at)
-                .max(answering_since);
-            return environment.now >= start + MIN_SILENCE_MARGIN;
-        }
-        let used_upstreams = self
-            .attempts
-            .iter()
-            .filter_map(|attempt| upstreams.get(attempt.upstream));
-        let peer_round_trip = used_upstreams
-            .filter(|upstream| upstream.spec.is_peer && upstream.health == Health::Healthy)
-            .filter(|peer| !(has_origin_failed && peer.is_answer_late(environment.now)))
-            .map(Upstream::get_link_round_trip)
-            .min();
-        let (start, delay) = match attempt.priority {
-            _ if has_origin_failed => (self.last_progress_at, other.get_silence_margin()),
-            Priority::Live => (due_at, SLOW_ORIGIN_DELAY),
-            _ => (self.last_progress_at, 2 * SLOW_ORIGIN_DELAY),
-        };
-        // On a machine that is short of CPU, or in TCP slow start, silence is weak evidence.
-        let factor = if environment.now < environment.starved_until
-            || origin.is_in_slow_start(attempt.started_at)
-        {
-            4
-        } else {
-            1
-        };
-        let delay = peer_round_trip.map_or(delay, |round_trip| 2 * delay + round_trip);
-        environment.now >= start.max(attempt.started_at) + delay * factor
-            && environment.now >= answering_since + other.get_silence_margin() * factor
-    }
-
     /// Returns a shield's newest open fetch from an origin.
     pub(super) fn find_origin_attempt<'a>(
         &self,
@@ -585,18 +404,5 @@ impl Job {
             .iter()
             .filter_map(|attempt| Some((attempt, upstreams.get(attempt.upstream)?)));
         attempts.rfind(|(_, upstream)| environment.is_shield() && !upstream.spec.is_peer)
-    }
-}
-
-/// Returns `usize::MAX` for an upstream that is to get rewinds only by its rank.
-fn count_rewind_batches(upstream: &Upstream, environment: &Environment) -> usize {
-    let is_parent = !upstream.spec.is_peer && (environment.is_shield() || !upstream.spec.is_remote);
-    match is_parent
-        && upstream.is_followed
-        && upstream.health == Health::Healthy
-        && !upstream.is_penalized
-    {
-        true => upstream.count_rewinds() / REWIND_BATCH_SIZE,
-        false => usize::MAX,
     }
 }

@@ -15,6 +15,7 @@ mod messages;
 mod overtaken;
 mod prefetch;
 mod retry_budget;
+mod routing;
 mod transfers;
 mod upstream;
 mod upstreams;
