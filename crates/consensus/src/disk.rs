@@ -1,23 +1,45 @@
-//! The log file and the snapshot file of one replica.
+//! The files of one replica.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Metadata},
     io::{self, ErrorKind, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
 };
 
-use crate::{LogWrite, Snapshot};
+use parking_lot::Mutex;
+
+use crate::{
+    LogWrite, Snapshot,
+    format::{upgrade_log, upgrade_snapshot},
+};
 
 /// The format version is in the file names, where no corrupt block can change it.
-const LOG_NAME: &str = "log.v1";
-const SNAPSHOT_NAME: &str = "snapshot.v1";
+const LOG_NAMES: FileNames = ["log.v2", "log.v1"];
+const SNAPSHOT_NAMES: FileNames = ["snapshot.v2", "snapshot.v1"];
 
-/// The directory of one replica. All methods block on the disk.
+/// The names of a file in the current version and in version 1. The latter is converted when it is
+/// read, and deleted once the former exists, so opening a directory needs no free space.
+type FileNames = [&'static str; 2];
+
+/// The directory of one replica. Its reads and writes block on the disk.
 #[derive(Debug)]
 pub struct Disk {
     path: PathBuf,
     /// Holds the lock that keeps a second process out.
     directory: File,
+    /// What this process last read or wrote. `None` if it is unknown, or there is no such file.
+    log_stamp: Mutex<Option<FileStamp>>,
+    snapshot_stamp: Mutex<Option<FileStamp>>,
+    is_snapshot_lost: AtomicBool,
+}
+
+/// Changes when another program replaces or truncates a file.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct FileStamp {
+    inode: u64,
+    length: u64,
 }
 
 impl Disk {
@@ -33,68 +55,152 @@ impl Disk {
             let version = name
                 .strip_prefix("log.v")
                 .or(name.strip_prefix("snapshot.v"));
-            if version.is_some_and(|version| version != "1") {
-                let message = format!("file {name} does not have format version 1");
+            if version.is_some_and(|version| !["1", "2"].contains(&version)) {
+                let message = format!("file {name} does not have format version 1 or 2");
                 return Err(io::Error::new(ErrorKind::Unsupported, message));
             }
+            if name.starts_with("new-") {
+                fs::remove_file(path.join(name))?;
+            }
         }
-        Ok(Self {
+        let disk = Self {
             path: path.into(),
             directory,
-        })
+            log_stamp: Mutex::default(),
+            snapshot_stamp: Mutex::default(),
+            is_snapshot_lost: AtomicBool::new(false),
+        };
+        *disk.snapshot_stamp.lock() = disk.read_stamp(SNAPSHOT_NAMES)?;
+        Ok(disk)
     }
 
     /// Returns the contents of the log file, which are empty if it does not exist.
     pub fn read_log(&self) -> io::Result<Vec<u8>> {
-        Ok(self.read_file(LOG_NAME)?.unwrap_or_default())
+        let [name, previous_name] = LOG_NAMES;
+        Ok(match self.read_file(name)? {
+            Some(encoded) => encoded,
+            None => upgrade_log(&self.read_file(previous_name)?.unwrap_or_default()),
+        })
     }
 
     /// Returns the snapshot, unless it is absent or corrupt.
     pub fn read_snapshot(&self) -> io::Result<Option<Snapshot>> {
-        let Some(encoded) = self.read_file(SNAPSHOT_NAME)? else {
+        let [name, previous_name] = SNAPSHOT_NAMES;
+        let snapshot = if let Some(encoded) = self.read_file(name)? {
+            Snapshot::decode(&encoded)
+        } else if let Some(encoded) = self.read_file(previous_name)? {
+            Snapshot::decode(&encoded).map(upgrade_snapshot)
+        } else {
             return Ok(None);
         };
-        let snapshot = Snapshot::decode(&encoded);
         if snapshot.is_none() {
             tracing::warn!("the snapshot is corrupt, and will be replaced from a peer");
         }
         Ok(snapshot)
     }
 
-    /// Makes `write` durable.
+    /// Makes `write` durable. Fails if another program has deleted, replaced or truncated the log,
+    /// or the snapshot that its entries follow.
     pub fn write_log(&self, write: &LogWrite) -> io::Result<()> {
         match write {
-            LogWrite::Append(bytes) => write_synced(
-                File::options()
-                    .append(true)
-                    .open(self.path.join(LOG_NAME))?,
-                bytes,
-            ),
-            LogWrite::Replace(bytes) => self.replace_file(LOG_NAME, bytes),
+            LogWrite::Append(bytes) => self.append_to_log(bytes)?,
+            LogWrite::Replace(bytes) => self.replace_file(LOG_NAMES, &self.log_stamp, bytes)?,
         }
+        let expected = self.snapshot_stamp.lock();
+        if expected.is_some() && self.read_stamp(SNAPSHOT_NAMES)? != *expected {
+            self.is_snapshot_lost.store(true, Ordering::Relaxed);
+            return Err(create_modification_error(SNAPSHOT_NAMES));
+        }
+        Ok(())
     }
 
     /// Replaces the snapshot atomically and durably.
     pub fn write_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
-        self.replace_file(SNAPSHOT_NAME, &snapshot.encode())
+        self.replace_file(SNAPSHOT_NAMES, &self.snapshot_stamp, &snapshot.encode())?;
+        self.is_snapshot_lost.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Whether [`Self::write_log`] fails until the next [`Self::write_snapshot`].
+    pub fn is_snapshot_lost(&self) -> bool {
+        self.is_snapshot_lost.load(Ordering::Relaxed)
+    }
+
+    fn append_to_log(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut expected = self.log_stamp.lock();
+        let path = self.path.join(LOG_NAMES[0]);
+        write_synced(&File::options().append(true).open(path)?, bytes)?;
+        if let Some(stamp) = &mut *expected {
+            stamp.length += bytes.len() as u64;
+        }
+        if expected.is_none() || self.read_stamp(LOG_NAMES)? != *expected {
+            return Err(create_modification_error(LOG_NAMES));
+        }
+        Ok(())
     }
 
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.path.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
-        }
+        ignore_absence(fs::read(self.path.join(name)))
     }
 
-    fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    fn read_stamp(&self, names: FileNames) -> io::Result<Option<FileStamp>> {
+        for name in names {
+            if let Some(metadata) = ignore_absence(fs::metadata(self.path.join(name)))? {
+                return Ok(Some(metadata.into()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn replace_file(
+        &self,
+        [name, previous_name]: FileNames,
+        stamp: &Mutex<Option<FileStamp>>,
+        bytes: &[u8],
+    ) -> io::Result<()> {
         let temporary_path = self.path.join(format!("new-{name}"));
-        write_synced(File::create(&temporary_path)?, bytes)?;
-        fs::rename(temporary_path, self.path.join(name))?;
-        self.directory.sync_all()
+        let write_and_rename = || -> io::Result<()> {
+            let file = File::create(&temporary_path)?;
+            write_synced(&file, bytes)?;
+            let (metadata, mut stamp) = (file.metadata()?, stamp.lock());
+            fs::rename(&temporary_path, self.path.join(name))?;
+            *stamp = Some(metadata.into());
+            Ok(())
+        };
+        // A partial file would keep the last free blocks of a full disk.
+        write_and_rename().inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
+        if fs::metadata(&self.path)?.ino() != self.directory.metadata()?.ino() {
+            let message = "another program has replaced the log's directory; restart the origin";
+            return Err(io::Error::other(message));
+        }
+        self.directory.sync_all()?;
+        ignore_absence(fs::remove_file(self.path.join(previous_name))).map(drop)
     }
 }
 
-fn write_synced(mut file: File, bytes: &[u8]) -> io::Result<()> {
+impl From<Metadata> for FileStamp {
+    fn from(metadata: Metadata) -> Self {
+        Self {
+            inode: metadata.ino(),
+            length: metadata.len(),
+        }
+    }
+}
+
+fn create_modification_error([name, _]: FileNames) -> io::Error {
+    io::Error::other(format!(
+        "another program has deleted, replaced or truncated {name}"
+    ))
+}
+
+fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn write_synced(mut file: &File, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.sync_data()
 }
@@ -102,6 +208,19 @@ fn write_synced(mut file: File, bytes: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{
+        Entry, LogId,
+        format::{LogRecord, decode_log, encode_frame},
+    };
+
+    fn list_names(directory: &Path) -> Vec<String> {
+        let entries = fs::read_dir(directory).unwrap();
+        let mut names: Vec<_> = entries
+            .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+            .collect();
+        names.sort();
+        names
+    }
 
     #[test]
     fn directory_in_use_or_of_another_version_is_rejected() {
@@ -111,10 +230,83 @@ mod tests {
         assert!(error.to_string().contains("another process"));
 
         drop(disk);
-        fs::write(directory.path().join("log.v2"), b"").unwrap();
+        fs::write(directory.path().join("log.v3"), b"").unwrap();
         assert_eq!(
             Disk::open(directory.path()).unwrap_err().kind(),
             ErrorKind::Unsupported
         );
+    }
+
+    #[test]
+    fn files_of_version_1_are_converted_and_kept_until_they_are_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let create_snapshot = |state: &'static str| Snapshot {
+            last: LogId::default(),
+            state: state.into(),
+        };
+        let create_entry = |payload: &'static str| Entry {
+            term: 1,
+            payload: payload.into(),
+        };
+        let mut log = Vec::new();
+        for (index, entry) in (1..).zip(["", "entry"].map(create_entry)) {
+            encode_frame(&LogRecord::Entry { index, entry }, &mut log);
+        }
+        fs::write(directory.path().join("log.v1"), log).unwrap();
+        let snapshot = create_snapshot("state").encode();
+        fs::write(directory.path().join("snapshot.v1"), snapshot).unwrap();
+        fs::write(directory.path().join("new-snapshot.v1"), "partial").unwrap();
+
+        for expected_names in [
+            ["log.v1", "snapshot.v1"],
+            ["log.v2", "snapshot.v1"],
+            ["log.v2", "snapshot.v2"],
+        ] {
+            let disk = Disk::open(directory.path()).unwrap();
+            assert_eq!(list_names(directory.path()), expected_names);
+            let (log, snapshot) = (disk.read_log().unwrap(), disk.read_snapshot().unwrap());
+            let entries = decode_log(&log).1.copy_entries_after(0, u64::MAX);
+            assert_eq!(entries, ["", "\x01entry"].map(create_entry));
+            assert_eq!(snapshot, Some(create_snapshot("\x01state")));
+            match expected_names[0] {
+                "log.v1" => disk.write_log(&LogWrite::Replace(log)).unwrap(),
+                _ => disk.write_snapshot(&snapshot.unwrap()).unwrap(),
+            }
+        }
+    }
+
+    #[test]
+    fn append_fails_after_another_program_has_changed_a_file() {
+        let changes: [fn(&Path); 3] = [
+            |path| fs::remove_file(path).unwrap(),
+            |path| fs::write(path, "").unwrap(),
+            |path| {
+                let copy = path.with_file_name("copy");
+                fs::copy(path, &copy).unwrap();
+                fs::rename(copy, path).unwrap();
+            },
+        ];
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Disk::open(directory.path()).unwrap();
+        let append = LogWrite::Append(b"entry".into());
+        for name in ["log.v2", "snapshot.v2"] {
+            for change_file in changes {
+                disk.write_snapshot(&Snapshot::default()).unwrap();
+                disk.write_log(&LogWrite::Replace(b"base".into())).unwrap();
+                disk.write_log(&append).unwrap();
+                change_file(&directory.path().join(name));
+                disk.write_log(&append).unwrap_err();
+                assert_eq!(disk.is_snapshot_lost(), name == "snapshot.v2");
+            }
+        }
+    }
+
+    #[test]
+    fn failed_replacement_leaves_no_temporary_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Disk::open(directory.path()).unwrap();
+        fs::create_dir(directory.path().join("snapshot.v2")).unwrap();
+        disk.write_snapshot(&Snapshot::default()).unwrap_err();
+        assert_eq!(list_names(directory.path()), ["snapshot.v2"]);
     }
 }

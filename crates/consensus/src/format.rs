@@ -1,4 +1,7 @@
 //! The encoding of the log file and of snapshots. Both consist of checksummed frames.
+//!
+//! The first byte of a payload, and of a snapshot's state, is the version in which the state machine
+//! encoded it. Files of version 1 lack that byte, and are otherwise the same.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -72,6 +75,32 @@ pub(crate) fn decode_log(mut encoded: &[u8]) -> (u64, Log) {
         );
     }
     (term, log)
+}
+
+/// Converts a log file of version 1, up to its first torn or corrupt record.
+pub(crate) fn upgrade_log(mut encoded: &[u8]) -> Vec<u8> {
+    let mut output = Vec::new();
+    while let Some(mut record) = decode_frame(&mut encoded) {
+        if let LogRecord::Entry { entry, .. } = &mut record
+            && !entry.payload.is_empty()
+        {
+            entry.payload = mark_as_version_1(&entry.payload);
+        }
+        encode_frame(&record, &mut output);
+    }
+    output
+}
+
+/// Converts a snapshot of version 1.
+pub(crate) fn upgrade_snapshot(snapshot: Snapshot) -> Snapshot {
+    Snapshot {
+        last: snapshot.last,
+        state: mark_as_version_1(&snapshot.state),
+    }
+}
+
+fn mark_as_version_1(encoded: &[u8]) -> Bytes {
+    [&[1], encoded].concat().into()
 }
 
 fn decode_frame<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {

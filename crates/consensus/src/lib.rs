@@ -11,6 +11,7 @@
 
 mod disk;
 mod format;
+mod generation;
 mod links;
 mod log;
 mod message;
@@ -19,6 +20,7 @@ mod replica;
 
 pub use disk::Disk;
 pub use format::Snapshot;
+pub use generation::follows_data_loss;
 pub use log::{Entry, LogId};
 pub use message::{Envelope, ReplicaId};
 pub use persistence::LogWrite;

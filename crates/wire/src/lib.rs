@@ -29,7 +29,7 @@ pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
 
 /// The protocol version. Nodes with different versions refuse each other's requests.
-pub const PROTOCOL_VERSION: &str = "1";
+pub const PROTOCOL_VERSION: &str = "2";
 
 const VERSION_HEADER: &str = "livetier-protocol";
 const CHECKSUM_HEADER: &str = "livetier-checksum";

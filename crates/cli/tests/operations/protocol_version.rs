@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::PROGRAM;
 
-const NEWER_SHIELD_REFUSAL: &str = "expected protocol version 2, but the request has \"1\"";
+const NEWER_SHIELD_REFUSAL: &str = "expected protocol version 3, but the request has \"2\"";
 
 #[tokio::test]
 async fn origin_and_shield_refuse_another_version_and_log_both_versions() {
@@ -22,14 +22,14 @@ async fn origin_and_shield_refuse_another_version_and_log_both_versions() {
         let transport = context.tls().connect_peer(socket, &node.identity()).await;
         let (mut client, driver) = h2::client::handshake(transport.unwrap()).await.unwrap();
         tokio::spawn(driver);
-        let request = Request::post("https://livetier/v1/feed").header("livetier-protocol", "2");
+        let request = Request::post("https://livetier/v1/feed").header("livetier-protocol", "1");
         let (response, _) = client
             .send_request(request.body(()).unwrap(), true)
             .unwrap();
         assert_eq!(response.await.unwrap().status(), 426);
 
         let expected =
-            format!(r#"{caller}: expected protocol version 1, but the request has \"2\""#);
+            format!(r#"{caller}: expected protocol version 2, but the request has \"1\""#);
         wait_until(&format!("{server} logs {expected}"), async || {
             cluster
                 .spec(server)
@@ -38,6 +38,27 @@ async fn origin_and_shield_refuse_another_version_and_log_both_versions() {
                 .contains(&expected)
         })
         .await;
+    }
+}
+
+/// An origin exits at a log entry that it cannot decode, so another version must not get any.
+#[tokio::test]
+async fn origin_refuses_the_replication_requests_of_version_1() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(1, 1)).await;
+    let (context, node) = (cluster.load_context("origin-2"), cluster.node("origin-1"));
+    let address = node.replication.as_ref().unwrap().bind;
+    let socket = TcpStream::connect(address).await.unwrap();
+    let transport = context.tls().connect_peer(socket, &node.identity()).await;
+    let (mut client, driver) = h2::client::handshake(transport.unwrap()).await.unwrap();
+    tokio::spawn(driver);
+    for request in [
+        Request::post("https://origin/v1/messages"),
+        Request::get("https://origin/v1/snapshot"),
+    ] {
+        let (response, _) = client
+            .send_request(request.body(()).unwrap(), true)
+            .unwrap();
+        assert_eq!(response.await.unwrap().status(), 426);
     }
 }
 

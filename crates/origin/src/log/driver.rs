@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use livetier_consensus::{Disk, Envelope, HEARTBEAT_INTERVAL, Phase, Replica, ReplicaStatus};
 use livetier_sequencer::{Command, Outcome, Rejection};
@@ -171,14 +171,8 @@ impl Driver {
         let mut records = Vec::new();
         while let Some((id, payload)) = self.replica.take_committed() {
             let mut state = origin.log.state.write();
-            state.applied = id;
-            if payload.is_empty() {
-                continue;
-            }
-            let proposal: Proposal = postcard::from_bytes(&payload)
-                .with_context(|| format!("log entry {} has an unknown format", id.index))?;
-            if let Some(result) = state.apply_proposal(&proposal, &mut records)
-                && let Some(pending) = self.proposals.remove(&proposal.id)
+            if let Some((proposal_id, result)) = state.apply_entry(id, &payload, &mut records)?
+                && let Some(pending) = self.proposals.remove(&proposal_id)
             {
                 let _ = pending.reply.send(result);
             }

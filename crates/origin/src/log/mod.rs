@@ -47,7 +47,7 @@ impl ReplicatedLog {
         let snapshot = disk.read_snapshot()?;
         let state = snapshot
             .as_ref()
-            .map(snapshots::decode_state)
+            .map(ReplicatedState::from_snapshot)
             .transpose()?
             .unwrap_or_default();
         let mut random = StdRng::seed_from_u64(seed);

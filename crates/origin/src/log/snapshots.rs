@@ -21,16 +21,8 @@ impl ReplicatedLog {
     /// Blocks while it serializes a copy of the state.
     pub fn build_snapshot(&self) -> Snapshot {
         let state = self.read_state().clone();
-        let encoded = postcard::to_vec(&state).expect("the state can be serialized");
-        Snapshot {
-            last: state.applied,
-            state: encoded.into(),
-        }
+        state.to_snapshot()
     }
-}
-
-pub(super) fn decode_state(snapshot: &Snapshot) -> Result<ReplicatedState> {
-    postcard::from_bytes(&snapshot.state).context("the snapshot has an unknown format")
 }
 
 /// Stores a snapshot of the peer `source`, or else of this origin. A failure returns after a delay.
@@ -71,7 +63,7 @@ async fn store_peer_snapshot(
     let encoded = origin.peers.get_peer(source).fetch_snapshot().await?;
     let store = move |origin: &Origin| {
         let snapshot = Snapshot::decode(&encoded).context("the peer's snapshot is corrupt")?;
-        let state = decode_state(&snapshot)?;
+        let state = ReplicatedState::from_snapshot(&snapshot)?;
         ensure!(
             snapshot.last > origin.log.read_state().applied,
             "the peer's snapshot is not ahead of the local state"

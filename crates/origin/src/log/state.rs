@@ -2,12 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use livetier_consensus::LogId;
+use livetier_consensus::{LogId, Snapshot};
 use livetier_sequencer::{Command, Outcome, Rejection, Sequencer};
 use livetier_timeline::Record;
 use livetier_wire::ClusterId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The first byte of each entry's payload and of a snapshot's state.
+const FORMAT_VERSION: u8 = 1;
 
 /// For how long, by the replicated clock, a proposal can take effect. Its identifier is remembered
 /// and the bytes that it names are protected from garbage collection for that long.
@@ -50,13 +54,39 @@ pub(crate) struct ReplicatedState {
 
 impl Proposal {
     pub fn encode(&self) -> Bytes {
-        postcard::to_vec(self)
-            .expect("a proposal can be serialized")
-            .into()
+        encode_with_version(self)
     }
 }
 
 impl ReplicatedState {
+    pub fn from_snapshot(snapshot: &Snapshot) -> Result<Self> {
+        decode_with_version(&snapshot.state).context("the snapshot has an unknown format")
+    }
+
+    pub fn to_snapshot(&self) -> Snapshot {
+        Snapshot {
+            last: self.applied,
+            state: encode_with_version(self),
+        }
+    }
+
+    /// Applies a committed entry. Returns the result of its proposal, if that took effect.
+    pub fn apply_entry(
+        &mut self,
+        id: LogId,
+        payload: &[u8],
+        records: &mut Vec<Record>,
+    ) -> Result<Option<(ProposalId, Result<Outcome, Rejection>)>> {
+        self.applied = id;
+        if payload.is_empty() {
+            return Ok(None);
+        }
+        let proposal: Proposal = decode_with_version(payload)
+            .with_context(|| format!("log entry {} has an unknown format", id.index))?;
+        let result = self.apply_proposal(&proposal, records);
+        Ok(result.map(|result| (proposal.id, result)))
+    }
+
     pub fn create_proposal_id(&self, nonce: u64) -> ProposalId {
         ProposalId {
             expires_at_ms: self.clock_ms + PROPOSAL_LIFETIME_MS,
@@ -65,7 +95,7 @@ impl ReplicatedState {
     }
 
     /// Returns `None` if `proposal` is a repetition or has expired.
-    pub fn apply_proposal(
+    fn apply_proposal(
         &mut self,
         proposal: &Proposal,
         records: &mut Vec<Record>,
@@ -103,6 +133,18 @@ impl ReplicatedState {
             self.unexpired_ids = self.unexpired_ids.split_off(&oldest);
         }
         self.sequencer.apply_command(command, records)
+    }
+}
+
+fn encode_with_version(value: &impl Serialize) -> Bytes {
+    let encoded = postcard::to_vec(value).expect("the log's types can be serialized");
+    [&[FORMAT_VERSION], &encoded[..]].concat().into()
+}
+
+fn decode_with_version<T: DeserializeOwned>(encoded: &[u8]) -> Result<T> {
+    match encoded {
+        [FORMAT_VERSION, body @ ..] => Ok(postcard::from_bytes(body)?),
+        _ => bail!("its first byte is not the version {FORMAT_VERSION}"),
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -20,7 +20,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, limit_unsent_bytes};
+use super::{
+    CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, VERSION_ERROR, VERSION_PATH,
+    limit_unsent_bytes,
+};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -125,7 +128,7 @@ async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) ->
         limit_unsent_bytes(&socket)?;
         context.tls().connect_peer(socket, &node.identity()).await
     };
-    let (sender, connection) = Builder::new(TokioExecutor::new())
+    let (mut sender, connection) = Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEPALIVE_INTERVAL)
         .keep_alive_timeout(KEEPALIVE_TIMEOUT)
@@ -135,6 +138,10 @@ async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) ->
         .max_frame_size(MAX_FRAME_BYTES)
         .handshake(TokioIo::new(timeout(CONNECT_TIMEOUT, connect).await??))
         .await?;
+    let connection = AbortOnDropHandle::new(tokio::spawn(connection));
+    let request = Request::get(format!("https://origin{VERSION_PATH}")).body(Body::empty())?;
+    let response = sender.send_request(request).await?;
+    ensure!(response.status() == StatusCode::OK, VERSION_ERROR);
     slot.send_replace(Some(sender));
-    Ok(connection.await?)
+    Ok(connection.await??)
 }

@@ -16,9 +16,13 @@ use tokio::net::TcpStream;
 
 use crate::{Origin, host::Host};
 
-const MESSAGES_PATH: &str = "/v1/messages";
-const SNAPSHOT_PATH: &str = "/v1/snapshot";
-const PARTS_PATH: &str = "/v1/parts";
+/// The first request on each connection. Only an origin of the same protocol version knows it.
+const VERSION_PATH: &str = "/v2";
+const MESSAGES_PATH: &str = "/v2/messages";
+const SNAPSHOT_PATH: &str = "/v2/snapshot";
+const PARTS_PATH: &str = "/v2/parts";
+const VERSION_ERROR: &str = "one origin has replication protocol version 2 and the other does not; \
+                             upgrade all origins to one release";
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_UNSENT_BYTES: u32 = 128 << 10;

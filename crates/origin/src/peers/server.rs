@@ -26,7 +26,7 @@ use tokio_util::{
 
 use super::{
     CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH,
-    STREAM_WINDOW_BYTES, Urgency, limit_unsent_bytes,
+    STREAM_WINDOW_BYTES, Urgency, VERSION_ERROR, VERSION_PATH, limit_unsent_bytes,
 };
 use crate::{Origin, parts::is_disk_full};
 
@@ -50,10 +50,12 @@ struct ReadQuery {
 
 pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
     Router::new()
+        .route(VERSION_PATH, get(()))
         .route(MESSAGES_PATH, post(receive_messages))
         .route(SNAPSHOT_PATH, get(get_snapshot))
         .route(&format!("{PARTS_PATH}/{{checksum}}"), get(get_part))
         .route(PARTS_PATH, put(put_parts))
+        .fallback((StatusCode::UPGRADE_REQUIRED, VERSION_ERROR))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(origin)
 }
