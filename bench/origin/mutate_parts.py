@@ -15,8 +15,8 @@ MUTATIONS = [
     Mutation(
         "count a failed write as a copy",
         "origin/src/parts/quorum.rs",
-        "match result {\n                    Ok(())",
-        "match result.or(io::Result::Ok(())) {\n                    Ok(())",
+        "self.write_copy(id, staged.clone()).await?;",
+        "let _ = self.write_copy(id, staged.clone()).await;",
     ),
     Mutation(
         "trust the copy of a peer that has restarted",
@@ -81,7 +81,7 @@ MUTATIONS = [
     Mutation(
         "compact a file without a copy",
         "store/src/garbage.rs",
-        "self.put_bulk(&batch)?;",
+        "self.bulk_writer.append_parts(self, &batch)?;",
         "",
     ),
 ]

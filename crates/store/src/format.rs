@@ -32,6 +32,12 @@ pub(crate) struct Location {
 
 pub(crate) type Entry = (Checksum, Location);
 
+impl Location {
+    pub fn get_end_offset(self) -> u64 {
+        self.offset + u64::from(self.length)
+    }
+}
+
 impl FileId {
     pub fn to_data_path(self, directory: &Path) -> PathBuf {
         directory.join(format!("{self}{DATA_SUFFIX}"))
@@ -64,6 +70,14 @@ pub(crate) fn list_files(directory: &Path) -> io::Result<Vec<FileId>> {
     Ok(files)
 }
 
+/// Returns the size of `parts` with their headers.
+pub(crate) fn compute_stored_bytes(parts: &[(Checksum, impl AsRef<[u8]>)]) -> u64 {
+    let lengths = parts
+        .iter()
+        .map(|(_, bytes)| HEADER_BYTES + bytes.as_ref().len());
+    lengths.sum::<usize>() as u64
+}
+
 pub(crate) fn encode_header(checksum: Checksum, length: u32) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
     header[..16].copy_from_slice(&checksum.0);
@@ -82,23 +96,39 @@ pub(crate) fn read_part(file: &File, checksum: Checksum, location: Location) -> 
     Ok(bytes.into())
 }
 
-/// Reads the index file of `file`. Without an intact one, it scans and seals the data file.
-pub(crate) fn load_entries(directory: &Path, file: FileId) -> io::Result<Vec<Entry>> {
+/// Fills `entries` from the index file of `file`. Without an intact one, it scans and seals the data
+/// file. After an I/O error, `entries` has those that could be read, and the file is not sealed.
+pub(crate) fn load_entries(
+    directory: &Path,
+    file: FileId,
+    entries: &mut Vec<Entry>,
+) -> io::Result<()> {
     let data = File::open(file.to_data_path(directory))?;
     let data_bytes = data.metadata()?.len();
-    let encoded = fs::read(file.to_index_path(directory)).unwrap_or_default();
-    if let Some(mut entries) = decode_index(&encoded, file) {
-        entries.retain(|(_, location)| location.offset + u64::from(location.length) <= data_bytes);
-        return Ok(entries);
+    let encoded = match fs::read(file.to_index_path(directory)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        result => result,
+    };
+    if let Some(indexed) = encoded
+        .as_ref()
+        .ok()
+        .and_then(|bytes| decode_index(bytes, file))
+    {
+        *entries = indexed;
+        entries.retain(|(_, location)| location.get_end_offset() <= data_bytes);
+        return Ok(());
     }
     // After a process crash, bytes that are readable may still be only in the page cache.
     data.sync_data()?;
     // After a failed fsync, the page cache has bytes that no later fsync writes.
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(&data, 0, None, rustix::fs::Advice::DontNeed)?;
-    let entries = scan_entries(&data, file);
-    write_index(directory, file, &entries);
-    Ok(entries)
+    if scan_entries(&data, file, entries)? != data_bytes {
+        // An unreadable index file may list parts behind a corrupt header.
+        encoded?;
+    }
+    write_index(directory, file, entries);
+    Ok(())
 }
 
 /// An index file only saves a scan, so it is not synced and a failure is not an error.
@@ -138,18 +168,29 @@ fn decode_index(encoded: &[u8], file: FileId) -> Option<Vec<Entry>> {
         .collect()
 }
 
-/// Returns the intact entries before the first invalid header.
-fn scan_entries(data: &File, file: FileId) -> Vec<Entry> {
-    let mut entries = Vec::new();
-    let (mut header, mut offset) = ([0; HEADER_BYTES], 0);
-    while data.read_exact_at(&mut header, offset).is_ok()
-        && let Some((checksum, location)) =
-            decode_header(&header, file, offset + HEADER_BYTES as u64)
-    {
-        if read_part(data, checksum, location).is_ok() {
-            entries.push((checksum, location));
+/// Adds the intact entries before the first invalid header, and returns that header's offset.
+fn scan_entries(data: &File, file: FileId, entries: &mut Vec<Entry>) -> io::Result<u64> {
+    let (mut header, mut offset, mut read_error) = ([0; HEADER_BYTES], 0, None);
+    loop {
+        match data.read_exact_at(&mut header, offset) {
+            Err(error) if is_corruption(error.kind()) => break,
+            result => result?,
         }
-        offset = location.offset + u64::from(location.length);
+        let Some((checksum, location)) = decode_header(&header, file, offset + HEADER_BYTES as u64)
+        else {
+            break;
+        };
+        match read_part(data, checksum, location) {
+            Ok(_) => entries.push((checksum, location)),
+            Err(error) if is_corruption(error.kind()) => {}
+            Err(error) => read_error = Some(error),
+        }
+        offset = location.get_end_offset();
     }
-    entries
+    read_error.map_or(Ok(offset), Err)
+}
+
+/// Whether a read found wrong or missing bytes. Any other error says nothing about the bytes.
+pub(crate) fn is_corruption(kind: ErrorKind) -> bool {
+    matches!(kind, ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }

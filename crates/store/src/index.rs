@@ -1,44 +1,34 @@
-//! The in-memory map from checksums to locations, and the size of each file.
+//! The in-memory map from checksums to locations.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     io::ErrorKind,
-    sync::{Arc, Weak},
+    ops::Bound,
 };
 
 use livetier_timeline::Checksum;
+use parking_lot::MutexGuard;
 
 use crate::{
-    Usage,
-    format::{Entry, FileId, HEADER_BYTES, Location},
+    Store, Usage,
+    files::FileTable,
+    format::{Entry, FileId, HEADER_BYTES, Location, is_corruption},
 };
 
-/// A file is compacted when it is less than half live, and has not shrunk in this many collections.
-/// A file that still shrinks is expiring, and will soon be deleted without a copy.
-const COMPACTION_DELAY_COLLECTIONS: u32 = 3;
+/// A pass over the index releases its lock after this many entries, because writes need it.
+const SCAN_BATCH_ENTRIES: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Index {
     /// A B-tree grows without the pause in which a hash table would move all its entries.
     entries: BTreeMap<Checksum, IndexedPart>,
-    files: BTreeMap<FileId, FileState>,
-    next_file: FileId,
-    disk_bytes: u64,
+    pub files: FileTable,
     dropped_count: u64,
     /// The number of garbage collections that have begun.
     generation: u64,
 }
 
-/// Keeps a file from being deleted while a write to it may be in progress.
-pub(crate) type WriteLease = Arc<()>;
-
-/// The files whose space a collection can reclaim.
-#[derive(Default)]
-pub(crate) struct ReclaimableFiles {
-    pub empty: Vec<FileId>,
-    pub sparse: Vec<FileId>,
-}
-
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct IndexedPart {
     location: Location,
     /// The generation of the latest write.
@@ -47,36 +37,7 @@ struct IndexedPart {
     is_unreadable: bool,
 }
 
-#[derive(Default)]
-struct FileState {
-    disk_bytes: u64,
-    live_bytes: u64,
-    unchanged_collections: u32,
-    lease: Weak<()>,
-}
-
 impl Index {
-    /// Makes new files take identifiers after `file`.
-    pub fn skip_file_ids(&mut self, file: FileId) {
-        self.next_file = self.next_file.max(FileId(file.0 + 1));
-    }
-
-    pub fn allocate_file(&mut self) -> (FileId, WriteLease) {
-        let (file, lease) = (self.next_file, WriteLease::default());
-        self.skip_file_ids(file);
-        self.files.entry(file).or_default().lease = Arc::downgrade(&lease);
-        (file, lease)
-    }
-
-    pub fn grow_file(&mut self, file: FileId, added_bytes: u64) {
-        self.files.entry(file).or_default().disk_bytes += added_bytes;
-        self.disk_bytes += added_bytes;
-    }
-
-    pub fn remove_file(&mut self, file: FileId) {
-        self.disk_bytes -= self.files.remove(&file).map_or(0, |state| state.disk_bytes);
-    }
-
     pub fn insert_entries(&mut self, entries: &[Entry]) {
         let generation = self.generation;
         for &(checksum, location) in entries {
@@ -105,11 +66,9 @@ impl Index {
         };
         self.dropped_count += u64::from(error.is_some() && !part.is_unreadable);
         part.is_unreadable = error.is_some();
-        if matches!(
-            error,
-            Some(ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
-        ) {
+        if error.is_some_and(is_corruption) {
             self.entries.remove(&checksum);
+            self.files.invalidate_index(location.file);
         }
         true
     }
@@ -123,17 +82,11 @@ impl Index {
         Some(self.entries.get(&checksum)?.location)
     }
 
-    pub fn iter_entries(&self) -> impl Iterator<Item = Entry> {
-        self.entries
-            .iter()
-            .map(|(&checksum, part)| (checksum, part.location))
-    }
-
     pub fn get_usage(&self) -> Usage {
         Usage {
             part_count: self.entries.len(),
-            file_count: self.files.len(),
-            disk_bytes: self.disk_bytes,
+            file_count: self.files.count_files(),
+            disk_bytes: self.files.get_disk_bytes(),
             dropped_count: self.dropped_count,
         }
     }
@@ -141,52 +94,108 @@ impl Index {
     pub fn begin_collection(&mut self) {
         self.generation += 1;
     }
+}
+
+impl Store {
+    /// Returns all checksums in the order of their bytes on the disk. It performs no I/O.
+    pub fn list_checksums(&self) -> Vec<Checksum> {
+        let mut entries = Vec::new();
+        self.retain_entries(|checksum, part| {
+            entries.push((part.location.file, part.location.offset, checksum));
+            true
+        });
+        entries.sort_unstable();
+        entries
+            .into_iter()
+            .map(|(_, _, checksum)| checksum)
+            .collect()
+    }
+
+    /// Returns the entries of each of `files`, ordered by offset.
+    pub(crate) fn list_entries(&self, files: &BTreeSet<FileId>) -> BTreeMap<FileId, Vec<Entry>> {
+        let mut lists: BTreeMap<_, _> = files.iter().map(|&file| (file, Vec::new())).collect();
+        if !files.is_empty() {
+            self.retain_entries(|checksum, part| {
+                let list = lists.entry(part.location.file);
+                list.and_modify(|entries| entries.push((checksum, part.location)));
+                true
+            });
+        }
+        for entries in lists.values_mut() {
+            entries.sort_unstable_by_key(|(_, location)| location.offset);
+        }
+        lists
+    }
+
+    /// Removes the entries whose bytes are gone, and counts them as dropped.
+    pub(crate) fn drop_entries(&self, is_gone: impl Fn(Location) -> bool) {
+        let removed_count = self.retain_entries(|_, part| !is_gone(part.location));
+        self.index.lock().dropped_count += removed_count;
+    }
 
     /// Removes the entries that are not in `live` and were written before the previous collection.
-    pub fn remove_garbage(&mut self, live: &HashSet<Checksum>) -> ReclaimableFiles {
-        let mut live_bytes = BTreeMap::<FileId, u64>::new();
-        self.entries.retain(|checksum, part| {
-            let is_live = part.generation + 1 >= self.generation || live.contains(checksum);
+    /// Returns the size of the remaining entries of each file.
+    pub(crate) fn remove_garbage(&self, live: &HashSet<Checksum>) -> BTreeMap<FileId, u64> {
+        let generation = self.index.lock().generation;
+        let mut live_bytes = BTreeMap::new();
+        self.retain_entries(|checksum, part| {
+            let is_live = part.generation + 1 >= generation || live.contains(&checksum);
             if is_live {
                 *live_bytes.entry(part.location.file).or_default() +=
                     u64::from(part.location.length) + HEADER_BYTES as u64;
             }
             is_live
         });
-        let mut reclaimable = ReclaimableFiles::default();
-        for (&file, state) in &mut self.files {
-            state.update_live_bytes(live_bytes.get(&file).copied().unwrap_or(0));
-            if state.lease.strong_count() > 0 {
-                continue;
-            }
-            if state.live_bytes == 0 {
-                reclaimable.empty.push(file);
-            } else if state.is_sparse()
-                && state.unchanged_collections >= COMPACTION_DELAY_COLLECTIONS
-            {
-                reclaimable.sparse.push(file);
-            }
-        }
-        reclaimable
+        live_bytes
     }
 
-    /// Whether less than half of `file` was live at the latest collection.
-    pub fn is_file_sparse(&self, file: FileId) -> bool {
-        self.files.get(&file).is_some_and(FileState::is_sparse)
+    /// Returns the number of removed entries. Entries that are added meanwhile may not be visited.
+    fn retain_entries(&self, mut is_kept: impl FnMut(Checksum, IndexedPart) -> bool) -> u64 {
+        let (mut start, mut removed_count) = (Bound::Unbounded, 0);
+        loop {
+            let index = self.index.lock();
+            let entries = index.entries.range((start, Bound::Unbounded));
+            let entries = entries.map(|(&checksum, &part)| (checksum, part));
+            let mut batch: Vec<_> = entries.take(SCAN_BATCH_ENTRIES).collect();
+            MutexGuard::unlock_fair(index);
+            let Some(&(last_checksum, _)) = batch.last() else {
+                return removed_count;
+            };
+            start = Bound::Excluded(last_checksum);
+            batch.retain(|&(checksum, part)| !is_kept(checksum, part));
+            let mut index = self.index.lock();
+            for (checksum, visited_part) in batch {
+                // An entry that has changed since the visit is judged again.
+                if let Some(&part) = index.entries.get(&checksum)
+                    && (part == visited_part || !is_kept(checksum, part))
+                {
+                    index.entries.remove(&checksum);
+                    removed_count += 1;
+                }
+            }
+        }
     }
 }
 
-impl FileState {
-    fn update_live_bytes(&mut self, live_bytes: u64) {
-        self.unchanged_collections = if live_bytes == self.live_bytes {
-            self.unchanged_collections.saturating_add(1)
-        } else {
-            0
-        };
-        self.live_bytes = live_bytes;
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
 
-    fn is_sparse(&self) -> bool {
-        self.live_bytes < self.disk_bytes / 2
+    #[test]
+    fn pass_over_the_index_admits_a_write_and_keeps_its_entry() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), Options::default()).unwrap();
+        let checksum = Checksum::compute(b"part");
+        store.put(checksum, b"part").unwrap();
+        store.index.lock().begin_collection();
+        store.retain_entries(|_, part| {
+            if part.generation == 0 {
+                assert!(!store.index.is_locked());
+                store.put(checksum, b"part").unwrap();
+            }
+            part.generation == 1
+        });
+        assert!(store.contains(checksum));
     }
 }

@@ -4,34 +4,36 @@
 //! verified. All methods that take or return bytes block on the disk. The file formats are
 //! described in `docs/origin.md`.
 
+mod directory;
+mod files;
 mod format;
 mod garbage;
 mod index;
+mod space;
 mod writer;
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind},
+    io,
     path::{Path, PathBuf},
+    sync::atomic::AtomicU64,
 };
 
 use bytes::Bytes;
-use format::{FileId, Location};
+use format::Location;
 pub use garbage::collect_checksums;
 use index::Index;
 use livetier_timeline::Checksum;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use writer::Writer;
-
-/// Parts leave this much of the file system free, or 5% if that is less, for the replicated log.
-const MAX_RESERVED_BYTES: u64 = 256 << 20;
 
 /// The settings of a [`Store`].
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// Whether a write returns only when its bytes are on stable storage.
     pub sync: bool,
-    /// A write that would take the files past this size fails with [`ErrorKind::StorageFull`].
+    /// A write that would take the files past this size fails with [`io::ErrorKind::StorageFull`].
     pub max_bytes: Option<u64>,
     /// The size at which a file is sealed. Space is reclaimed in whole files.
     pub file_bytes: u64,
@@ -63,6 +65,11 @@ pub struct Store {
     directory: PathBuf,
     options: Options,
     index: Mutex<Index>,
+    /// Held while files are loaded, compacted or deleted.
+    maintenance: Mutex<()>,
+    /// The size of the latest write that was refused for lack of space.
+    refused_bytes: AtomicU64,
+    log_reserve_bytes: AtomicU64,
     live_writer: Writer,
     /// Has its own file, so that the fsync of a live part never includes bulk data.
     bulk_writer: Writer,
@@ -84,28 +91,22 @@ impl StoredCopy {
 }
 
 impl Store {
-    /// Opens or creates `directory`. Torn and corrupt entries of unsealed files are dropped.
+    /// Opens or creates `directory`. Torn and corrupt entries of unsealed files are dropped. A file
+    /// with an I/O error is kept for [`Self::reconcile_files`].
     pub fn open(directory: &Path, options: Options) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
-        let mut index = Index::default();
-        for file in format::list_files(directory)? {
-            index.skip_file_ids(file);
-            match format::load_entries(directory, file) {
-                Ok(entries) => {
-                    index.grow_file(file, fs::metadata(file.to_data_path(directory))?.len());
-                    index.insert_entries(&entries);
-                }
-                // The file stays out of the index, so that a transient error never deletes it.
-                Err(error) => tracing::warn!(%file, %error, "skipping an unreadable part file"),
-            }
-        }
-        Ok(Self {
+        let store = Self {
             directory: directory.into(),
             options,
-            index: Mutex::new(index),
+            index: Mutex::default(),
+            maintenance: Mutex::default(),
+            refused_bytes: AtomicU64::default(),
+            log_reserve_bytes: AtomicU64::default(),
             live_writer: Writer::default(),
             bulk_writer: Writer::default(),
-        })
+        };
+        store.reconcile_files()?;
+        Ok(store)
     }
 
     /// Stores `bytes`, whose checksum must be `checksum`, unless an intact copy is stored already.
@@ -117,15 +118,17 @@ impl Store {
     pub fn put_all(&self, parts: &[(Checksum, impl AsRef<[u8]>)]) -> io::Result<()> {
         let is_stored = |checksum| {
             let is_indexed = self.index.lock().renew_entry(checksum);
-            is_indexed && matches!(self.get(checksum), Ok(Some(_)))
+            is_indexed && self.has_intact_copy(checksum)
         };
         let absent = parts.iter().filter(|(checksum, _)| !is_stored(*checksum));
         let absent: Vec<_> = absent.map(|(checksum, bytes)| (*checksum, bytes)).collect();
+        self.require_space(&absent)?;
         self.live_writer.append_parts(self, &absent)
     }
 
     /// Stores `parts` with one fsync, apart from the writes of [`Self::put`].
     pub fn put_bulk(&self, parts: &[(Checksum, Bytes)]) -> io::Result<()> {
+        self.require_space(parts)?;
         self.bulk_writer.append_parts(self, parts)
     }
 
@@ -139,8 +142,7 @@ impl Store {
                 return Ok(None);
             };
             let result = match File::open(location.file.to_data_path(&self.directory)) {
-                // An error such as EMFILE says nothing about the copy.
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                Err(error) if is_resource_exhaustion(&error) => return Err(error),
                 file => file.and_then(|file| format::read_part(&file, checksum, location)),
             };
             let error = result.as_ref().err().map(io::Error::kind);
@@ -167,44 +169,20 @@ impl Store {
         })
     }
 
-    /// Returns all checksums in the order of their bytes on the disk. It performs no I/O.
-    pub fn list_checksums(&self) -> Vec<Checksum> {
-        let mut entries: Vec<_> = self.index.lock().iter_entries().collect();
-        entries.sort_unstable_by_key(|&(_, Location { file, offset, .. })| (file, offset));
-        entries.into_iter().map(|(checksum, _)| checksum).collect()
-    }
-
     /// Returns the current size. It performs no I/O.
     pub fn get_usage(&self) -> Usage {
         self.index.lock().get_usage()
     }
 
-    fn check_space(&self, length: u64) -> io::Result<()> {
-        let statistics = rustix::fs::statvfs(&self.directory)?;
-        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-        let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
-        let reserved_bytes = MAX_RESERVED_BYTES.min(total_bytes / 20);
-        let message = match self.options.max_bytes {
-            Some(max_bytes) if self.get_usage().disk_bytes + length > max_bytes => {
-                format!("the part files have reached their limit of {max_bytes} bytes")
-            }
-            _ if free_bytes < reserved_bytes + length => {
-                format!("the disk is full: {free_bytes} bytes are free, {reserved_bytes} reserved")
-            }
-            _ => return Ok(()),
-        };
-        Err(io::Error::new(ErrorKind::StorageFull, message))
+    fn has_intact_copy(&self, checksum: Checksum) -> bool {
+        matches!(self.get(checksum), Ok(Some(_)))
     }
+}
 
-    fn delete_file(&self, file: FileId) -> io::Result<()> {
-        let directory = &self.directory;
-        for path in [file.to_index_path(directory), file.to_data_path(directory)] {
-            match fs::remove_file(path) {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
-        }
-        self.index.lock().remove_file(file);
-        Ok(())
-    }
+/// Whether `error` describes the process, and not the file.
+fn is_resource_exhaustion(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)
+    )
 }

@@ -1,14 +1,19 @@
 //! Appends parts to a file. Concurrent writes share one fsync.
 
-use std::{fs::File, io, os::unix::fs::FileExt, sync::Arc};
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::{FileExt, MetadataExt},
+    sync::Arc,
+};
 
 use livetier_timeline::Checksum;
 use parking_lot::Mutex;
 
 use crate::{
     Store,
+    files::WriteLease,
     format::{self, Entry, FileId, HEADER_BYTES, Location},
-    index::WriteLease,
 };
 
 #[derive(Default)]
@@ -23,7 +28,7 @@ struct OpenFile {
     /// The number of durable entries. It is `None` after a failed fsync: the kernel has then dropped
     /// the dirty pages, and a later fsync would succeed without writing them.
     synced_count: Mutex<Option<usize>>,
-    _lease: WriteLease,
+    lease: WriteLease,
 }
 
 #[derive(Default)]
@@ -42,17 +47,15 @@ impl Writer {
         if parts.is_empty() {
             return Ok(());
         }
-        let lengths = parts
-            .iter()
-            .map(|(_, bytes)| HEADER_BYTES + bytes.as_ref().len());
-        let length = lengths.sum::<usize>() as u64;
-        store.check_space(length)?;
-
         let mut current = self.current.lock();
-        let file = current.take().map_or_else(|| OpenFile::create(store), Ok)?;
-        store.index.lock().grow_file(file.id, length);
+        let file = match current.take() {
+            Some(file) if file.verify_path(store)? => file,
+            _ => OpenFile::create(store)?,
+        };
+        let length = file.written.lock().length + format::compute_stored_bytes(parts);
+        store.index.lock().files.resize_file(file.id, length);
         let entries = file.write_parts(parts)?;
-        let is_full = file.written.lock().length >= store.options.file_bytes;
+        let is_full = length >= store.options.file_bytes;
         *current = (!is_full).then(|| file.clone());
         drop(current);
 
@@ -61,6 +64,17 @@ impl Writer {
         } else {
             file.sync_entries(store)
         };
+        let result = result.and_then(|()| {
+            let message = || {
+                format!(
+                    "part file {} was removed or truncated during a write",
+                    file.id
+                )
+            };
+            file.verify_path(store)?
+                .then_some(())
+                .ok_or_else(|| io::Error::other(message()))
+        });
         match result {
             Ok(()) => store.index.lock().insert_entries(&entries),
             Err(_) => drop(self.current.lock().take_if(|current| current.id == file.id)),
@@ -68,9 +82,10 @@ impl Writer {
         result
     }
 
-    /// Seals the current file if it is mostly garbage, so that its space can be reclaimed.
-    pub fn seal_sparse_file(&self, store: &Store) -> io::Result<()> {
-        let is_sparse = |file: &mut Arc<OpenFile>| store.index.lock().is_file_sparse(file.id);
+    /// Seals the current file if it is sparse, so that its space can be reclaimed.
+    pub fn seal_sparse_file(&self, store: &Store, is_full: bool) -> io::Result<()> {
+        let is_sparse =
+            |file: &mut Arc<OpenFile>| store.index.lock().files.is_file_sparse(file.id, is_full);
         let file = self.current.lock().take_if(is_sparse);
         file.map_or(Ok(()), |file| file.seal(store))
     }
@@ -78,7 +93,7 @@ impl Writer {
 
 impl OpenFile {
     fn create(store: &Store) -> io::Result<Arc<Self>> {
-        let (id, lease) = store.index.lock().allocate_file();
+        let (id, lease) = store.index.lock().files.allocate_file();
         let file = File::create_new(id.to_data_path(&store.directory))?;
         // An index file that outlived an earlier data file of this number must not seal this one.
         File::create(id.to_index_path(&store.directory))?;
@@ -90,8 +105,31 @@ impl OpenFile {
             file,
             written: Mutex::default(),
             synced_count: Mutex::new(Some(0)),
-            _lease: lease,
+            lease,
         }))
+    }
+
+    /// Returns whether a restart would find all that was written. Otherwise it drops the entries
+    /// that are gone: writes to a removed or truncated file succeed, but cannot be read again.
+    fn verify_path(&self, store: &Store) -> io::Result<bool> {
+        let expected_length = self.written.lock().length;
+        let (length, is_same_file) = match fs::metadata(self.id.to_data_path(&store.directory)) {
+            Ok(metadata) => (
+                metadata.len(),
+                metadata.ino() == self.file.metadata()?.ino(),
+            ),
+            Err(error) if error.kind() == ErrorKind::NotFound => (0, false),
+            Err(error) => return Err(error),
+        };
+        if length < expected_length {
+            store.drop_entries(|location| {
+                location.file == self.id && location.get_end_offset() > length
+            });
+            // The file may return, as when it was only renamed.
+            store.index.lock().files.begin_loading(self.id);
+            return Ok(false);
+        }
+        Ok(is_same_file && store.index.lock().files.is_leased_by(self.id, &self.lease))
     }
 
     fn write_parts(&self, parts: &[(Checksum, impl AsRef<[u8]>)]) -> io::Result<Vec<Entry>> {

@@ -1,5 +1,8 @@
 //! The store's behaviour across restarts, corruption and garbage collection.
 
+#[path = "store/disk_faults.rs"]
+mod disk_faults;
+
 use std::{
     collections::HashSet,
     fs,
@@ -181,6 +184,45 @@ fn full_store_rejects_writes_until_space_is_reclaimed() {
     assert_stored(&store, 0..2);
     run_collections(&store, 3, &[]);
     put_part(&store, 2).unwrap();
+}
+
+#[test]
+fn full_store_reclaims_garbage_between_live_parts() {
+    for garbage_interval in [2, 40] {
+        let directory = tempdir().unwrap();
+        let options = Options {
+            max_bytes: Some(100_000),
+            file_bytes: 50_000,
+            ..OPTIONS
+        };
+        let store = Store::open(directory.path(), options).unwrap();
+        let seeds = (0..).take_while(|&seed| put_part(&store, seed).is_ok());
+        let live_seeds: Vec<_> = seeds.filter(|seed| seed % garbage_interval != 0).collect();
+        run_collections(&store, 6, &live_seeds);
+        put_part(&store, 200).unwrap();
+        assert_stored(&create_store(directory.path(), 0), live_seeds);
+    }
+}
+
+#[test]
+fn file_with_a_minority_of_garbage_is_compacted() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 8);
+    let live_seeds = [0, 1, 3, 5, 6, 7];
+    run_collections(&store, 6, &live_seeds);
+    assert_eq!(store.get_usage().disk_bytes, 6 * 1020);
+    assert_stored(&store, live_seeds);
+}
+
+#[test]
+fn parts_leave_the_reserve_of_the_log_free() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 1);
+    store.set_log_reserve(u64::MAX / 2);
+    assert_eq!(
+        put_part(&store, 1).unwrap_err().kind(),
+        ErrorKind::StorageFull
+    );
 }
 
 #[test]

@@ -120,7 +120,11 @@ impl Origin {
         let permit = reads.clone().acquire_owned().await;
         self.run_blocking(move |origin| {
             let _permit = permit;
-            origin.read_stored_part(checksum)
+            let has_unloaded_files = origin.parts.store.has_unloaded_files();
+            match origin.read_stored_part(checksum)? {
+                None if has_unloaded_files => Err(io::Error::other("a part file cannot be read")),
+                bytes => Ok(bytes),
+            }
         })
         .await
     }

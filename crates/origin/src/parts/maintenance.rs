@@ -8,14 +8,30 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::Origin;
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(4);
+const RECONCILE_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 const SCRUB_BATCH_PARTS: usize = 8;
 /// What a read costs in addition to its bytes. It limits the reads per second of small parts.
 const SCRUB_OVERHEAD_BYTES: usize = 8 << 10;
 
+/// Finds removed files and bad copies, which causes their repair.
+pub(crate) async fn scrub_parts(origin: Arc<Origin>) {
+    tokio::join!(reconcile_files(&origin), verify_all_parts(&origin));
+}
+
+async fn reconcile_files(origin: &Arc<Origin>) {
+    loop {
+        let result = origin.run_blocking(|origin| origin.parts.store.reconcile_files());
+        if let Err(error) = result.await {
+            tracing::warn!(%error, "cannot list the part files");
+        }
+        sleep(RECONCILE_INTERVAL).await;
+    }
+}
+
 /// Reads and verifies every stored part, again and again. The newest come first, since they are the
 /// most likely to lack a third copy.
-pub(crate) async fn scrub_parts(origin: Arc<Origin>) {
+async fn verify_all_parts(origin: &Arc<Origin>) {
     loop {
         let settings = origin.context.config().origin.clone();
         let mut bytes_per_s = settings.scrub_bytes_per_s;

@@ -11,38 +11,58 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use livetier_consensus::ReplicaId;
 use livetier_timeline::Checksum;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{StagedParts, is_disk_full};
 use crate::{Origin, log::MAX_QUORUM_TIMEOUT, peers::Urgency};
 
 const QUORUM_SIZE: usize = 2;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 impl Origin {
     /// Sends `staged` to all three disks, and returns when two have synced it.
     pub async fn write_to_quorum(self: &Arc<Self>, staged: &StagedParts) -> io::Result<()> {
-        let mut copies: FuturesUnordered<_> = ReplicaId::ALL
-            .into_iter()
-            .map(|id| self.write_copy(id, staged.clone()))
-            .collect();
-        let (mut synced_count, mut errors) = (0, Vec::new());
+        let write_after = async |id, delay: Duration| {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            (id, delay, self.write_current_copy(id, staged).await)
+        };
+        let mut copies =
+            FuturesUnordered::from_iter(ReplicaId::ALL.map(|id| write_after(id, Duration::ZERO)));
+        let (mut synced_count, mut errors) = (0, ReplicaId::ALL.map(|_| None));
         let collect_results = async {
-            while synced_count < QUORUM_SIZE
-                && errors.len() < QUORUM_SIZE
-                && let Some(result) = copies.next().await
-            {
-                match result {
-                    Ok(()) => synced_count += 1,
-                    Err(error) => errors.push(error),
+            let create_timer = || {
+                self.log
+                    .run_with_quorum_timeout(std::future::pending::<()>())
+            };
+            let mut timer = pin!(create_timer());
+            while synced_count < QUORUM_SIZE && errors.iter().flatten().count() < QUORUM_SIZE {
+                tokio::select! {
+                    biased;
+                    Some((id, delay, result)) = copies.next() => {
+                        if result.as_ref().is_err_and(|error| !is_disk_full(error)) {
+                            copies.push(write_after(id, MIN_RETRY_DELAY.max(2 * delay)));
+                        }
+                        synced_count += usize::from(result.is_ok());
+                        errors[id.index()] = result.err();
+                    }
+                    _ = &mut timer => {
+                        if !self.can_complete_quorum(&errors) {
+                            break;
+                        }
+                        // A large part on a slow link or disk can take much longer than a log entry.
+                        timer.set(create_timer());
+                    }
                 }
             }
         };
-        self.wait_for_copies(collect_results).await;
+        let _ = timeout(MAX_QUORUM_TIMEOUT, collect_results).await;
         if synced_count >= QUORUM_SIZE {
             return Ok(());
         }
-        let cause = errors.into_iter().max_by_key(is_disk_full);
+        let cause = errors.into_iter().flatten().max_by_key(is_disk_full);
         Err(cause.unwrap_or_else(|| io::Error::new(ErrorKind::TimedOut, "no quorum is reachable")))
     }
 
@@ -79,17 +99,28 @@ impl Origin {
         Err(cause)
     }
 
-    /// A large part on a slow link or disk can take much longer than a log entry. So the quorum
-    /// timeout is extended while there is a leader.
-    async fn wait_for_copies(&self, copies: impl Future<Output = ()>) {
-        let mut copies = pin!(timeout(MAX_QUORUM_TIMEOUT, copies));
-        while self
-            .log
-            .run_with_quorum_timeout(&mut copies)
-            .await
-            .is_none()
-            && self.log.get_status().leader.is_some()
-        {}
+    /// Whether there is a leader, and each copy that a failed one makes necessary can be reached.
+    fn can_complete_quorum(&self, errors: &[Option<io::Error>; 3]) -> bool {
+        let status = self.log.get_status();
+        let mut copies = errors.iter().zip(status.is_reachable);
+        status.leader.is_some()
+            && (errors.iter().all(Option::is_none)
+                || copies.all(|(error, is_reachable)| error.is_some() || is_reachable))
+    }
+
+    /// A confirmation that arrives after a peer's restart may describe a disk that is lost.
+    async fn write_current_copy(
+        self: &Arc<Self>,
+        id: ReplicaId,
+        staged: &StagedParts,
+    ) -> io::Result<()> {
+        loop {
+            let peer_start_count = self.log.get_status().peer_start_count;
+            self.write_copy(id, staged.clone()).await?;
+            if self.log.get_status().peer_start_count == peer_start_count {
+                return Ok(());
+            }
+        }
     }
 
     /// A copy that has begun outlives the request. One that has not is left to repair.

@@ -54,7 +54,7 @@ pub struct Machine {
     pub max_job_delay: Arc<Mutex<Duration>>,
     pub backups: Vec<Image>,
     context: NodeContext,
-    origin: Option<Arc<Origin>>,
+    pub origin: Option<Arc<Origin>>,
 }
 
 impl Cluster {

@@ -5,6 +5,7 @@
 //! blocking job runs at one instant, so races between the threads of one store are not covered.
 
 mod cluster;
+mod copies;
 mod disk;
 mod network;
 mod process;

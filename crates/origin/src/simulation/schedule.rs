@@ -81,8 +81,8 @@ const FAULT_WEIGHTS: [(Fault, u32); 17] = [
     (Fault::SlowNetwork, 3),
 ];
 
-struct Schedule {
-    cluster: Cluster,
+pub struct Schedule {
+    pub cluster: Cluster,
     random: StdRng,
     loss_count: usize,
 }
@@ -132,7 +132,10 @@ pub fn run_late_commit(seed: u64) -> Result<()> {
     })
 }
 
-fn run_in_virtual_time<T>(seed: u64, run: impl AsyncFnOnce(Schedule) -> Result<T>) -> Result<T> {
+pub fn run_in_virtual_time<T>(
+    seed: u64,
+    run: impl AsyncFnOnce(Schedule) -> Result<T>,
+) -> Result<T> {
     let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
     let runtime = Builder::new_current_thread()
         .enable_time()

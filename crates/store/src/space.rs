@@ -1,0 +1,70 @@
+//! Decides whether a write fits on the disk and under [`crate::Options::max_bytes`].
+
+use std::{
+    io::{self, ErrorKind},
+    sync::atomic::Ordering,
+};
+
+use livetier_timeline::Checksum;
+use rustix::fs::{StatVfs, statvfs};
+
+use crate::{Store, format};
+
+/// Parts leave this much of the file system free, or 5% if that is less, for the replicated log.
+const MAX_RESERVED_BYTES: u64 = 256 << 20;
+const MAX_COMPACTION_BATCH_BYTES: u64 = 4 << 20;
+
+impl Store {
+    /// Makes parts leave `bytes` free in addition to [`Self::get_base_reserve`].
+    pub fn set_log_reserve(&self, bytes: u64) {
+        self.log_reserve_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Returns the bytes of the file system that parts always leave free.
+    pub fn get_base_reserve(&self) -> io::Result<u64> {
+        Ok(compute_base_reserve(&statvfs(&self.directory)?))
+    }
+
+    /// Fails with [`ErrorKind::StorageFull`] unless `parts` fit. Compaction is exempt.
+    pub(crate) fn require_space(&self, parts: &[(Checksum, impl AsRef<[u8]>)]) -> io::Result<()> {
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let length = format::compute_stored_bytes(parts);
+        self.check_space(length)
+            .inspect_err(|_| self.refused_bytes.store(length, Ordering::Relaxed))
+    }
+
+    /// Whether the latest refused write would be refused again.
+    pub(crate) fn is_full(&self) -> bool {
+        self.check_space(self.refused_bytes.load(Ordering::Relaxed))
+            .is_err()
+    }
+
+    /// The size of one write during compaction. Other writes leave that much of `max_bytes` free.
+    pub(crate) fn get_compaction_batch_bytes(&self) -> u64 {
+        MAX_COMPACTION_BATCH_BYTES.min(self.options.max_bytes.unwrap_or(u64::MAX) / 32)
+    }
+
+    fn check_space(&self, length: u64) -> io::Result<()> {
+        let statistics = statvfs(&self.directory)?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        let reserved_bytes =
+            compute_base_reserve(&statistics) + self.log_reserve_bytes.load(Ordering::Relaxed);
+        let used_bytes = self.get_usage().disk_bytes + self.get_compaction_batch_bytes();
+        let message = match self.options.max_bytes {
+            Some(max_bytes) if used_bytes + length > max_bytes => {
+                format!("the part files have reached their limit of {max_bytes} bytes")
+            }
+            _ if free_bytes < reserved_bytes + length => {
+                format!("the disk is full: {free_bytes} bytes are free, {reserved_bytes} reserved")
+            }
+            _ => return Ok(()),
+        };
+        Err(io::Error::new(ErrorKind::StorageFull, message))
+    }
+}
+
+fn compute_base_reserve(statistics: &StatVfs) -> u64 {
+    MAX_RESERVED_BYTES.min(statistics.f_blocks.saturating_mul(statistics.f_frsize) / 20)
+}

@@ -1,0 +1,160 @@
+//! I/O errors, and files that change under an open store.
+
+use std::{
+    cell::Cell,
+    ffi::{c_int, c_void},
+    os::unix::fs::symlink,
+};
+
+use super::*;
+
+thread_local! {
+    /// This thread's reads at this offset fail with EIO.
+    static FAILING_OFFSET: Cell<Option<i64>> = const { Cell::new(None) };
+}
+
+// The linker prefers this definition to the C library's.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(
+    descriptor: c_int,
+    buffer: *mut c_void,
+    length: usize,
+    offset: i64,
+) -> isize {
+    if FAILING_OFFSET.get() == Some(offset) {
+        // SAFETY: the pointer is to this thread's errno.
+        unsafe { *libc::__errno_location() = libc::EIO };
+        return -1;
+    }
+    // SAFETY: the caller passes a buffer of `length` bytes.
+    unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, length, offset) as isize }
+}
+
+fn get_data_path(directory: &Path, file_index: u32) -> PathBuf {
+    directory.join(format!("{file_index:012}.v1.parts"))
+}
+
+/// Makes `open` fail with ELOOP, also for root.
+fn replace_with_symlink_loop(path: &Path) {
+    fs::remove_file(path).unwrap();
+    symlink(path, path).unwrap();
+}
+
+#[test]
+fn read_error_during_the_scan_discards_no_part() {
+    for offset in [0, 20, 1020, 1040, 2040, 2060] {
+        let directory = tempdir().unwrap();
+        create_store(directory.path(), 3);
+        FAILING_OFFSET.set(Some(offset));
+        create_store(directory.path(), 0);
+        let store = create_store(directory.path(), 0);
+        run_collections(&store, 8, &[0, 1, 2]);
+        assert!(!store.contains(compute_checksum((offset / 1020) as u8)));
+        FAILING_OFFSET.set(None);
+        run_collections(&store, 1, &[0, 1, 2]);
+        assert_stored(&store, 0..3);
+        assert_stored(&create_store(directory.path(), 0), 0..3);
+    }
+}
+
+#[test]
+fn unloadable_file_is_deleted_only_after_its_parts_are_replaced() {
+    let directory = tempdir().unwrap();
+    create_store(directory.path(), 4);
+    let path = get_data_path(directory.path(), 0);
+    replace_with_symlink_loop(&path);
+    let store = create_store(directory.path(), 1);
+    run_collections(&store, 6, &[0, 1]);
+    assert!(path.is_symlink());
+    put_part(&store, 1).unwrap();
+    run_collections(&store, 1, &[0, 1]);
+    assert!(!path.is_symlink());
+}
+
+#[test]
+fn copy_in_an_unopenable_file_does_not_count() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 4);
+    replace_with_symlink_loop(&get_data_path(directory.path(), 0));
+    store.get(compute_checksum(0)).unwrap_err();
+    assert!(!store.contains(compute_checksum(0)));
+    assert_eq!(store.get_usage().dropped_count, 1);
+}
+
+#[test]
+fn unreadable_part_does_not_stop_the_compaction_of_other_files() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 8);
+    FAILING_OFFSET.set(Some(20));
+    for _ in 0..6 {
+        let _ = store.collect_garbage(|| [0, 5].map(compute_checksum).into());
+    }
+    FAILING_OFFSET.set(None);
+    assert!(!get_data_path(directory.path(), 1).exists());
+    assert_stored(&store, [0, 5]);
+}
+
+#[test]
+fn replacement_of_a_corrupt_copy_survives_reopening() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 0);
+    let repair_part =
+        |seed| store.put_bulk(&[(compute_checksum(seed), vec![seed; PART_BYTES].into())]);
+    repair_part(9).unwrap();
+    (0..4).for_each(|seed| put_part(&store, seed).unwrap());
+    edit_file(&get_data_path(directory.path(), 1), |bytes| bytes[100] ^= 1);
+    store.get(compute_checksum(0)).unwrap_err();
+    repair_part(0).unwrap();
+    assert_stored(&create_store(directory.path(), 0), 0..4);
+}
+
+#[test]
+fn known_corrupt_copy_does_not_count_after_reopening() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 4);
+    edit_file(&get_data_path(directory.path(), 0), |bytes| {
+        bytes[..100].fill(7)
+    });
+    store.get(compute_checksum(0)).unwrap_err();
+    run_collections(&store, 1, &[0, 1, 2, 3]);
+    let reopened = create_store(directory.path(), 0);
+    assert!(!reopened.contains(compute_checksum(0)));
+    assert_stored(&reopened, 1..4);
+}
+
+#[test]
+fn write_after_the_open_file_has_changed_survives_reopening() {
+    let faults: [fn(&Path); 4] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::rename(path, path.with_extension("moved")).unwrap(),
+        |path| fs::write(path, b"").unwrap(),
+        |path| {
+            fs::copy(path, path.with_extension("copy")).unwrap();
+            fs::rename(path.with_extension("copy"), path).unwrap();
+        },
+    ];
+    for inject_fault in faults {
+        let directory = tempdir().unwrap();
+        let store = create_store(directory.path(), 1);
+        inject_fault(&get_data_path(directory.path(), 0));
+        put_part(&store, 1).unwrap();
+        let reopened = create_store(directory.path(), 0);
+        assert_stored(&reopened, [1]);
+        assert_eq!(store.list_checksums(), reopened.list_checksums());
+    }
+}
+
+#[test]
+fn file_counts_only_while_it_is_in_the_directory() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 4);
+    let path = get_data_path(directory.path(), 0);
+    fs::rename(&path, path.with_extension("moved")).unwrap();
+    run_collections(&store, 1, &[0, 1, 2, 3]);
+    assert!(!store.contains(compute_checksum(0)));
+    assert_eq!(store.get_usage().dropped_count, 4);
+    fs::rename(path.with_extension("moved"), &path).unwrap();
+    run_collections(&store, 6, &[0, 1, 2, 3]);
+    assert_stored(&store, 0..4);
+}
