@@ -24,6 +24,8 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 const AUTHORITY_LIFETIME_DAYS: u32 = 3650;
 /// Apple's clients refuse server certificates that are valid for more than 825 days.
 const NODE_LIFETIME_DAYS: u32 = 730;
+/// After any run, each certificate outlasts the next yearly run by half a year.
+const RENEWAL_DAYS: u32 = 548;
 /// Every handshake has one signature by an edge and two verifications by its client. The default
 /// P-384 takes several times as long.
 const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
@@ -35,10 +37,16 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// Loads the authority of `config`, and first creates it if `ca_certificate` does not exist.
+    /// Loads the authority of `config`, and first creates it if neither of its files exists.
     pub fn load_or_create(config: &Config) -> Result<Self> {
-        let key_path = config.secrets_dir.join("ca.key");
-        if !config.ca_certificate.exists() {
+        let key_path = get_key_path(config);
+        if !config.ca_certificate.try_exists()? {
+            ensure!(
+                !key_path.try_exists()?,
+                "{} exists, but its certificate {} is missing; restore it from a backup or from any host",
+                key_path.display(),
+                config.ca_certificate.display()
+            );
             let key = KeyPair::generate_for(KEY_ALGORITHM)?;
             let name = format!("livetier authority {:08x}", rand::random::<u32>());
             let mut parameters = build_parameters(&name, Vec::new(), AUTHORITY_LIFETIME_DAYS)?;
@@ -64,7 +72,7 @@ impl Authority {
     }
 
     /// Issues each certificate of `node` that is missing, is for other hosts, is from another
-    /// authority or expires within a year.
+    /// authority or expires within 18 months.
     pub fn update_certificates(&self, config: &Config, node: &NodeConfig) -> Result<()> {
         let mut outdated =
             list_certificates(config, node).filter(|spec| self.check_certificate(spec).is_err());
@@ -100,11 +108,14 @@ impl Authority {
         let (_, authority) = parse_x509_certificate(&self.certificate)?;
         ensure!(certificate.issuer() == authority.subject());
         ensure!(
-            certificate.validity().not_after.to_datetime()
-                > SystemTime::now() + NODE_LIFETIME_DAYS / 2 * DAY
+            certificate.validity().not_after.to_datetime() > SystemTime::now() + RENEWAL_DAYS * DAY
         );
         Ok(())
     }
+}
+
+pub(crate) fn get_key_path(config: &Config) -> PathBuf {
+    config.secrets_dir.join("ca.key")
 }
 
 struct CertificateSpec {
@@ -146,4 +157,26 @@ fn build_parameters(
     parameters.not_before = (SystemTime::now() - 7 * DAY).into();
     parameters.not_after = (SystemTime::now() + lifetime_days * DAY).into();
     Ok(parameters)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Topology, provision_directory};
+
+    #[test]
+    fn certificate_that_barely_outlasts_the_next_yearly_run_is_renewed() {
+        let (directory, mut ports) = (tempfile::tempdir().unwrap(), 1..);
+        let config = Topology::new(0, 0).build_local_config(|| ports.next().context("no port"));
+        let config = provision_directory(directory.path(), config.unwrap()).unwrap();
+        let authority = Authority::load_or_create(&config).unwrap();
+        let spec = list_certificates(&config, &config.nodes[0]).next().unwrap();
+        for (remaining_days, is_kept) in [(366, false), (700, true)] {
+            let key = KeyPair::generate_for(KEY_ALGORITHM).unwrap();
+            let parameters = build_parameters("node", spec.hosts.clone(), remaining_days).unwrap();
+            let certificate = parameters.signed_by(&key, &authority.issuer).unwrap();
+            write_derived_file(&spec.path, certificate.pem() + &key.serialize_pem()).unwrap();
+            assert_eq!(authority.check_certificate(&spec).is_ok(), is_kept);
+        }
+    }
 }

@@ -14,11 +14,12 @@ const HEADER: &str =
 
 /// Atomically writes `config` at `path`, without the settings that have their default value.
 ///
-/// In an existing file, each unchanged top-level key keeps its text and its comments.
+/// In an existing file, each unchanged top-level key keeps its text and its comments. The nodes
+/// come last, so that a truncated copy is either invalid or has all tokens and settings.
 pub fn write_config(path: &Path, config: &Config) -> Result<()> {
     let mut document = DocumentMut::new();
     let mut old_values = Table::new();
-    if path.exists() {
+    if path.try_exists()? {
         let text = read_text_file(path)?;
         old_values =
             to_minimal_table(&Config::parse(&text).with_context(|| path.display().to_string())?)?;
@@ -33,7 +34,17 @@ pub fn write_config(path: &Path, config: &Config) -> Result<()> {
             document[key.as_str()] = format_section(value)?;
         }
     }
+    if let Some(nodes) = document["nodes"].as_array_of_tables_mut() {
+        nodes.iter_mut().for_each(move_to_end);
+    }
     write_private_file(path, document.to_string())
+}
+
+/// Tables with equal positions keep their order.
+fn move_to_end(table: &mut toml_edit::Table) {
+    table.set_position(Some(isize::MAX));
+    let children = table.iter_mut().filter_map(|(_, item)| item.as_table_mut());
+    children.for_each(move_to_end);
 }
 
 /// Returns `config` with the keys in `overrides` replaced. Tables are merged recursively.

@@ -1,11 +1,31 @@
 //! Writes of a cluster's generated files. A file that already has the contents is left untouched.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::Path,
+};
 
 use anyhow::{Context, Result};
-use livetier_node::{Durability, replace_file};
+use livetier_node::{Durability, inherit_owner, replace_file};
 
-/// Atomically and durably replaces the file at `path` with one of mode 0600.
+/// Waits for the lock that a command holds from reading `config_path` or a secret until its last
+/// write. Without it, a concurrent command could restore a revoked token.
+pub fn lock_configuration(config_path: &Path) -> Result<File> {
+    let path = std::path::absolute(config_path)?.with_extension("lock");
+    let acquire_lock = || -> io::Result<File> {
+        let file = match File::create_new(&path) {
+            Ok(file) => inherit_owner(&file, &path.with_file_name("")).map(|()| file),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => File::open(&path),
+            Err(error) => Err(error),
+        }?;
+        file.lock()?;
+        Ok(file)
+    };
+    acquire_lock().with_context(|| format!("cannot lock {}", path.display()))
+}
+
+/// Atomically and durably replaces the file at `path`. A new file gets mode 0600.
 pub fn write_private_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     update_file(path, contents.as_ref(), Durability::Synced)
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use livetier_node::{CONFIG_FILE_NAME, Config, Role, TokenEntry, TokenScope};
 
-use crate::{Authority, write_config, write_private_file};
+use crate::{Authority, authority::get_key_path, write_config, write_private_file};
 
 /// Writes `config` and its secrets in `directory`, and returns the configuration with
 /// absolute paths. Existing secrets are kept while they are valid.
@@ -13,6 +13,19 @@ pub fn provision_directory(directory: &Path, mut config: Config) -> Result<Confi
     config.validate()?;
     let mut resolved = config.clone();
     resolved.resolve_paths(&std::path::absolute(directory)?);
+    let config_path = directory.join(CONFIG_FILE_NAME);
+    let secret_paths = [
+        get_key_path(&resolved),
+        resolved.token_path(TokenScope::Ingest),
+        resolved.token_path(TokenScope::Admin),
+    ];
+    // A new configuration would revoke every token, and leave every stream unprotected.
+    ensure!(
+        config_path.try_exists()? || !secret_paths.iter().any(|path| path.exists()),
+        "{} has the secrets of a cluster, but {} is missing; restore it and ca.pem from a backup or from any host, or remove the secrets to create a new cluster",
+        resolved.secrets_dir.display(),
+        config_path.display()
+    );
     let authority = Authority::load_or_create(&resolved)?;
     for node in &resolved.nodes {
         authority.update_certificates(&resolved, node)?;
@@ -32,13 +45,13 @@ pub fn provision_directory(directory: &Path, mut config: Config) -> Result<Confi
                 .iter()
                 .any(|entry| entry.matches_token(&token))
         };
-        if !resolved.token_path(scope).exists() || !is_listed(resolved.read_token(scope)?) {
+        if !resolved.token_path(scope).try_exists()? || !is_listed(resolved.read_token(scope)?) {
             let token = generate_token();
             write_private_file(&resolved.token_path(scope), format!("{token}\n"))?;
             config.tokens.push(TokenEntry::new(scope, &token));
         }
     }
-    write_config(&directory.join(CONFIG_FILE_NAME), &config)?;
+    write_config(&config_path, &config)?;
     Ok(Config {
         tokens: config.tokens,
         ..resolved
@@ -49,7 +62,7 @@ pub fn provision_directory(directory: &Path, mut config: Config) -> Result<Confi
 /// already in `directory`, if there is one.
 pub fn inherit_settings(directory: &Path, config: Config) -> Result<Config> {
     let path = directory.join(CONFIG_FILE_NAME);
-    if !path.exists() {
+    if !path.try_exists()? {
         return Ok(config);
     }
     let existing = Config::load_unresolved(&path)?;

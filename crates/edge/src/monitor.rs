@@ -49,7 +49,7 @@ impl Monitor {
     pub fn new(context: NodeContext, relay: Relay) -> Result<Self> {
         let now = Instant::now();
         Ok(Self {
-            keys: Arc::new(load_keys(&context.config())?),
+            keys: Arc::new(PlaybackKeys::load_required(&context.config())?),
             context,
             relay,
             keys_loaded_at: now,
@@ -221,13 +221,14 @@ impl Monitor {
     }
 
     fn reload_keys(&mut self) {
-        match load_keys(&self.context.config()) {
-            Ok(keys) if keys.to_text() == self.keys.to_text() => {}
-            Ok(keys) => {
-                tracing::info!("playback keys loaded");
-                self.keys = Arc::new(keys);
-            }
-            Err(error) => tracing::error!("the previous playback keys stay in use: {error:#}"),
+        let result = PlaybackKeys::load_required(&self.context.config());
+        self.context
+            .record_reload("playback keys", result.as_ref().err());
+        if let Ok(keys) = result
+            && keys.to_text() != self.keys.to_text()
+        {
+            tracing::info!("playback keys loaded");
+            self.keys = Arc::new(keys);
         }
     }
 }
@@ -254,11 +255,14 @@ fn divide_limit(viewer_limit: u32, reports: &[WorkerReport]) -> Vec<u32> {
     }
 }
 
-fn load_keys(config: &Config) -> Result<PlaybackKeys> {
-    if config.edge.protected_streams.is_empty() {
-        return Ok(PlaybackKeys::default());
+impl PlaybackKeys {
+    /// Loads the keys if `config` protects a stream.
+    pub fn load_required(config: &Config) -> Result<Self> {
+        if config.edge.protected_streams.is_empty() {
+            return Ok(Self::default());
+        }
+        Self::load(&config.playback_keys_path()).context(
+            "edge.protected_streams needs a key; create one with `livetier playback-token add-key`",
+        )
     }
-    PlaybackKeys::load(&config.playback_keys_path()).context(
-        "edge.protected_streams needs a key; create one with `livetier playback-token add-key`",
-    )
 }

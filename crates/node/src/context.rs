@@ -1,6 +1,7 @@
 //! The handle through which a role uses the services of its process.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -12,7 +13,10 @@ use std::{
 use anyhow::{Context, Result};
 use axum::Router;
 use parking_lot::{Mutex, MutexGuard};
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::{
+    metrics::gauge::Gauge,
+    registry::{Metric, Registry},
+};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -31,6 +35,9 @@ struct SharedState {
     tls: NodeTls,
     registry: Mutex<Registry>,
     is_ready: AtomicBool,
+    /// The error of each subject whose latest reload failed.
+    reload_errors: Mutex<BTreeMap<&'static str, String>>,
+    reload_failed: Gauge,
     status_sources: Mutex<Vec<StatusSource>>,
     admin_routes: Mutex<Router>,
     shutdown: CancellationToken,
@@ -48,12 +55,20 @@ impl NodeContext {
         let tls = NodeTls::load(&config, &node)?;
         std::fs::create_dir_all(&node.data_dir)
             .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;
+        let (mut registry, reload_failed) = (Registry::with_prefix("livetier"), Gauge::default());
+        registry.register(
+            "config_reload_failed",
+            "Whether the files on disk differ from the configuration in use",
+            reload_failed.clone(),
+        );
         Ok(Self(Arc::new(SharedState {
             config_path: config_path.to_owned(),
             node,
             config: watch::Sender::new(Arc::new(config)),
             tls,
-            registry: Mutex::new(Registry::with_prefix("livetier")),
+            registry: Mutex::new(registry),
+            reload_errors: Mutex::default(),
+            reload_failed,
             is_ready: AtomicBool::new(false),
             status_sources: Mutex::default(),
             admin_routes: Mutex::default(),
@@ -110,6 +125,20 @@ impl NodeContext {
         self.0.is_ready.load(Ordering::Relaxed) && !self.0.shutdown.is_cancelled()
     }
 
+    /// Reports the result of reloading `subject` in the status, the metrics and the log.
+    pub fn record_reload(&self, subject: &'static str, error: Option<&anyhow::Error>) {
+        let mut errors = self.0.reload_errors.lock();
+        let previous_message = errors.remove(subject);
+        if let Some(error) = error {
+            let message = format!("{subject} reload failed: {error:#}");
+            if previous_message.as_ref() != Some(&message) {
+                tracing::error!("{message}");
+            }
+            errors.insert(subject, message);
+        }
+        self.0.reload_failed.set((!errors.is_empty()).into());
+    }
+
     /// Adds a function that fills in its fields of each status report. It must not block.
     pub fn add_status_source(&self, source: impl Fn(&mut NodeStatus) + Send + Sync + 'static) {
         self.0.status_sources.lock().push(Box::new(source));
@@ -123,6 +152,7 @@ impl NodeContext {
             pid: std::process::id(),
             ready: self.is_ready(),
             uptime_ms: self.0.start_time.elapsed().as_millis() as u64,
+            warnings: self.0.reload_errors.lock().values().cloned().collect(),
             ..NodeStatus::default()
         };
         for source in self.0.status_sources.lock().iter() {

@@ -24,7 +24,7 @@ pub use config::{
     CONFIG_FILE_NAME, CONFIG_VERSION, Config, Listener, NodeConfig, Role, read_text_file,
 };
 pub use context::NodeContext;
-pub use files::{Durability, replace_file};
+pub use files::{Durability, inherit_owner, replace_file};
 pub use log_queue::flush_logs;
 pub use process::{
     initialize_process, raise_open_file_limit, run_process, watch_termination_signals,

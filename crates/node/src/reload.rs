@@ -1,10 +1,8 @@
 //! Applies changes to the configuration file and the certificates while the node runs.
 
-use std::{os::unix::fs::MetadataExt, sync::Arc, time::Duration};
+use std::{os::unix::fs::MetadataExt, time::Duration};
 
 use anyhow::{Result, ensure};
-use parking_lot::Mutex;
-use prometheus_client::metrics::gauge::Gauge;
 use tokio::signal::unix::Signal;
 
 use crate::{Config, NodeConfig, NodeContext};
@@ -14,18 +12,9 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The inode and change time of each watched file, or `None` for a missing file.
 type FileVersions = Vec<Option<(u64, i64, i64)>>;
 
-/// Reloads on `hangup` and whenever a file changes. Invalid files leave the node as it is.
+/// Reloads on `hangup` and whenever a file changes. Invalid files leave the node as it is, and
+/// are read again at each poll.
 pub(crate) async fn watch_files(context: NodeContext, mut hangup: Signal) -> Result<()> {
-    let failure_gauge: Gauge = context.register_metric(
-        "config_reload_failed",
-        "Whether the files on disk differ from the configuration in use",
-        Gauge::default(),
-    );
-    let failure = Arc::new(Mutex::new(None));
-    context.add_status_source({
-        let failure = failure.clone();
-        move |status| status.warnings.extend(failure.lock().clone())
-    });
     // Starting empty covers a change between the first load and the first poll.
     let mut loaded_versions = FileVersions::new();
     loop {
@@ -37,14 +26,14 @@ pub(crate) async fn watch_files(context: NodeContext, mut hangup: Signal) -> Res
         if versions == loaded_versions {
             continue;
         }
-        loaded_versions = versions;
         let error = run_blocking(&context, reload_files).await?.err();
-        let message = error.map(|error| format!("configuration reload failed: {error:#}"));
-        if let Some(message) = &message {
-            tracing::error!("{message}");
-        }
-        failure_gauge.set(message.is_some().into());
-        *failure.lock() = message;
+        context.record_reload("configuration", error.as_ref());
+        // The cause of an error may be transient, or in a file that only the new configuration names.
+        loaded_versions = if error.is_none() {
+            versions
+        } else {
+            Vec::new()
+        };
     }
 }
 
@@ -61,10 +50,7 @@ fn reload_files(context: &NodeContext) -> Result<()> {
     let running = context.node();
     let node = config.find_node(&running.name)?.clone();
     context.tls().reload(&config, &node)?;
-    tracing::info!(
-        node_count = config.nodes.len(),
-        "configuration and certificates loaded"
-    );
+    let node_count = config.nodes.len();
     context.publish_config(config);
     let static_keys = NodeConfig {
         https_certificate: running.https_certificate.clone(),
@@ -76,6 +62,7 @@ fn reload_files(context: &NodeContext) -> Result<()> {
         "the changed entry of {} needs a restart of that node",
         running.name
     );
+    tracing::info!(node_count, "configuration and certificates loaded");
     Ok(())
 }
 

@@ -1,12 +1,17 @@
 //! `livetier init`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs::DirBuilder,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use livetier_cluster::{
     Authority, HOSTS_DIRECTORY_NAME, build_config, export_host_directories, inherit_settings,
-    parse_host_list, provision_directory,
+    lock_configuration, parse_host_list, provision_directory,
 };
+use livetier_edge::PlaybackKeys;
 use livetier_node::{CONFIG_FILE_NAME, Config, read_text_file};
 use serde_json::json;
 
@@ -37,7 +42,7 @@ Keys:
   certificate=FILE   Your certificate chain for https, as a path on the host
   private_key=FILE   Its key
 
-A later run keeps the secrets and settings, and renews certificates that expire within a year.";
+A later run keeps the secrets and settings, and renews certificates that expire within 18 months.";
 
 /// Write the configuration, certificates and tokens for a list of hosts
 #[derive(clap::Args)]
@@ -64,7 +69,17 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
     let config = parse_config(&read_text_file(&arguments.hosts)?, &arguments.data_dir)
         .with_context(|| arguments.hosts.display().to_string())?;
     let directory = &arguments.output_dir;
-    let config = provision_directory(directory, inherit_settings(directory, config)?)?;
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let _lock = lock_configuration(&directory.join(CONFIG_FILE_NAME))?;
+    let config = inherit_settings(directory, config)?;
+    let mut resolved = config.clone();
+    resolved.resolve_paths(directory);
+    PlaybackKeys::load_required(&resolved)?;
+    let config = provision_directory(directory, config)?;
     if arguments.renew {
         let authority = Authority::load_or_create(&config)?;
         for node in &config.nodes {
@@ -88,12 +103,12 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
 2. Start each node there: livetier node --config /etc/livetier/{CONFIG_FILE_NAME} --name NAME
 3. Check the cluster: livetier status --config {config_path}
 
-Keep {secrets} private and backed up: it has the authority's key and the tokens.",
+Keep all of {directory} private and backed up: it has the authority, the tokens and the settings.",
             node_count = config.nodes.len(),
             host_count = hosts.len(),
             hosts_directory = hosts_directory.display(),
             config_path = config_path.display(),
-            secrets = config.secrets_dir.display(),
+            directory = directory.display(),
         ))?;
     }
     Ok(Outcome::Success)

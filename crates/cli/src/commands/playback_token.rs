@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use livetier_cluster::write_private_file;
+use livetier_cluster::{lock_configuration, write_private_file};
 use livetier_edge::PlaybackKeys;
 use livetier_node::Config;
 
@@ -80,6 +80,7 @@ fn create_token(arguments: CreateArguments) -> Result<()> {
 
 fn edit_keys(config_path: &Path, edit: fn(&mut PlaybackKeys) -> Result<()>) -> Result<()> {
     let config = Config::load(config_path)?;
+    let _lock = lock_configuration(config_path)?;
     let path = config.playback_keys_path();
     let mut keys = if path.try_exists()? {
         PlaybackKeys::load(&path)?

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use livetier_cluster::{
-    HOSTS_DIRECTORY_NAME, export_host_directories, parse_host_list, provision_directory,
+    HOSTS_DIRECTORY_NAME, export_host_directories, lock_configuration, parse_host_list,
+    provision_directory,
 };
 use livetier_control::ControlClient;
 use livetier_node::{CONFIG_FILE_NAME, Config, NodeConfig, Role};
@@ -101,6 +102,7 @@ fn replace_entry(config_path: &Path, line: &str) -> Result<String> {
     let replacement = parse_host_list(line, Path::new(""))?
         .pop()
         .context("HOST is empty")?;
+    let _lock = lock_configuration(config_path)?;
     let mut config = Config::load_unresolved(config_path)?;
     for node in config
         .nodes

@@ -1,9 +1,11 @@
 //! `livetier token`.
 
-use std::{fs::File, path::Path};
+use std::path::Path;
 
 use anyhow::{Result, ensure};
-use livetier_cluster::{HOSTS_DIRECTORY_NAME, generate_token, write_config, write_private_file};
+use livetier_cluster::{
+    HOSTS_DIRECTORY_NAME, generate_token, lock_configuration, write_config, write_private_file,
+};
 use livetier_node::{Config, TokenEntry, TokenScope};
 use livetier_timeline::validate_name;
 use serde_json::json;
@@ -57,7 +59,7 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
     let path = arguments.location.config_path();
     match arguments.action {
         Action::Create(options) => {
-            let (id, token) = create_token(&path, &config, options)?;
+            let (id, token) = create_token(&path, options)?;
             if arguments.json {
                 print_json(&json!({ "id": id, "token": token }))
             } else {
@@ -66,21 +68,19 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
         }
         Action::List => print_tokens(&config, arguments.json),
         Action::Revoke { id } => {
-            revoke_token(&path, &config, &id.to_lowercase())?;
+            revoke_token(&path, &id.to_lowercase())?;
             print_tokens(&Config::load(&path)?, arguments.json)
         }
     }?;
     Ok(Outcome::Success)
 }
 
-fn create_token(
-    path: &Path,
-    config: &Config,
-    options: CreateArguments,
-) -> Result<(String, String)> {
+fn create_token(path: &Path, options: CreateArguments) -> Result<(String, String)> {
     for stream in &options.streams {
         validate_name("stream name", stream)?;
     }
+    let _lock = lock_configuration(path)?;
+    let config = Config::load(path)?;
     let token = generate_token();
     let mut entry = TokenEntry::new(options.scope, &token);
     entry.streams = Some(options.streams).filter(|streams| !streams.is_empty());
@@ -92,7 +92,9 @@ fn create_token(
     Ok((id, token))
 }
 
-fn revoke_token(path: &Path, config: &Config, id: &str) -> Result<()> {
+fn revoke_token(path: &Path, id: &str) -> Result<()> {
+    let _lock = lock_configuration(path)?;
+    let config = &Config::load(path)?;
     let entry = config.tokens.iter().find(|entry| entry.id() == id);
     ensure!(
         entry.is_some(),
@@ -107,9 +109,6 @@ fn revoke_token(path: &Path, config: &Config, id: &str) -> Result<()> {
 }
 
 fn edit_tokens(path: &Path, edit: impl FnOnce(&mut Vec<TokenEntry>)) -> Result<()> {
-    // Without the lock, a concurrent command could restore a revoked token.
-    let lock = File::create(path.with_extension("lock"))?;
-    lock.lock()?;
     let mut config = Config::load_unresolved(path)?;
     edit(&mut config.tokens);
     config.validate()?;

@@ -13,9 +13,9 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use livetier_cluster::{
     DESCRIPTOR_FILE_NAME, LocalCluster, Process, ProcessSpec, Topology, check_listeners,
-    inherit_settings, write_private_file,
+    inherit_settings, lock_configuration, write_private_file,
 };
-use livetier_node::{Config, NodeConfig, Role, watch_termination_signals};
+use livetier_node::{CONFIG_FILE_NAME, Config, NodeConfig, Role, watch_termination_signals};
 use tokio_util::sync::CancellationToken;
 
 use super::Outcome;
@@ -67,9 +67,11 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let _lock = lock_state_directory(&arguments.state_dir)?;
     let directory = arguments.state_dir.canonicalize()?;
     remove_descriptor(&directory)?;
+    let config_lock = lock_configuration(&directory.join(CONFIG_FILE_NAME))?;
     let config = build_config(&arguments)?;
     wait_for_ports(&config).await?;
     let cluster = LocalCluster::create(&std::env::current_exe()?, &directory, config)?;
+    drop(config_lock);
 
     let result = shutdown
         .run_until_cancelled(run_cluster(&cluster, !arguments.no_demo))

@@ -4,6 +4,7 @@ mod control;
 mod deployment;
 mod monitoring;
 mod protocol_version;
+mod provisioning;
 mod rotation;
 mod security;
 mod up;

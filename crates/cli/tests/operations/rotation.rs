@@ -5,9 +5,9 @@ use std::fs;
 use livetier_cluster::{
     Authority, Topology,
     testing::{TestCluster, wait_until},
-    write_private_file,
+    write_config, write_private_file,
 };
-use livetier_node::{TokenScope, tls::read_certificates};
+use livetier_node::{Config, TokenScope, tls::read_certificates};
 use reqwest::tls::TlsInfo;
 
 use crate::{PROGRAM, assert_usage_error, create_stream, parse_output};
@@ -98,6 +98,38 @@ async fn invalid_files_are_reported_and_a_renewed_certificate_is_served() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn missing_file_is_reported_until_it_arrives() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(1, 1)).await;
+    let wait_for_failure_count = async |expected: f64| {
+        wait_until("the reload is reported", async || {
+            cluster
+                .sum_metric("edge-1", "livetier_config_reload_failed")
+                .await
+                == expected
+        })
+        .await
+    };
+    let mut config = Config::load_unresolved(&cluster.config_path()).unwrap();
+    let path = cluster.directory().join("public.pem");
+    let edge = config
+        .nodes
+        .iter_mut()
+        .find(|node| node.name == "edge-1")
+        .unwrap();
+    (edge.https_certificate, edge.https_private_key) = (Some(path.clone()), Some(path.clone()));
+    write_config(&cluster.config_path(), &config).unwrap();
+    wait_for_failure_count(1.0).await;
+    fs::copy(cluster.config().https_certificate_path("edge-1"), path).unwrap();
+    wait_for_failure_count(0.0).await;
+
+    config.edge.protected_streams = vec!["final".into()];
+    write_config(&cluster.config_path(), &config).unwrap();
+    wait_for_failure_count(1.0).await;
+    cluster.run_command(&["playback-token", "add-key"]).await;
+    wait_for_failure_count(0.0).await;
 }
 
 async fn wait_for_access(cluster: &TestCluster, stream: &str, token: &str, is_allowed: bool) {

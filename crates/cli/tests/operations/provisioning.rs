@@ -1,0 +1,110 @@
+//! The documented procedures on the operator's directory. No node runs.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Command, Output},
+};
+
+use livetier_node::Config;
+use tempfile::TempDir;
+
+use crate::{PROGRAM, assert_usage_error};
+
+const INIT: &str = "livetier init hosts.txt --output-dir cluster";
+const ADD_KEY: &str = "livetier playback-token add-key --config cluster/livetier.toml";
+const PROTECT_STREAM: &str =
+    r#"printf '\n[edge]\nprotected_streams = ["final"]\n' >> cluster/livetier.toml"#;
+
+struct Workspace(TempDir);
+
+impl Workspace {
+    fn new() -> Self {
+        let workspace = Self(TempDir::new().unwrap());
+        let hosts = include_str!("../../../../deploy/hosts.example");
+        fs::write(workspace.get_path("hosts.txt"), hosts).unwrap();
+        workspace.require_success(INIT);
+        workspace
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn run_script(&self, script: &str) -> Output {
+        Command::new("sh")
+            .args(["-ec", &format!("PATH=$PROGRAM_DIRECTORY:$PATH\n{script}")])
+            .env("PROGRAM_DIRECTORY", Path::new(PROGRAM).parent().unwrap())
+            .current_dir(&self.0)
+            .output()
+            .unwrap()
+    }
+
+    fn require_success(&self, script: &str) {
+        let output = self.run_script(script);
+        assert!(output.status.success(), "{script}: {output:?}");
+    }
+}
+
+#[test]
+fn init_keeps_restored_secrets_and_names_the_missing_file() {
+    let workspace = Workspace::new();
+    workspace.require_success("mv cluster backup; mkdir cluster; cp -r backup/secrets cluster");
+    for name in ["livetier.toml", "ca.pem"] {
+        assert_usage_error(workspace.run_script(INIT), &format!("{name} is missing"));
+        workspace.require_success(&format!("set -- backup/hosts/*; cp $1/{name} cluster"));
+    }
+    workspace.require_success(&format!("{INIT}; diff -r backup cluster"));
+}
+
+#[test]
+fn each_documented_rotation_of_the_authority_invalidates_the_old_identities() {
+    let blocks = include_str!("../../../../docs/security.md").split("```");
+    let mut scripts = blocks.filter_map(|block| block.strip_prefix("sh\n"));
+    let script = scripts.find(|script| script.contains("# Apply")).unwrap();
+    let workspace = Workspace::new();
+    let verification = "openssl verify -CAfile cluster/ca.pem leaked.pem";
+    for _ in 0..2 {
+        workspace.require_success("cp cluster/secrets/origin-1.identity.pem leaked.pem");
+        workspace.require_success(verification);
+        workspace.require_success(&script.replace("# Apply", &format!("; {INIT} #")));
+        assert!(!workspace.run_script(verification).status.success());
+    }
+}
+
+#[test]
+fn commands_that_write_the_directory_wait_for_its_lock() {
+    let workspace = Workspace::new();
+    let lock = File::create(workspace.get_path("cluster/livetier.lock")).unwrap();
+    lock.lock().unwrap();
+    for command in [
+        INIT,
+        ADD_KEY,
+        "livetier token create --config cluster/livetier.toml",
+    ] {
+        let output = workspace.run_script(&format!("timeout 1 {command}"));
+        assert_eq!(output.status.code(), Some(124), "{command}");
+    }
+}
+
+#[test]
+fn init_refuses_protected_streams_without_a_key() {
+    let workspace = Workspace::new();
+    workspace.require_success(PROTECT_STREAM);
+    assert_usage_error(workspace.run_script(INIT), "protected_streams needs a key");
+}
+
+#[test]
+fn no_prefix_of_the_configuration_unprotects_a_stream() {
+    let workspace = Workspace::new();
+    workspace.require_success(&[PROTECT_STREAM, ADD_KEY, INIT].join("\n"));
+    let text = fs::read_to_string(workspace.get_path("cluster/livetier.toml")).unwrap();
+    let prefixes = (0..=text.len()).map(|length| &text[..length]);
+    let configs: Vec<_> = prefixes.flat_map(Config::parse).collect();
+    assert!(!configs.is_empty());
+    assert!(
+        configs
+            .iter()
+            .all(|config| config.edge.protected_streams == ["final"])
+    );
+}
