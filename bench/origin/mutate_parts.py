@@ -81,7 +81,7 @@ MUTATIONS = [
     Mutation(
         "compact a file without a copy",
         "store/src/garbage.rs",
-        "self.bulk_writer.append_parts(self, &batch)?;",
+        "self.bulk_writer.append_parts(self, &batch, None)?;",
         "",
     ),
 ]

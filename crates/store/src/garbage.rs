@@ -87,14 +87,14 @@ impl Store {
         while let Some((checksum, location)) = entries.pop() {
             let entry_bytes = u64::from(location.length) + HEADER_BYTES as u64;
             if batch_bytes + entry_bytes > self.get_compaction_batch_bytes() {
-                self.bulk_writer.append_parts(self, &batch)?;
+                self.bulk_writer.append_parts(self, &batch, None)?;
                 (batch, batch_bytes) = (Vec::new(), 0);
                 self.truncate_file(file, location.get_end_offset())?;
             }
             batch.extend(self.get(checksum)?.map(|bytes| (checksum, bytes)));
             batch_bytes += entry_bytes;
         }
-        self.bulk_writer.append_parts(self, &batch)?;
+        self.bulk_writer.append_parts(self, &batch, None)?;
         self.delete_file(file)
     }
 

@@ -69,6 +69,7 @@ pub struct Store {
     maintenance: Mutex<()>,
     /// The size of the latest write that was refused for lack of space.
     refused_bytes: AtomicU64,
+    reserved_bytes: AtomicU64,
     log_reserve_bytes: AtomicU64,
     live_writer: Writer,
     /// Has its own file, so that the fsync of a live part never includes bulk data.
@@ -101,6 +102,7 @@ impl Store {
             index: Mutex::default(),
             maintenance: Mutex::default(),
             refused_bytes: AtomicU64::default(),
+            reserved_bytes: AtomicU64::default(),
             log_reserve_bytes: AtomicU64::default(),
             live_writer: Writer::default(),
             bulk_writer: Writer::default(),
@@ -122,14 +124,14 @@ impl Store {
         };
         let absent = parts.iter().filter(|(checksum, _)| !is_stored(*checksum));
         let absent: Vec<_> = absent.map(|(checksum, bytes)| (*checksum, bytes)).collect();
-        self.require_space(&absent)?;
-        self.live_writer.append_parts(self, &absent)
+        self.live_writer
+            .append_parts(self, &absent, self.reserve_space(&absent)?)
     }
 
     /// Stores `parts` with one fsync, apart from the writes of [`Self::put`].
     pub fn put_bulk(&self, parts: &[(Checksum, Bytes)]) -> io::Result<()> {
-        self.require_space(parts)?;
-        self.bulk_writer.append_parts(self, parts)
+        self.bulk_writer
+            .append_parts(self, parts, self.reserve_space(parts)?)
     }
 
     /// Returns the verified bytes with `checksum`, or `None` if they are not stored.

@@ -14,6 +14,20 @@ use crate::{Store, format};
 const MAX_RESERVED_BYTES: u64 = 256 << 20;
 const MAX_COMPACTION_BATCH_BYTES: u64 = 4 << 20;
 
+/// Keeps concurrent writes from taking the same space, until its file's size includes it.
+pub(crate) struct Reservation<'a> {
+    store: &'a Store,
+    length: u64,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.store
+            .reserved_bytes
+            .fetch_sub(self.length, Ordering::SeqCst);
+    }
+}
+
 impl Store {
     /// Makes parts leave `bytes` free in addition to [`Self::get_base_reserve`].
     pub fn set_log_reserve(&self, bytes: u64) {
@@ -26,13 +40,22 @@ impl Store {
     }
 
     /// Fails with [`ErrorKind::StorageFull`] unless `parts` fit. Compaction is exempt.
-    pub(crate) fn require_space(&self, parts: &[(Checksum, impl AsRef<[u8]>)]) -> io::Result<()> {
+    pub(crate) fn reserve_space(
+        &self,
+        parts: &[(Checksum, impl AsRef<[u8]>)],
+    ) -> io::Result<Option<Reservation<'_>>> {
         if parts.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let length = format::compute_stored_bytes(parts);
-        self.check_space(length)
-            .inspect_err(|_| self.refused_bytes.store(length, Ordering::Relaxed))
+        let other_bytes = self.reserved_bytes.fetch_add(length, Ordering::SeqCst);
+        let reservation = Reservation {
+            store: self,
+            length,
+        };
+        self.check_space(other_bytes + length)
+            .inspect_err(|_| self.refused_bytes.store(length, Ordering::Relaxed))?;
+        Ok(Some(reservation))
     }
 
     /// Whether the latest refused write would be refused again.
@@ -67,4 +90,25 @@ impl Store {
 
 fn compute_base_reserve(statistics: &StatVfs) -> u64 {
     MAX_RESERVED_BYTES.min(statistics.f_blocks.saturating_mul(statistics.f_frsize) / 20)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+
+    #[test]
+    fn concurrent_writes_do_not_share_the_remaining_space() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = Options {
+            max_bytes: Some(1500),
+            ..Options::default()
+        };
+        let store = Store::open(directory.path(), options).unwrap();
+        let parts = [(Checksum::compute(&[0; 1000]), [0; 1000])];
+        let reservation = store.reserve_space(&parts).unwrap();
+        store.put_all(&parts).unwrap_err();
+        drop(reservation);
+        store.put_all(&parts).unwrap();
+    }
 }

@@ -14,6 +14,7 @@ use crate::{
     Store,
     files::WriteLease,
     format::{self, Entry, FileId, HEADER_BYTES, Location},
+    space::Reservation,
 };
 
 #[derive(Default)]
@@ -43,6 +44,7 @@ impl Writer {
         &self,
         store: &Store,
         parts: &[(Checksum, impl AsRef<[u8]>)],
+        reservation: Option<Reservation>,
     ) -> io::Result<()> {
         if parts.is_empty() {
             return Ok(());
@@ -54,6 +56,7 @@ impl Writer {
         };
         let length = file.written.lock().length + format::compute_stored_bytes(parts);
         store.index.lock().files.resize_file(file.id, length);
+        drop(reservation);
         let entries = file.write_parts(parts)?;
         let is_full = length >= store.options.file_bytes;
         *current = (!is_full).then(|| file.clone());
