@@ -97,15 +97,8 @@ impl PeriodMapping {
 /// Returns the stream's status on the origins, caches it, and passes its durations to the segmenter.
 pub(crate) async fn fetch_status(stream: &Stream) -> Option<StreamStatus> {
     loop {
-        match stream.services.client.get_stream(&stream.name).await {
-            Ok(status) => {
-                let mut state = stream.state.lock();
-                state.status.clone_from(&status);
-                state
-                    .segmenter
-                    .set_durations(status.as_ref().map(definition::get_durations));
-                return status;
-            }
+        match stream.refresh_status().await {
+            Ok(status) => return status,
             Err(error) => stream.services.report_origin_error(&stream.name, &error),
         }
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -1,4 +1,6 @@
 //! The format of every file in the data directory: one line of JSON, then an optional payload.
+//!
+//! The line's last field is the hash of the bytes before it, which include the payload's hash.
 
 use std::{
     fs::{self, File},
@@ -14,7 +16,10 @@ use serde::{
     de::{DeserializeOwned, IgnoredAny},
 };
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// This version has no `header_hash`.
+const UNHASHED_VERSION: u32 = 1;
+const HEADER_HASH_KEY: &str = r#","header_hash":""#;
 
 #[derive(Serialize, Deserialize)]
 struct FileHeader<T> {
@@ -31,8 +36,23 @@ pub(crate) fn write_file(path: &Path, value: &impl Serialize, payload: &[u8]) ->
         payload_hash: compute_hash(payload),
         value,
     };
-    let header = serde_json::to_vec(&header)?;
-    replace_file(path, &[&header, b"\n", payload], Durability::Synced)
+    let mut fields = serde_json::to_vec(&header)?;
+    // The trailer replaces the closing brace.
+    fields.pop();
+    let trailer = format_trailer(&fields);
+    replace_file(
+        path,
+        &[&fields, trailer.as_bytes(), payload],
+        Durability::Synced,
+    )
+}
+
+/// Whether `error` means that the file's content is wrong, so that another read cannot succeed.
+pub(crate) fn is_corruption(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
+    )
 }
 
 /// Returns the payload of the file at `path`, after checking its hash.
@@ -72,12 +92,7 @@ pub(crate) fn load_files<T>(
         }
         match load(&path) {
             Ok(value) => files.push((path, value)),
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
-                ) =>
-            {
+            Err(error) if is_corruption(&error) => {
                 tracing::error!(path = %path.display(), %error, "removing a corrupt spool file");
                 remove_file(&path);
             }
@@ -101,13 +116,26 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(operation).await?
 }
 
+fn format_trailer(fields: &[u8]) -> String {
+    format!("{HEADER_HASH_KEY}{:016x}\"}}\n", compute_hash(fields))
+}
+
 fn read_header<T: DeserializeOwned>(path: &Path) -> io::Result<(FileHeader<T>, BufReader<File>)> {
     let (mut reader, mut line) = (BufReader::new(File::open(path)?), Vec::new());
     reader.read_until(b'\n', &mut line)?;
     let FileHeader::<Option<IgnoredAny>> { version, .. } = serde_json::from_slice(&line)?;
-    if version != FORMAT_VERSION {
+    let (fields, trailer) = line.split_at(line.len().saturating_sub(format_trailer(&[]).len()));
+    // The hash is checked first, so that a corrupt `version` is not taken for a later format.
+    let has_hash = version == FORMAT_VERSION || trailer.starts_with(HEADER_HASH_KEY.as_bytes());
+    if has_hash && trailer != format_trailer(fields).as_bytes() {
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            "header checksum mismatch",
+        ));
+    }
+    if !(UNHASHED_VERSION..=FORMAT_VERSION).contains(&version) {
         let message = format!(
-            "the file has format version {version}, but this program reads version {FORMAT_VERSION}"
+            "the file has format version {version}, but this program reads versions {UNHASHED_VERSION} to {FORMAT_VERSION}"
         );
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
@@ -133,9 +161,38 @@ mod tests {
         let files = load_files(directory.path(), "part", read_payload).unwrap();
         assert_eq!(files, [(intact.clone(), b"payload".to_vec())]);
 
-        fs::write(&intact, "{\"version\":2}\n").unwrap();
+        fs::write(&intact, "{\"version\":3}\n").unwrap();
         let error = load_files(directory.path(), "part", read_payload).unwrap_err();
-        assert!(format!("{error:#}").contains("format version 2"));
+        assert!(format!("{error:#}").contains("format version 3"));
         assert!(intact.exists());
+    }
+
+    #[test]
+    fn every_flipped_bit_is_reported_as_corruption() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("a.part");
+        write_file(&path, &[4, 5], b"payload").unwrap();
+        let content = fs::read(&path).unwrap();
+        for bit_index in 0..8 * content.len() {
+            let mut flipped = content.clone();
+            flipped[bit_index / 8] ^= 1 << (bit_index % 8);
+            fs::write(&path, flipped).unwrap();
+            let result = read_payload(&path);
+            assert!(
+                result.as_ref().is_err_and(is_corruption),
+                "bit {bit_index}: {result:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn version_1_is_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("a.part");
+        let hash = compute_hash(b"payload");
+        let content = format!("{{\"version\":1,\"payload_hash\":{hash},\"value\":7}}\npayload");
+        fs::write(&path, content).unwrap();
+        assert_eq!(read_value::<u32>(&path).unwrap(), 7);
+        assert_eq!(read_payload(&path).unwrap(), b"payload");
     }
 }

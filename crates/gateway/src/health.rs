@@ -39,6 +39,12 @@ pub(crate) enum FailureReason {
     Storage,
     /// The media does not fit the stream on the origins.
     Incompatible,
+    /// The stream has passed the media's position.
+    Late,
+    /// Another encoder is sending the same track to this gateway.
+    OtherEncoder,
+    /// The stream was deleted while the encoder was running.
+    StreamDeleted,
     /// The segment is published, but a player cannot start at it.
     MissingKeyFrame,
     OriginUnavailable,
@@ -80,7 +86,11 @@ impl FailureReason {
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Overloaded | Self::OriginUnavailable => StatusCode::SERVICE_UNAVAILABLE,
             Self::Storage => StatusCode::INSUFFICIENT_STORAGE,
-            Self::Incompatible | Self::MissingKeyFrame => StatusCode::CONFLICT,
+            Self::Incompatible
+            | Self::Late
+            | Self::OtherEncoder
+            | Self::StreamDeleted
+            | Self::MissingKeyFrame => StatusCode::CONFLICT,
         }
     }
 }

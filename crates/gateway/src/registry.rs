@@ -1,6 +1,14 @@
 //! The gateway's streams, and the services that they share.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use anyhow::Context;
 use livetier_node::{NodeContext, TokenScope, status::NodeStatus};
@@ -21,6 +29,7 @@ const MAX_STREAMS: usize = 256;
 pub(crate) struct Registry {
     pub services: Arc<Services>,
     directory: PathBuf,
+    _directory_lock: File,
     streams: Mutex<BTreeMap<String, StreamEntry>>,
 }
 
@@ -32,6 +41,8 @@ pub(crate) struct Services {
     pub buffer_permits: Arc<Semaphore>,
     /// The tasks that make received media durable.
     pub writes: TaskTracker,
+    /// The number of streams that share the spool.
+    pub stream_count: AtomicUsize,
 }
 
 struct StreamEntry {
@@ -52,6 +63,7 @@ impl Registry {
             &origins,
             config.read_token(TokenScope::Ingest)?,
         )?;
+        let directory = context.node().data_dir.join("streams");
         let registry = Arc::new(Self {
             services: Arc::new(Services {
                 context: context.clone(),
@@ -61,8 +73,10 @@ impl Registry {
                     (config.gateway.buffer_limit_mib as usize) << 20,
                 )),
                 writes: TaskTracker::new(),
+                stream_count: AtomicUsize::new(0),
             }),
-            directory: context.node().data_dir.join("streams"),
+            _directory_lock: lock_directory(&directory)?,
+            directory,
             streams: Mutex::default(),
         });
         registry.load_streams().with_context(|| {
@@ -102,11 +116,13 @@ impl Registry {
                 _forwarder: forwarder,
             },
         );
+        self.services
+            .stream_count
+            .store(streams.len(), Ordering::Relaxed);
         Ok(stream)
     }
 
     fn load_streams(&self) -> anyhow::Result<()> {
-        std::fs::create_dir_all(&self.directory)?;
         for entry in std::fs::read_dir(&self.directory)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             if validate_name("stream", &name).is_ok() {
@@ -155,4 +171,17 @@ impl Services {
         self.writes.close();
         self.writes.wait().await;
     }
+}
+
+/// Creates `directory`, and excludes other processes from it until the result is dropped.
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let file = std::fs::create_dir_all(directory).and_then(|()| File::open(directory));
+    let file = file.with_context(|| format!("cannot open {}", directory.display()))?;
+    file.try_lock().with_context(|| {
+        format!(
+            "cannot lock {}; each gateway needs its own data_dir",
+            directory.display()
+        )
+    })?;
+    Ok(file)
 }

@@ -271,8 +271,8 @@ impl MediaReader {
             .stream
             .state
             .lock()
-            .status
-            .as_ref()
+            .spool
+            .get_status()
             .is_none_or(is_compatible)
         {
             return Ok(());
@@ -286,7 +286,7 @@ impl MediaReader {
         init: &InitSection,
         duration_us: i64,
     ) -> Result<(), Failure> {
-        let request = self.stream.services.client.get_stream(&self.stream.name);
+        let request = self.stream.refresh_status();
         let Ok(Ok(Some(status))) = tokio::time::timeout(STATUS_TIMEOUT, request).await else {
             return Ok(());
         };
@@ -331,11 +331,8 @@ impl MediaReader {
             else {
                 return;
             };
-            if let Ok(Err(error)) = write.await {
-                self.defer_failure(
-                    FailureReason::Storage
-                        .with_message(format!("cannot write to the spool: {error}")),
-                );
+            if let Ok(Err(failure)) = write.await {
+                self.defer_failure(failure);
             }
         }
     }

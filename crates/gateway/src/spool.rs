@@ -7,18 +7,23 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
+use livetier_publisher::api::StreamStatus;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
-use crate::{files, segmenter::PartInfo};
+use crate::{
+    files,
+    health::{Failure, FailureReason},
+    segmenter::PartInfo,
+};
 
 const PERSIST_DELAY: Duration = Duration::from_millis(100);
 /// A part counts as at least this many bytes, so that the byte limit also bounds the part count.
@@ -31,6 +36,8 @@ pub(crate) struct Spool {
     next_sequence: u64,
     /// Shared by all streams.
     used_bytes: Gauge,
+    own_bytes: i64,
+    status: Option<StreamStatus>,
 }
 
 pub(crate) struct SpooledPart {
@@ -38,6 +45,7 @@ pub(crate) struct SpooledPart {
     path: PathBuf,
     payload: Mutex<Payload>,
     removed: CancellationToken,
+    write_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,8 +59,14 @@ pub(crate) struct PartHeader {
 pub(crate) type BufferPermit = Option<Arc<OwnedSemaphorePermit>>;
 
 enum Payload {
-    Memory { bytes: Bytes, _permit: BufferPermit },
+    Memory {
+        bytes: Bytes,
+        predecessor: Weak<SpooledPart>,
+        _permit: BufferPermit,
+    },
+    /// The track's earlier parts are on disk or removed too.
     Disk,
+    Removed,
 }
 
 impl Spool {
@@ -63,6 +77,8 @@ impl Spool {
             queues: BTreeMap::new(),
             next_sequence: 0,
             used_bytes,
+            own_bytes: 0,
+            status: None,
         };
         files::load_files(directory, "tmp", |path| std::fs::remove_file(path))?;
         for (path, header) in files::load_files(directory, "part", files::read_value)? {
@@ -78,6 +94,11 @@ impl Spool {
         bytes: Bytes,
         permit: BufferPermit,
     ) -> Arc<SpooledPart> {
+        let predecessor = self
+            .queues
+            .get(&info.track)
+            .and_then(VecDeque::back)
+            .map_or(Weak::new(), Arc::downgrade);
         let header = PartHeader {
             info,
             length: bytes.len(),
@@ -89,9 +110,28 @@ impl Spool {
             path,
             Payload::Memory {
                 bytes,
+                predecessor,
                 _permit: permit,
             },
         )
+    }
+
+    /// The stream's status on the origins when it was last fetched.
+    pub fn get_status(&self) -> Option<&StreamStatus> {
+        self.status.as_ref()
+    }
+
+    pub fn set_status(&mut self, status: Option<StreamStatus>) {
+        self.status = status;
+    }
+
+    /// Whether this stream may add a part, if `stream_count` streams share `limit_bytes`. It may
+    /// exceed an equal share only while it leaves as much free as it holds. A single stream leaves
+    /// an eighth for those that start later.
+    pub fn has_capacity(&self, limit_bytes: i64, stream_count: usize) -> bool {
+        let free_bytes = limit_bytes - self.used_bytes.get();
+        let share_bytes = (limit_bytes / stream_count.max(1) as i64).min(limit_bytes / 8 * 7);
+        free_bytes > 0 && self.own_bytes < share_bytes.max(free_bytes)
     }
 
     /// Yields the queue of each track that has parts.
@@ -113,6 +153,7 @@ impl Spool {
         let mut removed_count = 0;
         self.queues.retain(|_, queue| {
             while let Some(part) = queue.pop_front_if(|part| predicate(part.info())) {
+                self.own_bytes -= part.count_accounted_bytes();
                 part.mark_removed(&self.used_bytes);
                 removed_count += 1;
             }
@@ -127,6 +168,7 @@ impl Spool {
         let removed =
             queue.split_off(queue.partition_point(|part| part.info().period < first_period));
         for part in &removed {
+            self.own_bytes -= part.count_accounted_bytes();
             part.mark_removed(&self.used_bytes);
         }
         if !queue.is_empty() {
@@ -147,7 +189,9 @@ impl Spool {
             path,
             payload: Mutex::new(payload),
             removed: CancellationToken::new(),
+            write_lock: Arc::default(),
         });
+        self.own_bytes += part.count_accounted_bytes();
         self.used_bytes.inc_by(part.count_accounted_bytes());
         self.queues
             .entry(part.info().track.clone())
@@ -162,22 +206,23 @@ impl SpooledPart {
         &self.header.info
     }
 
-    /// Returns once the part has left its queue or is synced to disk. After an error it stays
-    /// queued in memory.
-    pub async fn make_durable(self: Arc<Self>) -> io::Result<()> {
-        if tokio::time::timeout(PERSIST_DELAY, self.removed.cancelled())
+    /// Returns once the part has left its queue, or is synced to disk with the earlier parts of its
+    /// track. After a failed write it stays queued in memory, and another call writes it again.
+    pub async fn make_durable(self: Arc<Self>) -> Result<(), Failure> {
+        tokio::time::timeout(PERSIST_DELAY, self.removed.cancelled())
             .await
-            .is_ok()
-        {
-            return Ok(());
+            .ok();
+        for part in self.list_unwritten_parts() {
+            let guard = part.write_lock.clone().lock_owned().await;
+            let write = files::run_blocking(move || {
+                let _guard = guard;
+                part.write_file()
+            });
+            write.await.map_err(|error| {
+                FailureReason::Storage.with_message(format!("cannot write to the spool: {error}"))
+            })?;
         }
-        let bytes = self.read_bytes().await?;
-        files::run_blocking(move || {
-            files::write_file(&self.path, &self.header, &bytes)?;
-            *self.payload.lock() = Payload::Disk;
-            Ok(())
-        })
-        .await
+        Ok(())
     }
 
     pub async fn read_bytes(&self) -> io::Result<Bytes> {
@@ -188,23 +233,46 @@ impl SpooledPart {
         files::run_blocking(move || files::read_payload(&path).map(Bytes::from)).await
     }
 
+    /// Returns the track's parts up to this one that are only in memory, oldest first.
+    fn list_unwritten_parts(self: &Arc<Self>) -> Vec<Arc<Self>> {
+        let (mut parts, mut next) = (Vec::new(), Some(self.clone()));
+        while let Some(part) = next.take() {
+            if let Payload::Memory { predecessor, .. } = &*part.payload.lock() {
+                next = predecessor.upgrade();
+                parts.push(part.clone());
+            }
+        }
+        parts.reverse();
+        parts
+    }
+
+    fn write_file(&self) -> io::Result<()> {
+        let bytes = match &*self.payload.lock() {
+            Payload::Memory { bytes, .. } => bytes.clone(),
+            _ => return Ok(()),
+        };
+        files::write_file(&self.path, &self.header, &bytes)?;
+        let mut payload = self.payload.lock();
+        if matches!(*payload, Payload::Removed) {
+            drop(payload);
+            files::remove_file(&self.path);
+        } else {
+            *payload = Payload::Disk;
+        }
+        Ok(())
+    }
+
     fn mark_removed(&self, used_bytes: &Gauge) {
         used_bytes.dec_by(self.count_accounted_bytes());
+        if let Payload::Disk = std::mem::replace(&mut *self.payload.lock(), Payload::Removed) {
+            let path = self.path.clone();
+            tokio::task::spawn_blocking(move || files::remove_file(&path));
+        }
         self.removed.cancel();
     }
 
     fn count_accounted_bytes(&self) -> i64 {
         let init_bytes = self.info().init.as_ref().map_or(0, Bytes::len);
         (self.header.length + init_bytes).max(MIN_ACCOUNTED_BYTES) as i64
-    }
-}
-
-/// The last reference deletes the file, so that a removal cannot race with the write.
-impl Drop for SpooledPart {
-    fn drop(&mut self) {
-        if self.removed.is_cancelled() && matches!(self.payload.get_mut(), Payload::Disk) {
-            let path = std::mem::take(&mut self.path);
-            tokio::task::spawn_blocking(move || files::remove_file(&path));
-        }
     }
 }

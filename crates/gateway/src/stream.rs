@@ -1,11 +1,15 @@
 //! The state that a stream's requests share with its forwarder.
 
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
 use livetier_node::status::EncoderStatus;
-use livetier_publisher::api::StreamStatus;
+use livetier_publisher::{IngestError, api::StreamStatus};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, task::JoinHandle, time::Instant};
 
@@ -39,14 +43,12 @@ pub(crate) struct Stream {
 pub(crate) struct StreamState {
     pub segmenter: Segmenter,
     pub spool: Spool,
-    /// The status on the origins when the forwarder last fetched it.
-    pub status: Option<StreamStatus>,
     /// The track and start time of each fragment that waits for earlier ones.
     waiting_fragments: Vec<(String, i64)>,
 }
 
 /// Completes when received media is acknowledged or synced to disk.
-pub(crate) type PendingWrite = JoinHandle<io::Result<()>>;
+pub(crate) type PendingWrite = JoinHandle<Result<(), Failure>>;
 
 impl Stream {
     /// Loads the stream's initialization sections, parts and current period from `directory`.
@@ -77,7 +79,6 @@ impl Stream {
         let state = Mutex::new(StreamState {
             segmenter,
             spool,
-            status: None,
             waiting_fragments: Vec::new(),
         });
         let stream = Self {
@@ -119,7 +120,12 @@ impl Stream {
             let _guard = stream.init_write_lock.lock();
             let latest = stream.get_init(&track);
             latest.map_or(Ok(()), |init| {
-                files::write_file(&stream.get_init_path(&track), &track, &init.bytes)
+                files::write_file(&stream.get_init_path(&track), &track, &init.bytes).map_err(
+                    |error| {
+                        FailureReason::Storage
+                            .with_message(format!("cannot write to the spool: {error}"))
+                    },
+                )
             })
         }))
     }
@@ -170,12 +176,7 @@ impl Stream {
         fragment: Fragment,
         permit: BufferPermit,
     ) -> Result<Vec<PendingWrite>, Failure> {
-        let limit_mib = self.services.context.config().gateway.spool_limit_mib;
-        if self.services.health.spool_bytes.get() >= i64::from(limit_mib) << 20 {
-            return Err(FailureReason::Storage.with_message(format!(
-                "the spool is full: gateway.spool_limit_mib is {limit_mib}"
-            )));
-        }
+        self.check_admission(&self.state.lock())?;
         Ok(self.queue_parts(permit, |segmenter| {
             segmenter.handle_fragment(track, fragment, get_time_us())
         }))
@@ -184,6 +185,32 @@ impl Stream {
     /// Queues the fragments that the segmenter still holds, since their request has ended.
     pub fn finish_request(&self, track: &str) -> Vec<PendingWrite> {
         self.queue_parts(None, |segmenter| segmenter.release_fragments(track))
+    }
+
+    /// Checks that the stream's share of the spool can take another fragment.
+    pub fn check_admission(&self, state: &StreamState) -> Result<(), Failure> {
+        let limit_mib = self.services.context.config().gateway.spool_limit_mib;
+        let stream_count = self.services.stream_count.load(Ordering::Relaxed);
+        if state
+            .spool
+            .has_capacity(i64::from(limit_mib) << 20, stream_count)
+        {
+            return Ok(());
+        }
+        Err(FailureReason::Storage.with_message(format!(
+            "the stream's share of the spool is full: gateway.spool_limit_mib is {limit_mib}, and the number of streams is {stream_count}"
+        )))
+    }
+
+    /// Fetches the stream's status from the origins, and passes it to the spool and the segmenter.
+    pub async fn refresh_status(&self) -> Result<Option<StreamStatus>, IngestError> {
+        let status = self.services.client.get_stream(&self.name).await?;
+        let mut state = self.state.lock();
+        state.spool.set_status(status.clone());
+        state
+            .segmenter
+            .set_durations(status.as_ref().map(crate::definition::get_durations));
+        Ok(status)
     }
 
     /// Discards the oldest parts of each track for as long as `predicate` holds.
