@@ -6,6 +6,7 @@
 
 mod access_log;
 mod admission;
+mod downtime;
 mod heads;
 mod link;
 mod lister;

@@ -95,6 +95,16 @@ pub struct Situation<'a> {
     pub now: Instant,
 }
 
+impl Directive {
+    /// Returns the first part that the directive waits for.
+    pub fn to_position(self) -> Position {
+        match self {
+            Self::Part(position) => position,
+            Self::Segment(msn) => Position { msn, part: 0 },
+        }
+    }
+}
+
 impl Confirmation {
     /// The read barrier: the view is no older than any that an edge served before `arrived_at`.
     pub fn is_after(self, arrived_at: Instant) -> bool {
@@ -152,15 +162,18 @@ impl Situation<'_> {
                 self.refuse_after_barrier(Refusal::TooFarAhead)
             }
             Some(_) => self.hold(Decision::WaitForMedia, self.listing),
-            None if self
-                .listing
-                .is_recent(self.limits.max_confirmation_age, self.now)
+            None if self.is_listing_fresh()
                 && (!needs_barrier || self.listing.is_after(self.arrived_at)) =>
             {
                 Decision::Serve
             }
             None => self.hold(Decision::WaitForProbe, self.listing),
         }
+    }
+
+    pub fn is_listing_fresh(&self) -> bool {
+        self.listing
+            .is_recent(self.limits.max_confirmation_age, self.now)
     }
 
     /// [`Decision::Serve`] means that `file` is not in the future. It may have expired.
@@ -222,10 +235,7 @@ impl Situation<'_> {
         let Some(next) = self.progress.committed_next else {
             return false;
         };
-        let position = match directive {
-            Directive::Part(position) => position,
-            Directive::Segment(msn) => Position { msn, part: 0 },
-        };
+        let position = directive.to_position();
         let existing_part_count = if position.msn == next.msn {
             next.part
         } else {

@@ -16,6 +16,7 @@ use tokio::sync::mpsc::Receiver;
 
 use crate::{
     access_log,
+    downtime::{Downtime, record_readiness},
     lister::Lister,
     metrics::Metrics,
     monitor::Monitor,
@@ -55,6 +56,7 @@ impl Edge {
             access_log: access_log::spawn_writer(),
             environment: Mutex::new(monitor.build_environment()),
             reports: (0..config.thread_count).map(|_| Mutex::default()).collect(),
+            downtime: Downtime::load(&context),
             sessions: Sessions::default(),
             inboxes: (0..config.thread_count).map(|_| Arc::default()).collect(),
         });
@@ -123,6 +125,7 @@ impl Edge {
         };
         tokio::select! {
             result = serve_and_drain => result,
+            never = record_readiness(&context, &shared.downtime) => match never {},
             () = publish_listings(&shared, &server, events) => bail!("the relay has stopped"),
         }
     }

@@ -54,6 +54,7 @@ impl ManualEdge {
             relay: relay.clone(),
             metrics: Default::default(),
             player: Default::default(),
+            downtime: Default::default(),
             sessions: Default::default(),
             access_log: tokio::sync::mpsc::channel(1).0,
             environment: Default::default(),

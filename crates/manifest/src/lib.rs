@@ -14,6 +14,7 @@ macro_rules! append {
 
 mod dash;
 mod document;
+mod extent;
 mod format;
 mod listing;
 mod media_playlist;
@@ -23,6 +24,7 @@ mod steering;
 
 pub use dash::{DashOptions, render_dash_manifest};
 pub use document::{Document, Encoding};
+pub use extent::{Extent, ResumePoint};
 pub use format::Date;
 pub use listing::{StreamListing, TrackListing};
 pub use media_playlist::{PlaylistVariant, Span};

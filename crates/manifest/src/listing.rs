@@ -10,7 +10,7 @@ use livetier_timeline::{
     Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, Track, TrackId,
 };
 
-use crate::{Document, PlaylistVariant, Span, document::Fragment, media_playlist};
+use crate::{Document, PlaylistVariant, Span, document::Fragment};
 
 /// The number of old segments that are rendered and compressed together.
 pub(crate) const BLOCK_LENGTH: usize = 64;
@@ -25,6 +25,8 @@ pub struct StreamListing {
     pub tracks: Vec<Arc<TrackListing>>,
     /// The stream has ended, and all its parts are listed.
     pub ended: bool,
+    /// For each track: the stream has ended, and all parts of that track are listed.
+    ended_tracks: Vec<bool>,
     playlists: Vec<[OnceLock<Document>; PlaylistVariant::COUNT]>,
 }
 
@@ -34,7 +36,7 @@ pub struct TrackListing {
     /// The numbers of the segments in `history` and `tail`. `None` before the first segment.
     msns: Option<Range<u64>>,
     part_end: u64,
-    is_missing_history: bool,
+    pub(crate) is_missing_history: bool,
     pub(crate) history: Arc<History>,
     /// The segments after `history`; they cover at least the short playlist.
     tail: VecDeque<Arc<Segment>>,
@@ -70,17 +72,23 @@ pub(crate) struct Entry {
 impl StreamListing {
     /// Combines one listing for each track of `stream`. Nothing is rendered yet.
     pub fn new(stream: &Stream, tracks: Vec<Arc<TrackListing>>) -> Self {
-        let mut pairs = stream.tracks.iter().zip(&tracks);
-        let is_complete =
-            pairs.all(|(track, listing)| listing.part_end == track.part_indices().end);
+        let ended_tracks: Vec<_> = (stream.tracks.iter().zip(&tracks))
+            .map(|(track, listing)| stream.ended && listing.part_end == track.part_indices().end)
+            .collect();
         Self {
             epoch: stream.epoch,
             name: stream.name.clone(),
             definition: stream.definition.clone(),
-            ended: stream.ended && is_complete,
+            ended: !ended_tracks.contains(&false),
+            ended_tracks,
             playlists: tracks.iter().map(|_| Default::default()).collect(),
             tracks,
         }
+    }
+
+    /// Whether the playlists of `track` have `EXT-X-ENDLIST`.
+    pub fn has_track_ended(&self, track: TrackId) -> bool {
+        self.ended_tracks[usize::from(track)]
     }
 
     /// Whether a track lacks retained segments that precede its listed ones.
@@ -93,11 +101,13 @@ impl StreamListing {
     pub fn get_playlist(&self, track: TrackId, variant: PlaylistVariant) -> Option<&Document> {
         let listing = self.tracks.get(usize::from(track))?;
         let is_loading = variant.span == Span::Dvr && listing.is_missing_history;
-        if is_loading || (listing.msns.is_none() && !self.ended) {
+        if is_loading || (listing.msns.is_none() && !self.has_track_ended(track)) {
             return None;
         }
         let playlist = &self.playlists[usize::from(track)][variant.to_index()];
-        Some(playlist.get_or_init(|| media_playlist::render_playlist(self, track, variant)))
+        Some(playlist.get_or_init(|| {
+            self.render_playlist(track, variant.span, &self.find_extent(track, variant))
+        }))
     }
 }
 
@@ -192,6 +202,20 @@ impl TrackListing {
         if *self.period_starts != *starts {
             self.period_starts = starts.into();
         }
+    }
+
+    /// Returns the number of the segment that was live `duration_us` ago. Segments that are not
+    /// listed count as half as long as the listed ones, so the result errs towards earlier numbers.
+    pub fn estimate_earlier_msn(&self, duration_us: u64) -> Option<u64> {
+        let window = self.find_window(duration_us);
+        let first = self.get_entry(window.start)?;
+        let listed_us = self.end_us() - first.end_us + u64::from(first.duration_us);
+        let missing_count = 2 * duration_us.saturating_sub(listed_us) * (window.end - window.start);
+        Some(
+            window
+                .start
+                .saturating_sub(missing_count.div_ceil(listed_us.max(1))),
+        )
     }
 
     /// Returns the numbers of the segments that overlap the last `duration_us` of media.

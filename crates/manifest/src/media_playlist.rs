@@ -7,12 +7,11 @@ use livetier_timeline::{StreamDefinition, TrackId};
 use crate::{
     Date, Document, MediaFile, StreamListing, TrackFile, TrackListing,
     document::Fragment,
+    extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
     listing::{Block, Entry},
 };
 
-/// The skip boundary in target durations: the minimum of section 4.4.3.8.
-const SKIP_BOUNDARY: u64 = 6;
 /// Parts are listed for this many target durations (section 6.2.2).
 const PART_WINDOW: u64 = 3;
 
@@ -43,75 +42,71 @@ impl PlaylistVariant {
     }
 }
 
-pub(crate) fn render_playlist(
-    stream: &StreamListing,
-    track: TrackId,
-    variant: PlaylistVariant,
-) -> Document {
-    let (definition, listing) = (&*stream.definition, &*stream.tracks[usize::from(track)]);
-    let target_duration_us = definition.target_duration_us();
-    let window = listing.find_window(match variant.span {
-        Span::Live => definition.live_window_us(),
-        Span::Dvr => definition.window_us(),
-    });
-    let kept_us = SKIP_BOUNDARY * target_duration_us + listing.open_duration_us();
-    let mut next_msn = match variant.is_delta {
-        true => listing.find_window(kept_us).start.max(window.start),
-        false => window.start,
-    };
-    let writer = SegmentWriter {
-        listing,
-        first_msn: window.start,
-        first_written_msn: next_msn,
-        first_msn_with_parts: listing.find_window(PART_WINDOW * target_duration_us).start,
-    };
-    let mut text = String::with_capacity(4096);
-    write_header(
-        &mut text,
-        definition,
-        window.start,
-        listing.get_entry(window.start),
-    );
-
-    let mut fragments = Vec::new();
-    if variant.is_delta {
-        if next_msn > window.start {
+impl StreamListing {
+    /// Renders the playlist of `extent`. It reuses the text of whole blocks of old segments.
+    pub fn render_playlist(&self, track: TrackId, span: Span, extent: &Extent) -> Document {
+        let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
+        let (first_msn, mut next_msn) = (extent.msns.start, extent.first_written_msn);
+        let writer = SegmentWriter {
+            listing,
+            first_msn,
+            first_written_msn: next_msn,
+            first_msn_with_parts: listing
+                .find_window(PART_WINDOW * definition.target_duration_us())
+                .start,
+        };
+        // A track whose segments have all expired still has its last period.
+        let first = (listing.get_entry(first_msn).map(|entry| entry.header))
+            .or(listing.period_starts.last().copied());
+        let discontinuity_sequence = first.map_or(0, |header| header.discontinuity_sequence);
+        let mut text = String::with_capacity(4096);
+        write_header(&mut text, definition, first_msn, discontinuity_sequence);
+        if next_msn > first_msn {
             writer.write_skip(&mut text, next_msn);
         }
-    } else if let (Span::Dvr, [first, .., last]) = (variant.span, &listing.history.blocks[..]) {
-        writer.write_segments(&mut text, window.start..first.msns().end);
-        fragments.push(Fragment::new(std::mem::take(&mut text)));
-        fragments.push(writer.render_history());
-        next_msn = last.msns().end;
+
+        let mut fragments = Vec::new();
+        let blocks = &listing.history.blocks;
+        let block_index = blocks.partition_point(|block| block.msns().end <= next_msn);
+        if let [first, .., last] = &blocks[block_index..] {
+            writer.write_segments(&mut text, next_msn..first.msns().end);
+            fragments.push(Fragment::new(std::mem::take(&mut text)));
+            if block_index == 0 {
+                fragments.push(writer.render_history());
+            } else {
+                let later_blocks = blocks[block_index + 1..].iter();
+                fragments.extend(later_blocks.map(|block| writer.render_block(block)));
+            }
+            next_msn = last.msns().end;
+        }
+        writer.write_segments(&mut text, next_msn..extent.msns.end);
+        write_trailer(&mut text, self, track, span);
+        fragments.push(Fragment::new(text));
+        Document::from_fragments(fragments)
     }
-    writer.write_segments(&mut text, next_msn..window.end);
-    write_trailer(&mut text, stream, track, variant.span);
-    fragments.push(Fragment::new(text));
-    Document::from_fragments(fragments)
 }
 
 fn write_header(
     text: &mut String,
     definition: &StreamDefinition,
     first_msn: u64,
-    first: Option<Entry>,
+    discontinuity_sequence: u64,
 ) {
     append!(
         text,
         "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:{}\n\
          #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={},CAN-SKIP-UNTIL={}\n\
          #EXT-X-PART-INF:PART-TARGET={}\n\
-         #EXT-X-MEDIA-SEQUENCE:{first_msn}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+         #EXT-X-MEDIA-SEQUENCE:{first_msn}\n#EXT-X-DISCONTINUITY-SEQUENCE:{discontinuity_sequence}\n",
         definition.target_duration_s,
         Seconds(3 * definition.part_target_us()),
         SKIP_BOUNDARY * u64::from(definition.target_duration_s),
         Seconds(definition.part_target_us()),
-        first.map_or(0, |entry| entry.header.discontinuity_sequence),
     );
 }
 
 fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span: Span) {
-    if stream.ended {
+    if stream.has_track_ended(track) {
         return text.push_str("#EXT-X-ENDLIST\n");
     }
     let hint = MediaFile::Part(stream.tracks[usize::from(track)].part_end());

@@ -7,11 +7,12 @@ use std::{
 };
 
 use livetier_http::{Method, Request, RequestId, Responder};
-use livetier_manifest::{Encoding, PlaylistVariant, TrackFile};
+use livetier_manifest::{Encoding, MediaFile, PlaylistVariant, TrackFile};
 
 use super::{
     Worker,
     documents::DocumentRequest,
+    resume::PlaybackPositions,
     tracks::{Target, TrackRequest, push_waiter},
     view::StreamView,
 };
@@ -19,13 +20,11 @@ use crate::{
     range::ByteRange,
     refusal::Refusal,
     route::{DocumentKind, PlaylistQuery, Resource, Route},
+    rules::Confirmation,
 };
 
 /// For this long after a connection's first reload, the pacer may refuse its plain reloads.
 const REFUSABLE_RELOAD_DURATION: Duration = Duration::from_secs(6);
-/// A document waits this long for the read barrier, which reveals a stream that was just deleted
-/// or replaced. After that a recent confirmation is enough, so that joins in far regions stay fast.
-const DOCUMENT_BARRIER_TIMEOUT: Duration = Duration::from_millis(25);
 
 /// What a request's connection and arrival add to it.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +36,8 @@ pub struct RequestContext {
     pub first_reload_at: Instant,
     /// The thread's utilization exceeds [`super::BUSY_UTILIZATION`].
     pub is_thread_busy: bool,
+    /// See [`crate::downtime::Downtime::get_absence`].
+    pub viewer_absence: Option<Duration>,
 }
 
 /// A copy of a request that could not be routed yet.
@@ -47,6 +48,7 @@ pub struct DeferredRequest {
     authority: String,
     range: Option<String>,
     accepts_gzip: bool,
+    positions: PlaybackPositions,
     context: RequestContext,
 }
 
@@ -59,10 +61,18 @@ impl Worker {
         request: &Request,
         route: &Route,
         context: RequestContext,
+        positions: &mut PlaybackPositions,
         responder: &mut dyn Responder,
     ) {
         if self
-            .dispatch_request(request, route, context, context.arrived_at, responder)
+            .dispatch_request(
+                request,
+                route,
+                context,
+                positions,
+                context.arrived_at,
+                responder,
+            )
             .is_ready()
         {
             return;
@@ -75,6 +85,7 @@ impl Worker {
             authority: request.authority.to_owned(),
             range: request.range.map(str::to_owned),
             accepts_gzip: request.accepts_gzip,
+            positions: *positions,
             context,
         };
         push_waiter(&mut self.deferred, deferred, |request| {
@@ -84,7 +95,7 @@ impl Worker {
 
     pub(super) fn retry_deferred(&mut self, now: Instant, responder: &mut dyn Responder) {
         let mut requests = std::mem::take(&mut self.deferred);
-        requests.retain(|deferred| {
+        requests.retain_mut(|deferred| {
             let request = Request {
                 id: deferred.id,
                 method: Method::Get,
@@ -96,8 +107,15 @@ impl Worker {
                 cmcd_headers: "",
             };
             Route::parse(request.path).is_some_and(|route| {
-                self.dispatch_request(&request, &route, deferred.context, now, responder)
-                    .is_pending()
+                self.dispatch_request(
+                    &request,
+                    &route,
+                    deferred.context,
+                    &mut deferred.positions,
+                    now,
+                    responder,
+                )
+                .is_pending()
             })
         });
         self.deferred = requests;
@@ -109,6 +127,7 @@ impl Worker {
         request: &Request,
         route: &Route,
         context: RequestContext,
+        positions: &mut PlaybackPositions,
         now: Instant,
         responder: &mut dyn Responder,
     ) -> Poll<()> {
@@ -122,19 +141,27 @@ impl Worker {
                 Some(stream) if *stream.listing.name != *route.stream_name => {
                     Err(Refusal::NotFound)
                 }
-                Some(stream) => parse_track_request(stream, track_name, file, request, context)
-                    .map(|request| {
-                        if let TrackFile::Media(file) = file {
-                            let interval = stream.limits.get_media_interval(file);
-                            self.admission.record_media_interval(interval);
-                            if self.environment.config.edge.is_link_measured() {
-                                responder.set_media_interval(request.id, interval);
-                            }
+                Some(stream) => parse_track_request(
+                    stream,
+                    track_name,
+                    file,
+                    request,
+                    context,
+                    positions,
+                    self.tracks.confirmation,
+                )
+                .map(|request| {
+                    if let TrackFile::Media(file) = file {
+                        let interval = stream.limits.get_media_interval(file);
+                        self.admission.record_media_interval(interval);
+                        if self.environment.config.edge.is_link_measured() {
+                            responder.set_media_interval(request.id, interval);
                         }
-                        stream.report_demand(&self.shared.relay, now);
-                        self.tracks.handle_request(stream, request, now, responder);
-                    })
-                    .map(Poll::Ready),
+                    }
+                    stream.report_demand(&self.shared.relay, now);
+                    self.tracks.handle_request(stream, request, now, responder);
+                })
+                .map(Poll::Ready),
                 None => self.refuse_after_barrier(context, now),
             },
             Resource::Document(kind) => {
@@ -160,11 +187,8 @@ impl Worker {
             return self.refuse_after_barrier(context, now);
         };
         stream.report_demand(&self.shared.relay, now);
-        let confirmation = self.tracks.confirmation;
-        let is_fresh =
-            stream.listing.ended || confirmation.is_recent(stream.limits.max_confirmation_age, now);
-        let is_current = confirmation.is_after(context.arrived_at)
-            || (is_fresh && now >= context.arrived_at + DOCUMENT_BARRIER_TIMEOUT);
+        // Even the name of an ended stream may belong to a new stream by now.
+        let is_current = self.tracks.confirmation.is_after(context.arrived_at);
         // An edge without a path still steers, and so sends its viewers away.
         if !is_current && kind != DocumentKind::Steering {
             return self.wait_for_probe(context, now);
@@ -217,8 +241,16 @@ fn parse_track_request(
     file: TrackFile,
     request: &Request,
     context: RequestContext,
+    positions: &mut PlaybackPositions,
+    confirmation: Confirmation,
 ) -> Result<TrackRequest, Refusal> {
     let track = stream.find_track(track_name).ok_or(Refusal::NotFound)?;
+    let epoch = stream.listing.epoch;
+    let position =
+        positions.get_position(stream.listing.definition.tracks[usize::from(track)].kind);
+    if let TrackFile::Media(MediaFile::Segment(msn)) = file {
+        position.record_download(epoch, msn);
+    }
     let target = match file {
         TrackFile::Media(file) => Target::Media {
             file,
@@ -229,16 +261,19 @@ fn parse_track_request(
                 directive,
                 is_delta,
             } = PlaylistQuery::parse(request.query);
-            let directive = if stream.listing.ended {
+            let resume_point = match directive {
+                Ok(Some(directive)) => {
+                    Some(position.record_blocking_reload(epoch, directive.to_position().msn))
+                }
+                _ => position.record_plain_reload(stream, track, confirmation, context),
+            };
+            let directive = if stream.listing.has_track_ended(track) {
                 None
             } else {
                 directive?
             };
             Target::Playlist {
-                variant: PlaylistVariant {
-                    span,
-                    is_delta: is_delta && !stream.listing.ended,
-                },
+                variant: PlaylistVariant { span, is_delta },
                 encoding: if request.accepts_gzip {
                     Encoding::Gzip
                 } else {
@@ -246,6 +281,7 @@ fn parse_track_request(
                 },
                 directive,
                 needs_barrier: directive.is_none() || context.is_first_reload,
+                resume_point,
             }
         }
     };

@@ -8,6 +8,7 @@ mod inbox;
 mod media;
 mod pacing;
 mod refusals;
+mod resume;
 mod seek;
 mod tracks;
 mod view;
@@ -31,6 +32,7 @@ use self::{
     dispatch::{DeferredRequest, RequestContext},
     media::MediaStore,
     refusals::Refusals,
+    resume::PlaybackPositions,
     seek::SeekDetector,
     tracks::TrackService,
     view::View,
@@ -38,6 +40,7 @@ use self::{
 use crate::{
     access_log::{self, Sampler},
     admission::{Admission, Ticket},
+    downtime::Downtime,
     heads::Response,
     link::SHED_FRACTION,
     lister::Publication,
@@ -70,6 +73,7 @@ pub struct Shared {
     /// One for each worker thread.
     pub inboxes: Vec<Arc<Inbox>>,
     pub sessions: Sessions,
+    pub downtime: Downtime,
 }
 
 /// The state that changes slowly. Each worker copies it on its timer.
@@ -113,6 +117,7 @@ pub struct Worker {
     preflight: Response,
     timer_fired_at: Instant,
     is_busy: bool,
+    viewer_absence: Option<Duration>,
 }
 
 pub struct Connection {
@@ -121,6 +126,7 @@ pub struct Connection {
     first_reload_at: Option<Instant>,
     is_http1: bool,
     seek_detector: SeekDetector,
+    positions: PlaybackPositions,
     ticket: Ticket,
     membership: Option<Membership>,
     grant: Option<Grant>,
@@ -148,6 +154,7 @@ impl Worker {
             preflight: Response::create_preflight(),
             timer_fired_at: now,
             is_busy: false,
+            viewer_absence: shared.downtime.get_absence(now),
             shared,
         }
     }
@@ -228,8 +235,15 @@ impl Worker {
             is_first_reload,
             first_reload_at: connection.first_reload_at.unwrap_or(now),
             is_thread_busy: self.is_busy,
+            viewer_absence: self.viewer_absence,
         };
-        self.dispatch_or_defer(request, &route, context, responder);
+        self.dispatch_or_defer(
+            request,
+            &route,
+            context,
+            &mut connection.positions,
+            responder,
+        );
         Ok(())
     }
 
@@ -288,6 +302,7 @@ impl Worker {
     fn detect_pause(&mut self, now: Instant) {
         if now > self.timer_fired_at + PAUSE_THRESHOLD {
             self.tracks.confirmation.running_since = now;
+            self.view.record_outage(now);
         }
     }
 
@@ -331,6 +346,7 @@ impl Handler for Worker {
             first_reload_at: None,
             is_http1: info.is_http1,
             seek_detector: SeekDetector::default(),
+            positions: PlaybackPositions::default(),
             ticket: Ticket::default(),
             membership: None,
             grant: None,
@@ -387,6 +403,7 @@ impl Handler for Worker {
         let now = responder.now();
         self.detect_pause(now);
         self.timer_fired_at = now;
+        self.viewer_absence = self.shared.downtime.get_absence(now);
         self.lingering_sessions
             .remove_expired(&self.shared.sessions, now);
         self.is_busy = responder.get_load().utilization > BUSY_UTILIZATION;

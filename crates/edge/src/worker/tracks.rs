@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use livetier_http::{RequestId, Responder};
-use livetier_manifest::{Encoding, MediaFile, PlaylistVariant};
+use livetier_manifest::{Encoding, MediaFile, PlaylistVariant, ResumePoint};
 use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
 
@@ -47,6 +47,7 @@ pub enum Target {
         encoding: Encoding,
         directive: Option<Directive>,
         needs_barrier: bool,
+        resume_point: Option<ResumePoint>,
     },
     Media {
         file: MediaFile,
@@ -169,13 +170,17 @@ impl TrackService {
     ) {
         for stream in view.streams.values_mut() {
             for track in stream.listing.definition.track_ids() {
-                let Some(arrived_at) = stream.tracks[usize::from(track)].oldest_arrival else {
-                    continue;
-                };
-                let listing = stream
-                    .get_situation(track, self.confirmation, arrived_at, now)
-                    .listing;
-                if listing.is_stale(now) || now >= arrived_at + stream.limits.hold_timeout {
+                let is_stale = stream
+                    .get_situation(track, self.confirmation, now, now)
+                    .listing
+                    .is_stale(now);
+                let view = &mut stream.tracks[usize::from(track)];
+                if is_stale {
+                    view.record_outage(now);
+                }
+                if let Some(arrived_at) = view.oldest_arrival
+                    && (is_stale || now >= arrived_at + stream.limits.hold_timeout)
+                {
                     self.release_waiters(stream, track, now, responder);
                 }
             }
@@ -238,8 +243,15 @@ impl TrackService {
                 variant,
                 encoding,
                 directive,
+                resume_point,
                 ..
-            } => match stream.get_playlist(track, variant, encoding, directive.is_some()) {
+            } => match stream.get_playlist(
+                track,
+                variant,
+                encoding,
+                directive.is_some(),
+                resume_point,
+            ) {
                 Some(response) => {
                     if directive.is_none()
                         && !self.pacer.admit_playlist(response.count_body_bytes())

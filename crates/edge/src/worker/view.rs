@@ -1,17 +1,18 @@
 //! One worker thread's copy of the published state.
 
 use std::{
+    borrow::Cow,
     cell::Cell,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use foldhash::HashMap;
-use livetier_manifest::{Encoding, PlaylistVariant, StreamListing};
+use livetier_manifest::{Document, Encoding, Extent, PlaylistVariant, ResumePoint, StreamListing};
 use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
 
-use super::tracks::TrackRequest;
+use super::{resume::OutagePosition, tracks::TrackRequest};
 use crate::{
     heads::{Caching, PLAYLIST_TYPE, Response},
     lister::StreamUpdate,
@@ -45,9 +46,12 @@ pub struct TrackView {
     pub waiters: Vec<TrackRequest>,
     /// The earliest arrival among `waiters`.
     pub oldest_arrival: Option<Instant>,
+    pub outage_position: OutagePosition,
     /// The responses for the current listing, by variant, encoding and cacheability.
-    playlists: [[[Option<Box<Response>>; 2]; 2]; PlaylistVariant::COUNT],
+    playlists: [[[Option<CachedPlaylist>; 2]; 2]; PlaylistVariant::COUNT],
 }
+
+type CachedPlaylist = Box<(Extent, Response)>;
 
 impl View {
     pub fn find_stream(&self, name: &str) -> Option<&StreamView> {
@@ -76,6 +80,15 @@ impl View {
         })
     }
 
+    /// Records that this thread could not serve any stream until `now`.
+    pub fn record_outage(&mut self, now: Instant) {
+        let tracks = self
+            .streams
+            .values_mut()
+            .flat_map(|stream| &mut stream.tracks);
+        tracks.for_each(|track| track.record_outage(now));
+    }
+
     pub fn remove_stream(&mut self, epoch: Epoch) -> Option<StreamView> {
         let stream = self.streams.remove(&epoch)?;
         // The successor of a deleted stream can be published first.
@@ -83,6 +96,15 @@ impl View {
             self.epochs.remove(&stream.listing.name);
         }
         Some(stream)
+    }
+}
+
+impl TrackView {
+    /// Records that this thread cannot serve the track's playlists at `now`.
+    pub fn record_outage(&mut self, now: Instant) {
+        if let Some(last_listed) = self.progress.last_listed {
+            self.outage_position.record_outage(last_listed.msn, now);
+        }
     }
 }
 
@@ -149,7 +171,7 @@ impl StreamView {
         Situation {
             limits: &self.limits,
             progress,
-            has_ended: self.listing.ended,
+            has_ended: self.listing.has_track_ended(track),
             timeline,
             listing: Confirmation {
                 probe_sent_at,
@@ -167,25 +189,37 @@ impl StreamView {
         variant: PlaylistVariant,
         encoding: Encoding,
         is_blocking: bool,
-    ) -> Option<&Response> {
+        resume_point: Option<ResumePoint>,
+    ) -> Option<Cow<'_, Response>> {
+        let listing = &self.listing;
+        let variant = PlaylistVariant {
+            is_delta: variant.is_delta && !listing.has_track_ended(track),
+            ..variant
+        };
         let is_cacheable = is_blocking && !self.is_protected;
+        let caching = if is_cacheable {
+            Caching::Briefly
+        } else {
+            Caching::Never
+        };
+        let create_response = |document: &Document| {
+            Response::from_document(document, PLAYLIST_TYPE, encoding, caching)
+        };
         let playlists = &mut self.tracks[usize::from(track)].playlists;
-        let response =
+        let cached =
             &mut playlists[variant.to_index()][encoding as usize][usize::from(is_cacheable)];
-        if response.is_none() {
-            let document = self.listing.get_playlist(track, variant)?;
-            let caching = if is_cacheable {
-                Caching::Briefly
-            } else {
-                Caching::Never
-            };
-            *response = Some(Box::new(Response::from_document(
-                document,
-                PLAYLIST_TYPE,
-                encoding,
-                caching,
-            )));
+        if cached.is_none() {
+            let response = create_response(listing.get_playlist(track, variant)?);
+            *cached = Some(Box::new((listing.find_extent(track, variant), response)));
         }
-        response.as_deref()
+        let (extent, response) = cached.as_deref()?;
+        if let Some(point) = resume_point.filter(|&point| !extent.covers_point(point)) {
+            let resumed_extent = listing.find_resumed_extent(track, variant, point)?;
+            if resumed_extent != *extent {
+                let document = listing.render_playlist(track, variant.span, &resumed_extent);
+                return Some(Cow::Owned(create_response(&document)));
+            }
+        }
+        Some(Cow::Borrowed(response))
     }
 }

@@ -21,4 +21,6 @@ mod fills;
 mod fixture;
 mod media;
 mod playlists;
+mod returning_viewers;
+mod stream_end;
 mod tokens;

@@ -79,6 +79,31 @@ fn end_list_appears_only_when_every_part_is_listed() {
 }
 
 #[test]
+fn end_list_does_not_wait_for_the_parts_of_another_track() {
+    let mut fixture = Fixture::new(&["v0", "v1"], 7200);
+    fixture.publish_parts("v0", 2);
+    fixture.extend_listing(0);
+    fixture.publish_parts("v1", 2);
+    fixture.end_stream();
+    let playlist = render_playlist(&fixture.extend_listing(1), Span::Live, false).unwrap();
+    assert!(playlist.ends_with("#EXT-X-ENDLIST\n"), "{playlist}");
+}
+
+#[test]
+fn discontinuity_sequence_survives_the_expiry_of_all_segments() {
+    let mut fixture = Fixture::new(&["v0"], 20);
+    fixture.publish_parts("v0", 2);
+    fixture.insert_discontinuity();
+    fixture.publish_parts("v0", 2);
+    fixture.advance_clock(200);
+    let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+    assert!(
+        playlist.contains("DISCONTINUITY-SEQUENCE:1\n"),
+        "{playlist}"
+    );
+}
+
+#[test]
 fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_parts("v0", 7300);

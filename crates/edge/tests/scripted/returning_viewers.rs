@@ -1,0 +1,106 @@
+//! A playlist starts no later than the segment at which its viewer continues.
+
+use livetier_cluster::testing::wait_until;
+use reqwest::Version;
+
+use crate::fixture::{TestEdge, create_client};
+
+test_both_versions!(
+    reload_that_names_an_old_segment_gets_every_segment_from_there,
+    plain_reload_continues_where_its_connection_stopped,
+    plain_reload_on_a_new_connection_continues_where_an_outage_began,
+    plain_reload_after_a_restart_continues_where_the_edge_stopped,
+);
+
+/// Returns the numbers of the segments that `playlist` lists.
+fn parse_segment_numbers(playlist: &str) -> Vec<u64> {
+    let parse_line = |line: &str| line.strip_prefix('s')?.strip_suffix(".m4s")?.parse().ok();
+    playlist.lines().filter_map(parse_line).collect()
+}
+
+async fn reload_that_names_an_old_segment_gets_every_segment_from_there(version: Version) {
+    let edge = TestEdge::start(version, 1800).await;
+    let rewind_playlist = edge.fetch_text("dvr.m3u8").await;
+    for (path, expected_first_msn) in [
+        ("live.m3u8?_HLS_msn=0&_HLS_part=2", 0),
+        ("live.m3u8?_HLS_msn=67&_HLS_part=0", 64),
+        ("live.m3u8?_HLS_msn=130", 127),
+        ("live.m3u8?_HLS_msn=284&_HLS_part=5", 281),
+        ("live.m3u8?_HLS_msn=290&_HLS_part=0", 284),
+        ("live.m3u8?_HLS_msn=100&_HLS_part=1&_HLS_skip=YES", 100),
+        ("dvr.m3u8?_HLS_msn=10&_HLS_part=1&_HLS_skip=YES", 10),
+        ("dvr.m3u8?_HLS_msn=290&_HLS_skip=YES", 290),
+    ] {
+        let playlist = edge.fetch_text(path).await;
+        let expected: Vec<u64> = (expected_first_msn..300).collect();
+        assert_eq!(parse_segment_numbers(&playlist), expected, "{path}");
+        let first_uri_offset = playlist
+            .find(&format!("s{expected_first_msn}.m4s"))
+            .unwrap();
+        assert!(
+            rewind_playlist.ends_with(&playlist[first_uri_offset..]),
+            "{path}"
+        );
+    }
+    edge.end_stream();
+    wait_until("the stream has ended", async || {
+        edge.fetch_text("dvr.m3u8").await.contains("ENDLIST")
+    })
+    .await;
+    let playlist = edge.fetch_text("live.m3u8?_HLS_msn=20&_HLS_part=1").await;
+    assert!(playlist.contains("MEDIA-SEQUENCE:17\n"), "{playlist}");
+}
+
+async fn plain_reload_continues_where_its_connection_stopped(version: Version) {
+    let edge = TestEdge::start(version, 63).await;
+    edge.fetch_text("live.m3u8").await;
+    edge.publish_parts(63..300);
+    assert_eq!(
+        parse_segment_numbers(&edge.fetch_text("live.m3u8").await)[0],
+        7
+    );
+    edge.fetch_response("s20.m4s").await.bytes().await.unwrap();
+    assert_eq!(
+        parse_segment_numbers(&edge.fetch_text("live.m3u8").await)[0],
+        20
+    );
+    // The second is a rewind, which must not lower the media sequence number.
+    for path in ["s49.m4s", "s5.m4s"] {
+        edge.fetch_response(path).await.bytes().await.unwrap();
+        assert_eq!(
+            parse_segment_numbers(&edge.fetch_text("live.m3u8").await)[0],
+            34
+        );
+    }
+}
+
+async fn plain_reload_on_a_new_connection_continues_where_an_outage_began(version: Version) {
+    let mut edge = TestEdge::start(version, 63).await;
+    edge.fetch_text("live.m3u8").await;
+    edge.upstream.set_running(false);
+    edge.wait_until_refused("live.m3u8").await;
+    edge.publish_parts(63..300);
+    edge.upstream.set_running(true);
+    edge.client = create_client(&edge.context);
+    let expected: Vec<u64> = (7..50).collect();
+    assert_eq!(
+        parse_segment_numbers(&edge.fetch_text("live.m3u8").await),
+        expected
+    );
+}
+
+async fn plain_reload_after_a_restart_continues_where_the_edge_stopped(version: Version) {
+    let downtime = std::time::Duration::from_secs(100);
+    let edge = TestEdge::start_after_downtime(version, 6 * 200, Some(downtime)).await;
+    let text = edge.fetch_text("live.m3u8").await;
+    assert!(
+        text.contains("\ns149.m4s") && !text.contains("\ns50.m4s"),
+        "{text}"
+    );
+    let marker = edge.context.node().data_dir.join("last-ready");
+    wait_until("the edge records its readiness", async || {
+        let age = marker.metadata().unwrap().modified().unwrap().elapsed();
+        age.is_ok_and(|age| age < downtime)
+    })
+    .await;
+}

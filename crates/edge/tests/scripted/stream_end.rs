@@ -1,0 +1,39 @@
+//! The playlists and documents of a stream that has ended.
+
+use livetier_cluster::testing::wait_until;
+use livetier_relay::testing::ProbeMode;
+use reqwest::Version;
+
+use crate::fixture::{STREAM, TestEdge};
+
+test_both_versions!(
+    edge_without_a_path_refuses_the_documents_of_an_ended_stream,
+    delta_reload_that_is_held_at_the_end_gets_a_full_playlist,
+);
+
+async fn edge_without_a_path_refuses_the_documents_of_an_ended_stream(version: Version) {
+    let edge = TestEdge::start(version, 12).await;
+    edge.end_stream();
+    wait_until("the stream has ended", async || {
+        edge.fetch_text("live.m3u8").await.contains("ENDLIST")
+    })
+    .await;
+    edge.upstream.set_probe_mode(ProbeMode::Hold);
+    for name in ["master.m3u8", "dvr.m3u8", "manifest.mpd"] {
+        let request = edge.build_request(&format!("/live/{STREAM}/{name}"));
+        assert_eq!(request.send().await.unwrap().status(), 503, "{name}");
+    }
+}
+
+async fn delta_reload_that_is_held_at_the_end_gets_a_full_playlist(version: Version) {
+    let edge = TestEdge::start(version, 72).await;
+    let reload = edge
+        .hold_request("live.m3u8?_HLS_msn=12&_HLS_part=0&_HLS_skip=YES")
+        .await;
+    edge.end_stream();
+    let playlist = reload.await.unwrap().text().await.unwrap();
+    assert!(
+        playlist.contains("#EXT-X-ENDLIST") && !playlist.contains("#EXT-X-SKIP"),
+        "{playlist}"
+    );
+}

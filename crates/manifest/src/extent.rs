@@ -1,0 +1,82 @@
+//! Selects the segments of a media playlist. Section numbers refer to draft-pantos-hls-rfc8216bis.
+
+use std::ops::Range;
+
+use livetier_timeline::TrackId;
+
+use crate::{PlaylistVariant, Span, StreamListing};
+
+/// The skip boundary in target durations: the minimum of section 4.4.3.8.
+pub(crate) const SKIP_BOUNDARY: u64 = 6;
+
+/// The segments of one media playlist.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// All segments, including those that `EXT-X-SKIP` replaces.
+    pub msns: Range<u64>,
+    /// The first segment that `EXT-X-SKIP` does not replace.
+    pub first_written_msn: u64,
+}
+
+/// What a playlist must list for one viewer to continue without a gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResumePoint {
+    /// The oldest segment that the viewer may still download.
+    pub download_msn: u64,
+    /// The oldest segment that the viewer's previous playlist did not show as complete.
+    pub incomplete_msn: u64,
+}
+
+impl Extent {
+    /// Whether this playlist lists everything that a viewer at `point` needs.
+    #[inline]
+    pub fn covers_point(&self, point: ResumePoint) -> bool {
+        self.msns.start <= point.download_msn && self.first_written_msn <= point.incomplete_msn
+    }
+}
+
+impl StreamListing {
+    /// Returns the extent of [`Self::get_playlist`].
+    pub fn find_extent(&self, track: TrackId, variant: PlaylistVariant) -> Extent {
+        let (definition, listing) = (&self.definition, &self.tracks[usize::from(track)]);
+        let msns = listing.find_window(match variant.span {
+            Span::Live => definition.live_window_us(),
+            Span::Dvr => definition.window_us(),
+        });
+        let kept_us = SKIP_BOUNDARY * definition.target_duration_us() + listing.open_duration_us();
+        let first_written_msn = match variant.is_delta {
+            true => listing.find_window(kept_us).start.max(msns.start),
+            false => msns.start,
+        };
+        Extent {
+            msns,
+            first_written_msn,
+        }
+    }
+
+    /// Extends [`Self::find_extent`] back to `point`, or as far as the rewind window reaches.
+    /// Returns `None` while the history with the viewer's next segment is still loading.
+    pub fn find_resumed_extent(
+        &self,
+        track: TrackId,
+        variant: PlaylistVariant,
+        point: ResumePoint,
+    ) -> Option<Extent> {
+        let listing = &self.tracks[usize::from(track)];
+        let oldest_msn = listing.find_window(self.definition.window_us()).start;
+        if point.incomplete_msn < oldest_msn && listing.is_missing_history {
+            return None;
+        }
+        let extent = self.find_extent(track, variant);
+        let first_msn = point.download_msn.clamp(oldest_msn, extent.msns.start);
+        Some(Extent {
+            msns: first_msn..extent.msns.end,
+            first_written_msn: match variant.is_delta {
+                true => point
+                    .incomplete_msn
+                    .clamp(first_msn, extent.first_written_msn),
+                false => first_msn,
+            },
+        })
+    }
+}

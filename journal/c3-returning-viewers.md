@@ -1,0 +1,42 @@
+# C3: a viewer who returned after 30 s skipped media
+
+Found by a model auditor of the whole cluster. An edge was cut off for 33 s. Its viewers followed `Retry-After`, and
+then got a playlist that began 6 segments after their next part: 18 of 18 skipped media that was still in the window. A
+backlog of 40 s in one batch did the same without any fault.
+
+## Cause
+
+The short playlist spans 30 s, and a directive was compared only with its end.
+
+## Fix
+
+A playlist is rendered from the viewer's position if the shared one starts after it. Whole blocks of 64 segments are
+reused with their compressed form.
+
+Stock players drop `_HLS_msn` after an error, so a plain reload uses its connection's last position, kept apart for
+video and audio. A segment request moves that position, so that a player keeps its long playlist while it catches up. A
+request before the playlist's start is a rewind and moves nothing, because `EXT-X-MEDIA-SEQUENCE` must not fall.
+
+A retry can come on a new connection. Each thread therefore remembers the live segment at which it became stale or was
+paused, until 10 s after the outage. A restarted edge takes its downtime from the time of a file that it rewrites each
+second.
+
+A plain reload on a new connection to an edge that saw no outage still gets 30 s. Nothing in it differs from a new
+viewer's first request.
+
+## Other attempts
+
+| Option, not built | Why not |
+|---|---|
+| Refuse the old directive with 503 | It never ends: the segment only gets older. |
+| Answer with the rewind playlist | `EXT-X-MEDIA-SEQUENCE` would fall below the viewer's previous value. |
+| Put the join position into the playlist's URL | Every plain reload would grow with the session, and no cache could share it. |
+
+## Cost
+
+A returning viewer's playlist is rendered for that request. For 10 s after an outage of over 24 s, new viewers get the
+longer playlist too, and a restarted edge must first load the history for it.
+
+## Test
+
+The four tests of `crates/edge/tests/scripted/returning_viewers.rs`, which all failed before.
