@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ApplyError, InitId, Part, Position, SegmentHeader, TrackChange};
 
+/// Whether a run of media begins a DASH period depends on the two runs before it, and that period
+/// can last through the gaps after it. So this many expired runs of the same discontinuity are kept.
+const RETAINED_EXPIRED_RUNS: usize = 3;
+
 /// The retained segments of one track.
 ///
 /// A cold node first loads only the newest segments. Until [`Track::prepend_history`] has supplied
@@ -112,7 +116,8 @@ impl Track {
     }
 
     /// The first segment of each retained run that has one discontinuity sequence and one
-    /// initialization section, loaded or not. That of the oldest run may have expired.
+    /// initialization section, loaded or not. The oldest runs may have expired, partly or wholly.
+    /// Gaps form runs of their own, whose `init` is `None` here.
     pub fn period_starts(&self) -> &[SegmentHeader] {
         &self.period_starts
     }
@@ -258,7 +263,7 @@ impl Track {
                 header,
                 duration_us,
             } => {
-                self.append_segment(*header, *duration_us)?;
+                self.append_segment(*header, Some(*duration_us))?;
                 self.close_segment();
             }
             TrackChange::Expired {
@@ -290,7 +295,7 @@ impl Track {
             });
         }
         if let Some(header) = header {
-            self.append_segment(header, 0)?;
+            self.append_segment(header, None)?;
         }
         let open_segment = self.segments.back_mut().filter(|segment| !segment.closed);
         let segment = open_segment.ok_or(ApplyError::NoOpenSegment { index })?;
@@ -307,7 +312,7 @@ impl Track {
     fn append_segment(
         &mut self,
         header: SegmentHeader,
-        duration_us: u32,
+        gap_duration_us: Option<u32>,
     ) -> Result<(), ApplyError> {
         let expected = self.next_segment_msn().unwrap_or(header.msn);
         if header.msn != expected {
@@ -321,10 +326,9 @@ impl Track {
         if let Some(init) = header.init.and_then(|id| self.inits.get_mut(&id)) {
             init.last_msn = header.msn;
         }
-        let get_period = |header: &SegmentHeader| (header.discontinuity_sequence, header.init);
-        if self.period_starts.last().map(get_period) != Some(get_period(&header)) {
-            self.period_starts.push(header);
-        }
+        let init = header.init.filter(|_| gap_duration_us.is_none());
+        self.record_period_start(SegmentHeader { init, ..header });
+        let duration_us = gap_duration_us.unwrap_or(0);
         self.segments.push_back(Segment {
             header,
             start_us: self.end_us,
@@ -337,6 +341,26 @@ impl Track {
         Ok(())
     }
 
+    /// Begins a run at `start`, the header of the next segment, unless that continues the last run.
+    fn record_period_start(&mut self, mut start: SegmentHeader) {
+        if let Some(previous) = self.period_starts.last()
+            && previous.discontinuity_sequence == start.discontinuity_sequence
+            && !self.segments.is_empty()
+        {
+            if previous.init == start.init {
+                return;
+            }
+            // Unstated decode times count from the discontinuity, whose run expires before this one.
+            let elapsed_us = start.date_us.saturating_sub(previous.date_us);
+            let time_us = previous
+                .decode_time_us
+                .unwrap_or(0)
+                .saturating_add_signed(elapsed_us);
+            start.decode_time_us.get_or_insert(time_us);
+        }
+        self.period_starts.push(start);
+    }
+
     fn expire_segments(&mut self, first_msn: u64, first_part_index: u64) {
         let count = self
             .segments
@@ -345,9 +369,12 @@ impl Track {
         let begun_count = self
             .period_starts
             .partition_point(|start| start.msn <= first_msn);
-        let retained_count = usize::from(!self.segments.is_empty());
-        self.period_starts
-            .drain(..begun_count.saturating_sub(retained_count));
+        let begun = &self.period_starts[..begun_count];
+        let sequence = begun.last().map(|start| start.discontinuity_sequence);
+        let retained_count = (begun.iter().rev().take(1 + RETAINED_EXPIRED_RUNS))
+            .take_while(|start| Some(start.discontinuity_sequence) == sequence)
+            .count();
+        self.period_starts.drain(..begun_count - retained_count);
         self.inits.retain(|_, init| init.last_msn >= first_msn);
         self.first_msn = Some(first_msn);
         self.part_indices.start = first_part_index;
