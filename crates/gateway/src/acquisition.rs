@@ -152,7 +152,7 @@ impl Acquisition {
         let request_id = compute_hash(&status.writer_term.to_le_bytes());
         let client = &stream.services.client;
         mapping.first_msn = client
-            .insert_discontinuity(&stream.name, request_id, Some(&mapping.writer))
+            .insert_discontinuity(&stream.name, request_id, Some(&mapping.writer), false)
             .await?;
         mapping.store(stream).await;
         self.observation = None;

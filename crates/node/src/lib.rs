@@ -29,5 +29,5 @@ pub use log_queue::flush_logs;
 pub use process::{
     initialize_process, raise_open_file_limit, run_process, watch_termination_signals,
 };
-pub use server::{HttpServer, ServerLimits, build_error_response};
+pub use server::{CloseConnection, HttpServer, ServerLimits, build_error_response};
 pub use tokens::{InvalidToken, Permission, TokenEntry, TokenScope, extract_token};

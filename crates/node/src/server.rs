@@ -9,7 +9,7 @@ use axum::{
     extract::ConnectInfo,
     response::{IntoResponse, Response},
 };
-use http::{Request, StatusCode};
+use http::{Extensions, Request, StatusCode};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -31,6 +31,8 @@ use crate::{socket::DrainingSocket, tls::HANDSHAKE_TIMEOUT};
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time that requests in progress have to finish once their connection starts to close.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Some HTTP/2 clients read nothing after GOAWAY, so the response that causes it must precede it.
+const RESPONSE_FLUSH_DELAY: Duration = Duration::from_millis(20);
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
@@ -41,6 +43,10 @@ pub struct HttpServer {
     pub tls: Option<Arc<rustls::ServerConfig>>,
     pub limits: ServerLimits,
 }
+
+/// As an extension of a response, it closes the connection once its open requests have finished.
+#[derive(Clone)]
+pub struct CloseConnection;
 
 /// The limits of one listener. Handlers limit the size of request bodies.
 #[derive(Clone, Copy, Debug)]
@@ -84,6 +90,18 @@ pub fn build_error_response(status: StatusCode, message: impl Display) -> Respon
 impl HttpServer {
     /// Serves `router` until `shutdown` is cancelled, then gives open requests 3 s to finish.
     pub async fn serve(self, router: Router, shutdown: CancellationToken) {
+        self.serve_with_extensions(router, Extensions::new, shutdown)
+            .await;
+    }
+
+    /// Like [`Self::serve`]. It calls `create_extensions` when it accepts a connection, and adds the
+    /// result to each request of that connection.
+    pub async fn serve_with_extensions(
+        self,
+        router: Router,
+        create_extensions: impl Fn() -> Extensions,
+        shutdown: CancellationToken,
+    ) {
         let mut tasks = JoinSet::new();
         let mut connections = HashMap::new();
         loop {
@@ -105,6 +123,7 @@ impl HttpServer {
                 evict_connection(&mut connections);
             }
             let activity = watch::Sender::new(Activity {
+                is_closing: false,
                 has_succeeded: false,
                 idle_timeout: self.limits.first_request_timeout,
                 idle_since: Instant::now(),
@@ -112,6 +131,7 @@ impl HttpServer {
             });
             let connection = Connection {
                 peer,
+                extensions: create_extensions(),
                 router: router.clone(),
                 limits: self.limits,
                 activity: activity.clone(),
@@ -126,6 +146,7 @@ impl HttpServer {
 
 #[derive(Clone, Copy)]
 struct Activity {
+    is_closing: bool,
     has_succeeded: bool,
     /// The time of the accept or of the latest response.
     idle_since: Instant,
@@ -136,6 +157,7 @@ struct Activity {
 
 struct Connection {
     peer: SocketAddr,
+    extensions: Extensions,
     router: Router,
     limits: ServerLimits,
     activity: watch::Sender<Activity>,
@@ -185,6 +207,7 @@ impl Connection {
         &self,
         mut request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response, BoxError>> + use<> {
+        request.extensions_mut().extend(self.extensions.clone());
         request.extensions_mut().insert(ConnectInfo(self.peer));
         let request = request.map(|body| TimeoutBody::new(self.limits.body_idle_timeout, body));
         let response = self.router.clone().oneshot(request);
@@ -200,6 +223,9 @@ impl Connection {
                     .0
                     .send_modify(|activity| activity.has_succeeded = true);
             }
+            if response.extensions().get::<CloseConnection>().is_some() {
+                guard.0.send_modify(|activity| activity.is_closing = true);
+            }
             Ok(response)
         }
     }
@@ -208,6 +234,9 @@ impl Connection {
         let mut changes = self.activity.subscribe();
         loop {
             let activity = *changes.borrow_and_update();
+            if activity.is_closing {
+                return sleep(RESPONSE_FLUSH_DELAY).await;
+            }
             let deadline = activity.idle_since + activity.idle_timeout;
             tokio::select! {
                 _ = changes.changed() => {}

@@ -151,6 +151,7 @@ fn start_servers(origin: &Arc<Origin>) -> Result<JoinSet<()>> {
     );
 
     let router = ingest::build_router(origin.clone());
+    let stalls = ingest::StallMonitor::start(origin.clone());
     let public_tls = Arc::new(context.tls().build_public_config()?);
     for (listener, tls) in [(&node.https, Some(public_tls)), (&node.http, None)] {
         if let Some(listener) = listener {
@@ -162,7 +163,13 @@ fn start_servers(origin: &Arc<Origin>) -> Result<JoinSet<()>> {
                     ..ServerLimits::default()
                 },
             };
-            servers.spawn(server.serve(router.clone(), shutdown.clone()));
+            let stalls = stalls.clone();
+            let create_extensions = move || stalls.create_connection_extensions();
+            servers.spawn(server.serve_with_extensions(
+                router.clone(),
+                create_extensions,
+                shutdown.clone(),
+            ));
         }
     }
     Ok(servers)

@@ -39,7 +39,7 @@ pub enum TrackKind {
 }
 
 /// The reply to `GET /v1/streams/{stream}`.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StreamStatus {
     #[serde(flatten)]
     pub definition: StreamDefinition<TrackStatus>,
@@ -50,10 +50,27 @@ pub struct StreamStatus {
     pub writer: Option<String>,
     /// The number of discontinuity requests so far.
     pub writer_term: u64,
+    /// The `next_msn` that the latest discontinuity returned.
+    pub writer_first_msn: Option<u64>,
+    /// The epoch with which the stream was created. A forced recovery does not change it.
+    pub original_epoch: String,
+    /// The latest date at which a track's media ends, in microseconds since the Unix epoch.
+    pub end_date_us: Option<i64>,
+    /// The time since the stream's creation, last part or end, while the origins had a quorum.
+    pub idle_ms: u64,
+}
+
+/// What the origins know about a stream name.
+#[derive(Clone, Debug, PartialEq)]
+pub enum StreamLookup {
+    Found(StreamStatus),
+    /// The stream has been deleted, or has ended and expired.
+    Deleted,
+    Unknown,
 }
 
 /// A track and its lowest free position.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TrackStatus {
     #[serde(flatten)]
     pub definition: TrackDefinition,
@@ -90,6 +107,9 @@ pub enum ConflictReason {
     OtherWriter,
     MissingInit,
     StreamEnded,
+    OtherEpoch,
+    /// Comes with 503. The client repeats such a request by itself.
+    StaleRequest,
     #[default]
     #[serde(other)]
     Unspecified,

@@ -1,18 +1,24 @@
 //! The ingest API over three origins, any of which may fail.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use livetier_synthetic::get_unix_time_us;
 use parking_lot::Mutex;
-use reqwest::{Method, header};
+use reqwest::{Method, StatusCode, header};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    api::{ConflictReason, PartUpload, StreamDefinition, StreamStatus},
+    api::{ConflictReason, PartUpload, StreamDefinition, StreamLookup, StreamStatus},
     exchange::{Attempt, Reply, Request},
     hedging::{HedgeSchedule, OriginHistory},
 };
@@ -21,6 +27,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const HISTORY_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const EPOCH_HEADER: &str = "livetier-epoch";
+const REVISION_HEADER: &str = "livetier-revision";
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -30,7 +38,10 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 /// to the others too, and the first final reply wins. This is safe because every request is
 /// idempotent. Names must have passed [`validate_name`](crate::api::validate_name).
 #[derive(Clone)]
-pub struct IngestClient(Arc<SharedState>);
+pub struct IngestClient {
+    shared: Arc<SharedState>,
+    epoch: Option<Arc<str>>,
+}
 
 /// The reason for which a request did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,13 +58,39 @@ pub enum IngestError {
     Rejected { status: u16, message: String },
 }
 
-struct SharedState {
+/// The base URLs of the origins, and the HTTP client that trusts them.
+struct Endpoints {
     http: reqwest::Client,
     origins: Vec<String>,
+}
+
+struct SharedState {
+    endpoints: Mutex<Arc<Endpoints>>,
+    /// The highest revision in any reply. The origins use it to recognize a delayed request.
+    revision: AtomicU64,
     token: Mutex<String>,
     history: Mutex<OriginHistory>,
     cancellation: CancellationToken,
     attempts: TaskTracker,
+}
+
+impl Endpoints {
+    fn new(builder: reqwest::ClientBuilder, origins: &[String]) -> anyhow::Result<Self> {
+        anyhow::ensure!(!origins.is_empty(), "no origin has an ingest listener");
+        let http = builder
+            .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(None)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .http2_keep_alive_timeout(PING_TIMEOUT)
+            .http2_keep_alive_while_idle(true)
+            .redirect(reqwest::redirect::Policy::none())
+            .build()?;
+        let origins = origins.iter().map(|url| url.trim_end_matches('/').into());
+        Ok(Self {
+            http,
+            origins: origins.collect(),
+        })
+    }
 }
 
 impl IngestClient {
@@ -64,31 +101,42 @@ impl IngestClient {
         origins: &[String],
         token: String,
     ) -> anyhow::Result<Self> {
-        anyhow::ensure!(!origins.is_empty(), "no origin has an ingest listener");
-        let http = builder
-            .connect_timeout(CONNECT_TIMEOUT)
-            .pool_idle_timeout(None)
-            .http2_keep_alive_interval(PING_INTERVAL)
-            .http2_keep_alive_timeout(PING_TIMEOUT)
-            .http2_keep_alive_while_idle(true)
-            .redirect(reqwest::redirect::Policy::none())
-            .build()?;
-        Ok(Self(Arc::new(SharedState {
-            http,
-            origins: origins
-                .iter()
-                .map(|url| url.trim_end_matches('/').into())
-                .collect(),
+        let shared = Arc::new(SharedState {
+            endpoints: Mutex::new(Endpoints::new(builder, origins)?.into()),
+            revision: AtomicU64::new(0),
             token: Mutex::new(token),
             history: Mutex::new(OriginHistory::new()),
             cancellation: Default::default(),
             attempts: Default::default(),
-        })))
+        });
+        Ok(Self {
+            shared,
+            epoch: None,
+        })
+    }
+
+    /// Returns a client whose requests affect only the stream that has or had `epoch`, and never a
+    /// later one of the same name.
+    pub fn bind_epoch(&self, epoch: &str) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            epoch: Some(epoch.into()),
+        }
+    }
+
+    /// Replaces the trust anchors and the base URLs for the later requests of all clones.
+    pub fn reconfigure(
+        &self,
+        builder: reqwest::ClientBuilder,
+        origins: &[String],
+    ) -> anyhow::Result<()> {
+        *self.shared.endpoints.lock() = Endpoints::new(builder, origins)?.into();
+        Ok(())
     }
 
     /// Replaces the ingest token for later attempts.
     pub fn set_token(&self, token: String) {
-        *self.0.token.lock() = token;
+        *self.shared.token.lock() = token;
     }
 
     /// Creates the stream, unless it exists with the same definition.
@@ -105,13 +153,24 @@ impl IngestClient {
 
     /// Returns `None` if the stream does not exist.
     pub async fn get_stream(&self, stream: &str) -> Result<Option<StreamStatus>, IngestError> {
-        match self
-            .send_request(Request::new(Method::GET, stream.into(), Bytes::new()))
-            .await
-        {
-            Err(IngestError::Rejected { status: 404, .. }) => Ok(None),
-            result => result?.parse_json(),
+        Ok(match self.lookup_stream(stream).await? {
+            StreamLookup::Found(status) => Some(status),
+            StreamLookup::Deleted | StreamLookup::Unknown => None,
+        })
+    }
+
+    /// Like [`Self::get_stream`], but tells a deleted stream from an unknown one.
+    pub async fn lookup_stream(&self, stream: &str) -> Result<StreamLookup, IngestError> {
+        let reply = self
+            .fetch_reply(Request::new(Method::GET, stream.into(), Bytes::new()))
+            .await?;
+        if reply.status != StatusCode::NOT_FOUND {
+            return reply.check_status()?.parse_json().map(StreamLookup::Found);
         }
+        Ok(match reply.parse_error().deleted_epoch {
+            Some(_) => StreamLookup::Deleted,
+            None => StreamLookup::Unknown,
+        })
     }
 
     /// Sets the initialization section from the next segment of `writer` on.
@@ -144,11 +203,13 @@ impl IngestClient {
 
     /// Returns the number of the segment at which all tracks continue. Of the requests with one
     /// `request_id`, only the first takes effect. A `writer` excludes all others from then on.
+    /// With `explicit_gaps`, the origins pad no silent track until the next discontinuity.
     pub async fn insert_discontinuity(
         &self,
         stream: &str,
         request_id: u64,
         writer: Option<&str>,
+        explicit_gaps: bool,
     ) -> Result<u64, IngestError> {
         #[derive(Deserialize)]
         struct Discontinuity {
@@ -160,12 +221,31 @@ impl IngestClient {
             Bytes::new(),
         )
         .add_parameter("request_id", Some(request_id))
+        .add_parameter("explicit_gaps", explicit_gaps.then_some(true))
         .add_parameter("writer", writer);
         Ok(self
             .send_request(request)
             .await?
             .parse_json::<Discontinuity>()?
             .next_msn)
+    }
+
+    /// Pads `track` with gaps up to segment `next_msn`. Another track must have completed them.
+    pub async fn insert_gaps(
+        &self,
+        stream: &str,
+        track: &str,
+        next_msn: u64,
+        writer: Option<&str>,
+    ) -> Result<(), IngestError> {
+        let request = Request::new(
+            Method::POST,
+            format!("{stream}/tracks/{track}/gaps"),
+            Bytes::new(),
+        )
+        .add_parameter("next_msn", Some(next_msn))
+        .add_parameter("writer", writer);
+        self.send_request(request).await.map(drop)
     }
 
     /// Ends the stream.
@@ -181,36 +261,44 @@ impl IngestClient {
 
     /// Gives the attempts that lost a hedge `timeout` to finish, then cancels them.
     pub(crate) async fn finish_attempts(&self, timeout: Duration) {
-        self.0.attempts.close();
-        if tokio::time::timeout(timeout, self.0.attempts.wait())
+        self.shared.attempts.close();
+        if tokio::time::timeout(timeout, self.shared.attempts.wait())
             .await
             .is_err()
         {
-            self.0.cancellation.cancel();
-            self.0.attempts.wait().await;
+            self.shared.cancellation.cancel();
+            self.shared.attempts.wait().await;
         }
     }
 
     /// Sends `request` once, to the preferred origin, and ignores the result.
     pub(crate) async fn send_once(&self, request: Request) {
-        let origin = self.create_schedule().start_attempt(Instant::now());
-        let _ = self.run_attempt(origin, request).await;
+        let (endpoints, mut schedule) = self.create_schedule();
+        let origin = schedule.start_attempt(Instant::now());
+        let _ = self
+            .run_attempt(&endpoints, origin, request, self.get_revision())
+            .await;
     }
 
     pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, IngestError> {
+        self.fetch_reply(request).await?.check_status()
+    }
+
+    /// Returns the first final reply, whatever its status.
+    async fn fetch_reply(&self, request: Request) -> Result<Reply, IngestError> {
         let start_time = Instant::now();
-        let mut schedule = self.create_schedule();
+        let (endpoints, mut schedule) = self.create_schedule();
         if request.is_history {
             schedule.hedge_delay = HISTORY_HEDGE_DELAY;
         }
-        let mut attempts = FuturesUnordered::new();
+        let (mut attempts, mut unauthorized_count) = (FuturesUnordered::new(), 0);
         loop {
             let (origin, latency, result) = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => finished,
                 () = wait_until(schedule.next_attempt_time()) => {
                     let origin = schedule.start_attempt(Instant::now());
-                    attempts.push(self.spawn_attempt(origin, request.clone()));
+                    attempts.push(self.spawn_attempt(endpoints.clone(), origin, request.clone()));
                     continue;
                 }
             };
@@ -220,17 +308,28 @@ impl IngestClient {
                 ATTEMPT_TIMEOUT
             };
             match result {
+                Ok(reply) if reply.is_stale() => {
+                    attempts.push(self.spawn_attempt(endpoints.clone(), origin, request.clone()));
+                }
+                // An origin may have missed a change of tokens, so only a majority's 401 is final.
+                Ok(reply)
+                    if reply.status == StatusCode::UNAUTHORIZED
+                        && unauthorized_count < endpoints.origins.len() / 2 =>
+                {
+                    unauthorized_count += 1;
+                    schedule.skip_hedge_delay(Instant::now());
+                }
                 Ok(reply) => {
-                    self.0
+                    self.shared
                         .history
                         .lock()
                         .record_reply(origin, (!request.is_history).then_some(latency));
-                    return Reply::check_status(reply);
+                    return Ok(reply);
                 }
                 Err(cause) if start_time.elapsed() >= timeout => {
                     return Err(IngestError::Unavailable(format!(
                         "{}: {cause:#}",
-                        self.0.origins[origin]
+                        endpoints.origins[origin]
                     )));
                 }
                 Err(_) => schedule.handle_failure(origin, Instant::now()),
@@ -238,26 +337,33 @@ impl IngestClient {
         }
     }
 
-    fn create_schedule(&self) -> HedgeSchedule {
-        self.0
-            .history
-            .lock()
-            .create_schedule(self.0.origins.len(), Instant::now())
+    fn create_schedule(&self) -> (Arc<Endpoints>, HedgeSchedule) {
+        let endpoints = self.shared.endpoints.lock().clone();
+        let history = self.shared.history.lock();
+        let schedule = history.create_schedule(endpoints.origins.len(), Instant::now());
+        (endpoints, schedule)
+    }
+
+    fn get_revision(&self) -> u64 {
+        self.shared.revision.load(Ordering::Relaxed)
     }
 
     /// An attempt runs to its end even if another wins: resetting it could make a paused origin
     /// close the connection on resuming, and would leave its outcome out of the record.
     fn spawn_attempt(
         &self,
+        endpoints: Arc<Endpoints>,
         origin: usize,
         request: Request,
     ) -> impl Future<Output = (usize, Duration, anyhow::Result<Reply>)> + use<> {
         let (client, start_time) = (self.clone(), Instant::now());
-        let task = self.0.attempts.spawn(async move {
+        // The task may first run after the request has ended and later ones have been answered.
+        let revision = self.get_revision();
+        let task = self.shared.attempts.spawn(async move {
             client
-                .0
+                .shared
                 .cancellation
-                .run_until_cancelled(client.run_attempt(origin, request))
+                .run_until_cancelled(client.run_attempt(&endpoints, origin, request, revision))
                 .await
         });
         async move {
@@ -271,9 +377,15 @@ impl IngestClient {
     }
 
     /// Returns an error unless the reply is final.
-    async fn run_attempt(&self, origin: usize, request: Request) -> anyhow::Result<Reply> {
+    async fn run_attempt(
+        &self,
+        endpoints: &Endpoints,
+        origin: usize,
+        request: Request,
+        revision: u64,
+    ) -> anyhow::Result<Reply> {
         let mut attempt = Attempt {
-            origin: self.0.origins[origin].clone(),
+            origin: endpoints.origins[origin].clone(),
             first_byte_us: get_unix_time_us(),
             last_byte_us: Arc::default(),
             reply_us: None,
@@ -282,11 +394,14 @@ impl IngestClient {
             observer: request.observer.clone(),
         };
         let url = format!("{}/v1/streams/{}", attempt.origin, request.target);
-        let mut builder = self
-            .0
+        let mut builder = endpoints
             .http
             .request(request.method.clone(), url)
-            .bearer_auth(self.0.token.lock());
+            .bearer_auth(self.shared.token.lock())
+            .header(REVISION_HEADER, revision);
+        if let Some(epoch) = &self.epoch {
+            builder = builder.header(EPOCH_HEADER, &**epoch);
+        }
         if !request.body.is_empty() {
             let body = request.create_body(attempt.last_byte_us.clone());
             builder = builder
@@ -299,6 +414,10 @@ impl IngestClient {
             .await
             .map_err(reqwest::Error::without_url)?;
         let status = response.status();
+        let revision = response.headers().get(REVISION_HEADER);
+        if let Some(revision) = revision.and_then(|value| value.to_str().ok()?.parse().ok()) {
+            self.shared.revision.fetch_max(revision, Ordering::Relaxed);
+        }
         let location = response.headers().get(header::LOCATION);
         let location = location.and_then(|value| Some(value.to_str().ok()?.into()));
         attempt.reply_us = Some(get_unix_time_us());
@@ -310,7 +429,11 @@ impl IngestClient {
         };
         attempt.locations = reply.list_locations();
         let is_final = !status.is_server_error() && !matches!(status.as_u16(), 408 | 429);
-        anyhow::ensure!(is_final, "{status}: {}", reply.parse_error().error);
+        anyhow::ensure!(
+            is_final || reply.is_stale(),
+            "{status}: {}",
+            reply.parse_error().error
+        );
         Ok(reply)
     }
 }

@@ -143,6 +143,7 @@ impl Request {
 #[serde(default)]
 pub(crate) struct ErrorBody {
     pub error: String,
+    pub deleted_epoch: Option<String>,
     reason: ConflictReason,
 }
 
@@ -154,11 +155,17 @@ impl Reply {
         let ErrorBody {
             error: message,
             reason,
+            ..
         } = self.parse_error();
         Err(match self.status.as_u16() {
             409 => IngestError::Conflict { reason, message },
             status => IngestError::Rejected { status, message },
         })
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+            && self.parse_error().reason == ConflictReason::StaleRequest
     }
 
     pub fn list_locations(&self) -> Vec<String> {

@@ -79,6 +79,11 @@ impl HedgeSchedule {
         self.idle_origins.push((origin, now + delay));
         self.hedge_time = now;
     }
+
+    /// Makes the next origin due at once, after an attempt whose origin is not tried again.
+    pub fn skip_hedge_delay(&mut self, now: Instant) {
+        self.hedge_time = now;
+    }
 }
 
 #[cfg(test)]

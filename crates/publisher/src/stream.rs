@@ -215,7 +215,7 @@ impl StreamPublisher {
         let next_msn = retry_while_unavailable(stream, || {
             self.uploader
                 .client
-                .insert_discontinuity(stream, request_id, None)
+                .insert_discontinuity(stream, request_id, None, false)
         })
         .await?;
         self.uploader.record_event(&UploadEvent::Discontinuity {

@@ -31,10 +31,12 @@ pub enum Command {
     },
     /// A request that repeats a recent `request_id` has no further effect, even after later parts.
     /// A `writer` becomes the only one that may add parts, until the next discontinuity.
+    /// With `explicit_gaps`, silent tracks are not padded until then.
     Discontinuity {
         stream: String,
         request_id: Option<u64>,
         writer: Option<String>,
+        explicit_gaps: bool,
     },
     EndStream {
         stream: String,
@@ -58,6 +60,30 @@ pub enum Command {
         track: String,
         msn: u64,
     },
+    /// Pads a track up to segment `next_msn`. Another track must have completed those before it.
+    InsertGaps {
+        stream: String,
+        track: String,
+        next_msn: u64,
+        writer: String,
+    },
+}
+
+impl Command {
+    /// The name of the stream that this command is about.
+    pub fn get_stream_name(&self) -> Option<&str> {
+        match self {
+            Self::CreateStream { stream, .. }
+            | Self::PutInit { stream, .. }
+            | Self::PutPart { stream, .. }
+            | Self::Discontinuity { stream, .. }
+            | Self::EndStream { stream }
+            | Self::DeleteStream { stream }
+            | Self::ResumeTrack { stream, .. }
+            | Self::InsertGaps { stream, .. } => Some(stream),
+            Self::Steer(_) | Self::Tick { .. } => None,
+        }
+    }
 }
 
 /// The parameters of one part upload.
@@ -103,9 +129,27 @@ pub enum Rejection {
     UnknownTrack(String),
     #[error("stream {0:?} exists with another definition")]
     DefinitionConflict(String),
+    #[error("stream {0:?} does not exist: it {1}")]
+    DeletedStream(String, Tombstone),
+    #[error("stream {0:?} has been deleted and created again, with epoch {1}")]
+    OtherEpoch(String, Epoch),
+    #[error(
+        "the request may be a delayed copy, because its target has changed since its sender's \
+         last reply; send it again to apply it"
+    )]
+    StaleRequest,
     /// `next` is the track's lowest free position.
     #[error("{conflict}; the next position is {next}")]
     Conflict { conflict: Conflict, next: Position },
+}
+
+/// What remains of a stream after its deletion or expiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("has {}", if *.is_expired { "expired" } else { "been deleted" })]
+pub struct Tombstone {
+    /// The epoch with which the stream was created.
+    pub epoch: Epoch,
+    pub is_expired: bool,
 }
 
 /// The reason for which a position cannot take an upload.

@@ -35,6 +35,8 @@ pub(crate) struct StreamState {
     /// The time of the last part, or of the stream's end.
     pub updated_at_ms: u64,
     pub tracks: Vec<TrackState>,
+    /// The epochs that the stream had before forced recoveries, oldest first.
+    pub superseded_epochs: Vec<Epoch>,
 }
 
 /// The segments between two discontinuities. All tracks begin it at one number and one date.
@@ -122,6 +124,15 @@ impl StreamEditor<'_> {
             return Err(self.create_rejection(track, Conflict::StreamEnded));
         }
         Ok(())
+    }
+
+    pub fn check_lease(&self, track: TrackId, writer: &str) -> Result<(), Rejection> {
+        match &self.state.lease.writer {
+            Some(holder) if holder != writer => {
+                Err(self.create_rejection(track, Conflict::OtherWriter))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn end_stream(&mut self) -> Outcome {

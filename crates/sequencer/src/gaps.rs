@@ -4,12 +4,12 @@ use livetier_timeline::{
     Segment, SegmentHeader, Track, TrackChange, TrackId, TrackKind, validate_name,
 };
 
-use crate::{Outcome, Rejection, editor::StreamEditor, get_next_position};
+use crate::{Conflict, Outcome, Rejection, WriterLease, editor::StreamEditor, get_next_position};
 
 /// A track is padded when the others have committed for this long, and for three target
 /// durations, without it.
 const MIN_SILENCE_MS: u64 = 6000;
-const MAX_DISCONTINUITY_REQUESTS: usize = 16;
+const MAX_DISCONTINUITY_REQUESTS: usize = 1024;
 
 /// Whether `track` has segments from `msn` on, and all of them are gaps.
 pub fn is_in_final_gap(track: &Track, msn: u64) -> bool {
@@ -26,6 +26,7 @@ impl StreamEditor<'_> {
         &mut self,
         request_id: Option<u64>,
         writer: Option<&str>,
+        explicit_gaps: bool,
     ) -> Result<Outcome, Rejection> {
         writer.map_or(Ok(()), |writer| validate_name("writer", writer))?;
         self.check_not_ended(TrackId(0))?;
@@ -48,8 +49,12 @@ impl StreamEditor<'_> {
             self.get_state_mut(track).silence_ms = 0;
         }
         self.state.discontinuity_pending = true;
-        self.state.lease.writer = writer.map(String::from);
-        self.state.lease.writer_term += 1;
+        self.state.lease = WriterLease {
+            writer: writer.map(String::from),
+            writer_term: self.state.lease.writer_term + 1,
+            first_msn: Some(next_msn),
+            explicit_gaps,
+        };
         let requests = &mut self.state.discontinuity_requests;
         requests.extend(request_id.map(|id| (id, next_msn)));
         if requests.len() > MAX_DISCONTINUITY_REQUESTS {
@@ -58,9 +63,29 @@ impl StreamEditor<'_> {
         Ok(Outcome::Discontinuity { next_msn })
     }
 
+    pub fn insert_gaps(
+        &mut self,
+        track: &str,
+        next_msn: u64,
+        writer: &str,
+    ) -> Result<Outcome, Rejection> {
+        let track = self.find_track(track)?;
+        self.check_not_ended(track)?;
+        self.check_lease(track, writer)?;
+        if next_msn > self.get_live_msn() {
+            return Err(self.create_rejection(track, Conflict::PositionAhead));
+        }
+        let previous_msn = self.get_track(track).next_segment_msn();
+        self.pad_track(track, next_msn);
+        if self.get_track(track).next_segment_msn() == previous_msn {
+            return Ok(Outcome::Unchanged);
+        }
+        Ok(Outcome::Applied)
+    }
+
     /// Declares a gap in each silent track for every segment that another track has completed.
     pub fn pad_silent_tracks(&mut self) {
-        if self.stream().ended {
+        if self.stream().ended || self.state.lease.explicit_gaps {
             return;
         }
         for track in self.stream().definition.track_ids() {

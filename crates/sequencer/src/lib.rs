@@ -7,16 +7,22 @@ mod command;
 mod editor;
 mod expiry;
 mod gaps;
+mod identity;
 mod parts;
+mod recovery;
 mod steering;
+pub mod version_1;
 
 use std::collections::BTreeMap;
 
-pub use command::{Command, Conflict, Outcome, PartUpload, Rejection};
+pub use command::{Command, Conflict, Outcome, PartUpload, Rejection, Tombstone};
 use editor::{Recorder, StreamEditor, StreamState};
 pub use gaps::is_in_final_gap;
+use identity::NameTable;
+pub use identity::Precondition;
 use livetier_timeline::{Epoch, Record, StreamDefinition, Timeline, validate_name};
 pub use parts::{MAX_MSN, get_next_position};
+pub use recovery::derive_identifier;
 use serde::{Deserialize, Serialize};
 use steering::SteeringRamp;
 
@@ -34,6 +40,7 @@ pub struct Sequencer {
     steering_ramp: SteeringRamp,
     /// The sum of all ticks.
     clock_ms: u64,
+    names: NameTable,
 }
 
 /// Lets redundant encoders agree on one writer for all tracks of a stream.
@@ -44,12 +51,44 @@ pub struct WriterLease {
     /// The number of discontinuity requests so far. Contenders derive their `request_id` from it,
     /// so that only the first of their requests takes effect.
     pub writer_term: u64,
+    /// The `next_msn` that the latest discontinuity returned.
+    pub first_msn: Option<u64>,
+    /// The writer declares its own gaps, so silent tracks are not padded.
+    pub explicit_gaps: bool,
+}
+
+/// What a writer needs to decide whether, and from where, it continues a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamProgress {
+    /// The epoch with which the stream was created. A forced recovery does not change it.
+    pub original_epoch: Epoch,
+    /// The latest date at which a track's media ends. `None` before the first part.
+    pub end_date_us: Option<i64>,
+    /// The time since the stream's creation, last part or end, by the replicated clock.
+    pub idle_ms: u64,
+    /// The `next_msn` that the latest discontinuity returned.
+    pub writer_first_msn: Option<u64>,
 }
 
 impl Sequencer {
     /// Returns the lease of the stream `epoch`.
     pub fn get_writer_lease(&self, epoch: Epoch) -> Option<&WriterLease> {
         Some(&self.streams.get(&epoch)?.lease)
+    }
+
+    /// Returns the progress of the stream `epoch`.
+    pub fn get_progress(&self, epoch: Epoch) -> Option<StreamProgress> {
+        let (stream, state) = (self.timeline.get_stream(epoch)?, self.streams.get(&epoch)?);
+        let newest_segments = stream
+            .tracks
+            .iter()
+            .filter_map(|track| track.segments().back());
+        Some(StreamProgress {
+            original_epoch: *state.superseded_epochs.first().unwrap_or(&epoch),
+            end_date_us: newest_segments.map(|segment| segment.end_date_us()).max(),
+            idle_ms: self.clock_ms - state.updated_at_ms,
+            writer_first_msn: state.lease.first_msn,
+        })
     }
 
     /// The timeline after all commands so far.
@@ -87,9 +126,12 @@ impl Sequencer {
                 stream,
                 request_id,
                 writer,
-            } => self
-                .edit_stream(stream, records)?
-                .insert_discontinuity(*request_id, writer.as_deref()),
+                explicit_gaps,
+            } => self.edit_stream(stream, records)?.insert_discontinuity(
+                *request_id,
+                writer.as_deref(),
+                *explicit_gaps,
+            ),
             Command::EndStream { stream } => Ok(self.edit_stream(stream, records)?.end_stream()),
             Command::DeleteStream { stream } => self.delete_stream(stream, records),
             Command::Steer(update) => {
@@ -104,6 +146,14 @@ impl Sequencer {
             Command::ResumeTrack { stream, track, msn } => {
                 self.edit_stream(stream, records)?.resume_track(track, *msn)
             }
+            Command::InsertGaps {
+                stream,
+                track,
+                next_msn,
+                writer,
+            } => self
+                .edit_stream(stream, records)?
+                .insert_gaps(track, *next_msn, writer),
         }
     }
 
@@ -111,7 +161,7 @@ impl Sequencer {
         &mut self,
         name: &str,
         definition: &StreamDefinition,
-        mut epoch: Epoch,
+        epoch: Epoch,
         records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
         validate_name("stream name", name)?;
@@ -119,7 +169,7 @@ impl Sequencer {
         match self.timeline.find_stream(name) {
             Some(stream) if *stream.definition == *definition => return Ok(Outcome::Unchanged),
             Some(_) => return Err(Rejection::DefinitionConflict(name.into())),
-            None if self.streams.len() >= MAX_STREAMS => {
+            None if self.count_named_streams() >= MAX_STREAMS => {
                 return Err(Rejection::Invalid(format!(
                     "the cluster has reached its limit of {MAX_STREAMS} streams"
                 )));
@@ -128,12 +178,14 @@ impl Sequencer {
         }
         // A command can commit twice. Mixing in the sequence keeps a repetition that follows a
         // deletion from reusing the deleted stream's URIs.
-        epoch.0 = epoch.0.wrapping_add(self.timeline.sequence());
-        while self.streams.contains_key(&epoch) {
-            epoch.0 = epoch.0.wrapping_add(1);
-        }
-        self.streams
-            .insert(epoch, StreamState::new(definition.tracks.len()));
+        let epoch = self.find_unused_epoch(epoch.0.wrapping_add(self.timeline.sequence()));
+        self.names
+            .record_creation(name, |other| self.timeline.find_stream(other).is_some());
+        let state = StreamState {
+            updated_at_ms: self.clock_ms,
+            ..StreamState::new(definition.tracks.len())
+        };
+        self.streams.insert(epoch, state);
         let record = Record::StreamCreated {
             epoch,
             name: name.into(),
@@ -152,14 +204,48 @@ impl Sequencer {
         name: &str,
         records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
-        let StreamEditor {
-            epoch,
-            mut recorder,
-            ..
-        } = self.edit_stream(name, records)?;
-        recorder.emit_record(Record::StreamDeleted { epoch });
-        self.streams.remove(&epoch);
+        let epoch = self.find_incarnation(name, None)?.epoch;
+        self.remove_stream(epoch, false, records);
         Ok(Outcome::Applied)
+    }
+
+    /// Removes the stream `epoch`. If that has the name, its superseded epochs are removed too.
+    fn remove_stream(&mut self, epoch: Epoch, is_expired: bool, records: &mut Vec<Record>) {
+        let Some(stream) = self.timeline.get_stream(epoch) else {
+            return;
+        };
+        let mut epochs = vec![epoch];
+        if !self.timeline.is_superseded(stream) {
+            epochs.splice(..0, self.streams[&epoch].superseded_epochs.clone());
+            let tombstone = Tombstone {
+                epoch: epochs[0],
+                is_expired,
+            };
+            self.names.record_deletion(&stream.name, tombstone);
+        }
+        let mut recorder = Recorder {
+            timeline: &mut self.timeline,
+            records,
+        };
+        for epoch in epochs {
+            if self.streams.remove(&epoch).is_some() {
+                recorder.emit_record(Record::StreamDeleted { epoch });
+            }
+        }
+    }
+
+    fn count_named_streams(&self) -> usize {
+        let streams = self.timeline.streams();
+        streams
+            .filter(|stream| !self.timeline.is_superseded(stream))
+            .count()
+    }
+
+    fn find_unused_epoch(&self, mut candidate: u64) -> Epoch {
+        while self.streams.contains_key(&Epoch(candidate)) {
+            candidate = candidate.wrapping_add(1);
+        }
+        Epoch(candidate)
     }
 
     fn advance_clock(
@@ -168,19 +254,18 @@ impl Sequencer {
         records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
         self.clock_ms += u64::from(elapsed_ms.min(MAX_TICK_MS));
-        let names: Vec<_> = self
-            .timeline
-            .streams()
-            .map(|stream| stream.name.clone())
-            .collect();
-        for name in names {
-            let mut editor = self.edit_stream(&name, records)?;
+        let mut expired_epochs = Vec::new();
+        for epoch in Vec::from_iter(self.streams.keys().copied()) {
+            let mut editor = self.edit_epoch(epoch, records);
             if editor.stream().ended && editor.is_abandoned() {
-                self.delete_stream(&name, records)?;
+                expired_epochs.push(epoch);
             } else {
                 editor.pad_silent_tracks();
                 editor.expire_segments();
             }
+        }
+        for epoch in expired_epochs {
+            self.remove_stream(epoch, true, records);
         }
         let mut recorder = Recorder {
             timeline: &mut self.timeline,
@@ -196,12 +281,16 @@ impl Sequencer {
         name: &str,
         records: &'a mut Vec<Record>,
     ) -> Result<StreamEditor<'a>, Rejection> {
-        let stream = self
-            .timeline
-            .find_stream(name)
-            .ok_or_else(|| Rejection::UnknownStream(name.into()))?;
-        let epoch = stream.epoch;
-        Ok(StreamEditor {
+        let epoch = self.find_incarnation(name, None)?.epoch;
+        Ok(self.edit_epoch(epoch, records))
+    }
+
+    fn edit_epoch<'a>(
+        &'a mut self,
+        epoch: Epoch,
+        records: &'a mut Vec<Record>,
+    ) -> StreamEditor<'a> {
+        StreamEditor {
             epoch,
             state: self
                 .streams
@@ -212,6 +301,6 @@ impl Sequencer {
                 timeline: &mut self.timeline,
                 records,
             },
-        })
+        }
     }
 }

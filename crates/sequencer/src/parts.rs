@@ -71,15 +71,7 @@ impl StreamEditor<'_> {
             return Ok(Outcome::PartDuplicate(key));
         }
         self.check_not_ended(track)?;
-        if self
-            .state
-            .lease
-            .writer
-            .as_ref()
-            .is_some_and(|writer| *writer != upload.writer)
-        {
-            return Err(self.create_rejection(track, Conflict::OtherWriter));
-        }
+        self.check_lease(track, &upload.writer)?;
         let part_target_us = self.stream().definition.part_target_us();
         validate_size(
             "duration_us, which part_target_s limits,",

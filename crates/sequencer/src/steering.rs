@@ -15,9 +15,9 @@ type Shares = BTreeMap<String, u32>;
 /// The latest move of the providers' shares towards the policy's weights.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SteeringRamp {
-    initial_shares: Shares,
-    start_ms: u64,
-    duration_ms: u64,
+    pub initial_shares: Shares,
+    pub start_ms: u64,
+    pub duration_ms: u64,
 }
 
 impl SteeringRamp {

@@ -90,6 +90,7 @@ impl Fixture {
             stream: STREAM.into(),
             request_id,
             writer: None,
+            explicit_gaps: false,
         })
         .unwrap()
     }
@@ -143,6 +144,7 @@ fn first_contender_takes_the_lease_and_fences_other_writers() {
             stream: STREAM.into(),
             request_id: Some(7),
             writer: Some(writer.into()),
+            explicit_gaps: false,
         };
         assert_eq!(
             fixture.apply_command(command),

@@ -10,6 +10,7 @@ mod record;
 mod steering;
 mod timeline;
 mod track;
+pub mod version_1;
 
 pub use definition::{
     DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, TrackDefinition, TrackKind,

@@ -11,10 +11,10 @@ use crate::{
 /// All streams and the steering policy, as of one sequence.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Timeline {
-    sequence: u64,
-    streams: BTreeMap<Epoch, Stream>,
-    epochs: BTreeMap<Arc<str>, Epoch>,
-    steering: SteeringPolicy,
+    pub(crate) sequence: u64,
+    pub(crate) streams: BTreeMap<Epoch, Stream>,
+    pub(crate) epochs: BTreeMap<Arc<str>, Epoch>,
+    pub(crate) steering: SteeringPolicy,
 }
 
 /// One stream.
@@ -69,6 +69,26 @@ impl Timeline {
         self.get_stream(*self.epochs.get(name)?)
     }
 
+    /// Whether another epoch has taken the name of `stream`: see [`Self::renew_epoch`].
+    pub fn is_superseded(&self, stream: &Stream) -> bool {
+        self.epochs.get(&stream.name) != Some(&stream.epoch)
+    }
+
+    /// Copies stream `previous` to the unused `epoch`, which takes its name. `previous` ends, but
+    /// its open segments stay open, because lost records may have added parts to them.
+    pub fn renew_epoch(&mut self, previous: Epoch, epoch: Epoch) {
+        let Some(superseded) = self.streams.get_mut(&previous) else {
+            return;
+        };
+        let stream = Stream {
+            epoch,
+            ..superseded.clone()
+        };
+        superseded.ended = true;
+        self.epochs.insert(stream.name.clone(), epoch);
+        self.streams.insert(epoch, stream);
+    }
+
     /// Returns one track of the stream with `epoch`.
     pub fn get_track(&self, epoch: Epoch, track: TrackId) -> Option<&Track> {
         self.get_stream(epoch)?.tracks.get(usize::from(track))
@@ -121,7 +141,9 @@ impl Timeline {
                     .streams
                     .remove(epoch)
                     .ok_or(ApplyError::UnknownTarget(*epoch))?;
-                self.epochs.remove(&stream.name);
+                if !self.is_superseded(&stream) {
+                    self.epochs.remove(&stream.name);
+                }
             }
             Record::TrackChanged {
                 epoch,

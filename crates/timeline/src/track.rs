@@ -21,14 +21,14 @@ const RETAINED_EXPIRED_RUNS: usize = 3;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Track {
     /// The oldest retained segment, loaded or not. `None` before the first segment.
-    first_msn: Option<u64>,
+    pub(crate) first_msn: Option<u64>,
     /// The indices of the retained parts, loaded or not.
-    part_indices: Range<u64>,
+    pub(crate) part_indices: Range<u64>,
     /// The total duration of all segments so far, expired ones included.
-    end_us: u64,
-    segments: VecDeque<Segment>,
-    inits: BTreeMap<InitId, InitSection>,
-    period_starts: Vec<SegmentHeader>,
+    pub(crate) end_us: u64,
+    pub(crate) segments: VecDeque<Segment>,
+    pub(crate) inits: BTreeMap<InitId, InitSection>,
+    pub(crate) period_starts: Vec<SegmentHeader>,
 }
 
 /// One segment, complete or growing.
@@ -61,10 +61,10 @@ pub enum PartLookup<'a> {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct InitSection {
-    bytes: Bytes,
+pub(crate) struct InitSection {
+    pub(crate) bytes: Bytes,
     /// The newest segment that refers to this section.
-    last_msn: u64,
+    pub(crate) last_msn: u64,
 }
 
 impl Segment {

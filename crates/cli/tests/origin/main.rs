@@ -5,6 +5,7 @@ mod clock;
 mod disks;
 mod failover;
 mod fixture;
+mod identity;
 mod ingest_api;
 mod operator_commands;
 mod resources;

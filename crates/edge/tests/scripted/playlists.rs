@@ -184,6 +184,7 @@ async fn gap_releases_a_blocking_reload_and_keeps_the_hint_valid(version: Versio
             stream: STREAM.into(),
             request_id: None,
             writer: None,
+            explicit_gaps: false,
         })
         .unwrap();
     assert!(

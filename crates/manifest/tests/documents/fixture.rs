@@ -105,6 +105,7 @@ impl Fixture {
             stream: STREAM.into(),
             request_id: None,
             writer: None,
+            explicit_gaps: false,
         });
     }
 

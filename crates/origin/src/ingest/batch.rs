@@ -6,7 +6,7 @@ use axum::{Json, extract::Query, response::IntoResponse};
 use bytes::Bytes;
 use http::Uri;
 use livetier_manifest::format_part_path;
-use livetier_timeline::{MAX_PART_BYTES, Timeline};
+use livetier_timeline::{Epoch, MAX_PART_BYTES, Timeline};
 
 use super::{
     error::IngestError,
@@ -21,19 +21,19 @@ pub(super) async fn post_parts(mut request: IngestRequest) -> IngestResult {
     let (stream, track): (String, String) = request.parse_path().await?;
     let body = request.read_body(MAX_PART_BYTES as usize).await?;
     let entries = parse_batch(&stream, &track, body).map_err(IngestError::from_invalid_input)?;
-    commit_parts(&request.origin, &entries).await?;
+    let (_, key) = commit_parts(&request.create_proposer()?, &entries).await?;
     let state = request.origin.log.read_state();
     let locations: Vec<_> = entries
         .iter()
-        .map(|entry| find_location(state.sequencer.timeline(), &entry.path))
+        .map(|entry| find_location(state.sequencer.timeline(), key.epoch, &entry.path))
         .collect();
     drop(state);
     Ok(Json(serde_json::json!({ "locations": locations })).into_response())
 }
 
 /// Returns `None` if the part has expired or its stream was deleted since the commit.
-fn find_location(timeline: &Timeline, path: &PartPath) -> Option<String> {
-    let stream = timeline.find_stream(&path.stream)?;
+fn find_location(timeline: &Timeline, epoch: Epoch, path: &PartPath) -> Option<String> {
+    let stream = timeline.get_stream(epoch)?;
     let track = &stream.tracks[usize::from(stream.definition.find_track(&path.track)?)];
     let index = track
         .get_segment(path.msn)?

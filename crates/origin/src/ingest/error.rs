@@ -35,6 +35,10 @@ pub(super) enum IngestError {
 #[derive(Clone)]
 pub(super) struct ErrorMessage(pub String);
 
+/// The extension of a response to a request that may be a delayed copy.
+#[derive(Clone)]
+pub(super) struct StaleRequest;
+
 impl IngestError {
     pub fn from_invalid_input(cause: impl ToString) -> Self {
         Rejection::Invalid(cause.to_string()).into()
@@ -44,18 +48,23 @@ impl IngestError {
         match self {
             Self::InvalidToken(_) => StatusCode::UNAUTHORIZED,
             Self::Rejected(Rejection::Invalid(_)) => StatusCode::BAD_REQUEST,
-            Self::Rejected(Rejection::UnknownStream(_) | Rejection::UnknownTrack(_)) => {
-                StatusCode::NOT_FOUND
-            }
-            Self::Rejected(Rejection::DefinitionConflict(_) | Rejection::Conflict { .. }) => {
-                StatusCode::CONFLICT
-            }
+            Self::Rejected(
+                Rejection::UnknownStream(_)
+                | Rejection::UnknownTrack(_)
+                | Rejection::DeletedStream(..),
+            ) => StatusCode::NOT_FOUND,
+            Self::Rejected(
+                Rejection::DefinitionConflict(_)
+                | Rejection::Conflict { .. }
+                | Rejection::OtherEpoch(..),
+            ) => StatusCode::CONFLICT,
             Self::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BodyTimeout { .. } => StatusCode::REQUEST_TIMEOUT,
             Self::NotStored(error) if is_disk_full(error) => StatusCode::INSUFFICIENT_STORAGE,
-            Self::NotStored(_) | Self::Overloaded | Self::NoQuorum => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::NotStored(_)
+            | Self::Overloaded
+            | Self::NoQuorum
+            | Self::Rejected(Rejection::StaleRequest) => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 }
@@ -74,9 +83,23 @@ impl IntoResponse for IngestError {
                 body["next_msn"] = json!(next.msn);
                 body["next_part"] = json!(next.part);
             }
+            Self::Rejected(Rejection::DeletedStream(_, tombstone)) => {
+                let reason = if tombstone.is_expired {
+                    "stream_expired"
+                } else {
+                    "stream_deleted"
+                };
+                body["reason"] = json!(reason);
+                body["deleted_epoch"] = json!(tombstone.epoch.to_string());
+            }
+            Self::Rejected(Rejection::OtherEpoch(..)) => body["reason"] = json!("other_epoch"),
+            Self::Rejected(Rejection::StaleRequest) => body["reason"] = json!("stale_request"),
             _ => {}
         }
         let mut response = (self.get_status(), message, Json(body)).into_response();
+        if let Self::Rejected(Rejection::StaleRequest) = self {
+            response.extensions_mut().insert(StaleRequest);
+        }
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             response
                 .headers_mut()

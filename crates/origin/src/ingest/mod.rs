@@ -6,22 +6,26 @@ mod error;
 mod parts;
 mod recovery;
 mod request;
+mod revisions;
 mod streams;
 
 use std::sync::Arc;
 
 use axum::{
     Router,
-    extract::State,
-    middleware::map_response_with_state,
+    extract::{Request, State},
+    middleware::{Next, from_fn_with_state},
     response::Response,
     routing::{get, post, put},
 };
 use body::UploadBudget;
-use error::ErrorMessage;
-use http::{Method, StatusCode, Uri};
-use livetier_node::build_error_response;
+use error::{ErrorMessage, StaleRequest};
+use http::{Method, StatusCode, Uri, Version};
+use livetier_node::{CloseConnection, build_error_response};
 pub use recovery::FORCE_RECOVERY_PATH;
+use request::REVISION_HEADER;
+pub(crate) use revisions::StallMonitor;
+use revisions::{ConnectionHistory, Observation};
 
 use crate::Origin;
 
@@ -56,13 +60,17 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
             post(batch::post_parts),
         )
         .route(
+            "/v1/streams/{stream}/tracks/{track}/gaps",
+            post(streams::insert_gaps),
+        )
+        .route(
             "/v1/steering",
             get(streams::get_steering).put(streams::put_steering),
         )
         .route(FORCE_RECOVERY_PATH, post(recovery::force_recovery))
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
-        .layer(map_response_with_state(origin.clone(), record_response))
+        .layer(from_fn_with_state(origin.clone(), record_response))
         .with_state(IngestState {
             origin,
             budget: UploadBudget::default(),
@@ -85,9 +93,30 @@ async fn reject_method(method: Method, uri: Uri) -> Response {
 
 async fn record_response(
     State(origin): State<Arc<Origin>>,
-    uri: Uri,
-    mut response: Response,
+    mut request: Request,
+    next: Next,
 ) -> Response {
+    let (uri, version) = (request.uri().clone(), request.version());
+    let states_revision = request.headers().contains_key(REVISION_HEADER);
+    // A request that has not come through a listener counts as a connection of its own.
+    let create_history = || ConnectionHistory::new(Observation::from_origin(&origin));
+    let history = request
+        .extensions_mut()
+        .get_or_insert_with(create_history)
+        .clone();
+    let mut response = next.run(request).await;
+    let observation = Observation::from_origin(&origin);
+    response
+        .headers_mut()
+        .insert(REVISION_HEADER, observation.revision.into());
+    history.record_reply(version, observation);
+    // Only a new connection tells the repetition from the requests that are still on their way.
+    if version >= Version::HTTP_2
+        && !states_revision
+        && response.extensions().get::<StaleRequest>().is_some()
+    {
+        response.extensions_mut().insert(CloseConnection);
+    }
     origin.metrics.record_response(response.status());
     if let Some(ErrorMessage(message)) = response.extensions_mut().remove()
         && let Some(name) = uri.path().split('/').nth(3)

@@ -1,7 +1,5 @@
 //! The uploads of initialization sections and parts.
 
-use std::sync::Arc;
-
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use http::header::LOCATION;
@@ -9,19 +7,15 @@ use jiff::Timestamp;
 use livetier_manifest::format_part_path;
 use livetier_sequencer::{Command, Conflict, Outcome, PartUpload, Rejection, is_in_final_gap};
 use livetier_timeline::{
-    Checksum, MAX_INIT_BYTES, MAX_PART_BYTES, Part, Position, Track, validate_name,
+    Checksum, MAX_INIT_BYTES, MAX_PART_BYTES, Part, PartKey, Position, Track, validate_name,
 };
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::time::Instant;
 
 use super::{
     error::IngestError,
-    request::{IngestRequest, IngestResult},
+    request::{IngestRequest, IngestResult, Proposer},
     streams::build_creation_response,
-};
-use crate::{
-    Origin,
-    log::{Operation, Proposal},
 };
 
 #[derive(Deserialize)]
@@ -91,10 +85,8 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
         ));
     }
     let entries = [PartEntry { path, query, bytes }];
-    let (outcome, path) = (commit_parts(origin, &entries).await?, &entries[0].path);
-    let (Outcome::PartCommitted(key) | Outcome::PartDuplicate(key)) = outcome else {
-        unreachable!("an accepted PutPart command has the key of its part");
-    };
+    let (outcome, key) = commit_parts(&request.create_proposer()?, &entries).await?;
+    let path = &entries[0].path;
     origin
         .metrics
         .acknowledgement_seconds
@@ -105,12 +97,13 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
 
 /// Syncs the bytes of `entries` on a quorum, and then commits them in one log entry. All belong to
 /// one track, and there is at least one. A repetition takes the same steps, so a 200 promises as
-/// much as a 201.
+/// much as a 201. Returns the outcome and the key of the last part.
 pub(super) async fn commit_parts(
-    origin: &Arc<Origin>,
+    proposer: &Proposer,
     entries: &[PartEntry],
-) -> IngestResult<Outcome> {
-    require_track(origin, &entries[0].path).await?;
+) -> IngestResult<(Outcome, PartKey)> {
+    let origin = &proposer.origin;
+    require_track(proposer, &entries[0].path).await?;
     let id = origin
         .require_quorum(origin.log.create_proposal_id())
         .await?;
@@ -125,15 +118,13 @@ pub(super) async fn commit_parts(
         .write_to_quorum(&staged)
         .await
         .map_err(IngestError::NotStored)?;
-    let operation = Operation::Batch(commands);
-    let commit = origin.log.commit_proposal(Proposal { id, operation });
-    let result = origin.require_quorum(commit).await?;
+    let result = proposer.commit_commands(id, commands).await?;
     if let Err(Rejection::Conflict {
         conflict: Conflict::PositionPassed,
         ..
     }) = result
     {
-        resume_padded_track(origin, &entries[0].path).await?;
+        resume_padded_track(proposer, &entries[0].path).await?;
     }
     let outcome = result?;
     // A peer may have lost the copy that it confirmed, and refilled its disk before this commit.
@@ -141,18 +132,21 @@ pub(super) async fn commit_parts(
         let write = origin.write_to_quorum(&staged);
         write.await.map_err(|_| IngestError::NoQuorum)?;
     }
-    Ok(outcome)
+    let (Outcome::PartCommitted(key) | Outcome::PartDuplicate(key)) = outcome else {
+        unreachable!("an accepted PutPart command has the key of its part");
+    };
+    Ok((outcome, key))
 }
 
 /// An upload into a track's final gap shows that the track is late, and not dead.
-async fn resume_padded_track(origin: &Origin, path: &PartPath) -> IngestResult<()> {
-    if read_track(origin, path, |track| is_in_final_gap(track, path.msn))? {
+async fn resume_padded_track(proposer: &Proposer, path: &PartPath) -> IngestResult<()> {
+    if read_track(proposer, path, |track| is_in_final_gap(track, path.msn))? {
         let command = Command::ResumeTrack {
             stream: path.stream.clone(),
             track: path.track.clone(),
             msn: path.msn,
         };
-        origin.commit_command(command).await?;
+        proposer.commit_command(command).await?;
     }
     Ok(())
 }
@@ -186,29 +180,33 @@ impl PartEntry {
 }
 
 /// Keeps uploads to unknown tracks off the disks.
-async fn require_track(origin: &Origin, path: &PartPath) -> IngestResult<()> {
-    if read_track(origin, path, |_| ()).is_err() {
-        origin.require_current_state().await?;
-        read_track(origin, path, |_| ())?;
+async fn require_track(proposer: &Proposer, path: &PartPath) -> IngestResult<()> {
+    if read_track(proposer, path, |_| ()).is_err() {
+        proposer.origin.require_current_state().await?;
+    }
+    // A track without a part accepts the position of a delayed copy that was meant for its predecessor.
+    if read_track(proposer, path, Track::first_msn)?.is_none() {
+        proposer.wait_for_close().await;
     }
     Ok(())
 }
 
 /// The local state may be stale.
 fn read_track<T>(
-    origin: &Origin,
+    proposer: &Proposer,
     path: &PartPath,
     read: impl FnOnce(&Track) -> T,
 ) -> Result<T, Rejection> {
-    let state = origin.log.read_state();
-    let stream = state.sequencer.timeline().find_stream(&path.stream);
-    let stream = stream.ok_or_else(|| Rejection::UnknownStream(path.stream.clone()))?;
+    let state = proposer.origin.log.read_state();
+    let stream = state
+        .sequencer
+        .find_incarnation(&path.stream, proposer.precondition.epoch)?;
     let track = stream.definition.find_track(&path.track);
     let track = track.ok_or_else(|| Rejection::UnknownTrack(path.track.clone()))?;
     Ok(read(&stream.tracks[usize::from(track)]))
 }
 
-fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Result<bool, D::Error> {
+pub(super) fn deserialize_flag<'a, D: Deserializer<'a>>(deserializer: D) -> Result<bool, D::Error> {
     match String::deserialize(deserializer)?
         .to_ascii_lowercase()
         .as_str()

@@ -25,6 +25,14 @@ pub(super) async fn force_recovery(request: IngestRequest) -> IngestResult<Json<
 }
 
 async fn renew_cluster_id(origin: Arc<Origin>) {
-    let renew = || origin.log.commit_operation(Operation::RenewClusterId);
+    origin.log.wait_until_synchronized().await;
+    let Some(cluster) = origin.log.read_state().cluster else {
+        return;
+    };
+    let renew = || {
+        origin
+            .log
+            .commit_operation(Operation::RenewTimeline(cluster))
+    };
     while origin.require_quorum(renew()).await.is_err() {}
 }

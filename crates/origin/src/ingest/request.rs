@@ -1,16 +1,32 @@
 //! The steps that ingest handlers share: authorize, parse, and reach the quorum.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, str::FromStr, sync::Arc, time::Duration};
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use bytes::Bytes;
+use http::HeaderName;
 use livetier_node::{InvalidToken, Permission, extract_token};
-use livetier_sequencer::{Command, Outcome};
+use livetier_sequencer::{Command, Outcome, Precondition, Rejection};
+use livetier_timeline::Epoch;
 use serde::{Deserialize, de::DeserializeOwned};
 
-use super::{IngestState, body::UploadBody, error::IngestError};
-use crate::{Origin, log::Operation};
+use super::{
+    IngestState,
+    body::UploadBody,
+    error::IngestError,
+    revisions::{ConnectionHistory, Observation},
+};
+use crate::{
+    Origin,
+    log::{Operation, Proposal, ProposalId},
+};
 
+pub(super) const REVISION_HEADER: HeaderName = HeaderName::from_static("livetier-revision");
+const EPOCH_HEADER: HeaderName = HeaderName::from_static("livetier-epoch");
+/// A request this young has not timed out and been repeated, so a lagging origin does not refuse it.
+const MAX_FRESH_AGE: Duration = Duration::from_millis(100);
+/// A proxy that has held a connection delivers its end within this time of its request.
+const CLOSE_DETECTION_DELAY: Duration = Duration::from_millis(10);
 const MAX_JSON_BYTES: usize = 64 << 10;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -21,6 +37,9 @@ pub(super) struct IngestRequest {
     pub origin: Arc<Origin>,
     head: http::request::Parts,
     body: UploadBody,
+    sent_after: Observation,
+    is_connection_used: bool,
+    history: Arc<ConnectionHistory>,
 }
 
 impl FromRequest<IngestState> for IngestRequest {
@@ -30,7 +49,14 @@ impl FromRequest<IngestState> for IngestRequest {
         let (head, body) = request.into_parts();
         let length = head.headers.get(http::header::CONTENT_LENGTH);
         let declared_bytes = length.and_then(|value| value.to_str().ok()?.parse().ok());
+        let history = head.extensions.get::<Arc<ConnectionHistory>>();
+        let history = history.expect("each connection has a history").clone();
+        let (sent_after, is_connection_used) =
+            history.observe_request(&head.method, head.uri.path());
         Ok(Self {
+            sent_after,
+            is_connection_used,
+            history,
             origin: state.origin.clone(),
             head,
             body: UploadBody::new(body, declared_bytes.unwrap_or(0), state.budget.clone()),
@@ -110,17 +136,107 @@ impl IngestRequest {
             .0)
     }
 
+    /// Returns the only incarnation of the stream that the request may read or change.
+    pub fn parse_epoch(&self) -> IngestResult<Option<Epoch>> {
+        self.parse_header(EPOCH_HEADER, "the epoch of a stream")
+    }
+
+    fn parse_header<T: FromStr>(
+        &self,
+        name: HeaderName,
+        description: &str,
+    ) -> IngestResult<Option<T>> {
+        let Some(value) = self.head.headers.get(&name) else {
+            return Ok(None);
+        };
+        let parsed = value.to_str().ok().and_then(|text| text.parse().ok());
+        parsed.map(Some).ok_or_else(|| {
+            IngestError::from_invalid_input(format!(
+                "header {name} is {value:?}, but must be {description}"
+            ))
+        })
+    }
+
+    pub fn create_proposer(&self) -> IngestResult<Proposer> {
+        let revision = self.parse_header(REVISION_HEADER, "its value in an earlier reply, or 0")?;
+        let precondition = Precondition {
+            revision: revision.unwrap_or(self.sent_after.revision),
+            epoch: self.parse_epoch()?,
+        };
+        Ok(Proposer {
+            history: self.history.clone(),
+            method: self.head.method.clone(),
+            uri: self.head.uri.clone(),
+            origin: self.origin.clone(),
+            precondition,
+            sent_after: revision.is_none().then_some(self.sent_after),
+            may_be_held: revision.is_none() && !self.is_connection_used,
+        })
+    }
+
     pub async fn commit_command(self, command: Command) -> IngestResult<Outcome> {
-        self.origin.commit_command(command).await
+        let proposer = self.create_proposer()?;
+        proposer.wait_for_close().await;
+        proposer.commit_command(command).await
+    }
+}
+
+/// Commits commands under the precondition of one request.
+pub(super) struct Proposer {
+    pub origin: Arc<Origin>,
+    pub precondition: Precondition,
+    /// `None` if the client has stated its revision.
+    sent_after: Option<Observation>,
+    /// Nothing shows that a proxy has not held the whole connection.
+    may_be_held: bool,
+    history: Arc<ConnectionHistory>,
+    method: http::Method,
+    uri: http::Uri,
+}
+
+impl Proposer {
+    /// Gives the server time to cancel this request, if its client has already closed the connection.
+    pub async fn wait_for_close(&self) {
+        if self.may_be_held {
+            tokio::time::sleep(CLOSE_DETECTION_DELAY).await;
+        }
+    }
+
+    pub async fn commit_command(&self, command: Command) -> IngestResult<Outcome> {
+        let id = self
+            .origin
+            .require_quorum(self.origin.log.create_proposal_id())
+            .await?;
+        let outcome = self.commit_commands(id, vec![command]).await??;
+        if outcome == Outcome::Applied {
+            let revision = Observation::from_origin(&self.origin).revision;
+            self.history
+                .record_write(&self.method, self.uri.path(), revision);
+        }
+        Ok(outcome)
+    }
+
+    pub async fn commit_commands(
+        &self,
+        mut id: ProposalId,
+        commands: Vec<Command>,
+    ) -> IngestResult<Result<Outcome, Rejection>> {
+        let (log, mut precondition) = (&self.origin.log, self.precondition);
+        loop {
+            let operation = Operation::Batch(precondition, commands.clone());
+            let commit = log.commit_proposal(Proposal { id, operation });
+            let result = self.origin.require_quorum(commit).await?;
+            precondition.revision = Observation::from_origin(&self.origin).revision;
+            let is_fresh = |sent_after: Observation| sent_after.time.elapsed() < MAX_FRESH_AGE;
+            if result != Err(Rejection::StaleRequest) || !self.sent_after.is_some_and(is_fresh) {
+                return Ok(result);
+            }
+            id.nonce = log.generate_proposal_id().nonce;
+        }
     }
 }
 
 impl Origin {
-    pub(super) async fn commit_command(&self, command: Command) -> IngestResult<Outcome> {
-        let commit = self.log.commit_operation(Operation::Command(command));
-        Ok(self.require_quorum(commit).await??)
-    }
-
     pub(super) async fn require_quorum<T>(&self, work: impl Future<Output = T>) -> IngestResult<T> {
         self.log
             .run_with_quorum_timeout(work)

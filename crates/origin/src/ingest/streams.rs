@@ -6,12 +6,15 @@ use axum::{
 };
 use http::StatusCode;
 use livetier_node::Permission;
-use livetier_sequencer::{Command, Outcome, Rejection, Sequencer, get_next_position};
+use livetier_sequencer::{Command, Outcome, Sequencer, get_next_position};
 use livetier_timeline::{Epoch, Stream, TrackId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::request::{IngestRequest, IngestResult};
+use super::{
+    parts::deserialize_flag,
+    request::{IngestRequest, IngestResult},
+};
 use crate::Origin;
 
 pub(super) async fn create_stream(mut request: IngestRequest) -> IngestResult {
@@ -33,10 +36,7 @@ pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult<Json<
     request.check_read_permission(&name)?;
     request.origin.require_current_state().await?;
     let sequencer = &request.origin.log.read_state().sequencer;
-    let stream = sequencer
-        .timeline()
-        .find_stream(&name)
-        .ok_or(Rejection::UnknownStream(name))?;
+    let stream = sequencer.find_incarnation(&name, request.parse_epoch()?)?;
     Ok(Json(describe_stream(sequencer, stream)))
 }
 
@@ -45,6 +45,7 @@ pub(super) async fn list_streams(request: IngestRequest) -> IngestResult<Json<Va
     request.origin.require_current_state().await?;
     let sequencer = &request.origin.log.read_state().sequencer;
     let mut streams: Vec<_> = sequencer.timeline().streams().collect();
+    streams.retain(|stream| !sequencer.timeline().is_superseded(stream));
     streams.retain(|stream| request.check_read_permission(&stream.name).is_ok());
     streams.sort_by_key(|stream| &stream.name);
     let streams: Value = streams
@@ -60,13 +61,42 @@ pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestRe
     struct DiscontinuityQuery {
         request_id: Option<u64>,
         writer: Option<String>,
+        #[serde(default, deserialize_with = "deserialize_flag")]
+        explicit_gaps: bool,
     }
     let stream = request.authorize_publisher().await?;
-    let DiscontinuityQuery { request_id, writer } = request.parse_query()?;
+    let DiscontinuityQuery {
+        request_id,
+        writer,
+        explicit_gaps,
+    } = request.parse_query()?;
     request
         .commit_command(Command::Discontinuity {
             stream,
             request_id,
+            writer,
+            explicit_gaps,
+        })
+        .await
+        .map(describe_outcome)
+}
+
+pub(super) async fn insert_gaps(mut request: IngestRequest) -> IngestResult<Json<Value>> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct GapsQuery {
+        next_msn: u64,
+        #[serde(default)]
+        writer: String,
+    }
+    request.authorize_publisher().await?;
+    let (stream, track) = request.parse_path().await?;
+    let GapsQuery { next_msn, writer } = request.parse_query()?;
+    request
+        .commit_command(Command::InsertGaps {
+            stream,
+            track,
+            next_msn,
             writer,
         })
         .await
@@ -132,6 +162,12 @@ fn describe_stream(sequencer: &Sequencer, stream: &Stream) -> Value {
     if let Some(lease) = sequencer.get_writer_lease(stream.epoch) {
         description["writer"] = json!(lease.writer);
         description["writer_term"] = json!(lease.writer_term);
+    }
+    if let Some(progress) = sequencer.get_progress(stream.epoch) {
+        description["original_epoch"] = json!(progress.original_epoch.to_string());
+        description["end_date_us"] = json!(progress.end_date_us);
+        description["idle_ms"] = json!(progress.idle_ms);
+        description["writer_first_msn"] = json!(progress.writer_first_msn);
     }
     for id in stream.definition.track_ids() {
         let next = get_next_position(stream, id).unwrap_or_default();

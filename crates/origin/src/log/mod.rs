@@ -3,6 +3,7 @@
 mod driver;
 mod snapshots;
 mod state;
+mod version_1;
 
 use std::time::Duration;
 
@@ -153,7 +154,7 @@ impl ReplicatedLog {
         }
     }
 
-    fn generate_proposal_id(&self) -> ProposalId {
+    pub fn generate_proposal_id(&self) -> ProposalId {
         let nonce = self.random.lock().random();
         self.read_state().create_proposal_id(nonce)
     }

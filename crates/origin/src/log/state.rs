@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use livetier_consensus::{LogId, Snapshot};
-use livetier_sequencer::{Command, Outcome, Rejection, Sequencer};
+use livetier_consensus::{LogId, Snapshot, follows_data_loss};
+use livetier_sequencer::{Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier};
 use livetier_timeline::Record;
 use livetier_wire::ClusterId;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
+
+use super::version_1;
 
 /// The first byte of each entry's payload and of a snapshot's state.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// For how long, by the replicated clock, a proposal can take effect. Its identifier is remembered
 /// and the bytes that it names are protected from garbage collection for that long.
@@ -21,7 +23,7 @@ const PROPOSAL_LIFETIME_MS: u64 = 20_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ProposalId {
     pub expires_at_ms: u64,
-    nonce: u64,
+    pub nonce: u64,
 }
 
 /// The payload of a log entry.
@@ -34,22 +36,28 @@ pub(crate) struct Proposal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Command(Command),
-    /// Follows a forced recovery, so that shields and edges discard records that may be lost.
-    RenewClusterId,
+    /// Unless the cluster already has another identifier, makes shields and edges discard their
+    /// records, and gives each live stream new URIs.
+    RenewTimeline(ClusterId),
     /// Applies commands in order, up to the first rejection. The result is that of the last one.
-    Batch(Vec<Command>),
+    Batch(Precondition, Vec<Command>),
 }
 
 /// Its serialized form is the snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicatedState {
     pub applied: LogId,
-    /// The nonce of the first proposal, or of the latest [`Operation::RenewClusterId`].
+    /// The nonce of the first proposal of this format version. It never changes.
+    pub identity: Option<u64>,
+    /// The nonce of the first proposal. It changes whenever committed records may have been lost.
     pub cluster: Option<ClusterId>,
     pub sequencer: Sequencer,
     /// The sum of all ticks.
     pub clock_ms: u64,
     unexpired_ids: BTreeSet<ProposalId>,
+    /// Holds the whole state until the first entry of this format version. Until then `cluster` is
+    /// `None` and `sequencer` is empty.
+    version_1: Option<version_1::State>,
 }
 
 impl Proposal {
@@ -60,7 +68,16 @@ impl Proposal {
 
 impl ReplicatedState {
     pub fn from_snapshot(snapshot: &Snapshot) -> Result<Self> {
-        decode_with_version(&snapshot.state).context("the snapshot has an unknown format")
+        let state = match &snapshot.state[..] {
+            [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded),
+            [1, encoded @ ..] => postcard::from_bytes(encoded).map(|state| Self {
+                applied: snapshot.last,
+                version_1: Some(state),
+                ..Self::default()
+            }),
+            _ => bail!("the snapshot has an unknown format version"),
+        };
+        state.context("the snapshot has an unknown format")
     }
 
     pub fn to_snapshot(&self) -> Snapshot {
@@ -77,20 +94,52 @@ impl ReplicatedState {
         payload: &[u8],
         records: &mut Vec<Record>,
     ) -> Result<Option<(ProposalId, Result<Outcome, Rejection>)>> {
-        self.applied = id;
-        if payload.is_empty() {
-            return Ok(None);
+        if follows_data_loss(self.applied.term, id.term) {
+            self.finish_upgrade();
+            self.renew_timeline(id.term);
         }
-        let proposal: Proposal = decode_with_version(payload)
-            .with_context(|| format!("log entry {} has an unknown format", id.index))?;
-        let result = self.apply_proposal(&proposal, records);
-        Ok(result.map(|result| (proposal.id, result)))
+        self.applied = id;
+        let describe_error = || format!("log entry {} has an unknown format", id.index);
+        match payload {
+            [] => Ok(None),
+            [FORMAT_VERSION, encoded @ ..] => {
+                let proposal: Proposal =
+                    postcard::from_bytes(encoded).with_context(describe_error)?;
+                self.finish_upgrade();
+                let result = self.apply_proposal(&proposal, records);
+                Ok(result.map(|result| (proposal.id, result)))
+            }
+            [1, encoded @ ..] if self.cluster.is_none() => {
+                let proposal = postcard::from_bytes(encoded).with_context(describe_error)?;
+                self.version_1
+                    .get_or_insert_default()
+                    .replay_proposal(proposal);
+                Ok(None)
+            }
+            _ => bail!(describe_error()),
+        }
     }
 
     pub fn create_proposal_id(&self, nonce: u64) -> ProposalId {
+        let clock_ms = (self.version_1.as_ref()).map_or(self.clock_ms, |stored| stored.clock_ms);
         ProposalId {
-            expires_at_ms: self.clock_ms + PROPOSAL_LIFETIME_MS,
+            expires_at_ms: clock_ms + PROPOSAL_LIFETIME_MS,
             nonce,
+        }
+    }
+
+    fn finish_upgrade(&mut self) {
+        if let Some(stored) = self.version_1.take() {
+            self.cluster = stored.cluster.map(ClusterId);
+            self.sequencer = stored.sequencer.into();
+            self.clock_ms = stored.clock_ms;
+        }
+    }
+
+    fn renew_timeline(&mut self, seed: u64) {
+        if let Some(ClusterId(cluster)) = &mut self.cluster {
+            *cluster = derive_identifier(*cluster, seed);
+            self.sequencer.renew_epochs(*cluster);
         }
     }
 
@@ -103,19 +152,19 @@ impl ReplicatedState {
         if proposal.id.expires_at_ms < self.clock_ms || !self.unexpired_ids.insert(proposal.id) {
             return None;
         }
-        let cluster = ClusterId(proposal.id.nonce);
-        self.cluster.get_or_insert(cluster);
+        self.identity.get_or_insert(proposal.id.nonce);
+        self.cluster.get_or_insert(ClusterId(proposal.id.nonce));
         Some(match &proposal.operation {
             Operation::Command(command) => self.apply_command(command, records),
-            Operation::Batch(commands) => {
-                commands.iter().try_fold(Outcome::Unchanged, |_, command| {
-                    self.apply_command(command, records)
-                })
+            Operation::Batch(precondition, commands) => {
+                self.sequencer
+                    .apply_request(*precondition, commands, records)
             }
-            Operation::RenewClusterId => {
-                self.cluster = Some(cluster);
+            Operation::RenewTimeline(cluster) if self.cluster == Some(*cluster) => {
+                self.renew_timeline(proposal.id.nonce);
                 Ok(Outcome::Applied)
             }
+            Operation::RenewTimeline(_) => Ok(Outcome::Unchanged),
         })
     }
 
@@ -139,13 +188,6 @@ impl ReplicatedState {
 fn encode_with_version(value: &impl Serialize) -> Bytes {
     let encoded = postcard::to_vec(value).expect("the log's types can be serialized");
     [&[FORMAT_VERSION], &encoded[..]].concat().into()
-}
-
-fn decode_with_version<T: DeserializeOwned>(encoded: &[u8]) -> Result<T> {
-    match encoded {
-        [FORMAT_VERSION, body @ ..] => Ok(postcard::from_bytes(body)?),
-        _ => bail!("its first byte is not the version {FORMAT_VERSION}"),
-    }
 }
 
 #[cfg(test)]

@@ -84,7 +84,7 @@ impl Cluster {
         };
         cluster.heal_faults().await?;
         let log = &cluster.machines[0].origin.as_ref().unwrap().log;
-        log.commit_operation(Operation::Batch(list_setup_commands()))
+        log.commit_operation(Operation::Batch(Default::default(), list_setup_commands()))
             .await?;
         let publisher = Publisher {
             network: cluster.network.clone(),

@@ -1,0 +1,30 @@
+//! Keeps URIs from being reused after the origins have lost committed records.
+
+use livetier_timeline::Checksum;
+
+use crate::Sequencer;
+
+/// Returns a 64-bit hash of `value` and `seed`. Stored logs depend on it, so it never changes.
+pub fn derive_identifier(value: u64, seed: u64) -> u64 {
+    let input = [value.to_le_bytes(), seed.to_le_bytes()];
+    u128::from_le_bytes(Checksum::compute(input.as_flattened()).0) as u64
+}
+
+impl Sequencer {
+    /// Continues each stream that has not ended under a new epoch. The previous epoch remains as
+    /// a superseded stream for one window, so that the URIs of its intact parts stay valid.
+    ///
+    /// No record describes this change, so the caller must make all followers load a new tail.
+    pub fn renew_epochs(&mut self, seed: u64) {
+        self.names.begin_generation();
+        let live_streams = self.timeline.streams().filter(|stream| !stream.ended);
+        for previous in Vec::from_iter(live_streams.map(|stream| stream.epoch)) {
+            let epoch = self.find_unused_epoch(derive_identifier(previous.0, seed));
+            self.timeline.renew_epoch(previous, epoch);
+            let mut state = self.streams[&previous].clone();
+            state.superseded_epochs.push(previous);
+            self.streams.insert(epoch, state);
+            (self.streams.entry(previous)).and_modify(|state| state.updated_at_ms = self.clock_ms);
+        }
+    }
+}

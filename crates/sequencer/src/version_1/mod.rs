@@ -1,0 +1,225 @@
+//! Reads the snapshots and replays the commands that format version 1 stored.
+//!
+//! A log holds commands, not their results, and each origin has its snapshot at another entry. All
+//! three reach the same state only if they replay the old commands by the old rules, and convert
+//! the result at the same entry. So nothing in this module changes, except the conversion.
+
+mod definition;
+mod steering;
+mod stream;
+mod track;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use livetier_timeline::{
+    Epoch, Position,
+    version_1::{Part, Stream, StreamDefinition, Timeline},
+};
+use serde::{Deserialize, Serialize};
+use steering::{SteeringRamp, SteeringUpdate};
+use stream::StreamReplay;
+
+use crate::editor;
+
+#[derive(Clone, Debug, Deserialize)]
+pub enum Command {
+    /// The stream's name is the first field of each variant that has one, and the track's the second.
+    CreateStream(String, StreamDefinition, Epoch),
+    /// With the writer's name.
+    PutInit(String, String, String, Bytes),
+    PutPart(String, String, PartUpload),
+    /// With the request's identifier and the writer's name.
+    Discontinuity(String, Option<u64>, Option<String>),
+    EndStream(String),
+    DeleteStream(String),
+    Steer(SteeringUpdate),
+    Tick {
+        elapsed_ms: u32,
+    },
+    /// With a media sequence number.
+    ResumeTrack(String, String, u64),
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct PartUpload {
+    position: Position,
+    part: Part,
+    writer: String,
+    date_us: Option<i64>,
+    decode_time_us: Option<u64>,
+    received_at_us: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sequencer {
+    timeline: Timeline,
+    streams: BTreeMap<Epoch, StreamState>,
+    steering_ramp: SteeringRamp,
+    clock_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct StreamState {
+    period: Option<Period>,
+    discontinuity_pending: bool,
+    discontinuity_requests: VecDeque<(u64, u64)>,
+    lease_writer: Option<String>,
+    writer_term: u64,
+    updated_at_ms: u64,
+    tracks: Vec<TrackState>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Period {
+    first_msn: u64,
+    date_us: i64,
+    discontinuity_sequence: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct TrackState {
+    inits: VecDeque<(String, Bytes)>,
+    owner: String,
+    silence_ms: u64,
+    segment_times_ms: VecDeque<u64>,
+}
+
+impl Sequencer {
+    /// Returns `None` if the command was rejected.
+    pub fn replay_command(&mut self, command: &Command) -> Option<()> {
+        match command {
+            Command::CreateStream(name, definition, epoch) => {
+                self.create_stream(name, definition, *epoch)
+            }
+            Command::PutInit(name, track, writer, bytes) => {
+                self.open_stream(name)?.put_init(track, writer, bytes)
+            }
+            Command::PutPart(name, track, upload) => {
+                self.open_stream(name)?.put_part(track, upload)
+            }
+            Command::Discontinuity(name, request_id, writer) => self
+                .open_stream(name)?
+                .insert_discontinuity(*request_id, writer),
+            Command::EndStream(name) => self.open_stream(name).map(StreamReplay::end_stream),
+            Command::DeleteStream(name) => self.delete_stream(name),
+            Command::Steer(update) => {
+                self.steering_ramp
+                    .replay_update(update, self.clock_ms, &mut self.timeline)
+            }
+            Command::Tick { elapsed_ms } => self.advance_clock(*elapsed_ms),
+            Command::ResumeTrack(name, track, msn) => {
+                self.open_stream(name)?.resume_track(track, *msn)
+            }
+        }
+    }
+
+    fn create_stream(
+        &mut self,
+        name: &str,
+        definition: &StreamDefinition,
+        seed: Epoch,
+    ) -> Option<()> {
+        require(definition::is_valid_name(name) && definition::is_valid(definition))?;
+        if let Some(epoch) = self.timeline.epochs.get(name) {
+            return require(self.timeline.streams[epoch].definition == *definition);
+        }
+        require(self.streams.len() < 1024)?;
+        let first_candidate = seed.0.wrapping_add(self.timeline.sequence);
+        let epoch = (0..)
+            .map(|offset| Epoch(first_candidate.wrapping_add(offset)))
+            .find(|epoch| !self.streams.contains_key(epoch))?;
+        let track_count = definition.tracks.len();
+        self.streams.entry(epoch).or_default().tracks = vec![Default::default(); track_count];
+        let stream = Stream {
+            epoch,
+            name: name.into(),
+            definition: definition.clone(),
+            tracks: vec![Default::default(); track_count],
+            ended: false,
+        };
+        self.timeline.epochs.insert(name.into(), epoch);
+        self.timeline.streams.insert(epoch, stream);
+        self.timeline.sequence += 1;
+        Some(())
+    }
+
+    fn delete_stream(&mut self, name: &str) -> Option<()> {
+        let epoch = self.timeline.epochs.remove(name)?;
+        self.timeline.streams.remove(&epoch);
+        self.streams.remove(&epoch);
+        self.timeline.sequence += 1;
+        Some(())
+    }
+
+    fn advance_clock(&mut self, elapsed_ms: u32) -> Option<()> {
+        self.clock_ms += u64::from(elapsed_ms.min(1000));
+        for name in Vec::from_iter(self.timeline.epochs.keys().cloned()) {
+            if !self.open_stream(&name)?.handle_tick() {
+                self.delete_stream(&name)?;
+            }
+        }
+        let update = SteeringUpdate::default();
+        self.steering_ramp
+            .replay_update(&update, self.clock_ms, &mut self.timeline)
+    }
+
+    fn open_stream(&mut self, name: &str) -> Option<StreamReplay<'_>> {
+        let epoch = self.timeline.epochs.get(name)?;
+        Some(StreamReplay {
+            stream: self.timeline.streams.get_mut(epoch)?,
+            state: self.streams.get_mut(epoch)?,
+            sequence: &mut self.timeline.sequence,
+            clock_ms: self.clock_ms,
+        })
+    }
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+impl From<Sequencer> for crate::Sequencer {
+    fn from(stored: Sequencer) -> Self {
+        let streams = stored.streams.into_iter();
+        Self {
+            streams: streams
+                .map(|(epoch, state)| (epoch, state.convert()))
+                .collect(),
+            timeline: stored.timeline.into(),
+            names: Default::default(),
+            steering_ramp: stored.steering_ramp.into(),
+            clock_ms: stored.clock_ms,
+        }
+    }
+}
+
+impl StreamState {
+    fn convert(self) -> editor::StreamState {
+        let convert_track = |stored: TrackState| editor::TrackState {
+            inits: stored.inits,
+            owner: stored.owner,
+            silence_ms: stored.silence_ms,
+            segment_times_ms: stored.segment_times_ms,
+        };
+        let writer_first_msn = self.discontinuity_requests.back().map(|&(_, msn)| msn);
+        editor::StreamState {
+            period: self.period.map(|period| editor::Period {
+                first_msn: period.first_msn,
+                date_us: period.date_us,
+                discontinuity_sequence: period.discontinuity_sequence,
+            }),
+            discontinuity_pending: self.discontinuity_pending,
+            discontinuity_requests: self.discontinuity_requests,
+            lease: crate::WriterLease {
+                writer: self.lease_writer,
+                writer_term: self.writer_term,
+                first_msn: writer_first_msn,
+                explicit_gaps: false,
+            },
+            updated_at_ms: self.updated_at_ms,
+            superseded_epochs: Vec::new(),
+            tracks: self.tracks.into_iter().map(convert_track).collect(),
+        }
+    }
+}
