@@ -208,8 +208,12 @@ impl Acquisition {
         let timeout = Duration::from_micros(status.definition.part_target_us() as u64)
             + Duration::from_millis(delay_ms.into());
         let now = Instant::now();
+        let status = StreamStatus {
+            idle_ms: 0,
+            ..status.clone()
+        };
         let unchanged_since = match self.observation.take() {
-            Some(previous) if previous.status != *status => {
+            Some(previous) if previous.status != status => {
                 self.enter_standby(stream);
                 now
             }
@@ -218,7 +222,7 @@ impl Acquisition {
             _ => now,
         };
         self.observation = Some(Observation {
-            status: status.clone(),
+            status,
             polled_at: now,
             unchanged_since,
         });
