@@ -1,0 +1,49 @@
+"""ED-8, OP-11, PB-21: a player without PER-VARIANT-URIS follows a clone if both edges use the same port.
+
+Trigger: provider a's two edges use the same HTTPS port, other than 443, as after `livetier init`. They are
+drained in turn while dash.js plays with steering. `--control` drains nothing.
+Expected: dash.js moves between them, and every request goes to the edges' port.
+The bug: dash.js applies the clone's `HOST` without the port, so it requests media from port 443,
+raises errors and stalls. (The test browser maps port 443 to a closed port.)
+"""
+
+import asyncio
+
+from audit_support import HOST, get_time, log_event
+from players_support import IS_CONTROL, get_edge_url, run_command, run_player_audit, start_encoder, wait_for_segment
+
+
+async def run_scenario(cluster, browser) -> None:
+    port = cluster.ports["edge-1"]
+    for edge in cluster.edges:
+        path = cluster.directory / f"{edge}.toml"
+        listener = f'bind = "127.0.0.2:{port}", advertise = "second-host.localhost:{port}"'
+        path.write_text(path.read_text().replace(f'bind = "{HOST}:{cluster.ports["edge-3"]}"', listener))
+    cluster.restart_nodes(cluster.edges)
+    await cluster.wait_until_ready(cluster.edges)
+    start_encoder(cluster, heights=(90,))
+    await run_command(cluster, "steer", "--weights", "a=100,b=0")
+    await wait_for_segment(cluster, 3)
+    player = await browser.open_player(
+        "dash.js", f"{get_edge_url(cluster, 'edge-1')}/live/final/manifest.mpd?steering=true"
+    )
+    await player.require_playback()
+    start = get_time()
+    for edge in ("edge-1", "edge-3") * 2:
+        if not IS_CONTROL:
+            await run_command(cluster, "drain", edge)
+        await asyncio.sleep(8)
+        await run_command(cluster, "drain", edge, "--undo")
+        await asyncio.sleep(2)
+    urls = [
+        url
+        for _, url, _ in (await player.get_observation(start))["requests"]
+        if url.startswith("https:") and f":{port}/" not in url
+    ]
+    log_event(await player.describe(start))
+    if urls:
+        cluster.add_violation("pathway", f"{len(urls)} requests did not go to port {port}, such as {urls[0]}")
+
+
+if __name__ == "__main__":
+    run_player_audit(run_scenario, edge_count=3)

@@ -1,0 +1,41 @@
+"""The static MPD of an ended stream maps its segments to the wrong media time once the window has moved.
+
+Promise: PB-20 (the MPD spans the window and is static after the end), IN-3 (an ended stream stays playable).
+Trigger: the encoder's decode times start at 0, and it omits the optional `decode_time_us`. The stream is longer
+than its window, and then ends.
+Expected: segment N has the media time N * 2 s in the static MPD, as it has in the dynamic one.
+With --control, the stream is shorter than its window.
+"""
+
+from audit_support import *
+from delivery_support import *
+
+SEGMENT_COUNT = 30
+
+
+async def fetch_media_time_s(writer: StreamWriter, msn: int) -> float:
+    await fetch_media_playlist(writer, "edge-1", "v0")
+    response = await writer.cluster.fetch_from_edge("edge-1", "/live/final/manifest.mpd")
+    assert response.is_success, response.describe()
+    template = find_segment_template(response.body, "v0", msn)
+    ticks = int(template["presentationTimeOffset"]) + (msn - int(template["startNumber"])) * int(template["duration"])
+    return ticks / int(template["timescale"])
+
+
+async def run_scenario(cluster) -> None:
+    writer = StreamWriter(cluster, "final", ["v0"], window_s=120 if IS_CONTROL else 20)
+    await writer.create_stream()
+    await writer.put_segments(["v0"], range(SEGMENT_COUNT))
+    msn = SEGMENT_COUNT - 1
+    dynamic_time_s = await fetch_media_time_s(writer, msn)
+    await writer.send_checked("/end", "POST")
+    static_time_s = await fetch_media_time_s(writer, msn)
+    if {dynamic_time_s, static_time_s} != {2.0 * msn}:
+        cluster.add_violation(
+            "media time",
+            f"s{msn}.m4s has the media time {dynamic_time_s} s in the dynamic MPD, and {static_time_s} s in the static one",
+        )
+
+
+if __name__ == "__main__":
+    run_audit(run_scenario, edge_count=1)

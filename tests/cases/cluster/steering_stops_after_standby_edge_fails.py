@@ -1,0 +1,51 @@
+"""PB-21, ED-6, ED-8, ED-9, OP-11: stock players follow steering, and leave an edge that drains.
+
+Trigger: with two edges per provider, the edge that a viewer polls for steering is killed. The viewer
+plays from another edge and notices nothing. 5 s later its own edge is drained and gets SIGTERM.
+`--control` leaves the polled edge running.
+Expected: hls.js and Shaka move to one of the two healthy edges, and still play 20 s after the SIGTERM.
+The bug: they poll the dead edge for ever, ignore the drain, and stop with a fatal error.
+"""
+
+import asyncio
+import collections
+import re
+
+from audit_support import get_time, log_event
+from players_support import IS_CONTROL, get_edge_url, run_command, run_player_audit, start_encoder, wait_for_segment
+
+
+async def run_scenario(cluster, browser) -> None:
+    start_encoder(cluster, heights=(90,))
+    # Both players get edge-1 as their active pathway, and edge-2 as their standby.
+    await run_command(cluster, "steer", "--weights", "a=1000,b=1")
+    for edge in ("edge-3", "edge-4"):
+        await run_command(cluster, "drain", edge)
+    await wait_for_segment(cluster, 3)
+    url = f"{get_edge_url(cluster, 'edge-3')}/live/final/master.m3u8?steering=true"
+    players = [await browser.open_player(kind, url) for kind in ("hls.js", "shaka")]
+    await asyncio.gather(*(player.require_playback() for player in players))
+    for edge in ("edge-3", "edge-4"):
+        await run_command(cluster, "drain", edge, "--undo")
+    await asyncio.sleep(3)
+    if not IS_CONTROL:
+        cluster.kill_node("edge-2")
+    start = get_time()
+    await asyncio.sleep(5)
+    log_event((await run_command(cluster, "drain", "edge-1", "--wait", "8"))[1])
+    process = cluster.processes.pop("edge-1")
+    cluster.helper_processes.append(process)
+    process.terminate()
+    await asyncio.sleep(20)
+    for player in players:
+        requests = (await player.get_observation(start))["requests"]
+        polls = collections.Counter(
+            (re.search(r"edge-\d", url)[0], status) for _, url, status in requests if "steering.json" in url
+        )
+        log_event(f"{player.kind} steering polls: {dict(polls)}")
+        if not await player.wait_until_playing(10):
+            cluster.add_violation("freeze", await player.describe(start))
+
+
+if __name__ == "__main__":
+    run_player_audit(run_scenario, edge_count=4)
