@@ -1,0 +1,16 @@
+# O14: an upgrade reset the data link
+
+**Found by:** A model tester of the operator's tools.
+
+**How it showed:** `/etc/livetier/data` pointed to `/var/lib/livetier` again, so nodes would start empty.
+
+**Cause:** The link was a file of the package.
+
+**Fix:** The package has a directory there, and dpkg keeps a link in place of a directory. The first installation
+replaces the empty directory with the default link.
+
+**Failed or rejected:** Leaving the path out of the package would make dpkg delete the link of 0.1.0 as obsolete.
+
+**Cost:** None found.
+
+**Test:** `test_package_upgrade` in `scripts/test-packages`; `package_upgrade_resets_data_link.py`.
