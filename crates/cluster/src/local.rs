@@ -213,7 +213,7 @@ impl LocalCluster {
 
     /// Sends SIGTERM to every node, and SIGKILL to those that still run after `timeout`.
     ///
-    /// This includes nodes that another program restarted with their exact command line.
+    /// This includes nodes that another program restarted with the same configuration file.
     pub async fn stop_all(&self, timeout: Duration) -> Result<()> {
         for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
             let deadline = Instant::now() + timeout;
@@ -234,22 +234,33 @@ impl LocalCluster {
     }
 
     fn find_node_pids(&self) -> Result<Vec<Pid>> {
-        let commands: HashSet<_> = self
+        let working_directory = std::env::current_dir()?;
+        let config_paths: HashSet<_> = self
             .specs
             .values()
-            .map(|spec| spec.command_line().join("\0") + "\0")
+            .filter_map(|spec| {
+                find_config_path(&spec.command_line().join("\0"), &working_directory)
+            })
             .collect();
         let match_process = |entry: fs::DirEntry| {
             let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-            commands
-                .contains(&fs::read_to_string(entry.path().join("cmdline")).ok()?)
-                .then_some(pid)
+            let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+            let config_path = find_config_path(&command_line, &entry.path().join("cwd"))?;
+            config_paths.contains(&config_path).then_some(pid)
         };
         Ok(fs::read_dir("/proc")?
             .flatten()
             .filter_map(match_process)
             .collect())
     }
+}
+
+/// Returns the canonical `--config` of a `livetier node` command, whose words NUL separates.
+fn find_config_path(command_line: &str, working_directory: &Path) -> Option<PathBuf> {
+    let (_, arguments) = command_line.split_once("\0node\0")?;
+    let (_, remainder) = arguments.split_once("--config")?;
+    let path = remainder.strip_prefix(['=', '\0'])?.split('\0').next()?;
+    working_directory.join(path).canonicalize().ok()
 }
 
 impl Drop for LocalCluster {

@@ -3,9 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use livetier_node::{CONFIG_FILE_NAME, Config, Role, TokenEntry, TokenScope};
+use livetier_node::{CONFIG_FILE_NAME, Config, NodeConfig, Role, TokenEntry, TokenScope};
 
-use crate::{Authority, authority::get_key_path, write_config, write_private_file};
+use crate::{
+    Authority, HOSTS_DIRECTORY_NAME, authority::get_key_path, write_config, write_private_file,
+};
 
 /// Writes `config` and its secrets in `directory`, and returns the configuration with
 /// absolute paths. Existing secrets are kept while they are valid.
@@ -86,6 +88,16 @@ pub fn inherit_settings(directory: &Path, config: Config) -> Result<Config> {
         ensure!(
             host == existing_host,
             "{} has {name} on {existing_host}, not on {host}; correct the host list, or move it with `livetier replace-origin`",
+            path.display()
+        );
+        // Other nodes would connect to the new ports while the origin still listens on the old ones.
+        let list_ports = |node: &NodeConfig| {
+            [&node.internal, &node.replication].map(|listener| Some(listener.as_ref()?.bind.port()))
+        };
+        ensure!(
+            !directory.join(HOSTS_DIRECTORY_NAME).exists()
+                || list_ports(node) == list_ports(existing.find_node(name)?),
+            "{} has another base_port for {name}; correct the host list, or change it with `livetier replace-origin`",
             path.display()
         );
     }

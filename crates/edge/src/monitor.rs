@@ -207,7 +207,10 @@ impl Monitor {
                 .map(|confirmation| confirmation.sent_at),
             running_since: self.started_at,
         };
-        if !state.is_warm || confirmation.is_stale(now) {
+        if !state.is_warm
+            || confirmation.is_stale(now)
+            || self.context.tls().check_https_certificate().is_err()
+        {
             Availability::Down
         } else if self.context.shutdown_token().is_cancelled() {
             Availability::Draining

@@ -120,9 +120,11 @@ impl NodeContext {
         }
     }
 
-    /// Whether the role is ready and shutdown has not begun.
+    /// Whether the role is ready, clients can accept its certificate, and shutdown has not begun.
     pub fn is_ready(&self) -> bool {
-        self.0.is_ready.load(Ordering::Relaxed) && !self.0.shutdown.is_cancelled()
+        self.0.is_ready.load(Ordering::Relaxed)
+            && !self.0.shutdown.is_cancelled()
+            && self.0.tls.check_https_certificate().is_ok()
     }
 
     /// Reports the result of reloading `subject` in the status, the metrics and the log.
@@ -155,6 +157,11 @@ impl NodeContext {
             warnings: self.0.reload_errors.lock().values().cloned().collect(),
             ..NodeStatus::default()
         };
+        if let Err(error) = self.0.tls.check_https_certificate() {
+            status
+                .warnings
+                .push(format!("Clients cannot connect: {error}."));
+        }
         for source in self.0.status_sources.lock().iter() {
             source(&mut status);
         }

@@ -4,6 +4,7 @@
 //! A role exports `async fn run(context: NodeContext)`, which [`run_process`] calls.
 
 mod admin;
+mod certificate;
 mod client;
 mod config;
 mod context;

@@ -49,9 +49,10 @@ fn reload_files(context: &NodeContext) -> Result<()> {
     let config = Config::load(context.config_path())?;
     let running = context.node();
     let node = config.find_node(&running.name)?.clone();
-    context.tls().reload(&config, &node)?;
+    let https_result = context.tls().reload(&config, &node)?;
     let node_count = config.nodes.len();
     context.publish_config(config);
+    https_result?;
     let static_keys = NodeConfig {
         https_certificate: running.https_certificate.clone(),
         https_private_key: running.https_private_key.clone(),

@@ -23,7 +23,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use crate::{Config, NodeConfig, Role, read_text_file};
+use crate::{Config, NodeConfig, Role, certificate::HttpsCertificate, read_text_file};
 
 /// The time limit of a TLS handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -144,15 +144,33 @@ impl NodeTls {
         Ok(config)
     }
 
-    pub(crate) fn reload(&self, config: &Config, node: &NodeConfig) -> Result<()> {
-        self.credentials
-            .send_replace(Credentials::load(config, node)?);
-        Ok(())
+    /// Fails with the reason for which clients refuse the certificate of the `https` listener now.
+    pub fn check_https_certificate(&self) -> Result<()> {
+        self.credentials.borrow().check_https_certificate()
+    }
+
+    /// An `https` certificate that clients would refuse does not replace one that they accept.
+    /// Everything else is then applied, and the inner result has the reason.
+    pub(crate) fn reload(&self, config: &Config, node: &NodeConfig) -> Result<Result<()>> {
+        let (mut credentials, mut https_result) = (Credentials::load(config, node)?, Ok(()));
+        if let Err(error) = credentials.check_https_certificate()
+            && self.check_https_certificate().is_ok()
+        {
+            credentials.https = self.credentials.borrow().https.clone();
+            https_result = Err(error.context("the previous certificate stays in use"));
+        }
+        self.credentials.send_replace(credentials);
+        Ok(https_result)
     }
 
     /// The earliest expiry among the certificates in use, in seconds since the Unix epoch.
     pub(crate) fn expiry_timestamp(&self) -> i64 {
-        self.credentials.borrow().expiry_timestamp
+        let credentials = self.credentials.borrow();
+        let https_expiry = credentials
+            .https
+            .iter()
+            .flat_map(HttpsCertificate::find_expiry_timestamp);
+        https_expiry.fold(credentials.expiry_timestamp, i64::min)
     }
 
     /// The receiver resolves when newer handshakes evict this one.
@@ -170,7 +188,7 @@ impl NodeTls {
 
 impl ResolvesServerCert for NodeTls {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
-        self.credentials.borrow().https.clone()
+        Some(self.credentials.borrow().https.as_ref()?.key.clone())
     }
 }
 
@@ -216,12 +234,19 @@ pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
 struct Credentials {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
-    https: Option<Arc<CertifiedKey>>,
+    https: Option<HttpsCertificate>,
     members: Vec<Identity>,
+    /// Of the identity and the authority.
     expiry_timestamp: i64,
 }
 
 impl Credentials {
+    fn check_https_certificate(&self) -> Result<()> {
+        self.https
+            .iter()
+            .try_for_each(HttpsCertificate::check_usability)
+    }
+
     fn load(config: &Config, node: &NodeConfig) -> Result<Self> {
         let provider = build_crypto_provider();
         let roots = Arc::new(read_root_store(&config.ca_certificate)?);
@@ -255,12 +280,7 @@ impl Credentials {
             .transpose()?;
         let mut expiry_timestamp = i64::MAX;
         let authority = read_certificates(&config.ca_certificate)?.swap_remove(0);
-        for certificate in https
-            .iter()
-            .chain([&identity])
-            .flat_map(|key| key.cert.first())
-            .chain([&authority])
-        {
+        for certificate in [certificate, &authority] {
             let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
             expiry_timestamp = expiry_timestamp.min(certificate.validity().not_after.timestamp());
         }
@@ -284,13 +304,14 @@ impl Credentials {
     }
 }
 
-fn read_https_key(config: &Config, node: &NodeConfig) -> Result<Arc<CertifiedKey>> {
+fn read_https_key(config: &Config, node: &NodeConfig) -> Result<HttpsCertificate> {
     let generated_path = config.https_certificate_path(&node.name);
     let chain_path = node.https_certificate.as_ref().unwrap_or(&generated_path);
-    read_certified_key(
+    let key = read_certified_key(
         chain_path,
         node.https_private_key.as_ref().unwrap_or(chain_path),
-    )
+    )?;
+    HttpsCertificate::new(key, chain_path.clone(), config, node)
 }
 
 /// Reads a certificate chain and its private key from PEM files, which may be the same file.

@@ -1,5 +1,6 @@
 //! Operating a running cluster: `up`, `init`, the control commands, rotation and security.
 
+mod certificates;
 mod control;
 mod deployment;
 mod monitoring;

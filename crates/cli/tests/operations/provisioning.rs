@@ -108,3 +108,10 @@ fn no_prefix_of_the_configuration_unprotects_a_stream() {
             .all(|config| config.edge.protected_streams == ["final"])
     );
 }
+
+#[test]
+fn init_refuses_other_ports_for_an_origin() {
+    let workspace = Workspace::new();
+    workspace.require_success("sed -i '/^origin-2/s/$/ base_port=9000/' hosts.txt");
+    assert_usage_error(workspace.run_script(INIT), "another base_port for origin-2");
+}

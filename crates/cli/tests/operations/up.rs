@@ -9,8 +9,8 @@ use std::{
 };
 
 use livetier_cluster::{
-    ClusterDescriptor, NodeDescriptor, PortAllocator, Process, ProcessSpec, Signal,
-    testing::wait_until,
+    ClusterDescriptor, NodeDescriptor, PortAllocator, Process, ProcessSpec, Signal, Topology,
+    testing::{TestCluster, wait_until},
 };
 use reqwest::{Certificate, Client};
 use tempfile::TempDir;
@@ -228,4 +228,29 @@ fn find_node<'a>(descriptor: &'a ClusterDescriptor, name: &str) -> &'a NodeDescr
 
 fn is_running(node: &NodeDescriptor) -> bool {
     Path::new("/proc").join(node.pid.to_string()).exists()
+}
+
+#[tokio::test]
+async fn stop_includes_a_node_that_was_restarted_with_a_relative_path() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(0, 0)).await;
+    cluster.kill_node("origin-1").await.unwrap();
+    let mut node = tokio::process::Command::new(PROGRAM)
+        .args(["node", "--name=origin-1", "--config=./livetier.toml"])
+        .current_dir(cluster.directory())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let url = cluster.node("origin-1").admin_url() + "/readyz";
+    wait_until("origin-1 answers", async || {
+        cluster.client().get(&url).send().await.is_ok()
+    })
+    .await;
+    cluster
+        .stop_all(std::time::Duration::from_secs(5))
+        .await
+        .unwrap();
+    wait_until("origin-1 has exited", async || {
+        node.try_wait().unwrap().is_some()
+    })
+    .await;
 }
