@@ -48,6 +48,7 @@ pub enum Health {
 
 impl ClusterReport {
     pub(crate) fn new(mut nodes: Vec<NodeReport>) -> Self {
+        report_access_differences(&mut nodes);
         let origins = nodes
             .iter()
             .filter(|node| node.role == Role::Origin)
@@ -86,11 +87,40 @@ impl ClusterReport {
         }
     }
 
-    /// Whether every node is ready or deliberately drained.
+    /// Whether every node is ready or deliberately drained, and all use the same configuration.
     pub fn is_healthy(&self) -> bool {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let checksums: BTreeSet<_> = statuses
+            .clone()
+            .map(|status| &status.access_checksum)
+            .collect();
         self.nodes
             .iter()
             .all(|node| matches!(node.health, Health::Ready | Health::Drained))
+            && statuses.into_iter().all(|status| !status.has_reload_failed)
+            && checksums.len() <= 1
+    }
+}
+
+/// Adds a problem to each node whose tokens or protected streams are not those of most nodes.
+fn report_access_differences(nodes: &mut [NodeReport]) {
+    let mut counts = BTreeMap::<String, usize>::new();
+    for status in nodes.iter().flat_map(|node| &node.status) {
+        *counts.entry(status.access_checksum.clone()).or_default() += 1;
+    }
+    let (expected, _) = counts
+        .into_iter()
+        .max_by_key(|&(_, count)| count)
+        .unwrap_or_default();
+    for node in nodes {
+        if node
+            .status
+            .iter()
+            .any(|status| status.access_checksum != expected)
+        {
+            node.problems
+                .push("its tokens or protected_streams differ from those of other nodes".into());
+        }
     }
 }
 
@@ -132,4 +162,32 @@ fn list_problems(status: &NodeStatus) -> Vec<String> {
         .cloned()
         .chain(encoder_errors)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn node_with_other_tokens_fails_the_check() {
+        let create_node = |checksum| {
+            let node = json!({
+                "name": "node", "role": "origin", "region": "default", "health": "ready",
+                "problems": [], "status": {"access_checksum": checksum},
+            });
+            serde_json::from_value(node).unwrap()
+        };
+        assert!(ClusterReport::new(["a", "a"].map(create_node).into()).is_healthy());
+        let report = ClusterReport::new(["a", "b", "a"].map(create_node).into());
+        assert!(!report.is_healthy());
+        assert!(
+            report
+                .nodes
+                .iter()
+                .map(|node| node.problems.len())
+                .eq([0, 1, 0])
+        );
+    }
 }

@@ -154,6 +154,8 @@ impl NodeContext {
             pid: std::process::id(),
             ready: self.is_ready(),
             uptime_ms: self.0.start_time.elapsed().as_millis() as u64,
+            has_reload_failed: self.0.reload_failed.get() > 0,
+            access_checksum: self.config().compute_access_checksum(),
             warnings: self.0.reload_errors.lock().values().cloned().collect(),
             ..NodeStatus::default()
         };

@@ -11,6 +11,10 @@ pub struct NodeStatus {
     pub version: String,
     pub pid: u32,
     pub ready: bool,
+    /// The node's files differ from the configuration or the certificates that it uses.
+    pub has_reload_failed: bool,
+    /// Equal on nodes that accept the same tokens and protect the same streams.
+    pub access_checksum: String,
     pub uptime_ms: u64,
     /// The sequence number of the newest timeline record that the node has applied.
     pub sequence: Option<u64>,

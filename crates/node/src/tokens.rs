@@ -59,6 +59,17 @@ impl Config {
             .then_some(())
             .ok_or(InvalidToken)
     }
+
+    /// Returns a checksum of the tokens and of the protected streams, whatever their order.
+    pub(crate) fn compute_access_checksum(&self) -> String {
+        let tokens = self
+            .tokens
+            .iter()
+            .map(|entry| serde_json::json!(entry).to_string());
+        let mut rules: Vec<_> = tokens.chain(self.edge.protected_streams.clone()).collect();
+        rules.sort_unstable();
+        hex::encode(hash_token(&rules.join("\n")))
+    }
 }
 
 impl TokenEntry {
