@@ -121,7 +121,7 @@ impl Response {
         let length = body.iter().map(|chunk| chunk.len() as u64).sum();
         Self {
             head: head.with_content_length(Some(length)),
-            body: body.into_iter().map(Chunk::from).collect(),
+            body: body.into_iter().map(Chunk::from_document).collect(),
         }
     }
 }

@@ -120,6 +120,14 @@ impl Record {
 }
 
 impl ChunkQueue {
+    pub fn count_document_bytes(&self) -> usize {
+        self.first
+            .iter()
+            .chain(&self.rest)
+            .map(Chunk::count_document_bytes)
+            .sum()
+    }
+
     /// The number of queued bytes.
     pub fn len(&self) -> usize {
         self.length

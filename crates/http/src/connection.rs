@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 
+use crate::delivery::SocketProgress;
+use crate::exchange::MIN_PROGRESS_BYTES;
 use crate::session::{MAX_HEAD_BYTES, Session, SessionContext, SlowReader};
 use crate::tls::{Alert, Handshake, HandshakeConfigs, PeerState, RecordLayer, TlsError};
 use crate::writer::{WriteBuffers, Writer};
@@ -33,6 +35,9 @@ pub struct Connection {
     is_readable: bool,
     /// The client has closed its side, so a short read does not show that the socket is drained.
     has_pending_eof: bool,
+    /// How the client has ended its input. It may still read.
+    input_end: Option<CloseReason>,
+    has_socket_error: bool,
     timers: Timers,
 }
 
@@ -72,6 +77,8 @@ struct Timers {
     idle: Duration,
     incomplete_input: Duration,
     blocked: Duration,
+    /// What the client had acknowledged when that last counted as progress.
+    acknowledged_bytes: u64,
 }
 
 impl Default for Buffers {
@@ -100,6 +107,8 @@ impl Connection {
             unread_plaintext: Vec::new(),
             is_readable: false,
             has_pending_eof: false,
+            input_end: None,
+            has_socket_error: false,
             timers: Timers::default(),
         }
     }
@@ -118,6 +127,10 @@ impl Connection {
         !self.writer.is_empty() || self.session.has_unsent_body()
     }
 
+    pub fn count_document_bytes(&self) -> usize {
+        self.writer.count_document_bytes() + self.session.count_document_bytes()
+    }
+
     /// Whether output is waiting for space in the socket.
     pub fn is_blocked(&self) -> bool {
         self.writer.is_blocked
@@ -132,6 +145,7 @@ impl Connection {
 
     /// Records the socket's readiness. Returns whether the connection now has work to do.
     pub fn handle_event(&mut self, event: &mio::event::Event) -> bool {
+        self.has_socket_error |= event.is_error();
         self.has_pending_eof |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.has_pending_eof;
         let is_unblocked = event.is_writable() && std::mem::take(&mut self.writer.is_blocked);
@@ -140,7 +154,7 @@ impl Connection {
 
     /// Whether [`Connection::receive`] could make progress without a new event.
     pub fn has_unread_input(&self) -> bool {
-        self.is_readable && self.unread_plaintext.len() < MAX_HEAD_BYTES
+        self.is_readable && self.input_end.is_none() && self.unread_plaintext.len() < MAX_HEAD_BYTES
     }
 
     /// Whether input is waiting for the current HTTP/1.1 response to end.
@@ -228,11 +242,23 @@ impl Connection {
             self.timers.idle = Duration::ZERO;
             self.timers.incomplete_input = Duration::ZERO;
         }
-        if peer_state == PeerState::Open {
-            read_result.map(drop)
-        } else {
-            Err(CloseReason::CloseNotify)
+        if peer_state != PeerState::Open {
+            self.input_end = Some(CloseReason::CloseNotify);
+            self.unread_ciphertext = Vec::new();
         }
+        self.input_end = self.input_end.or(read_result.err());
+        Ok(())
+    }
+
+    /// Fails once the input has ended and the client can expect no further response. An HTTP/1.1
+    /// client may close its side after its last request (RFC 9112, section 9.6).
+    pub fn check_input_end(&self, has_pipelined_input: bool) -> Result<(), CloseReason> {
+        let expects_response = !self.has_socket_error
+            && !matches!(self.session, Session::Http2(_))
+            && (has_pipelined_input || !self.session.is_idle() || !self.writer.is_empty());
+        self.input_end
+            .filter(|_| !expects_response)
+            .map_or(Ok(()), Err)
     }
 
     /// Writes ready output. Returns true if it stopped only to yield to other connections.
@@ -267,7 +293,19 @@ impl Connection {
         let is_idle = self.session.is_idle() && self.writer.is_empty();
         let has_partial_input =
             !self.unread_ciphertext.is_empty() || !self.unread_plaintext.is_empty();
-        let awaits_input = self.is_handshaking() || (is_idle && has_partial_input);
+        let awaits_input = self.is_handshaking()
+            || (is_idle && has_partial_input)
+            || self.session.has_partial_head();
+        // A full socket reports space only after the client has read much more than the minimum.
+        if self.writer.is_blocked
+            && let Some(progress) = SocketProgress::read_from(&self.socket)
+            && progress.acknowledged_bytes
+                >= self.timers.acknowledged_bytes + MIN_PROGRESS_BYTES as u64
+        {
+            self.timers.acknowledged_bytes = progress.acknowledged_bytes;
+            self.timers.blocked = Duration::ZERO;
+            self.session.record_progress();
+        }
         let advance_timer = |timer: &mut Duration, is_running: bool| {
             *timer = if is_running {
                 *timer + elapsed
@@ -331,7 +369,7 @@ impl Connection {
         let count = match self.socket.read(buffer) {
             Ok(0) => return Err(CloseReason::Ended),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-            other => other?,
+            other => other.inspect_err(|_| self.has_socket_error = true)?,
         };
         self.is_readable = count == buffer.len() || (self.has_pending_eof && count > 0);
         Ok(count)
@@ -411,5 +449,45 @@ impl From<TlsError> for CloseReason {
 impl From<SlowReader> for CloseReason {
     fn from(_: SlowReader) -> Self {
         Self::SlowReader
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::{Domain, SockRef, Socket, Type};
+
+    use super::*;
+    use crate::{ResponseHead, StatusCode};
+
+    #[test]
+    fn reading_from_a_full_socket_counts_as_progress() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        client.set_recv_buffer_size(4096).unwrap();
+        client
+            .connect(&listener.local_addr().unwrap().into())
+            .unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        SockRef::from(&socket)
+            .set_send_buffer_size(200_000)
+            .unwrap();
+        let mut connection = Connection::new(TcpStream::from_std(socket), false);
+        let (mut buffers, limits) = (Buffers::default(), Limits::default());
+        connection
+            .session
+            .receive(b"GET / HTTP/1.1\r\nHost: a\r\n\r\n", &mut buffers.context);
+        let exchange = connection.session.get_exchange_mut(1).unwrap();
+        exchange.start(&ResponseHead::new(StatusCode::OK, [], None));
+        exchange.push_chunk(&bytes::Bytes::from(vec![0; 4 << 20]).into());
+        while connection.flush(&mut buffers).unwrap() {}
+
+        let mut advance_time =
+            || connection.advance_time(limits.send_timeout, &limits, &mut buffers.context);
+        for _ in 0..3 {
+            client.read_exact(&mut [0; 3 * MIN_PROGRESS_BYTES]).unwrap();
+            assert_eq!(advance_time(), Ok(false));
+        }
+        assert_eq!(advance_time(), Err(CloseReason::SlowReader));
     }
 }

@@ -14,7 +14,7 @@ const HIGH_WATER_BYTES: usize = 256 * 1024;
 const LOW_WATER_BYTES: usize = 64 * 1024;
 /// A client must read this much to count as making progress, so that it cannot hold a body in
 /// memory by reading one byte at a time.
-const MIN_PROGRESS_BYTES: usize = 16 * 1024;
+pub const MIN_PROGRESS_BYTES: usize = 16 * 1024;
 /// The start of a bulk body, which leaves with its head. A segment of audio fits.
 const BULK_PREFIX_BYTES: u32 = 64 * 1024;
 
@@ -61,8 +61,10 @@ impl Exchange {
         }
     }
 
-    /// The finished response to a request that the server rejects without the handler.
+    /// The finished response to a request that the server answers without the handler.
     pub fn from_error(status: StatusCode) -> Self {
+        let retry_after = (status == StatusCode::SERVICE_UNAVAILABLE)
+            .then_some((header::RETRY_AFTER, HeaderValue::from_static("1")));
         let headers = [
             (
                 header::ACCESS_CONTROL_ALLOW_ORIGIN,
@@ -71,7 +73,11 @@ impl Exchange {
             (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
         ];
         let mut exchange = Self::new(Method::Get);
-        exchange.start(&ResponseHead::new(status, headers, Some(0)));
+        exchange.start(&ResponseHead::new(
+            status,
+            headers.into_iter().chain(retry_after),
+            Some(0),
+        ));
         exchange.finish();
         exchange
     }
@@ -193,6 +199,15 @@ impl Exchange {
     /// Returns whether the handler is waiting for this response to drain.
     pub fn clear_full(&mut self) -> bool {
         std::mem::take(&mut self.is_full) && self.is_open()
+    }
+
+    pub fn count_document_bytes(&self) -> usize {
+        self.body.count_document_bytes()
+    }
+
+    /// Records that the client is reading output that precedes the remainder of this response.
+    pub fn record_progress(&mut self) {
+        self.progress_bytes = MIN_PROGRESS_BYTES;
     }
 
     /// Adds `elapsed` to the time for which the client has made no progress, and returns the sum.

@@ -93,6 +93,16 @@ impl Session {
         self.exchange.as_mut().filter(|_| stream == self.stream)
     }
 
+    pub fn count_document_bytes(&self) -> usize {
+        self.exchange
+            .as_ref()
+            .map_or(0, Exchange::count_document_bytes)
+    }
+
+    pub fn record_progress(&mut self) {
+        self.exchange.iter_mut().for_each(Exchange::record_progress);
+    }
+
     pub fn get_open_stream(&self) -> Option<u32> {
         self.exchange
             .as_ref()
@@ -183,6 +193,9 @@ impl Session {
             return;
         };
         let needs_framing = exchange.has_unsent_head_without_length() && !self.is_head_request;
+        if needs_framing && self.is_http10 && exchange.phase() == Phase::Reset {
+            *exchange = Exchange::from_error(StatusCode::SERVICE_UNAVAILABLE);
+        }
         // HTTP/1.0 has no chunked coding, and a body that ends with the connection would look
         // complete when truncated. So the response waits until its length is known.
         if needs_framing && self.is_http10 && exchange.phase() != Phase::Finished {

@@ -17,10 +17,12 @@ pub struct Limits {
     pub request_timeout: Duration,
     /// The time for which a connection may have no request in progress.
     pub idle_timeout: Duration,
-    /// The time in which a client must read 16 KiB of each response that has data ready.
+    /// The time in which a client must read 16 KiB while a response has data ready.
     pub send_timeout: Duration,
     /// The bytes that a connection's responses may reference while they make no progress.
     pub max_stalled_bytes: usize,
+    /// The unsent documents of one thread. Beyond it, the connections that hold the most are closed.
+    pub max_document_bytes: usize,
 }
 
 impl Default for Limits {
@@ -33,6 +35,7 @@ impl Default for Limits {
             idle_timeout: Duration::from_secs(75),
             send_timeout: Duration::from_secs(30),
             max_stalled_bytes: 64 * 1024 * 1024,
+            max_document_bytes: 64 * 1024 * 1024,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Response heads and bodies that many responses of one thread share.
 
+use std::cell::Cell;
 use std::ops::{Deref, Range};
 use std::rc::Rc;
 
@@ -20,8 +21,23 @@ pub struct ResponseHead {
 /// build one per thread and object, not one per request.
 #[derive(Clone, Debug)]
 pub struct Chunk {
-    bytes: Rc<Bytes>,
+    buffer: Rc<Buffer>,
     range: Range<usize>,
+}
+
+#[derive(Debug)]
+struct Buffer {
+    bytes: Bytes,
+    /// What it counts towards [`crate::Limits::max_document_bytes`].
+    document_bytes: usize,
+}
+
+/// The memory of a document's head, which may also be built for one request.
+const DOCUMENT_OVERHEAD_BYTES: usize = 1024;
+
+thread_local! {
+    /// The size of the documents that this thread has created since it last checked their limit.
+    pub(crate) static NEW_DOCUMENT_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
 #[derive(Debug)]
@@ -113,6 +129,28 @@ impl ResponseHead {
 }
 
 impl Chunk {
+    /// Wraps bytes whose memory no cache limits, so [`crate::Limits::max_document_bytes`] does.
+    pub fn from_document(bytes: Bytes) -> Self {
+        let document_bytes = bytes.len() + DOCUMENT_OVERHEAD_BYTES;
+        NEW_DOCUMENT_BYTES.set(NEW_DOCUMENT_BYTES.get() + document_bytes);
+        Self::new(bytes, document_bytes)
+    }
+
+    fn new(bytes: Bytes, document_bytes: usize) -> Self {
+        Self {
+            range: 0..bytes.len(),
+            buffer: Rc::new(Buffer {
+                bytes,
+                document_bytes,
+            }),
+        }
+    }
+
+    /// Returns this reference's share of a document's memory.
+    pub(crate) fn count_document_bytes(&self) -> usize {
+        self.buffer.document_bytes / Rc::strong_count(&self.buffer)
+    }
+
     /// A view of `range` within this chunk.
     ///
     /// # Panics
@@ -121,7 +159,7 @@ impl Chunk {
         let length = self[range.clone()].len();
         let start = self.range.start + range.start;
         Self {
-            bytes: self.bytes.clone(),
+            buffer: self.buffer.clone(),
             range: start..start + length,
         }
     }
@@ -136,10 +174,7 @@ impl Chunk {
 
 impl From<Bytes> for Chunk {
     fn from(bytes: Bytes) -> Self {
-        Self {
-            range: 0..bytes.len(),
-            bytes: Rc::new(bytes),
-        }
+        Self::new(bytes, 0)
     }
 }
 
@@ -147,12 +182,12 @@ impl Deref for Chunk {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.bytes[self.range.clone()]
+        &self.buffer.bytes[self.range.clone()]
     }
 }
 
 impl From<&Chunk> for Bytes {
     fn from(chunk: &Chunk) -> Self {
-        chunk.bytes.slice(chunk.range.clone())
+        chunk.buffer.bytes.slice(chunk.range.clone())
     }
 }

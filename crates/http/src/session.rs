@@ -141,6 +141,28 @@ impl Session {
         }
     }
 
+    pub fn count_document_bytes(&self) -> usize {
+        match self {
+            Self::Undetected | Self::Closed => 0,
+            Self::Http1(session) => session.count_document_bytes(),
+            Self::Http2(session) => session.count_document_bytes(),
+        }
+    }
+
+    /// Records that the client is reading what the socket has already taken.
+    pub fn record_progress(&mut self) {
+        match self {
+            Self::Undetected | Self::Closed => {}
+            Self::Http1(session) => session.record_progress(),
+            Self::Http2(session) => session.record_progress(),
+        }
+    }
+
+    /// Whether the session has consumed the start of a request's head, but not its end.
+    pub fn has_partial_head(&self) -> bool {
+        matches!(self, Self::Http2(session) if session.has_partial_head())
+    }
+
     /// Ends the session once its current requests are answered.
     pub fn start_drain(&mut self) {
         match self {

@@ -12,6 +12,7 @@ use crate::connection::{Buffers, CloseReason, Connection};
 use crate::delivery::DeliveryMeter;
 use crate::load::{LoadMeter, SAMPLE_INTERVAL};
 use crate::prefetch::prefetch_value;
+use crate::response::NEW_DOCUMENT_BYTES;
 use crate::schedule::Class;
 use crate::server::WorkerStatus;
 use crate::session::Session;
@@ -387,9 +388,31 @@ impl<H: Handler> Worker<H> {
         if let Err(reason) = result {
             self.close_connection(index, reason);
         }
+        self.limit_document_bytes();
         self.table.step_time = Instant::now();
         self.meter
             .record_service(self.table.step_time - start, is_established);
+    }
+
+    /// Closes the connections that hold the most unsent documents, until the others are within the limit.
+    fn limit_document_bytes(&mut self) {
+        let max_bytes = self.setup.limits.max_document_bytes;
+        if NEW_DOCUMENT_BYTES.get() < max_bytes / 4 {
+            return;
+        }
+        NEW_DOCUMENT_BYTES.set(0);
+        let slots = self.table.slots.iter();
+        let mut sizes: Vec<_> = slots
+            .map(|(index, slot)| (slot.connection.count_document_bytes(), index))
+            .collect();
+        sizes.sort_unstable();
+        let mut total_bytes = 0;
+        for (bytes, index) in sizes {
+            total_bytes += bytes;
+            if total_bytes > max_bytes {
+                self.close_connection(index, CloseReason::SlowReader);
+            }
+        }
     }
 
     fn serve_bulk_bodies(&mut self) {
@@ -481,7 +504,10 @@ impl<H: Handler> Worker<H> {
                 .record_transmission(transmission, || self.table.read_progress(connection_id));
         }
         self.notify_handler(connection_id);
-        receive_result
+        receive_result?;
+        self.table.slots[index]
+            .connection
+            .check_input_end(had_pipelined_input)
     }
 
     fn dispatch_requests(&mut self, index: usize) {

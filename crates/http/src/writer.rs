@@ -53,6 +53,10 @@ impl Writer {
         self.encoded.is_empty() && self.backlog.is_empty()
     }
 
+    pub fn count_document_bytes(&self) -> usize {
+        self.backlog.count_document_bytes()
+    }
+
     /// Writes [`Writer::encoded`]. Afterwards it is empty or the writer is blocked.
     pub fn write_encoded(
         &mut self,

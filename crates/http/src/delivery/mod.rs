@@ -47,7 +47,7 @@ pub struct Transmission {
 #[derive(Clone, Copy, Default)]
 pub struct SocketProgress {
     written_bytes: u64,
-    acknowledged_bytes: u64,
+    pub acknowledged_bytes: u64,
     retransmitted_bytes: u64,
     min_round_trip: Duration,
 }

@@ -17,7 +17,7 @@ pub use fields::FieldBuffers;
 use frame::{ErrorCode, kind, setting};
 
 use crate::Limits;
-use crate::exchange::Exchange;
+use crate::exchange::{Exchange, MIN_PROGRESS_BYTES};
 use crate::prefetch::prefetch_value;
 use crate::session::{MAX_HEAD_BYTES, SessionContext, SlowReader};
 
@@ -57,6 +57,8 @@ pub struct Session {
     initial_stream_window: i32,
     encoder: encoder::Encoder,
     credit: u32,
+    /// The body bytes of all streams since the latest [`Session::record_progress`].
+    progress_bytes: usize,
 }
 
 struct Stream {
@@ -102,6 +104,7 @@ impl Default for Session {
             initial_stream_window: frame::DEFAULT_WINDOW,
             encoder: encoder::Encoder::default(),
             credit: MAX_CREDIT,
+            progress_bytes: 0,
         };
         let settings = [
             frame::encode_setting(
@@ -172,6 +175,29 @@ impl Session {
         }
     }
 
+    pub fn has_partial_head(&self) -> bool {
+        matches!(self.expected_input, ExpectedInput::Continuation(_))
+    }
+
+    pub fn count_document_bytes(&self) -> usize {
+        self.streams
+            .iter()
+            .map(|stream| stream.exchange.count_document_bytes())
+            .sum()
+    }
+
+    /// A stream with an open window waits only for other output, so it is not stalled.
+    pub fn record_progress(&mut self) {
+        self.progress_bytes = 0;
+        for stream in self
+            .streams
+            .iter_mut()
+            .filter(|stream| stream.send_window > 0)
+        {
+            stream.exchange.record_progress();
+        }
+    }
+
     pub fn advance_time(
         &mut self,
         elapsed: Duration,
@@ -184,6 +210,9 @@ impl Session {
             if *total >= DRAIN_PING_TIMEOUT {
                 self.stop_accepting(ErrorCode::NoError);
             }
+        }
+        if self.progress_bytes >= MIN_PROGRESS_BYTES {
+            self.record_progress();
         }
         let mut stalled_bytes = 0;
         for index in (0..self.streams.len()).rev() {

@@ -73,6 +73,7 @@ impl Session {
             context.writable_streams.push(stream.id);
         }
         let sent_bytes = (window_before - self.send_window) as usize;
+        self.progress_bytes += sent_bytes;
         self.add_credit(earned_credit + (sent_bytes / SENT_BYTES_PER_CREDIT) as u32);
     }
 }

@@ -165,6 +165,14 @@ impl Handler for TestHandler {
         ];
         match request.path {
             "/whole" => _ = responder.respond(id, &build_head(Some(length)), &body),
+            "/document" => {
+                let document = Chunk::from_document(PATTERN[..length].to_vec().into());
+                responder.respond(id, &build_head(Some(length)), &[document]);
+            }
+            "/reset" => {
+                responder.start_response(id, &build_head(None));
+                responder.reset_response(id);
+            }
             "/deferred" => {
                 responder.defer_body(id);
                 responder.respond(id, &build_head(Some(length)), &body);

@@ -93,3 +93,12 @@ async fn http10_keep_alive_and_absolute_targets_work() {
         "{response}"
     );
 }
+
+#[tokio::test]
+async fn http10_response_of_unknown_length_is_refused_when_it_fails() {
+    let response = send_text("GET /reset HTTP/1.0\r\n\r\n").await;
+    assert!(
+        response.starts_with("HTTP/1.1 503") && response.contains("retry-after: 1"),
+        "{response}"
+    );
+}

@@ -6,4 +6,5 @@ mod fixture;
 mod http1;
 mod lifecycle;
 mod responses;
+mod slow_clients;
 mod tls;

@@ -145,3 +145,18 @@ fn zero_window_cannot_reference_more_than_the_byte_limit() {
     assert_eq!(peer.advance_seconds(2), Ok(()));
     assert_eq!(peer.advance_seconds(1), Err(SlowReader));
 }
+
+#[test]
+fn responses_that_wait_behind_a_progressing_one_are_not_stalled() {
+    let mut peer = Peer::connect();
+    peer.set_initial_window(1 << 30);
+    for stream in [1, 3, 5] {
+        peer.send_request(stream);
+        peer.answer_request(stream, Limits::default().max_stalled_bytes / 2 + 1);
+    }
+    for _ in 0..2 * Limits::default().send_timeout.as_secs() {
+        peer.send_window_update(0, 100_000);
+        assert_eq!(peer.read_error(), None);
+        assert_eq!(peer.advance_seconds(1), Ok(()));
+    }
+}
