@@ -1,14 +1,14 @@
 //! The lifecycle of a process: logs, limits, the runtime, signals and shutdown.
 
-use std::{io::IsTerminal, path::Path, time::Duration};
+use std::{fs::File, io::IsTerminal, path::Path, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 
 use crate::{
-    HttpServer, NodeContext, Role, ServerLimits,
+    HttpServer, NodeConfig, NodeContext, Role, ServerLimits,
     admin::build_admin_router,
     log_queue::{QueueWriter, flush_logs},
     reload::watch_files,
@@ -73,6 +73,7 @@ pub fn run_process(
         std::process::abort();
     }));
     let context = NodeContext::load(config_path, name)?;
+    let _lock = lock_part_files(context.node())?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(choose_thread_count(context.node().role)?)
         .enable_all()
@@ -80,6 +81,24 @@ pub fn run_process(
     let result = runtime.block_on(supervise_role(context, run_role));
     runtime.shutdown_background();
     result
+}
+
+/// Origins and shields both use `data_dir/parts`, and each would delete the other's files.
+fn lock_part_files(node: &NodeConfig) -> Result<Option<File>> {
+    if !matches!(node.role, Role::Origin | Role::Shield) {
+        return Ok(None);
+    }
+    let path = node.data_dir.display();
+    ensure!(
+        node.role == Role::Origin || !node.data_dir.join("log").try_exists()?,
+        "data_dir {path} has an origin's log; each node needs its own data_dir"
+    );
+    let directory =
+        File::open(&node.data_dir).with_context(|| format!("cannot open data_dir {path}"))?;
+    directory
+        .try_lock()
+        .with_context(|| format!("cannot lock data_dir {path}; each node needs its own"))?;
+    Ok(Some(directory))
 }
 
 /// Cancels `token` at the first SIGTERM or SIGINT.

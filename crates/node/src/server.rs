@@ -211,12 +211,15 @@ impl Connection {
         request.extensions_mut().insert(ConnectInfo(self.peer));
         let request = request.map(|body| TimeoutBody::new(self.limits.body_idle_timeout, body));
         let response = self.router.clone().oneshot(request);
-        self.activity.send_modify(|activity| {
-            activity.request_count += 1;
-            activity.idle_timeout = self.limits.idle_timeout;
-        });
-        let guard = RequestGuard(self.activity.clone());
+        let (activity, idle_timeout) = (self.activity.clone(), self.limits.idle_timeout);
         async move {
+            // hyper does not poll a pipelined request while earlier responses are unread. The
+            // connection must count as idle until then.
+            activity.send_modify(|activity| {
+                activity.request_count += 1;
+                activity.idle_timeout = idle_timeout;
+            });
+            let guard = RequestGuard(activity);
             let response = response.await?;
             if response.status().is_success() {
                 guard

@@ -204,3 +204,21 @@ async fn pipelined_uploads_are_handled_after_their_client_has_closed() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_request_behind_an_unread_response_does_not_keep_its_connection() {
+    let limits = ServerLimits {
+        idle_timeout: SHORT_TIMEOUT,
+        ..build_limits()
+    };
+    let router = Router::new().route("/large", put(async || vec![0u8; 32 << 20]));
+    let (address, _) = start_server(limits, router).await;
+    let request = b"PUT /large HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
+    let mut stream = send_bytes(address, &request.repeat(3)).await;
+    let wait_until_closed = async {
+        while stream.write_all(b"\r\n").await.is_ok() {
+            sleep(SHORT_TIMEOUT).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, wait_until_closed).await.unwrap();
+}

@@ -22,7 +22,11 @@ impl Workspace {
     fn new() -> Self {
         let workspace = Self(TempDir::new().unwrap());
         let hosts = include_str!("../../../../deploy/hosts.example");
-        fs::write(workspace.get_path("hosts.txt"), hosts).unwrap();
+        fs::write(
+            workspace.get_path("hosts.txt"),
+            hosts.replace(" 10.0.", " 127.78."),
+        )
+        .unwrap();
         workspace.require_success(INIT);
         workspace
     }
@@ -114,4 +118,17 @@ fn init_refuses_other_ports_for_an_origin() {
     let workspace = Workspace::new();
     workspace.require_success("sed -i '/^origin-2/s/$/ base_port=9000/' hosts.txt");
     assert_usage_error(workspace.run_script(INIT), "another base_port for origin-2");
+}
+
+#[test]
+fn shield_refuses_the_data_directory_of_another_node() {
+    let workspace = Workspace::new();
+    let command = "livetier node --config cluster/livetier.toml --name shield-1";
+    workspace.require_success("mkdir -p cluster/data/shield-1");
+    let lock = File::open(workspace.get_path("cluster/data/shield-1")).unwrap();
+    lock.lock().unwrap();
+    assert_usage_error(workspace.run_script(command), "cannot lock data_dir");
+    drop(lock);
+    workspace.require_success("mkdir cluster/data/shield-1/log");
+    assert_usage_error(workspace.run_script(command), "has an origin's log");
 }

@@ -130,6 +130,9 @@ pub async fn connect_tcp(server: &TestServer, is_tls: bool) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(64 * 1024).unwrap();
     socket.set_nodelay(true).unwrap();
+    if server.has_resetting_clients {
+        socket.set_zero_linger().unwrap();
+    }
     socket.connect(server.get_address(is_tls)).await.unwrap()
 }
 

@@ -26,6 +26,8 @@ pub static IDENTITY: LazyLock<rcgen::CertifiedKey<rcgen::KeyPair>> =
 pub struct TestServer {
     pub server: Server<ReleaseHeld>,
     pub counters: Arc<Counters>,
+    /// Whether new clients close with a TCP reset.
+    pub has_resetting_clients: bool,
 }
 
 /// Answers every held request with a body of this length.
@@ -71,6 +73,7 @@ impl TestServer {
             counters: handler_counters.clone(),
         };
         Self {
+            has_resetting_clients: false,
             server: Server::start(config, create_handler).unwrap(),
             counters,
         }

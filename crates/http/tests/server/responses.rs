@@ -133,7 +133,9 @@ async fn one_message_per_thread_releases_every_held_request() {
 #[tokio::test]
 async fn cancelled_request_is_reported_and_its_late_response_reaches_nobody() {
     for protocol in PROTOCOLS {
-        let server = TestServer::start_with(|config| config.thread_count = 1);
+        let mut server = TestServer::start_with(|config| config.thread_count = 1);
+        // On HTTP/1, the end of the input alone does not cancel a request.
+        server.has_resetting_clients = !protocol.is_http2;
         let mut client = Client::connect(&server, protocol).await;
         let request = tokio::spawn(async move { client.fetch_body("/held").await });
         wait_for_counter(&server.counters.held_requests, 1).await;

@@ -60,7 +60,8 @@ pub(crate) async fn collect_garbage(origin: Arc<Origin>) {
     let pinned_until_ms = origin.log.create_proposal_id().await.expires_at_ms;
     loop {
         sleep(COLLECTION_INTERVAL).await;
-        if origin.log.read_state().clock_ms <= pinned_until_ms {
+        let has_timeline = origin.log.read_state().cluster.is_some();
+        if !has_timeline || origin.log.read_state().clock_ms <= pinned_until_ms {
             continue;
         }
         let collect = |origin: &Origin| {
