@@ -9,6 +9,10 @@ use percent_encoding::percent_decode_str;
 
 use crate::{refusal::Refusal, rules::Directive};
 
+/// Precedes the parameters of a steered DASH reload. They are in the path, because dash.js drops the
+/// query of a `Location` when it follows a pathway clone.
+pub const DASH_RELOAD_PREFIX: &str = "manifest.mpd;";
+
 /// A path of the form `[/t/{token}]/live/{stream}/...`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route<'a> {
@@ -34,6 +38,8 @@ pub enum Resource<'a> {
 pub enum DocumentKind {
     Multivariant(Span),
     Dash,
+    /// The time source of DASH players.
+    Time,
     Steering,
 }
 
@@ -59,6 +65,8 @@ impl<'a> Route<'a> {
             "dvr.m3u8" => Resource::Document(DocumentKind::Multivariant(Span::Dvr)),
             "manifest.mpd" => Resource::Document(DocumentKind::Dash),
             "steering.json" => Resource::Document(DocumentKind::Steering),
+            "time" => Resource::Document(DocumentKind::Time),
+            _ if rest.starts_with(DASH_RELOAD_PREFIX) => Resource::Document(DocumentKind::Dash),
             _ => {
                 let (epoch, rest) = rest.split_at_checked(16)?;
                 let (track_name, file_name) = split_component(rest.strip_prefix('/')?)?;
@@ -128,6 +136,12 @@ pub fn find_parameter<'a>(query: &'a str, name: &str) -> Option<&'a str> {
     query
         .split('&')
         .find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))
+}
+
+/// Whether `query` asks a stale edge to hold the request instead of refusing it.
+#[inline]
+pub fn holds_while_stale(query: &str) -> bool {
+    !query.is_empty() && find_parameter(query, "hold") == Some("true")
 }
 
 /// Returns the CMCD report in the query of `request`, or else the one in its headers.

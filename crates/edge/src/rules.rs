@@ -200,6 +200,19 @@ impl Situation<'_> {
         }
     }
 
+    /// Like [`Self::decide_media`], but an incomplete segment waits while this edge is stale.
+    pub fn decide_held_media(&self, file: MediaFile) -> Decision {
+        let is_incomplete =
+            matches!(file, MediaFile::Segment(msn) if msn >= self.progress.incomplete_msn);
+        if is_incomplete
+            && self.timeline.is_stale(self.now)
+            && self.now < self.arrived_at + self.limits.hold_timeout
+        {
+            return Decision::WaitForProbe;
+        }
+        self.decide_media(file)
+    }
+
     /// A refusal that depends on the live position is final only if this edge is not lagging.
     pub fn refuse_after_barrier(&self, refusal: Refusal) -> Decision {
         if self.has_ended || self.timeline.is_after(self.arrived_at) {

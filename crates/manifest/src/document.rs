@@ -94,6 +94,23 @@ impl Fragment {
         })
     }
 
+    /// Creates a fragment for a single response. Its gzip form has stored blocks (RFC 1951, section
+    /// 3.2.4), because compressing a short text costs more than sending it.
+    pub fn new_stored(text: String) -> Arc<Self> {
+        let mut blocks = Vec::with_capacity(text.len() + 5);
+        for block in text.as_bytes().chunks(u16::MAX.into()) {
+            let length = block.len() as u16;
+            blocks.push(0);
+            blocks.extend([length, !length].map(u16::to_le_bytes).as_flattened());
+            blocks.extend(block);
+        }
+        let compressed = CompressedText::new(blocks, text.as_bytes()).into();
+        Arc::new(Self {
+            text: text.into(),
+            compressed,
+        })
+    }
+
     /// Concatenates `fragments`, and reuses their compressed forms.
     pub fn join(fragments: &[Arc<Self>]) -> Arc<Self> {
         let texts: Vec<&[u8]> = fragments
@@ -109,6 +126,17 @@ impl Fragment {
             text: texts.concat().into(),
             compressed: compressed.into(),
         })
+    }
+}
+
+impl CompressedText {
+    fn new(blocks: Vec<u8>, text: &[u8]) -> Self {
+        let mut checksum = crc32fast::Hasher::new();
+        checksum.update(text);
+        Self {
+            blocks: blocks.into(),
+            checksum,
+        }
     }
 }
 
@@ -138,10 +166,5 @@ fn compress_text(text: &[u8]) -> CompressedText {
             .expect("a compressor that was just reset accepts any input");
     });
     blocks.shrink_to_fit();
-    let mut checksum = crc32fast::Hasher::new();
-    checksum.update(text);
-    CompressedText {
-        blocks: blocks.into(),
-        checksum,
-    }
+    CompressedText::new(blocks, text)
 }

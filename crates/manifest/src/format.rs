@@ -28,3 +28,19 @@ impl fmt::Display for Seconds {
         }
     }
 }
+
+/// Displays text as the content of an XML element or attribute.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct XmlText<'a>(pub &'a str);
+
+impl fmt::Display for XmlText<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.chars().try_for_each(|character| match character {
+            '&' => formatter.write_str("&amp;"),
+            '<' => formatter.write_str("&lt;"),
+            '>' => formatter.write_str("&gt;"),
+            '"' => formatter.write_str("&quot;"),
+            _ => character.fmt(formatter),
+        })
+    }
+}

@@ -22,7 +22,7 @@ mod multivariant;
 mod paths;
 mod steering;
 
-pub use dash::{DashOptions, render_dash_manifest};
+pub use dash::{DashOptions, get_dash_version, render_dash_manifest};
 pub use document::{Document, Encoding};
 pub use extent::{Extent, ResumePoint};
 pub use format::Date;

@@ -10,7 +10,7 @@ use livetier_timeline::{
     Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, Track, TrackId,
 };
 
-use crate::{Document, PlaylistVariant, Span, document::Fragment};
+use crate::{Document, PlaylistVariant, Span, dash::RenderedPeriods, document::Fragment};
 
 /// The number of old segments that are rendered and compressed together.
 pub(crate) const BLOCK_LENGTH: usize = 64;
@@ -28,6 +28,8 @@ pub struct StreamListing {
     /// For each track: the stream has ended, and all parts of that track are listed.
     ended_tracks: Vec<bool>,
     playlists: Vec<[OnceLock<Document>; PlaylistVariant::COUNT]>,
+    /// By whether the manifest is a replay, and by how it prepares for a failure.
+    pub(crate) dash_periods: [[OnceLock<Option<RenderedPeriods>>; 3]; 2],
 }
 
 /// The listed segments of one track. A clone shares them.
@@ -82,6 +84,7 @@ impl StreamListing {
             ended: !ended_tracks.contains(&false),
             ended_tracks,
             playlists: tracks.iter().map(|_| Default::default()).collect(),
+            dash_periods: Default::default(),
             tracks,
         }
     }
@@ -236,6 +239,28 @@ impl TrackListing {
         low..end
     }
 
+    /// The DASH presentation time at which the listed media ends. `None` if it ends with a gap.
+    pub fn presentation_end_us(&self) -> Option<i64> {
+        let last = self.tail.back().filter(|segment| !segment.is_gap())?;
+        Some(last.header.date_us + i64::from(last.duration_us))
+    }
+
+    /// Iterates over the runs from the one with segment `msn` on: the first segment of each, and the
+    /// numbers of all its segments. The first segment of a run of gaps has no `init`.
+    pub(crate) fn iter_runs_from(
+        &self,
+        msn: u64,
+    ) -> impl Iterator<Item = (SegmentHeader, Range<u64>)> {
+        let begun_count = self.period_starts.partition_point(|start| start.msn <= msn);
+        let starts = &self.period_starts[begun_count.saturating_sub(1)..];
+        let ends = starts.iter().skip(1).map(|start| start.msn);
+        let ends = ends.chain(self.msns.as_ref().map(|msns| msns.end));
+        starts
+            .iter()
+            .zip(ends)
+            .map(|(&start, end)| (start, start.msn..end))
+    }
+
     pub(crate) fn get_entry(&self, msn: u64) -> Option<Entry> {
         let offset = usize::try_from(msn.checked_sub(self.msns.as_ref()?.start)?).ok()?;
         match self.history.blocks.get(offset / BLOCK_LENGTH) {
@@ -311,11 +336,12 @@ impl Block {
 impl Entry {
     /// Whether this segment's printed date plus its duration is exactly the printed date of `next`.
     /// Dates are printed in milliseconds, so any other duration would add a rounding error that
-    /// depends on where the playlist starts.
+    /// depends on where the playlist starts. After a discontinuity no date is implied, because Shaka
+    /// subtracts the jump of the dates twice from a date that it has derived.
     pub fn implies_date_of(self, next: Self) -> bool {
         self.duration_us.is_multiple_of(1000)
             && self.header.date_us + i64::from(self.duration_us) == next.header.date_us
-            && self.header.discontinuity_sequence == next.header.discontinuity_sequence
+            && next.header.discontinuity_sequence == 0
     }
 }
 

@@ -341,6 +341,20 @@ impl Track {
         Ok(())
     }
 
+    /// Records the runs of the loaded segments again. Format version 1 had no runs of gaps.
+    pub(crate) fn rebuild_period_starts(&mut self) {
+        let first_msn = self.first_msn.unwrap_or(0);
+        self.period_starts.retain(|start| start.msn < first_msn);
+        for index in 0..self.segments.len() {
+            let segment = &self.segments[index];
+            let init = segment.header.init.filter(|_| !segment.is_gap());
+            self.record_period_start(SegmentHeader {
+                init,
+                ..segment.header
+            });
+        }
+    }
+
     /// Begins a run at `start`, the header of the next segment, unless that continues the last run.
     fn record_period_start(&mut self, mut start: SegmentHeader) {
         if let Some(previous) = self.period_starts.last()

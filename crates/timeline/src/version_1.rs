@@ -166,7 +166,7 @@ impl From<TrackDefinition> for crate::TrackDefinition {
 impl From<Track> for crate::Track {
     fn from(stored: Track) -> Self {
         let inits = stored.inits.into_iter();
-        Self {
+        let mut track = Self {
             first_msn: stored.first_msn,
             part_indices: stored.part_indices,
             end_us: stored.end_us,
@@ -175,7 +175,9 @@ impl From<Track> for crate::Track {
                 .map(|(id, (bytes, last_msn))| (id, crate::track::InitSection { bytes, last_msn }))
                 .collect(),
             period_starts: stored.period_starts.into_iter().map(Into::into).collect(),
-        }
+        };
+        track.rebuild_period_starts();
+        track
     }
 }
 
@@ -213,5 +215,53 @@ impl From<Part> for crate::Part {
             independent: stored.independent,
             last: stored.last,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_gaps_become_runs_of_their_own() {
+        let create_segment = |msn, part_count| Segment {
+            header: SegmentHeader {
+                msn,
+                date_us: 0,
+                discontinuity_sequence: 0,
+                init: Some(InitId(1)),
+                decode_time_us: None,
+            },
+            start_us: 0,
+            duration_us: 1,
+            first_part_index: 0,
+            parts: vec![
+                Part {
+                    duration_us: 1,
+                    length: 1,
+                    checksum: Checksum([0; 16]),
+                    independent: true,
+                    last: true
+                };
+                part_count
+            ],
+            closed: true,
+        };
+        let track = crate::Track::from(Track {
+            first_msn: Some(5),
+            segments: [
+                create_segment(5, 1),
+                create_segment(6, 0),
+                create_segment(7, 1),
+            ]
+            .into(),
+            period_starts: vec![create_segment(0, 1).header],
+            ..Track::default()
+        });
+        let runs = track
+            .period_starts()
+            .iter()
+            .map(|start| (start.msn, start.init.is_some()));
+        assert_eq!(Vec::from_iter(runs), [(0, true), (6, false), (7, true)]);
     }
 }

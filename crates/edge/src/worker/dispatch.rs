@@ -19,7 +19,7 @@ use super::{
 use crate::{
     range::ByteRange,
     refusal::Refusal,
-    route::{DocumentKind, PlaylistQuery, Resource, Route},
+    route::{DocumentKind, PlaylistQuery, Resource, Route, holds_while_stale},
     rules::Confirmation,
 };
 
@@ -188,13 +188,21 @@ impl Worker {
         };
         stream.report_demand(&self.shared.relay, now);
         // Even the name of an ended stream may belong to a new stream by now.
-        let is_current = self.tracks.confirmation.is_after(context.arrived_at);
+        let is_current = self.tracks.confirmation.is_after(context.arrived_at)
+            && !self.tracks.confirmation.is_stale(now);
         // An edge without a path still steers, and so sends its viewers away.
         if !is_current && kind != DocumentKind::Steering {
+            if holds_while_stale(request.query)
+                && now < context.arrived_at + stream.limits.hold_timeout
+            {
+                return Ok(Poll::Pending);
+            }
             return self.wait_for_probe(context, now);
         }
         let document = DocumentRequest {
             stream: &stream.listing,
+            clock_us: stream.read_stream_clock_us(now),
+            hold_duration: now - context.arrived_at,
             directory: &self.environment.directory,
             request,
             is_tls: context.is_tls,
@@ -202,15 +210,14 @@ impl Worker {
                 .find_token(request.query)
                 .filter(|_| stream.is_protected),
         };
-        let may_have_dash = stream.listing.definition.segment_duration_us.is_some()
-            && (!stream.listing.ended || stream.listing.is_missing_history());
-        match document.create_response(kind) {
+        match document.create_response(kind)? {
             Some(response) => {
                 response.send(request.id, responder);
                 Ok(Poll::Ready(()))
             }
-            None if !may_have_dash => Err(Refusal::NotFound),
-            None if now < context.arrived_at + stream.limits.hold_timeout => Ok(Poll::Pending),
+            None if now < context.arrived_at + stream.limits.hold_timeout => {
+                self.wait_for_probe(context, now)
+            }
             None => Err(Refusal::HoldTimeout),
         }
     }
@@ -255,6 +262,7 @@ fn parse_track_request(
         TrackFile::Media(file) => Target::Media {
             file,
             range: request.range.and_then(ByteRange::parse),
+            holds_while_stale: holds_while_stale(request.query),
         },
         TrackFile::Playlist(span) => {
             let PlaylistQuery {

@@ -1,23 +1,30 @@
 //! The documents that are rendered for each request: multivariant playlists, DASH manifests and
 //! steering manifests.
 
+use std::time::Duration;
+
 use livetier_http::Request;
 use livetier_manifest::{
-    DashOptions, Date, Delivery, Encoding, Span, StreamListing, render_dash_manifest,
-    render_multivariant_playlist,
+    DashOptions, Date, Delivery, Document, Encoding, Span, StreamListing, get_dash_version,
+    parse_identifier, render_dash_manifest, render_multivariant_playlist,
 };
 
 use crate::{
     heads::{Caching, PLAYLIST_TYPE, Response},
-    route::{DocumentKind, find_parameter},
+    refusal::Refusal,
+    route::{DASH_RELOAD_PREFIX, DocumentKind, find_parameter},
     steering::{Assignment, Directory, UrlContext},
 };
 
-/// The path of the time source of DASH players.
+/// The path of the edge's own clock.
 pub const TIME_PATH: &str = "/time";
 
 pub struct DocumentRequest<'a> {
     pub stream: &'a StreamListing,
+    /// The DASH presentation time of the live edge. `None` while the stream has no part.
+    pub clock_us: Option<i64>,
+    /// The time since the request's arrival.
+    pub hold_duration: Duration,
     pub directory: &'a Directory,
     pub request: &'a Request<'a>,
     pub is_tls: bool,
@@ -26,9 +33,17 @@ pub struct DocumentRequest<'a> {
 }
 
 impl DocumentRequest<'_> {
-    /// Returns `None` if the stream has no such document. These documents are not compressed:
-    /// they are small, and compression would cost more than the rest of the request.
-    pub fn create_response(&self, kind: DocumentKind) -> Option<Response> {
+    /// Returns `None` if the request has to wait for the stream to change.
+    pub fn create_response(&self, kind: DocumentKind) -> Result<Option<Response>, Refusal> {
+        if kind == DocumentKind::Dash {
+            self.stream
+                .definition
+                .segment_duration_us
+                .ok_or(Refusal::NotFound)?;
+            if self.should_hold_dash() {
+                return Ok(None);
+            }
+        }
         let stream_path = match self.token {
             Some(token) => format!("/t/{token}/live/{}/", self.stream.name),
             None => format!("/live/{}/", self.stream.name),
@@ -38,37 +53,52 @@ impl DocumentRequest<'_> {
             is_tls: self.is_tls,
             span,
         };
-        let (content_type, text) = match kind {
+        Ok(match kind {
             DocumentKind::Multivariant(span) => {
                 let delivery =
                     self.select_delivery(self.assign_pathways().as_ref(), create_context(span));
-                (
-                    PLAYLIST_TYPE,
-                    render_multivariant_playlist(self.stream, span, &delivery),
-                )
+                let text = render_multivariant_playlist(self.stream, span, &delivery);
+                Some(create_text_response(text, PLAYLIST_TYPE))
             }
-            DocumentKind::Dash => (
-                "application/dash+xml",
-                self.render_dash(create_context(Span::Dvr))?,
-            ),
+            DocumentKind::Dash => (self.render_dash(create_context(Span::Dvr))?)
+                .map(|document| self.encode_document(&document, "application/dash+xml")),
+            DocumentKind::Time => self.clock_us.map(create_date_response),
             DocumentKind::Steering => {
                 let is_dvr = find_parameter(self.request.query, "span") == Some("dvr");
                 let span = if is_dvr { Span::Dvr } else { Span::Live };
                 let mut assignment = self.restore_assignment();
                 assignment.probed_host = self.directory.select_probed_host(rand::random());
                 let manifest = assignment.to_manifest(create_context(span));
-                ("application/json", manifest.render_json(self.stream, span))
+                Some(create_text_response(
+                    manifest.render_json(self.stream, span),
+                    "application/json",
+                ))
             }
+        })
+    }
+
+    fn encode_document(&self, document: &Document, content_type: &'static str) -> Response {
+        let encoding = match self.request.accepts_gzip {
+            true => Encoding::Gzip,
+            false => Encoding::Identity,
         };
-        Some(create_text_response(text, content_type))
+        Response::from_document(document, content_type, encoding, Caching::Never)
+    }
+
+    /// Returns the parameters in the path of a steered DASH reload, or else the query.
+    fn get_parameters(&self) -> &str {
+        let file_name = self.request.path.rsplit('/').next().unwrap_or_default();
+        file_name
+            .strip_prefix(DASH_RELOAD_PREFIX)
+            .unwrap_or(self.request.query)
     }
 
     fn assign_pathways(&self) -> Option<Assignment<'_>> {
-        is_steered(self.request.query).then(|| self.restore_assignment())
+        is_steered(self.get_parameters()).then(|| self.restore_assignment())
     }
 
     fn restore_assignment(&self) -> Assignment<'_> {
-        Assignment::revise(self.directory, self.request.query, rand::random())
+        Assignment::revise(self.directory, self.get_parameters(), rand::random())
             .unwrap_or_else(|| Assignment::create(self.directory, rand::random()))
     }
 
@@ -86,32 +116,54 @@ impl DocumentRequest<'_> {
         }
     }
 
-    fn render_dash(&self, context: UrlContext) -> Option<String> {
-        let assignment = self.assign_pathways();
-        let delivery = self.select_delivery(assignment.as_ref(), context);
-        let reload_url = match (&delivery, assignment) {
-            (Delivery::Steered { pathways, .. }, Some(assignment)) => {
-                let (base_url, query) = (
-                    &pathways.first()?.base_url,
-                    assignment.to_query(context.span),
-                );
-                format!("{base_url}manifest.mpd?reload=true&steering=true&{query}")
+    fn render_dash(&self, context: UrlContext) -> Result<Option<Document>, Refusal> {
+        let (stream, assignment) = (self.stream, self.assign_pathways());
+        let reload = format!("reload={}-{}", stream.epoch, get_dash_version(stream));
+        let reload_url = match &assignment {
+            Some(assignment) => {
+                let query = assignment.to_query(context.span);
+                format!("{DASH_RELOAD_PREFIX}{reload}&steering=true&{query}")
             }
-            _ => format!("{}manifest.mpd?reload=true", context.stream_path),
+            None => format!("manifest.mpd?{reload}&hold=true"),
         };
-        let is_reload = find_parameter(self.request.query, "reload").is_some();
-        // dash.js resolves a relative time source against the page, not against the manifest.
-        let scheme = if self.is_tls { "https" } else { "http" };
-        let time_url = format!("{scheme}://{}{TIME_PATH}", self.request.authority);
-        render_dash_manifest(
-            self.stream,
-            DashOptions {
-                delivery: &delivery,
-                time_url: &time_url,
-                reload_url: &reload_url,
-                is_reload,
-            },
-        )
+        let options = DashOptions {
+            delivery: &self.select_delivery(assignment.as_ref(), context),
+            stream_path: context.stream_path,
+            reload_url: &reload_url,
+            is_reload: find_parameter(self.get_parameters(), "reload").is_some(),
+            clock_us: self.clock_us.unwrap_or(0),
+        };
+        match render_dash_manifest(stream, options) {
+            None if stream.ended && !stream.is_missing_history() => Err(Refusal::NotFound),
+            document => Ok(document),
+        }
+    }
+
+    /// Returns the version of this stream's manifest that the player has.
+    fn parse_dash_version(&self) -> Option<u128> {
+        let (epoch, version) = find_parameter(self.get_parameters(), "reload")?.split_once('-')?;
+        let is_same_stream = parse_identifier(epoch.as_bytes())? == self.stream.epoch.0;
+        version.parse().ok().filter(|_| is_same_stream)
+    }
+
+    /// A first request waits for the history and for every track, and a reload for a newer manifest.
+    /// After the longest duration of a segment, both get the manifest as it is, unless that is older
+    /// than the player's.
+    fn should_hold_dash(&self) -> bool {
+        let timeout = Duration::from_micros(self.stream.definition.max_segment_duration_us());
+        let (player_version, version) = (
+            self.parse_dash_version(),
+            Some(get_dash_version(self.stream)),
+        );
+        let is_incomplete = self.stream.is_missing_history()
+            || self
+                .stream
+                .tracks
+                .iter()
+                .any(|track| track.last_position().is_none());
+        let is_waiting = player_version == version || (player_version.is_none() && is_incomplete);
+        !self.stream.ended
+            && (player_version > version || (is_waiting && self.hold_duration < timeout))
     }
 }
 
@@ -121,12 +173,13 @@ pub fn is_steered(query: &str) -> bool {
         .is_some_and(|value| value.eq_ignore_ascii_case("true") || value == "1")
 }
 
-/// Creates the answer of the time source.
+/// Creates the answer at [`TIME_PATH`].
 pub fn create_time_response() -> Response {
-    create_text_response(
-        Date(jiff::Timestamp::now().as_microsecond()).to_string(),
-        "text/plain",
-    )
+    create_date_response(jiff::Timestamp::now().as_microsecond())
+}
+
+fn create_date_response(date_us: i64) -> Response {
+    create_text_response(Date(date_us).to_string(), "text/plain")
 }
 
 fn create_text_response(text: String, content_type: &'static str) -> Response {

@@ -52,6 +52,8 @@ pub enum Target {
     Media {
         file: MediaFile,
         range: Option<ByteRange>,
+        /// The viewer has no other edge, so a stale edge holds the request instead of refusing it.
+        holds_while_stale: bool,
     },
 }
 
@@ -227,6 +229,11 @@ impl TrackService {
                 needs_barrier,
                 ..
             } => situation.decide_playlist(directive, needs_barrier),
+            Target::Media {
+                file,
+                holds_while_stale: true,
+                ..
+            } => situation.decide_held_media(file),
             Target::Media { file, .. } => situation.decide_media(file),
         };
         if decision == Decision::Serve
@@ -273,7 +280,7 @@ impl TrackService {
                     .get_situation(track, self.confirmation, arrived_at, now)
                     .wait_for_media(),
             },
-            Target::Media { file, range } => match self
+            Target::Media { file, range, .. } => match self
                 .media
                 .serve_file(stream, request, file, range, responder)
             {

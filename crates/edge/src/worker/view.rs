@@ -21,6 +21,8 @@ use crate::{
 
 /// How often a thread tells the relay that a stream is still being requested.
 const DEMAND_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// The DASH clock runs on for this long after the newest part, or for two part targets if longer.
+const MIN_CLOCK_EXTRAPOLATION_US: u64 = 1_500_000;
 
 /// All streams.
 #[derive(Default)]
@@ -135,6 +137,22 @@ impl StreamView {
                 .set(Some(now + DEMAND_REPORT_INTERVAL));
             relay.request_stream(self.listing.epoch);
         }
+    }
+
+    /// Returns the DASH presentation time of the live edge. It follows the media and the monotonic
+    /// clock, so edges agree on it whatever their wall clocks say. It stops soon after the media does,
+    /// because an edge that loads the stream during an outage cannot know how long that has lasted.
+    pub fn read_stream_clock_us(&self, now: Instant) -> Option<i64> {
+        let max_age_us =
+            MIN_CLOCK_EXTRAPOLATION_US.max(2 * self.listing.definition.part_target_us()) as i64;
+        let times_us =
+            (self.listing.tracks.iter().zip(&self.tracks)).filter_map(|(track, view)| {
+                let age = now - view.listed_at?;
+                Some((track.presentation_end_us()?, age.as_micros() as i64))
+            });
+        times_us
+            .max()
+            .map(|(end_us, age_us)| end_us + age_us.min(max_age_us))
     }
 
     pub fn find_track(&self, name: &[u8]) -> Option<TrackId> {

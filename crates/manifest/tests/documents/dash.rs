@@ -1,82 +1,78 @@
-use livetier_manifest::{DashOptions, Delivery, StreamListing, render_dash_manifest};
+use livetier_manifest::{Delivery, MediaFile, Pathway};
+use proptest::{prelude::*, test_runner::RngSeed};
 
-use crate::fixture::Fixture;
+use crate::{
+    dash_parser::{Period, Segment, parse_periods, render_manifest},
+    fixture::Fixture,
+};
 
-fn render_manifest(listing: &StreamListing, is_reload: bool) -> Option<String> {
-    let delivery = &Delivery::Direct {
-        base_url: String::new(),
-    };
-    let options = DashOptions {
-        delivery,
-        time_url: "/time",
-        reload_url: "?a&b",
-        is_reload,
-    };
-    render_dash_manifest(listing, options)
+fn list_periods(fixture: &mut Fixture, is_reload: bool) -> Vec<Period> {
+    parse_periods(&fixture.extend_listing(0), is_reload).unwrap()
 }
 
-/// Renders the manifest as an edge does before it has loaded the history.
-fn render_from_tail(fixture: &Fixture) -> Option<String> {
-    let tail = fixture.sequencer.timeline().to_tail();
-    render_manifest(&fixture.create_listing(tail.streams().next()?), false)
+/// Returns each period as `id@start track:first_number+count ...`, with the start in seconds modulo 1000.
+fn summarize_periods(periods: &[Period]) -> Vec<String> {
+    let summaries = periods.iter().map(|period| {
+        let tracks = period.representations.iter().map(|track| {
+            format!(
+                " {}:{}+{}",
+                track.id,
+                track.segments[0].msn,
+                track.segments.len()
+            )
+        });
+        format!(
+            "{}@{}{}",
+            period.id,
+            period.start_s % 1000.0,
+            tracks.collect::<String>()
+        )
+    });
+    summaries.collect()
 }
 
-/// Returns the lines of the manifest that start an element called `name`.
-fn render_elements(fixture: &mut Fixture, name: &str, is_reload: bool) -> Vec<String> {
-    let manifest = render_manifest(&fixture.extend_listing(0), is_reload).unwrap();
-    manifest
-        .lines()
-        .map(str::trim)
-        .filter(|line| line[1..].starts_with(name))
-        .map(str::to_owned)
-        .collect()
+#[test]
+fn irregular_segments_have_their_exact_times() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    for part_duration_us in [992_000, 362_667, 1_000_000] {
+        fixture.part_duration_us = part_duration_us;
+        fixture.publish_parts("v0", 2);
+    }
+    fixture.publish_parts("v0", 1);
+    let periods = list_periods(&mut fixture, false);
+    let segments = periods[0].representations[0].segments.iter();
+    assert_eq!(
+        Vec::from_iter(segments.map(|segment| (segment.time_us, segment.duration_us))),
+        [
+            (0, 1_984_000),
+            (1_984_000, 725_334),
+            (2_709_334, 2_000_000),
+            (4_709_334, 2_000_000)
+        ]
+    );
 }
 
 #[test]
 fn period_keeps_its_timing_while_the_window_moves() {
     let mut fixture = Fixture::new(&["v0"], 20);
-    for part_count in [1, 500] {
+    for (part_count, expected) in [(1, "0-100@0 v0:100+1"), (500, "0-100@0 v0:340+11")] {
         fixture.publish_parts("v0", part_count);
-        assert_eq!(
-            render_elements(&mut fixture, "Period", false),
-            [r#"<Period id="0-100" start="PT1800000000.000S">"#]
-        );
-        let template = render_elements(&mut fixture, "SegmentTemplate", false).concat();
-        assert!(
-            template.contains(r#"duration="2000000" startNumber="100" presentationTimeOffset="0""#),
-            "{template}"
-        );
-        assert!(
-            template.contains(r#"availabilityTimeOffset="1.000" availabilityTimeComplete="false""#),
-            "{template}"
-        );
+        let periods = list_periods(&mut fixture, false);
+        assert_eq!(summarize_periods(&periods), [expected]);
+        assert_eq!(periods[0].representations[0].time_offset_us, 0);
     }
-    assert_eq!(
-        render_elements(&mut fixture, "Location", false),
-        ["<Location>?a&amp;b</Location>"]
-    );
-}
-
-#[test]
-fn ended_stream_is_static_for_new_players_and_keeps_its_timing_for_others() {
-    let mut fixture = Fixture::new(&["v0"], 7200);
-    fixture.publish_parts("v0", 3);
-    fixture.insert_discontinuity();
-    fixture.publish_parts("v0", 2);
-    let live_periods = render_elements(&mut fixture, "Period", false);
-    fixture.end_stream();
-    assert_eq!(render_elements(&mut fixture, "Period", true), live_periods);
-    assert_eq!(
-        render_elements(&mut fixture, "Period", false),
-        [
-            r#"<Period id="0-100" start="PT0.000S">"#,
-            r#"<Period id="1-102" start="PT3.000S">"#
-        ]
-    );
-    assert!(
-        render_elements(&mut fixture, "MPD", false)[0]
-            .ends_with(r#"type="static" mediaPresentationDuration="PT5.000S">"#)
-    );
+    let delivery = Delivery::Direct {
+        base_url: String::new(),
+    };
+    let text = render_manifest(&fixture.extend_listing(0), &delivery, false).unwrap();
+    for expected in [
+        r#"<Period id="0000000000000001-0-100" start="PT1800000000.000S">"#,
+        r#"availabilityTimeOffset="1.500" availabilityTimeComplete="false""#,
+        r#"<Latency target="4500" min="3000" max="40000"/>"#,
+        "<Location>/live/final/manifest.mpd?a&amp;b</Location>",
+    ] {
+        assert!(text.contains(expected), "{expected} is not in {text}");
+    }
 }
 
 #[test]
@@ -87,23 +83,209 @@ fn later_period_keeps_its_attributes_when_it_becomes_the_oldest() {
     for part_count in [2, 100] {
         fixture.publish_parts("v0", part_count);
         fixture.advance_clock(20);
-        let periods = render_elements(&mut fixture, "Period", false);
-        assert_eq!(
-            periods.last().unwrap(),
-            r#"<Period id="1-105" start="PT1800000010.000S">"#
-        );
+        let last = list_periods(&mut fixture, false).pop().unwrap();
+        assert_eq!((&*last.id, last.start_s), ("1-105", 1_800_000_010.0));
     }
     assert_eq!(fixture.stream().tracks[0].period_starts().len(), 1);
 }
 
 #[test]
-fn cold_edge_renders_the_whole_window_or_nothing() {
+fn ended_stream_is_static_for_new_players_and_keeps_its_timing_for_others() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 3);
+    fixture.insert_discontinuity();
+    fixture.publish_parts("v0", 2);
+    let live_periods = list_periods(&mut fixture, false);
+    assert_eq!(live_periods[0].duration_s, Some(3.0));
+    fixture.end_stream();
+    assert_eq!(list_periods(&mut fixture, true), live_periods);
+    let periods = list_periods(&mut fixture, false);
+    assert_eq!(
+        summarize_periods(&periods),
+        ["0-100@0 v0:100+2", "1-102@3 v0:102+1"]
+    );
+    assert_eq!(periods[0].start_s, 0.0);
+    let delivery = Delivery::Direct {
+        base_url: String::new(),
+    };
+    let reloaded_text = render_manifest(&fixture.extend_listing(0), &delivery, true).unwrap();
+    assert!(
+        reloaded_text.contains(r#"type="static""#),
+        "{reloaded_text}"
+    );
+    let text = render_manifest(&fixture.extend_listing(0), &delivery, false).unwrap();
+    assert!(
+        text.contains(r#"type="static" mediaPresentationDuration="PT5.000S">"#),
+        "{text}"
+    );
+}
+
+#[test]
+fn new_initialization_section_of_any_track_begins_a_period() {
+    let mut fixture = Fixture::new(&["v0", "v1"], 7200);
+    fixture.publish_segments(&["v0", "v1"], 3);
+    fixture.put_init("v1", "second");
+    fixture.publish_segments(&["v0", "v1"], 1);
+    assert_eq!(
+        summarize_periods(&list_periods(&mut fixture, false)),
+        ["0-100@0 v0:100+3 v1:100+3", "0-103@6 v0:103+1 v1:103+1"]
+    );
+}
+
+#[test]
+fn silent_first_track_does_not_hide_the_others() {
+    let mut fixture = Fixture::new(&["v0", "v1"], 7200);
+    for (segment_count, expected) in [(2, "0-100@0 v1:100+2"), (4, "0-100@0 v1:100+6")] {
+        fixture.publish_segments(&["v1"], segment_count);
+        assert_eq!(
+            summarize_periods(&list_periods(&mut fixture, false)),
+            [expected]
+        );
+    }
+    fixture.end_stream();
+    assert_eq!(
+        summarize_periods(&list_periods(&mut fixture, false)),
+        ["0-100@0 v1:100+6"]
+    );
+}
+
+#[test]
+fn dead_track_leaves_its_period_only_if_players_can_take_another() {
+    for (running, expected, expected_duration_s) in [
+        (
+            ["v0", "a0"],
+            &[
+                "0-100@0 v0:100+1 v1:100+1 a0:100+1",
+                "0-101@2 v0:101+4 a0:101+4",
+            ][..],
+            2.0,
+        ),
+        (["v0", "v1"], &["0-100@0 v0:100+5 v1:100+5 a0:100+1"], 2.25),
+    ] {
+        let mut fixture = Fixture::new(&["v0", "v1", "a0"], 7200);
+        fixture.publish_segments(&["v0", "v1", "a0"], 1);
+        fixture.publish_segments(&running, 4);
+        fixture.publish_segments(&["v0", "v1", "a0"], 1);
+        let periods = list_periods(&mut fixture, false);
+        assert_eq!(periods[0].duration_s, Some(expected_duration_s));
+        assert_eq!(
+            summarize_periods(&periods),
+            [expected, &["0-105@10 v0:105+1 v1:105+1 a0:105+1"]].concat()
+        );
+    }
+}
+
+#[test]
+fn media_time_without_decode_times_survives_expiry_and_the_end() {
+    for has_second_period in [false, true] {
+        let mut fixture = Fixture::new(&["v0"], 20);
+        fixture.has_decode_times = false;
+        fixture.publish_segments(&["v0"], 3);
+        if has_second_period {
+            fixture.put_init("v0", "second");
+        }
+        fixture.publish_segments(&["v0"], 27);
+        fixture.end_stream();
+        for is_reload in [true, false] {
+            let periods = list_periods(&mut fixture, is_reload);
+            let last = *periods[0].representations[0].segments.last().unwrap();
+            assert_eq!((last.msn, last.time_us), (129, 58_000_000));
+        }
+        assert_eq!(
+            list_periods(&mut fixture, false)[0].representations[0].time_offset_us,
+            40_000_000
+        );
+    }
+}
+
+#[test]
+fn steered_manifest_has_a_location_for_each_pathway_in_the_order_of_the_schema() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 1);
+    let pathways = ["a", "b"].map(|id| Pathway {
+        id: id.into(),
+        base_url: format!("https://{id}/"),
+    });
+    let delivery = Delivery::Steered {
+        server_uri: "https://b/steering.json".into(),
+        pathways: pathways.into(),
+    };
+    let text = render_manifest(&fixture.extend_listing(0), &delivery, false).unwrap();
+    let document = roxmltree::Document::parse(&text).unwrap();
+    let elements = document
+        .root_element()
+        .children()
+        .filter(|node| node.is_element());
+    assert_eq!(
+        Vec::from_iter(elements.map(|node| node.tag_name().name())).join(" "),
+        "BaseURL BaseURL Location Location ServiceDescription Period UTCTiming UTCTiming ContentSteering"
+    );
+}
+
+#[test]
+fn cold_edge_renders_the_newest_segments_of_a_live_stream_but_no_partial_replay() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_parts("v0", 10);
     fixture.insert_discontinuity();
     fixture.publish_parts("v0", 100);
-    let expected = render_manifest(&fixture.extend_listing(0), false).unwrap();
-    assert_eq!(render_from_tail(&fixture), Some(expected));
+    fixture.extend_listing(0);
+    let parse_from_tail = |fixture: &Fixture| {
+        let tail = fixture.sequencer.timeline().to_tail();
+        parse_periods(&fixture.create_listing(tail.streams().next()?), false)
+    };
+    assert_eq!(
+        summarize_periods(&parse_from_tail(&fixture).unwrap()),
+        ["1-105@10 v0:136+19"]
+    );
     fixture.end_stream();
-    assert_eq!(render_from_tail(&fixture), None);
+    assert_eq!(parse_from_tail(&fixture), None);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 200, ..Default::default() })]
+
+    #[test]
+    fn manifest_addresses_exactly_the_published_media_and_never_moves_it(
+        window_s in prop::sample::select(vec![12, 40, 7200]),
+        steps in prop::collection::vec((0..8, 0..3usize, 1..9usize), 1..30),
+    ) {
+        let names = ["v0", "v1", "a0"];
+        let mut fixture = Fixture::new(&names, window_s);
+        fixture.publish_segments(&names, 1);
+        let mut previous = list_periods(&mut fixture, true);
+        for (action, index, count) in steps {
+            fixture.part_duration_us = 1_000_000 - 70_000 * count as u32;
+            match action {
+                0 => {
+                    fixture.publish_parts(names[index], count % 4);
+                    fixture.insert_discontinuity();
+                }
+                1 => fixture.put_init(names[index], &count.to_string()),
+                2 => fixture.advance_clock(2 * count),
+                3..6 => fixture.publish_segments(&[names[(index + 1) % 3], names[(index + 2) % 3]], 3 + count),
+                _ => {}
+            }
+            fixture.publish_segments(&names, count);
+            let periods = list_periods(&mut fixture, true);
+            let stream = fixture.stream();
+            for (name, track) in names.iter().zip(&stream.tracks) {
+                let media = track.get_window(stream.definition.window_us()).filter(|segment| !segment.is_gap());
+                let expected = media.map(|segment| {
+                    let (header, duration_us) = (segment.header, segment.duration_us.into());
+                    let init_file = MediaFile::Init(header.init.unwrap()).to_string();
+                    (init_file, Segment { msn: header.msn, time_us: header.decode_time_us.unwrap(), duration_us })
+                });
+                let actual = (periods.iter().flat_map(|period| &period.representations))
+                    .filter(|track| track.id == *name)
+                    .flat_map(|track| track.segments.iter().map(|&segment| (track.init_file.clone(), segment)));
+                prop_assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected));
+            }
+            let get_timing = |period: &Period| (period.id.clone(), period.start_s, period.representations[0].time_offset_us);
+            let previous_end_s = previous.last().unwrap().start_s;
+            for period in periods.iter().filter(|period| period.start_s <= previous_end_s) {
+                prop_assert!(previous.iter().any(|earlier| get_timing(earlier) == get_timing(period)), "{period:?} has moved");
+            }
+            previous = periods;
+        }
+    }
 }

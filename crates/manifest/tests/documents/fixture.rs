@@ -15,6 +15,7 @@ pub struct Fixture {
     pub sequencer: Sequencer,
     pub first_msn: u64,
     pub part_duration_us: u32,
+    pub has_decode_times: bool,
     /// Extended by every call of [`Self::extend_listing`], as on a running edge.
     listings: Vec<Arc<TrackListing>>,
 }
@@ -40,6 +41,7 @@ impl Fixture {
             sequencer: Sequencer::default(),
             first_msn: 100,
             part_duration_us: 1_000_000,
+            has_decode_times: true,
             listings,
         };
         let definition = serde_json::from_value(definition).unwrap();
@@ -68,7 +70,7 @@ impl Fixture {
         });
     }
 
-    /// Publishes `count` parts, in segments of two. Decode time counts from `first_msn`.
+    /// Publishes `count` parts, in segments of two. Decode time is the track time.
     pub fn publish_parts(&mut self, track: &str, count: usize) {
         for _ in 0..count {
             let id = self.stream().definition.find_track(track).unwrap();
@@ -89,7 +91,9 @@ impl Fixture {
                 },
                 writer: String::new(),
                 date_us: None,
-                decode_time_us: Some((position.msn - self.first_msn) * 2_000_000),
+                decode_time_us: self
+                    .has_decode_times
+                    .then(|| self.stream().tracks[usize::from(id)].end_us()),
                 received_at_us: START_DATE_US,
             };
             self.apply_command(Command::PutPart {
@@ -97,6 +101,16 @@ impl Fixture {
                 track: track.into(),
                 upload,
             });
+        }
+    }
+
+    /// Completes `count` segments of each of `tracks`, in real time.
+    pub fn publish_segments(&mut self, tracks: &[&str], count: usize) {
+        for _ in 0..count {
+            tracks.iter().for_each(|track| self.publish_parts(track, 1));
+            self.advance_clock(1);
+            tracks.iter().for_each(|track| self.publish_parts(track, 1));
+            self.advance_clock(1);
         }
     }
 

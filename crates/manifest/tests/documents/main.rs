@@ -1,6 +1,7 @@
 //! Documents rendered from timelines that the real sequencer produces.
 
 mod dash;
+mod dash_parser;
 mod fixture;
 mod media_playlist;
 mod multivariant;

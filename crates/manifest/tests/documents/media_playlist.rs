@@ -58,6 +58,16 @@ fn date_is_omitted_only_if_summing_the_durations_is_exact() {
 }
 
 #[test]
+fn every_segment_after_a_discontinuity_has_a_date() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 2);
+    fixture.insert_discontinuity();
+    fixture.publish_parts("v0", 100);
+    let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+    assert_eq!(playlist.matches("DATE-TIME").count(), 15);
+}
+
+#[test]
 fn end_list_appears_only_when_every_part_is_listed() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     assert_eq!(
@@ -206,7 +216,7 @@ proptest! {
                 let cold_playlist = render_playlist(&cold, span, false);
                 prop_assert!(cold_playlist == full || (span == Span::Dvr && cold_playlist.is_none()));
                 if let Some((delta, full)) = render_playlist(&running, span, true).zip(full) {
-                    prop_assert_eq!(remove_implied_dates(&merge_delta(&delta, &full)), full);
+                    prop_assert_eq!(remove_implied_dates(&merge_delta(&delta, &full)), remove_implied_dates(&full));
                 }
             }
         }

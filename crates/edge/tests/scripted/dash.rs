@@ -1,0 +1,77 @@
+//! The reloads and the time source of DASH manifests.
+
+use livetier_relay::testing::ProbeMode;
+use reqwest::Version;
+
+use crate::fixture::TestEdge;
+
+test_both_versions!(
+    reload_is_held_until_the_next_segment_begins,
+    time_source_follows_the_media_and_not_the_wall_clock,
+    stale_edge_holds_the_requests_of_a_player_without_another_pathway,
+);
+
+/// Returns the text between the first `prefix` and the next `terminator`.
+fn extract_text<'a>(text: &'a str, prefix: &str, terminator: &str) -> &'a str {
+    let (_, rest) = text.split_once(prefix).expect(prefix);
+    rest.split_once(terminator).expect(terminator).0
+}
+
+fn parse_location(manifest: &str) -> String {
+    extract_text(manifest, "<Location>", "<").replace("&amp;", "&")
+}
+
+async fn reload_is_held_until_the_next_segment_begins(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    let manifest = edge.fetch_text("/live/final/manifest.mpd").await;
+    let location = &parse_location(&manifest);
+    let started_at = std::time::Instant::now();
+    let unchanged = edge.fetch_text(location).await;
+    assert!(started_at.elapsed().as_secs() >= 2);
+    assert_eq!(&parse_location(&unchanged), location);
+    edge.publish_parts(1..7);
+    edge.fetch_text("live.m3u8").await;
+    let manifest = edge.fetch_text(location).await;
+    assert_ne!(&parse_location(&manifest), location);
+}
+
+/// The stream's 200 s of media are published at once, so no wall clock matches their end.
+async fn time_source_follows_the_media_and_not_the_wall_clock(version: Version) {
+    let edge = TestEdge::start(version, 600).await;
+    edge.fetch_text("live.m3u8").await;
+    let manifest = edge.fetch_text("/live/final/manifest.mpd").await;
+    let start_s: f64 = extract_text(&manifest, " start=\"PT", "S").parse().unwrap();
+    let time_url = extract_text(extract_text(&manifest, "<UTCTiming", ">"), "value=\"", "\"");
+    let clock: jiff::Timestamp = edge
+        .fetch_text(time_url.trim_start_matches(&edge.origin))
+        .await
+        .parse()
+        .unwrap();
+    let elapsed_s = clock.as_duration().as_secs_f64() - start_s;
+    assert!(
+        (199.9..201.6).contains(&elapsed_s),
+        "the clock is {elapsed_s} s after the period's start"
+    );
+}
+
+async fn stale_edge_holds_the_requests_of_a_player_without_another_pathway(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    let manifest = edge
+        .fetch_text("/live/final/manifest.mpd?reload=true")
+        .await;
+    let segment_path = extract_text(&manifest, "media=\"", "\"").replace("$Number$", "1");
+    edge.upstream.set_probe_mode(ProbeMode::Hold);
+    edge.wait_until_refused("live.m3u8").await;
+    let started_at = std::time::Instant::now();
+    let check_hold = async |path: String| {
+        assert_eq!(
+            edge.build_request(&path).send().await.unwrap().status(),
+            503
+        );
+        assert!(started_at.elapsed().as_secs() >= 5, "{path} was not held");
+    };
+    tokio::join!(
+        check_hold(parse_location(&manifest)),
+        check_hold(format!("/live/final/{segment_path}"))
+    );
+}

@@ -1,0 +1,259 @@
+//! Low-latency DASH manifests, which address the same segments as the HLS playlists.
+//!
+//! A manifest lists each segment that has begun, at its true time, and no other. The URL in its
+//! `Location` is held until the next segment begins, as a blocking reload is in HLS. See
+//! `journal/m2-dash-timeline.md`.
+
+mod adaptation;
+mod forecast;
+mod periods;
+mod template;
+
+use std::sync::Arc;
+
+use forecast::Recovery;
+pub use periods::get_dash_version;
+use periods::{Period, Presentation};
+
+use crate::{
+    Date, Delivery, Document, StreamListing,
+    document::Fragment,
+    format::{Seconds, XmlText},
+};
+
+/// dash.js and Shaka wait at least this long between two reloads.
+const MIN_RELOAD_INTERVAL_US: u64 = 1_000_000;
+
+/// The parts of a manifest that depend on the request.
+#[derive(Clone, Copy, Debug)]
+pub struct DashOptions<'a> {
+    pub delivery: &'a Delivery,
+    /// The absolute path of the stream's directory, with a final slash.
+    pub stream_path: &'a str,
+    /// The URL from which the player reloads the manifest, relative to the stream's directory.
+    pub reload_url: &'a str,
+    /// The player has an earlier version. The static manifest of an ended stream then keeps its
+    /// timing; otherwise it starts at time 0.
+    pub is_reload: bool,
+    /// The presentation time of the live edge.
+    pub clock_us: i64,
+}
+
+/// The periods of a DASH manifest, which all requests for one listing share.
+#[derive(Debug)]
+pub(crate) struct RenderedPeriods {
+    text: Arc<Fragment>,
+    /// The end of the listed segments, of which the last may still grow.
+    end_us: i64,
+}
+
+/// Renders the manifest. Returns `None` if the stream has no `segment_duration_us` or no media yet,
+/// or if it has ended, so that the manifest is never reloaded, and the history is still loading.
+pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) -> Option<Document> {
+    let segment_duration_us = stream.definition.segment_duration_us?.into();
+    if stream.ended && stream.is_missing_history() {
+        return None;
+    }
+    let is_replay = stream.ended && !options.is_reload;
+    let recovery = match options.delivery {
+        _ if stream.ended => Recovery::None,
+        Delivery::Steered { .. } => Recovery::OtherHost,
+        Delivery::Direct { .. } if options.is_reload => Recovery::SameHost,
+        Delivery::Direct { .. } => Recovery::None,
+    };
+    let presentation = match is_replay {
+        true => Presentation::Replay,
+        false => Presentation::Live,
+    };
+    let periods = stream.dash_periods[usize::from(is_replay)][recovery as usize]
+        .get_or_init(|| render_periods(stream, presentation, recovery));
+    let writer = ManifestWriter {
+        stream,
+        options,
+        periods: periods.as_ref()?,
+        segment_duration_us,
+    };
+    let mut root = String::new();
+    writer.write_root(&mut root);
+    writer.write_locations(&mut root);
+    Some(Document::from_fragments(vec![
+        Fragment::new_stored(root),
+        writer.periods.text.clone(),
+        Fragment::new_stored(writer.render_trailer()),
+    ]))
+}
+
+fn render_periods(
+    stream: &StreamListing,
+    presentation: Presentation,
+    recovery: Recovery,
+) -> Option<RenderedPeriods> {
+    let periods = periods::find_periods(stream, presentation);
+    let mut text = String::new();
+    for (index, period) in periods.iter().enumerate() {
+        let next = periods.get(index + 1);
+        let recovery = next.map_or(recovery, |_| Recovery::None);
+        write_period_start(&mut text, stream, period, next);
+        if recovery != Recovery::None {
+            forecast::write_expiry_events(&mut text, period);
+        }
+        adaptation::write_adaptation_sets(&mut text, stream, period, recovery);
+        text.push_str(" </Period>\n");
+    }
+    Some(RenderedPeriods {
+        end_us: periods.last()?.end_us(),
+        text: Fragment::new(text),
+    })
+}
+
+fn write_period_start(
+    text: &mut String,
+    stream: &StreamListing,
+    period: &Period,
+    next: Option<&Period>,
+) {
+    let (sequence, msn) = (period.first.discontinuity_sequence, period.first.msn);
+    append!(
+        text,
+        " <Period id=\"{}-{sequence}-{msn}\" start=\"PT{}S\"",
+        stream.epoch,
+        Seconds(period.start_us as u64)
+    );
+    if next.is_some() {
+        append!(
+            text,
+            " duration=\"PT{}S\"",
+            Seconds(period.duration_us as u64)
+        );
+    }
+    text.push_str(">\n");
+}
+
+struct ManifestWriter<'a> {
+    stream: &'a StreamListing,
+    options: DashOptions<'a>,
+    periods: &'a RenderedPeriods,
+    segment_duration_us: u64,
+}
+
+impl ManifestWriter<'_> {
+    fn write_root(&self, text: &mut String) {
+        text.push_str(
+            "<?xml version=\"1.0\" encoding=\"utf-8\"?>\n<MPD xmlns=\"urn:mpeg:dash:schema:mpd:2011\" \
+             profiles=\"urn:mpeg:dash:profile:isoff-live:2011\" minBufferTime=\"PT1S\"",
+        );
+        if self.stream.ended {
+            text.push_str(" type=\"static\"");
+        } else {
+            append!(
+                text,
+                " type=\"dynamic\" availabilityStartTime=\"1970-01-01T00:00:00Z\" publishTime=\"{}\" \
+                 timeShiftBufferDepth=\"PT{}S\" suggestedPresentationDelay=\"PT{}S\"",
+                Date(self.get_publish_time_us()),
+                Seconds(self.stream.definition.window_us()),
+                // Shaka counts this from the end of the growing segment plus the availability offset.
+                Seconds(self.get_latency_us() + 2 * self.segment_duration_us),
+            );
+        }
+        match self.stream.ended {
+            true => append!(
+                text,
+                " mediaPresentationDuration=\"PT{}S\">\n",
+                Seconds(self.periods.end_us as u64)
+            ),
+            false => append!(
+                text,
+                " minimumUpdatePeriod=\"PT{}S\">\n",
+                Seconds(MIN_RELOAD_INTERVAL_US)
+            ),
+        }
+    }
+
+    fn get_publish_time_us(&self) -> i64 {
+        let ends_us = self
+            .stream
+            .tracks
+            .iter()
+            .filter_map(|track| track.presentation_end_us());
+        // The end of the stream changes the manifest without adding media.
+        ends_us.max().unwrap_or(0) + 1000 * i64::from(self.stream.ended)
+    }
+
+    /// A player that cannot reload once for each segment learns of some segments late.
+    fn get_latency_us(&self) -> u64 {
+        let misses_segments = self.segment_duration_us < MIN_RELOAD_INTERVAL_US * 5 / 4;
+        (9 * self.stream.definition.part_target_us() / 2).max(1_000_000)
+            + MIN_RELOAD_INTERVAL_US * u64::from(misses_segments)
+    }
+
+    fn write_locations(&self, text: &mut String) {
+        let write_pathways = |text: &mut String, element: &str, direct_url: &str, suffix: &str| {
+            let suffix = XmlText(suffix);
+            match self.options.delivery {
+                Delivery::Direct { .. } if direct_url.is_empty() => {}
+                Delivery::Direct { .. } => append!(
+                    text,
+                    " <{element}>{}{suffix}</{element}>\n",
+                    XmlText(direct_url)
+                ),
+                Delivery::Steered { pathways, .. } => {
+                    for pathway in pathways {
+                        let (id, url) = (XmlText(&pathway.id), XmlText(&pathway.base_url));
+                        append!(
+                            text,
+                            " <{element} serviceLocation=\"{id}\">{url}{suffix}</{element}>\n"
+                        );
+                    }
+                }
+            }
+        };
+        let base_url = match self.options.delivery {
+            Delivery::Direct { base_url } => base_url.as_str(),
+            Delivery::Steered { .. } => "",
+        };
+        write_pathways(text, "BaseURL", base_url, "");
+        if self.stream.ended {
+            return;
+        }
+        write_pathways(
+            text,
+            "Location",
+            self.options.stream_path,
+            self.options.reload_url,
+        );
+        // Beyond the maximum, dash.js seeks to the live edge by its own clock. After an encoder's stall
+        // that position does not exist, so the maximum exceeds the window.
+        let target_ms = self.get_latency_us() / 1000;
+        append!(
+            text,
+            " <ServiceDescription id=\"0\">\n  <Latency target=\"{target_ms}\" min=\"{}\" max=\"{}\"/>\n  \
+             <PlaybackRate min=\"0.95\" max=\"1.1\"/>\n </ServiceDescription>\n",
+            target_ms * 2 / 3,
+            target_ms.max(self.stream.definition.window_us() / 1000) * 2,
+        );
+    }
+
+    fn render_trailer(&self) -> String {
+        // A path is right behind any proxy. dash.js resolves it against the page on its first
+        // attempt, and then takes the second source.
+        let mut text = format!(
+            " <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:http-xsdate:2014\" value=\"{}time\"/>\n \
+             <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:direct:2014\" value=\"{}\"/>\n",
+            XmlText(self.options.stream_path),
+            Date(self.options.clock_us),
+        );
+        if let Delivery::Steered {
+            server_uri,
+            pathways,
+        } = self.options.delivery
+            && let Some(first) = pathways.first()
+        {
+            let (id, uri) = (XmlText(&first.id), XmlText(server_uri));
+            append!(
+                text,
+                " <ContentSteering defaultServiceLocation=\"{id}\">{uri}</ContentSteering>\n"
+            );
+        }
+        text + "</MPD>\n"
+    }
+}

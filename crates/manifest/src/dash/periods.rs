@@ -1,0 +1,335 @@
+//! Divides a stream into periods, in which each track has one run of contiguous segments.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use livetier_timeline::{InitId, SegmentHeader, TrackDefinition, TrackId, TrackKind};
+
+use crate::{StreamListing, TrackListing, listing::Entry};
+
+/// A track that has this many gaps in a row leaves the manifest, if players can take another.
+/// Fewer are what an encoder's restart leaves behind.
+const DEAD_TRACK_GAP_COUNT: u64 = 3;
+/// dash.js leaves a period only if its audio and its video both end this close to the period's end.
+const MAX_END_DIFFERENCE_US: i64 = 250_000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Presentation {
+    /// Times count from the Unix epoch, and a period keeps its start when its segments expire.
+    Live,
+    /// Times count from the first segment of the window, and outages take no time.
+    Replay,
+}
+
+pub(super) struct Period<'a> {
+    /// The segment at which the period begins. It may have expired.
+    pub first: SegmentHeader,
+    pub start_us: i64,
+    pub duration_us: i64,
+    /// The time from `first` to `start_us`, which only a replay omits.
+    pub omitted_us: i64,
+    /// The decode time of `first`.
+    pub decode_time_us: i64,
+    pub tracks: Vec<TrackRun<'a>>,
+}
+
+/// The segments of one track in one period.
+pub(super) struct TrackRun<'a> {
+    pub id: TrackId,
+    pub definition: &'a TrackDefinition,
+    pub listing: &'a TrackListing,
+    pub init: InitId,
+    pub msns: Range<u64>,
+    /// The duration that a growing segment is listed with.
+    pub expected_duration_us: u32,
+}
+
+/// Returns a number that grows when the audio and video tracks have begun another segment. It is
+/// the same on every edge. A reload is held until it grows.
+pub fn get_dash_version(stream: &StreamListing) -> u128 {
+    let tracks = || stream.tracks.iter().map(|track| &**track);
+    let newest = tracks()
+        .filter_map(TrackListing::last_position)
+        .max()
+        .unwrap_or_default();
+    let is_trailing = |track: &TrackListing| {
+        track
+            .last_position()
+            .is_some_and(|last| last.msn + 1 == newest.msn && has_media(track, last.msn))
+    };
+    let progress = match tracks().any(is_trailing) {
+        // A track that trails by over two parts delays the others no further.
+        true => u128::from(newest.part >= 2),
+        false => 2,
+    };
+    2 * u128::from(newest.msn) + progress
+}
+
+pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -> Vec<Period<'_>> {
+    let starts: Vec<_> = find_period_starts(stream).into_values().collect();
+    let ends = starts
+        .iter()
+        .skip(1)
+        .map(|start| start.msn)
+        .chain([u64::MAX]);
+    let mut periods: Vec<Period> = Vec::new();
+    let mut origin = match starts.first() {
+        Some(&first) => first,
+        None => return periods,
+    };
+    for (&first, end_msn) in starts.iter().zip(ends) {
+        if first.discontinuity_sequence != origin.discontinuity_sequence {
+            origin = first;
+        }
+        // Without stated decode times, the media is taken to start at 0 after each discontinuity.
+        let elapsed_us = first.date_us - origin.date_us;
+        let tracks = stream.definition.track_ids();
+        let mut period = Period {
+            first,
+            start_us: first.date_us.max(0) / 1000 * 1000,
+            duration_us: 0,
+            omitted_us: 0,
+            decode_time_us: get_decode_time_us(first).unwrap_or(elapsed_us).max(0),
+            tracks: tracks
+                .filter_map(|id| find_run(stream, id, first.msn..end_msn))
+                .collect(),
+        };
+        let Some(duration_us) = period
+            .iter_track_durations()
+            .max()
+            .filter(|&duration_us| duration_us > 0)
+        else {
+            continue;
+        };
+        period.duration_us = duration_us;
+        if end_msn != u64::MAX
+            || stream.ended
+            || periods.is_empty()
+            || has_all_tracks(stream, first.msn)
+        {
+            periods.push(period);
+        }
+    }
+    match presentation {
+        Presentation::Live => trim_periods(&mut periods),
+        Presentation::Replay => join_periods(&mut periods),
+    }
+    periods
+}
+
+/// Players do not notice a track that joins a period later. So a period is listed when every track
+/// has begun it, or when one has left its first segment behind.
+fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
+    let newest_msns = || {
+        stream
+            .tracks
+            .iter()
+            .map(|track| track.last_position().map(|last| last.msn))
+    };
+    newest_msns().all(|msn| msn >= Some(first_msn))
+        || newest_msns().any(|msn| msn > Some(first_msn))
+}
+
+/// Returns the first segment of each period by its number, from a video track where there is one.
+fn find_period_starts(stream: &StreamListing) -> BTreeMap<u64, SegmentHeader> {
+    let mut tracks: Vec<_> = (stream.definition.tracks.iter().zip(&stream.tracks))
+        .map(|(definition, track)| (definition.kind, &**track))
+        .collect();
+    tracks.sort_by_key(|(kind, _)| *kind != TrackKind::Video);
+    let mut starts = BTreeMap::new();
+    let mut discontinuity_starts: BTreeMap<u64, SegmentHeader> = BTreeMap::new();
+    for &(kind, track) in &tracks {
+        let has_alternative = |msn| {
+            tracks
+                .iter()
+                .any(|(other_kind, other)| *other_kind == kind && has_media(other, msn))
+        };
+        let mut media_sequence = None;
+        for (start, msns) in track.iter_runs_from(0) {
+            let first = discontinuity_starts
+                .entry(start.discontinuity_sequence)
+                .or_insert(start);
+            if start.msn < first.msn {
+                *first = start;
+            }
+            // Shaka refuses a manifest in which a period lacks audio or video. So the only track
+            // of its kind stays in its period while it has gaps, and just has no segments there.
+            let follows_media = media_sequence == Some(start.discontinuity_sequence);
+            let begins_period = match start.init {
+                None => {
+                    follows_media
+                        && msns.end - msns.start >= DEAD_TRACK_GAP_COUNT
+                        && has_alternative(start.msn + DEAD_TRACK_GAP_COUNT - 1)
+                }
+                Some(_) => follows_media || start.msn.checked_sub(1).is_some_and(has_alternative),
+            };
+            if begins_period {
+                starts.entry(start.msn).or_insert(start);
+            }
+            if start.init.is_some() {
+                media_sequence = Some(start.discontinuity_sequence);
+            }
+        }
+    }
+    starts.extend(
+        discontinuity_starts
+            .into_values()
+            .map(|start| (start.msn, start)),
+    );
+    starts
+}
+
+fn has_media(track: &TrackListing, msn: u64) -> bool {
+    track
+        .iter_runs_from(msn)
+        .next()
+        .is_some_and(|(start, _)| start.msn <= msn && start.init.is_some())
+}
+
+fn find_run(stream: &StreamListing, id: TrackId, period_msns: Range<u64>) -> Option<TrackRun<'_>> {
+    let listing = &*stream.tracks[usize::from(id)];
+    let window = intersect_ranges(
+        listing.find_window(stream.definition.window_us()),
+        period_msns,
+    );
+    let mut runs = listing
+        .iter_runs_from(window.start)
+        .take_while(|(start, _)| start.msn < window.end)
+        .map(|(start, msns)| (start, intersect_ranges(msns, window.clone())));
+    let (start, msns) = runs.find(|(start, msns)| start.init.is_some() && !msns.is_empty())?;
+    // Players fetch a segment again if it outlasts the duration that they were first told.
+    let recent_entries = listing
+        .find_window(stream.definition.live_window_us())
+        .filter_map(|msn| listing.get_entry(msn));
+    let expected_duration_us = recent_entries
+        .map(|entry| entry.duration_us)
+        .chain(stream.definition.segment_duration_us)
+        .max()?;
+    let definition = &stream.definition.tracks[usize::from(id)];
+    Some(TrackRun {
+        id,
+        definition,
+        listing,
+        init: start.init?,
+        msns,
+        expected_duration_us,
+    })
+}
+
+fn intersect_ranges(first: Range<u64>, second: Range<u64>) -> Range<u64> {
+    let start = first.start.max(second.start);
+    start..first.end.min(second.end).max(start)
+}
+
+/// Limits `decode_time_us`, which a publisher chooses freely, so that sums cannot overflow.
+fn get_decode_time_us(header: SegmentHeader) -> Option<i64> {
+    header
+        .decode_time_us
+        .map(|time_us| time_us.min(1 << 60) as i64)
+}
+
+/// Ends each period but the last where its audio or its video ends, or where the next one starts: a
+/// writer can state a date before the end of the earlier media.
+fn trim_periods(periods: &mut Vec<Period>) {
+    let mut next_start_us = i64::MAX;
+    for period in periods.iter_mut().rev() {
+        if next_start_us != i64::MAX {
+            let playable_us = period.get_playable_duration_us() + MAX_END_DIFFERENCE_US;
+            period.duration_us = period
+                .duration_us
+                .min(playable_us)
+                .min(next_start_us - period.start_us);
+        }
+        next_start_us = next_start_us.min(period.start_us);
+    }
+    periods.retain(|period| period.duration_us > 0);
+}
+
+/// Makes `periods` follow each other from time 0, beginning with the first video segment of the
+/// window. Shaka would skip a segment whose key frame precedes its period.
+fn join_periods(periods: &mut [Period]) {
+    for index in 1..periods.len() {
+        let (next, period) = (periods[index].first, &mut periods[index - 1]);
+        if next.discontinuity_sequence == period.first.discontinuity_sequence {
+            period.duration_us = (next.date_us - period.first.date_us).max(1);
+        }
+    }
+    if let Some(period) = periods.first_mut() {
+        let runs = period.tracks.iter();
+        let first_entry = runs
+            .min_by_key(|run| (run.definition.kind != TrackKind::Video, run.msns.start))
+            .and_then(|run| Some((run, run.listing.get_entry(run.msns.start)?)));
+        let elapsed_us = first_entry.map_or(0, |(run, entry)| {
+            period.get_decode_range_us(run, entry).start - period.decode_time_us
+        });
+        period.omitted_us = elapsed_us.clamp(0, period.duration_us - 1);
+        period.duration_us -= period.omitted_us;
+    }
+    let mut start_us = 0;
+    for period in periods {
+        period.start_us = start_us;
+        start_us = period.end_us();
+    }
+}
+
+impl Period<'_> {
+    pub fn end_us(&self) -> i64 {
+        self.start_us + self.duration_us
+    }
+
+    /// The time from `first` to the earliest end of an audio or video track that reaches the
+    /// period's last segment.
+    pub fn get_shortest_track_us(&self) -> i64 {
+        let end_msn = self.tracks.iter().map(|run| run.msns.end).max();
+        let runs = self
+            .tracks
+            .iter()
+            .filter(|run| Some(run.msns.end) == end_msn);
+        runs.filter_map(|run| self.get_duration_us(run))
+            .min()
+            .unwrap_or(0)
+    }
+
+    /// Whether `run` trails the others by at most the segment that they have just begun.
+    pub fn is_live_media(&self, run: &TrackRun) -> bool {
+        self.tracks
+            .iter()
+            .all(|other| other.msns.end <= run.msns.end + 1)
+    }
+
+    /// Returns the decode times that `entry` of `run` is listed with.
+    pub fn get_decode_range_us(&self, run: &TrackRun, entry: Entry) -> Range<i64> {
+        let elapsed_us = entry.header.date_us - self.first.date_us;
+        let start_us = get_decode_time_us(entry.header)
+            .unwrap_or(self.decode_time_us + elapsed_us)
+            .max(0);
+        let duration_us = if entry.closed {
+            entry.duration_us
+        } else {
+            run.expected_duration_us
+        };
+        start_us..start_us + i64::from(duration_us)
+    }
+
+    /// The time from `first` for which the period has media of each of its kinds.
+    fn get_playable_duration_us(&self) -> i64 {
+        let get_longest_us = |kind| {
+            let runs = self.tracks.iter().filter(|run| run.definition.kind == kind);
+            runs.filter_map(|run| self.get_duration_us(run)).max()
+        };
+        let durations_us = [TrackKind::Video, TrackKind::Audio]
+            .into_iter()
+            .filter_map(get_longest_us);
+        durations_us.min().unwrap_or(0).max(0)
+    }
+
+    fn iter_track_durations(&self) -> impl Iterator<Item = i64> {
+        self.tracks
+            .iter()
+            .filter_map(|run| self.get_duration_us(run))
+    }
+
+    fn get_duration_us(&self, run: &TrackRun) -> Option<i64> {
+        let last = run.listing.get_entry(run.msns.clone().next_back()?)?;
+        Some(self.get_decode_range_us(run, last).end - self.decode_time_us)
+    }
+}
