@@ -94,7 +94,7 @@ pub(crate) fn get_durations(status: &StreamStatus) -> SegmentDurations {
 /// Checks that the existing stream can take `part`.
 pub(crate) fn check_part(status: &StreamStatus, part: &PartInfo) -> anyhow::Result<()> {
     let init = part.init.as_deref().map(InitSection::parse).transpose()?;
-    check_media(status, &part.track, init.as_ref(), part.duration_us)
+    check_media(status, &part.track, init.as_ref(), 0)
 }
 
 /// Checks that the existing stream can take a fragment of `duration_us` for the track `name`.

@@ -1,450 +1,316 @@
-//! Uploads a stream's spooled parts: in order within a track, and all tracks concurrently.
+//! Decides which requests publish a stream's spool. No I/O.
+//!
+//! The stream's status is the only record of what is published. After a start, a refusal or a
+//! discontinuity request, the forwarder fetches it and continues from what it shows.
 
-use std::{collections::HashMap, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
 use livetier_publisher::{
     IngestError,
-    api::{ConflictReason, PartUpload, StreamStatus},
+    api::{PartUpload, StreamStatus},
 };
-use tokio::time::Instant;
+use livetier_synthetic::compute_hash;
 
 use crate::{
-    acquisition::{Acquisition, POLL_INTERVAL, PeriodMapping, fetch_status},
-    clock::get_time_us,
-    definition,
-    health::FailureReason,
-    pacing::{BatchSizer, Pacer},
-    segmenter::PartInfo,
-    spool::SpooledPart,
-    stream::Stream,
+    acquisition::{discard_unusable_segments, format_writer, parse_writer, plan_period},
+    discard::DiscardReason,
+    period::PeriodForwarder,
+    spool::{Spool, SpooledPart},
+    standby::WriterObserver,
 };
 
-/// A track that has begun a later period while the others continue this one for so long has
-/// restarted alone, and has stopped again before the segmenter could merge it.
-const MAX_PERIOD_OVERLAP_US: i64 = 10_000_000;
-/// A track has no more parts in a period once its next one is overdue by this much.
-const TRACK_IDLE_MARGIN_US: i64 = 600_000;
-/// A larger body is among the first that an origin refuses when it is short of memory.
-const MAX_BATCH_BYTES: usize = 2 << 20;
-/// A batch of this size is acknowledged about as fast as one part, so its duration is not limited.
-const SMALL_BATCH_BYTES: usize = 256 << 10;
-const MAX_BATCH_PARTS: usize = 256;
+/// The interval of status polls and of retries.
+pub(crate) const POLL_INTERVAL_US: i64 = 100_000;
 
-/// Publishes one period after another. `stored` is the period that was open before a restart.
-pub(crate) async fn forward_stream(stream: Arc<Stream>, stored: Option<PeriodMapping>) {
-    let mut acquisition = Acquisition::default();
-    let mut resumed = resume_period(&stream, stored).await;
-    loop {
-        let (mapping, status) = match resumed.take() {
-            Some(period) => period,
-            None => acquisition.acquire_period(&stream).await,
-        };
-        let mut forwarder = PeriodForwarder {
-            stream: &stream,
-            mapping,
-            status,
-            tracks: HashMap::new(),
-            pacer: Pacer::default(),
-            newest_arrival_us: None,
-            end_date_us: 0,
-        };
-        let end = forwarder.forward_parts().await;
-        acquisition.min_period = forwarder.mapping.period + u64::from(end == PeriodEnd::Complete);
-        acquisition.end_date_us = acquisition.end_date_us.max(forwarder.end_date_us);
-        acquisition.init_hashes = forwarder.mapping.init_hashes.clone();
-        if end == PeriodEnd::Superseded {
-            resumed = resume_period(&stream, Some(forwarder.mapping)).await;
-            if resumed.is_none() {
-                acquisition.enter_standby(&stream);
-            }
-        }
-    }
+/// The clock readings and settings for one call.
+#[derive(Clone, Copy)]
+pub(crate) struct ForwarderContext {
+    /// By [`crate::clock`].
+    pub now_us: i64,
+    /// The wall clock minus `now_us`.
+    pub date_offset_us: i64,
+    pub takeover_delay_us: i64,
 }
 
-/// Fetches the stream's status, and returns it with `mapping` if that still names the writer.
-async fn resume_period(
-    stream: &Stream,
-    mapping: Option<PeriodMapping>,
-) -> Option<(PeriodMapping, StreamStatus)> {
-    let period = mapping.zip(fetch_status(stream).await);
-    period.filter(|(mapping, status)| status.writer.as_ref() == Some(&mapping.writer))
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum PeriodEnd {
-    /// Every track has finished the period, and a later one waits.
-    Complete,
-    /// A part could not be published, so the period's remainder needs a discontinuity.
-    Interrupted,
-    /// Another writer may have taken over.
-    Superseded,
-}
-
-struct PeriodForwarder<'a> {
-    stream: &'a Stream,
-    mapping: PeriodMapping,
-    status: StreamStatus,
-    tracks: HashMap<String, TrackProgress>,
-    pacer: Pacer,
-    /// The latest arrival time and end date among the acknowledged parts.
-    newest_arrival_us: Option<i64>,
-    end_date_us: i64,
-}
-
-#[derive(Default)]
-struct TrackProgress {
-    upload_started_at: Option<Instant>,
-    batch_sizer: BatchSizer,
-    retry_time: Option<Instant>,
-    /// The track has missed segments, and waits until the origin has padded it with gaps.
-    is_rejoining: bool,
-    sent_init: Option<Bytes>,
-    /// The rest of this segment is discarded.
-    skipped_segment: Option<i64>,
-    /// A batch of this segment has failed, so each of its parts gets a reply of its own.
-    unbatched_segment: Option<i64>,
-    /// Media time that earlier parts could not declare because of the part target.
-    excess_us: i64,
+/// Each one must be answered with one call of [`Forwarder::handle_reply`].
+pub(crate) enum Request {
+    /// The reply must be passed to [`Spool::apply_status`] first.
+    FetchStatus,
+    /// Succeeds without effect if the spool does not show the definition yet.
+    CreateStream,
+    BeginPeriod {
+        epoch: String,
+        request_id: u64,
+        writer: String,
+    },
+    InsertGaps {
+        epoch: String,
+        writer: String,
+        track: String,
+        next_msn: u64,
+    },
+    UploadParts(Batch),
 }
 
 /// Consecutive parts of one segment.
-type Batch = Vec<Arc<SpooledPart>>;
+#[derive(Clone)]
+pub(crate) struct Batch {
+    pub epoch: String,
+    /// Must be sent before the parts.
+    pub init: Option<Bytes>,
+    /// The `bytes` of each upload are only those that precede the part's, and `stream` is empty.
+    pub parts: Vec<(Arc<SpooledPart>, PartUpload)>,
+}
 
-enum UploadError {
+pub(crate) enum RequestError {
     Spool(io::Error),
     Origin(IngestError),
 }
 
-impl<'a> PeriodForwarder<'a> {
-    async fn forward_parts(&mut self) -> PeriodEnd {
-        let mut uploads = FuturesUnordered::new();
-        let mut end = None;
-        loop {
-            let changed = self.stream.changed.notified();
-            end = end.or_else(|| self.discard_unusable_parts());
-            match end {
-                Some(end) if uploads.is_empty() => return end,
-                Some(_) => {}
-                None if uploads.is_empty() && self.is_complete() => return PeriodEnd::Complete,
-                None => {
-                    let heads: Vec<_> = self
-                        .stream
-                        .state
-                        .lock()
-                        .spool
-                        .list_heads()
-                        .cloned()
-                        .collect();
-                    uploads.extend(heads.into_iter().filter_map(|part| self.start_upload(part)));
-                }
-            }
-            let has_parts = self.stream.state.lock().spool.count_parts() > 0;
-            tokio::select! {
-                Some((batch, result)) = uploads.next() => end = self.finish_batch(&batch, result).or(end),
-                () = changed => {}
-                () = tokio::time::sleep(POLL_INTERVAL), if has_parts => {}
-            }
-        }
-    }
+pub(crate) struct Forwarder {
+    node_name: String,
+    /// The period of which this gateway is the writer.
+    period: Option<PeriodForwarder>,
+    /// Present while the stream is another writer's.
+    observer: Option<WriterObserver>,
+    /// The stream's dates minus this gateway's clock, in its own latest period.
+    own_date_offset_us: Option<i64>,
+    status_state: StatusState,
+    next_fetch_at_us: i64,
+    request_count: usize,
+    /// The writer of the latest `BeginPeriod` request, until a status shows it.
+    requested_writer: Option<String>,
+    /// The number of periods that this forwarder has begun.
+    pub period_count: u64,
+}
 
-    fn discard_unusable_parts(&mut self) -> Option<PeriodEnd> {
-        let mut end = None;
-        self.stream.discard_parts(|part| {
-            if part.period > self.mapping.period {
-                return self.has_restarted_alone(part);
-            }
-            if self.is_skipped(part) {
-                return true;
-            }
-            let Err(error) = definition::check_part(&self.status, part) else {
-                return false;
-            };
-            self.stream
-                .report_failure(FailureReason::Incompatible, error);
-            let track = self.tracks.entry(part.track.clone()).or_default();
-            track.skipped_segment = Some(part.segment);
-            end = end.or(track.sent_init.is_some().then_some(PeriodEnd::Interrupted));
-            true
-        });
-        end
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StatusState {
+    /// No other request is sent before the next status.
+    Required,
+    /// The status has just arrived. `is_available` if no other writer is active.
+    Fresh { is_available: bool },
+    /// The period continues, but a new one needs another status.
+    Used,
+}
 
-    fn is_skipped(&self, part: &PartInfo) -> bool {
-        (part.period, part.segment) < (self.mapping.period, self.mapping.first_segment)
-            || self
-                .tracks
-                .get(&part.track)
-                .is_some_and(|track| track.skipped_segment == Some(part.segment))
-    }
-
-    fn has_restarted_alone(&self, part: &PartInfo) -> bool {
-        self.newest_arrival_us
-            .is_some_and(|time_us| time_us - part.received_at_us > MAX_PERIOD_OVERLAP_US)
-    }
-
-    fn is_complete(&self) -> bool {
-        let state = self.stream.state.lock();
-        let heads = state.spool.list_heads().map(|part| part.info());
-        let idle_before_us =
-            get_time_us() - self.status.definition.part_target_us() - TRACK_IDLE_MARGIN_US;
-        let has_finished = |(name, updated_at_us): (&str, i64)| match heads
-            .clone()
-            .find(|part| part.track == name)
-        {
-            Some(part) => {
-                part.period > self.mapping.period
-                    || self
-                        .tracks
-                        .get(name)
-                        .is_some_and(|track| track.is_rejoining)
+impl Batch {
+    /// Returns the uploads to `stream`. Blocks if a part is on disk.
+    pub fn read_uploads(&self, stream: &str) -> io::Result<Vec<PartUpload>> {
+        let read_upload = |(part, upload): &(Arc<SpooledPart>, PartUpload)| {
+            let mut bytes = part.read_bytes()?;
+            if !upload.bytes.is_empty() {
+                bytes = [&upload.bytes[..], &bytes].concat().into();
             }
-            None => updated_at_us < idle_before_us,
+            Ok(PartUpload {
+                stream: stream.into(),
+                bytes,
+                ..upload.clone()
+            })
         };
-        heads.clone().any(|part| part.period > self.mapping.period)
-            && state.segmenter.list_tracks().all(has_finished)
-    }
-
-    fn start_upload(
-        &mut self,
-        part: Arc<SpooledPart>,
-    ) -> Option<impl Future<Output = (Batch, Result<(), UploadError>)> + use<'a>> {
-        let (info, stream) = (part.info(), self.stream);
-        // The part may have arrived after `discard_unusable_parts`.
-        if info.period != self.mapping.period
-            || self.is_skipped(info)
-            || !self.pacer.is_due(info, get_time_us())
-            || definition::check_part(&self.status, info).is_err()
-        {
-            return None;
-        }
-        let track = self.tracks.entry(info.track.clone()).or_default();
-        if track.upload_started_at.is_some()
-            || track.retry_time.is_some_and(|time| time > Instant::now())
-        {
-            return None;
-        }
-        track.upload_started_at = Some(Instant::now());
-        let init = info.init.clone().filter(|_| info.init != track.sent_init);
-        let mut excess_us = track.excess_us;
-        let mut batch = vec![part.clone()];
-        if track.unbatched_segment != Some(info.segment) {
-            let max_duration_us = track.batch_sizer.get_batch_duration_us();
-            batch.extend(self.list_successors(&part, max_duration_us));
-        }
-        let uploads = batch.iter().map(|part| {
-            let upload = self.describe_upload(part.info(), excess_us);
-            excess_us += part.info().duration_us - i64::from(upload.duration_us);
-            upload
-        });
-        let uploads = uploads.collect();
-        Some(async move {
-            let result = upload_parts(stream, &batch, init, uploads).await;
-            (batch, result)
-        })
-    }
-
-    /// Returns the queued parts that can share a commit with `head`. With one part for each commit,
-    /// a track would fall behind for as long as a commit takes longer than a part lasts.
-    fn list_successors(&self, head: &Arc<SpooledPart>, max_duration_us: i64) -> Batch {
-        let state = self.stream.state.lock();
-        let queue = state
-            .spool
-            .list_queues()
-            .find(|queue| Arc::ptr_eq(&queue[0], head));
-        let (mut total_bytes, mut total_us) = (head.header.length, head.info().duration_us);
-        let can_join = |part: &&Arc<SpooledPart>| {
-            let (info, first) = (part.info(), head.info());
-            total_bytes += part.header.length;
-            total_us += info.duration_us;
-            total_bytes <= MAX_BATCH_BYTES
-                && (total_us <= max_duration_us || total_bytes <= SMALL_BATCH_BYTES)
-                && (info.period, info.segment) == (first.period, first.segment)
-                && definition::check_part(&self.status, info).is_ok()
-        };
-        let successors = queue.into_iter().flatten().take(MAX_BATCH_PARTS).skip(1);
-        successors.take_while(can_join).cloned().collect()
-    }
-
-    /// The bytes of the result are only those that precede the fragment.
-    fn describe_upload(&self, info: &PartInfo, excess_us: i64) -> PartUpload {
-        let segment_offset = info.segment.abs_diff(self.mapping.first_segment);
-        let starts_period = segment_offset == 0 && info.part == 0;
-        // A player that follows preload hints gets this part before any playlist has named the new
-        // section, and Shaka then fails to decode it. So the part carries a copy of the section.
-        let prefix = info
-            .init
-            .clone()
-            .filter(|_| starts_period && self.mapping.has_new_init(&info.track));
-        PartUpload {
-            stream: self.stream.name.clone(),
-            track: info.track.clone(),
-            msn: self.mapping.first_msn.saturating_add(segment_offset),
-            part: info.part,
-            duration_us: (info.duration_us + excess_us).min(self.status.definition.part_target_us())
-                as u32,
-            independent: info.independent,
-            writer: Some(self.mapping.writer.clone()),
-            date_us: starts_period.then_some(self.mapping.date_us),
-            decode_time_us: Some(info.start_us.max(0) as u64),
-            last: info.last,
-            bytes: prefix.unwrap_or_default(),
-        }
-    }
-
-    fn finish_batch(
-        &mut self,
-        batch: &Batch,
-        result: Result<(), UploadError>,
-    ) -> Option<PeriodEnd> {
-        let first = batch[0].info();
-        let track = self.tracks.entry(first.track.clone()).or_default();
-        track.is_rejoining = false;
-        if let Some(started_at) = track.upload_started_at.take().filter(|_| result.is_ok()) {
-            track
-                .batch_sizer
-                .record_upload(started_at.elapsed().as_micros() as i64);
-        }
-        match result {
-            Ok(()) => batch.iter().fold(None, |end, part| {
-                self.handle_acknowledgement(part.info()).or(end)
-            }),
-            Err(error) if batch.len() == 1 => self.handle_error(first, error),
-            Err(_) => {
-                track.unbatched_segment = Some(first.segment);
-                None
-            }
-        }
-    }
-
-    fn handle_error(&mut self, part: &PartInfo, error: UploadError) -> Option<PeriodEnd> {
-        let track = self.tracks.entry(part.track.clone()).or_default();
-        let error = match error {
-            UploadError::Origin(error) => error,
-            UploadError::Spool(error) => {
-                self.stream.report_failure(
-                    FailureReason::Storage,
-                    format!("cannot read a spooled part: {error}"),
-                );
-                self.stream.discard_parts(|head| head == part);
-                return Some(PeriodEnd::Interrupted);
-            }
-        };
-        let conflict = match error {
-            IngestError::Conflict { reason, .. } => Some(reason),
-            _ => None,
-        };
-        match conflict {
-            Some(ConflictReason::OtherWriter) => return Some(PeriodEnd::Superseded),
-            // This gateway's previous process may have declared another duration for the part.
-            Some(ConflictReason::OtherValue) => {
-                self.stream.discard_parts(|head| head == part);
-                return Some(PeriodEnd::Superseded);
-            }
-            Some(ConflictReason::PositionAhead) if part.part == 0 => {
-                (track.is_rejoining, track.retry_time) =
-                    (true, Some(Instant::now() + POLL_INTERVAL));
-                return None;
-            }
-            _ => self
-                .stream
-                .services
-                .report_origin_error(&self.stream.name, &error),
-        }
-        // A track whose part 0 was discarded must not interrupt the other tracks.
-        let lacks_segment_start =
-            matches!(conflict, Some(ConflictReason::PositionAhead)) && track.sent_init.is_none();
-        if lacks_segment_start || matches!(conflict, Some(ConflictReason::PositionPassed)) {
-            track.skipped_segment = Some(part.segment);
-        } else if matches!(
-            error,
-            IngestError::Unavailable(_) | IngestError::Rejected { status: 401, .. }
-        ) {
-            track.retry_time = Some(Instant::now() + POLL_INTERVAL);
-        } else {
-            // After a deletion, the part can start the new stream.
-            if !matches!(error, IngestError::Rejected { status: 404, .. }) {
-                self.stream.discard_parts(|head| head == part);
-            }
-            return Some(PeriodEnd::Interrupted);
-        }
-        None
-    }
-
-    fn handle_acknowledgement(&mut self, part: &PartInfo) -> Option<PeriodEnd> {
-        self.stream
-            .state
-            .lock()
-            .spool
-            .remove_while(|head| head == part);
-        self.stream
-            .services
-            .health
-            .report_acknowledgement(&self.stream.name);
-        if part.part == 0 && !part.independent {
-            let message = format!(
-                "track {:?} has no key frame at the start of a segment; set its key frame interval (-g in ffmpeg) to {} ms",
-                part.track,
-                definition::get_durations(&self.status).nominal_us / 1000
-            );
-            self.stream
-                .report_failure(FailureReason::MissingKeyFrame, message);
-        }
-        self.pacer.record_acknowledgement(part, get_time_us());
-        self.newest_arrival_us = self.newest_arrival_us.max(Some(part.received_at_us));
-        let end_date_us =
-            self.mapping.date_us + part.start_us + part.duration_us - self.mapping.start_us;
-        self.end_date_us = self.end_date_us.max(end_date_us);
-
-        let (track, target_us) = (
-            self.tracks.get_mut(&part.track)?,
-            self.status.definition.part_target_us(),
-        );
-        track.sent_init = part.init.clone().or(track.sent_init.take());
-        track.excess_us = (track.excess_us + part.duration_us - target_us).max(0);
-        if track.excess_us <= target_us {
-            return None;
-        }
-        let message = format!(
-            "the fragments of track {:?} keep exceeding the stream's part target of {target_us} µs",
-            part.track
-        );
-        self.stream
-            .report_failure(FailureReason::Incompatible, message);
-        Some(PeriodEnd::Interrupted)
+        self.parts.iter().map(read_upload).collect()
     }
 }
 
-/// Appends the bytes of each part of `batch` to those of its upload, and sends them after `init`.
-async fn upload_parts(
-    stream: &Stream,
-    batch: &Batch,
-    init: Option<Bytes>,
-    mut uploads: Vec<PartUpload>,
-) -> Result<(), UploadError> {
-    let client = &stream.services.client;
-    for (part, upload) in batch.iter().zip(&mut uploads) {
-        let bytes = part.read_bytes().await.map_err(UploadError::Spool)?;
-        upload.bytes = if upload.bytes.is_empty() {
-            bytes
-        } else {
-            [&upload.bytes[..], &bytes].concat().into()
+impl Forwarder {
+    pub fn new(node_name: &str) -> Self {
+        Self {
+            node_name: node_name.into(),
+            period: None,
+            observer: None,
+            own_date_offset_us: None,
+            status_state: StatusState::Required,
+            next_fetch_at_us: i64::MIN,
+            request_count: 0,
+            requested_writer: None,
+            period_count: 0,
+        }
+    }
+
+    /// Whether another writer has advanced the stream since this gateway last was its writer.
+    pub fn is_standby(&self) -> bool {
+        self.observer
+            .as_ref()
+            .is_some_and(|observer| observer.has_advanced)
+    }
+
+    /// Makes the next request one for the status.
+    pub fn require_status(&mut self) {
+        self.status_state = StatusState::Required;
+    }
+
+    /// Returns the requests to send now. Must be called after each reply and each new part, and
+    /// every [`POLL_INTERVAL_US`] while the stream has input.
+    pub fn poll_requests(&mut self, spool: &mut Spool, context: ForwarderContext) -> Vec<Request> {
+        // A request of the encoder may have fetched a status that shows a deletion.
+        let epoch = spool.get_metadata().epoch.as_deref();
+        if self
+            .period
+            .as_ref()
+            .is_some_and(|period| Some(period.get_epoch()) != epoch)
+        {
+            self.status_state = StatusState::Required;
+        }
+        let mut requests = Vec::new();
+        if self.status_state != StatusState::Required {
+            let status_state = std::mem::replace(&mut self.status_state, StatusState::Used);
+            let can_continue = self
+                .period
+                .as_mut()
+                .is_some_and(|period| period.poll_requests(spool, context.now_us, &mut requests));
+            if !can_continue {
+                requests.extend(self.acquire_period(spool, status_state, context));
+            }
+        }
+        if self.status_state == StatusState::Required
+            && self.request_count + requests.len() == 0
+            && context.now_us >= self.next_fetch_at_us
+        {
+            self.next_fetch_at_us = context.now_us + POLL_INTERVAL_US;
+            requests.push(Request::FetchStatus);
+        }
+        self.request_count += requests.len();
+        requests
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        spool: &mut Spool,
+        request: &Request,
+        result: Result<(), RequestError>,
+        context: ForwarderContext,
+    ) {
+        self.request_count -= 1;
+        let is_refused = matches!(&result, Err(RequestError::Origin(error)) if !matches!(error, IngestError::Unavailable(_)));
+        if is_refused {
+            self.status_state = StatusState::Required;
+        }
+        match (request, &mut self.period) {
+            (Request::FetchStatus, _) if result.is_ok() => self.handle_status(spool, context),
+            (Request::BeginPeriod { .. }, _) if result.is_ok() => {
+                self.next_fetch_at_us = context.now_us
+            }
+            (
+                Request::InsertGaps {
+                    track, next_msn, ..
+                },
+                Some(period),
+            ) => {
+                period.finish_gaps(track, result.is_ok().then_some(*next_msn), context.now_us);
+            }
+            (Request::UploadParts(batch), Some(period)) => {
+                period.finish_batch(spool, batch, result, context.now_us)
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_status(&mut self, spool: &mut Spool, context: ForwarderContext) {
+        let (previous, observer) = (self.period.take(), self.observer.take());
+        self.status_state = StatusState::Fresh { is_available: true };
+        let Some(status) = spool.get_status().filter(|status| !status.ended).cloned() else {
+            self.own_date_offset_us = None;
+            return;
         };
+        let writer = status.writer.as_deref();
+        if let Some(first_key) =
+            writer.and_then(|writer| parse_writer(&self.node_name, spool, writer))
+        {
+            if observer.is_some() {
+                // The previous writer may have advanced just before the takeover.
+                self.follow_writer(spool, observer, &status, context);
+                (self.observer, self.status_state) =
+                    (None, StatusState::Fresh { is_available: true });
+            }
+            let is_requested = self
+                .requested_writer
+                .take_if(|requested| Some(&**requested) == writer)
+                .is_some();
+            self.period_count += u64::from(is_requested);
+            let mut period = previous
+                .filter(|period| period.has_lease(&status))
+                .unwrap_or_else(|| PeriodForwarder::new(spool, &status, first_key, context));
+            period.set_positions(&status);
+            self.own_date_offset_us = period.date_offset_us;
+            self.period = Some(period);
+        } else if writer.is_some() || status.started {
+            self.follow_writer(spool, observer, &status, context);
+        }
     }
-    if let Some(init) = init {
-        client
-            .put_init(
-                &stream.name,
-                &uploads[0].track,
-                uploads[0].writer.as_deref(),
-                init,
-            )
-            .await
-            .map_err(UploadError::Origin)?;
+
+    fn follow_writer(
+        &mut self,
+        spool: &mut Spool,
+        observer: Option<WriterObserver>,
+        status: &StreamStatus,
+        context: ForwarderContext,
+    ) {
+        // The other writer continues this gateway's dates, if those have run ahead of the wall clock.
+        let date_offset_us = self
+            .own_date_offset_us
+            .unwrap_or(i64::MIN)
+            .max(context.date_offset_us);
+        let observer =
+            observer.unwrap_or_else(|| WriterObserver::new(status, context.now_us, date_offset_us));
+        let observer = self.observer.insert(observer);
+        let is_available =
+            observer.observe_status(status, context.now_us, context.takeover_delay_us);
+        self.status_state = StatusState::Fresh { is_available };
+        observer.discard_covered_segments(spool);
+        spool.clear_published_inits();
     }
-    client
-        .put_parts(&uploads)
-        .await
-        .map_err(UploadError::Origin)
+
+    /// Returns the request that leads to a period for the oldest spooled part, once it can be sent.
+    fn acquire_period(
+        &mut self,
+        spool: &mut Spool,
+        status_state: StatusState,
+        context: ForwarderContext,
+    ) -> Option<Request> {
+        let StatusState::Fresh { is_available } = status_state else {
+            let is_planned = spool
+                .get_status()
+                .and_then(|status| plan_period(spool, status, context.now_us))
+                .is_some();
+            if is_planned || self.period.is_none() {
+                self.status_state = StatusState::Required;
+            }
+            return None;
+        };
+        if self.period.is_none() {
+            self.status_state = StatusState::Required;
+        }
+        if !is_available {
+            return None;
+        }
+        let status = spool.get_status().cloned();
+        discard_unusable_segments(spool, status.as_ref());
+        let Some(status) = status else {
+            return (spool.count_parts() > 0).then_some(Request::CreateStream);
+        };
+        let first_key = plan_period(spool, &status, context.now_us)?;
+        let reason = if self.is_standby() {
+            DiscardReason::Covered
+        } else {
+            DiscardReason::Late
+        };
+        spool.close_segments(None, first_key, &reason);
+        if let Some(period) = &mut self.period {
+            // The request may take effect even if it fails.
+            period.stop_uploads();
+        }
+        self.status_state = StatusState::Required;
+        let writer = self
+            .requested_writer
+            .insert(format_writer(&self.node_name, first_key))
+            .clone();
+        // Gateways that contend for one term send the same identifier, so only the first succeeds.
+        let request_id = compute_hash(&status.writer_term.to_le_bytes());
+        Some(Request::BeginPeriod {
+            epoch: status.original_epoch,
+            request_id,
+            writer,
+        })
+    }
 }

@@ -10,6 +10,8 @@ use livetier_node::{NodeContext, status::EncoderStatus};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 
+use crate::spool::SpoolMetrics;
+
 /// The names come from unauthenticated requests too.
 const MAX_FAILING_STREAMS: usize = 64;
 const MAX_MESSAGE_BYTES: usize = 400;
@@ -48,15 +50,17 @@ pub(crate) enum FailureReason {
     /// The segment is published, but a player cannot start at it.
     MissingKeyFrame,
     OriginUnavailable,
+    /// The spool has parts, and has not advanced for a long time.
+    Stalled,
+    /// A track has no input, while others have.
+    SilentTrack,
 }
 
 /// The gateway's metrics, and the latest failure of each stream.
 pub(crate) struct Health {
     pub requests: Counter,
-    pub acknowledged_parts: Counter,
-    pub discarded_parts: Counter,
     pub periods: Counter,
-    pub spool_bytes: Gauge,
+    pub spool: SpoolMetrics,
     pub standby_streams: Gauge,
     failures: Family<[(&'static str, &'static str); 1], Counter>,
     streams: Mutex<BTreeMap<String, StreamFailures>>,
@@ -84,12 +88,15 @@ impl FailureReason {
             Self::InvalidInput | Self::Interrupted => StatusCode::BAD_REQUEST,
             Self::MissingInit => StatusCode::PRECONDITION_FAILED,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::Overloaded | Self::OriginUnavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Overloaded | Self::OriginUnavailable | Self::Stalled => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             Self::Storage => StatusCode::INSUFFICIENT_STORAGE,
             Self::Incompatible
             | Self::Late
             | Self::OtherEncoder
             | Self::StreamDeleted
+            | Self::SilentTrack
             | Self::MissingKeyFrame => StatusCode::CONFLICT,
         }
     }
@@ -101,21 +108,23 @@ impl Health {
         let register_gauge = |name, help| context.register_metric(name, help, Gauge::default());
         let health = Self {
             requests: register_counter("gateway_requests", "Requests from encoders"),
-            acknowledged_parts: register_counter(
-                "gateway_acknowledged_parts",
-                "Parts that the origins acknowledged",
-            ),
-            discarded_parts: register_counter(
-                "gateway_discarded_parts",
-                "Parts that were not published, those of a standby included",
-            ),
+            spool: SpoolMetrics {
+                acknowledged_parts: register_counter(
+                    "gateway_acknowledged_parts",
+                    "Parts that the origins acknowledged",
+                ),
+                discarded_parts: register_counter(
+                    "gateway_discarded_parts",
+                    "Parts that were not published, those of a standby included",
+                ),
+                used_bytes: register_gauge(
+                    "gateway_spool_bytes",
+                    "The size of the parts that wait for an acknowledgement",
+                ),
+            },
             periods: register_counter(
                 "gateway_periods",
                 "Starts, restarts, outages and takeovers of encoders",
-            ),
-            spool_bytes: register_gauge(
-                "gateway_spool_bytes",
-                "The size of the parts that wait for an acknowledgement",
             ),
             standby_streams: register_gauge(
                 "gateway_standby_streams",
@@ -169,8 +178,8 @@ impl Health {
         }
     }
 
-    pub fn report_acknowledgement(&self, stream: &str) {
-        self.acknowledged_parts.inc();
+    /// Records that spooled media of `stream` is on the origins.
+    pub fn report_progress(&self, stream: &str) {
         if let Some(failures) = self.streams.lock().get_mut(stream) {
             failures
                 .message

@@ -1,26 +1,37 @@
 //! The gateway role: takes CMAF from a stock encoder and publishes it through the ingest API.
 //!
 //! A request body (`routes`) is split into fragments, which each stream (`stream`) numbers
-//! (`segmenter`) and queues (`spool`). The stream's `forwarder` task acquires the stream on the
-//! origins for each period of continuous media (`acquisition`), and uploads the period's parts.
+//! (`segmenter`) and queues (`spool`). The stream's `forwarder` waits for any other writer
+//! (`standby`), acquires the stream for each period of continuous media (`acquisition`), and
+//! publishes its parts (`period`). It performs no I/O: the `uploader` task sends its requests.
 
 mod acquisition;
 mod clock;
 mod definition;
+mod discard;
 mod files;
 mod forwarder;
 mod health;
+mod metadata;
+mod monitor;
 mod pacing;
+mod part;
 mod paths;
+mod period;
 mod registry;
 mod routes;
 mod segmenter;
+#[cfg(test)]
+mod simulation;
 mod spool;
+mod standby;
 mod stream;
+mod uploader;
 
 use std::time::Duration;
 
 use livetier_node::{HttpServer, NodeContext, ServerLimits};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::registry::Registry;
 
@@ -47,7 +58,12 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
             limits,
         });
     }
+    let configs = context.watch_config();
     let registry = Registry::open(&context)?;
+    let services = registry.services.clone();
+    let _config_task = AbortOnDropHandle::new(tokio::spawn(async move {
+        services.follow_config(configs).await
+    }));
     let router = routes::build_router(registry.clone());
     context.set_ready(true);
     let serve = |server: HttpServer| server.serve(router.clone(), context.shutdown_token().clone());

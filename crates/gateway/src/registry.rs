@@ -8,22 +8,24 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
 use anyhow::Context;
-use livetier_node::{NodeContext, TokenScope, status::NodeStatus};
+use livetier_node::{ClusterAccess, Config, NodeContext, TokenScope, status::NodeStatus};
 use livetier_publisher::{IngestClient, IngestError, api::validate_name};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::{
-    forwarder::forward_stream,
     health::{Failure, FailureReason, Health},
     stream::Stream,
+    uploader::forward_stream,
 };
 
 const MAX_STREAMS: usize = 256;
+const RECONFIGURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Owns each stream and its forwarder task.
 pub(crate) struct Registry {
@@ -54,13 +56,9 @@ impl Registry {
     /// Loads the streams in the data directory, and resumes their uploads.
     pub fn open(context: &NodeContext) -> anyhow::Result<Arc<Self>> {
         let config = context.config();
-        let origins = livetier_node::ClusterAccess {
-            config: (*config).clone(),
-        }
-        .origin_urls();
         let client = IngestClient::new(
             config.create_client_builder()?,
-            &origins,
+            &list_origin_urls(&config),
             config.read_token(TokenScope::Ingest)?,
         )?;
         let directory = context.node().data_dir.join("streams");
@@ -105,10 +103,9 @@ impl Registry {
             std::fs::remove_dir_all(self.directory.join(name)).ok();
         }
         let stream = Stream::open(name, self.directory.join(name), self.services.clone());
-        let (stream, mapping) =
+        let stream =
             stream.map_err(|error| FailureReason::Storage.with_message(format!("{error:#}")))?;
-        let forwarder =
-            AbortOnDropHandle::new(tokio::spawn(forward_stream(stream.clone(), mapping)));
+        let forwarder = AbortOnDropHandle::new(tokio::spawn(forward_stream(stream.clone())));
         streams.insert(
             name.into(),
             StreamEntry {
@@ -167,10 +164,37 @@ impl Services {
             .report_failure(stream, &reason.with_message(error));
     }
 
+    /// Keeps the client's origins, authorities and token up to date with the configuration.
+    pub async fn follow_config(&self, mut configs: watch::Receiver<Arc<Config>>) {
+        while configs.changed().await.is_ok() {
+            let config = configs.borrow_and_update().clone();
+            if let Err(error) = self.reconfigure_client(&config) {
+                tracing::error!("cannot apply the configuration to the origins' client: {error:#}");
+                tokio::time::sleep(RECONFIGURE_RETRY_INTERVAL).await;
+                configs.mark_changed();
+            }
+        }
+    }
+
+    fn reconfigure_client(&self, config: &Config) -> anyhow::Result<()> {
+        self.client
+            .reconfigure(config.create_client_builder()?, &list_origin_urls(config))?;
+        self.client
+            .set_token(config.read_token(TokenScope::Ingest)?);
+        Ok(())
+    }
+
     pub async fn finish_writes(&self) {
         self.writes.close();
         self.writes.wait().await;
     }
+}
+
+fn list_origin_urls(config: &Config) -> Vec<String> {
+    ClusterAccess {
+        config: config.clone(),
+    }
+    .origin_urls()
 }
 
 /// Creates `directory`, and excludes other processes from it until the result is dropped.

@@ -1,111 +1,133 @@
 //! The parts of one stream that the origins have not acknowledged yet.
 //!
-//! A part is uploaded from memory, and goes to disk only if it is still queued after
-//! [`PERSIST_DELAY`]. So in normal running the disk adds no latency, and its failure stops nothing.
+//! The spool takes a part only if its position is still open. The forwarder closes a position here
+//! before it asks the origins to pass it, and never passes a queued part. So a part that was
+//! confirmed to the encoder keeps its position in the stream.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, VecDeque},
-    io,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use bytes::Bytes;
-use livetier_publisher::api::StreamStatus;
-use parking_lot::Mutex;
-use prometheus_client::metrics::gauge::Gauge;
-use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
-use tokio_util::sync::CancellationToken;
+use livetier_publisher::api::{StreamLookup, StreamStatus};
+use livetier_synthetic::compute_hash;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 
+pub(crate) use crate::part::{BufferPermit, SpooledPart};
 use crate::{
+    discard::DiscardReason,
     files,
     health::{Failure, FailureReason},
+    metadata::{LowerBound, SpoolMetadata, TrackMetadata},
+    part::{PartHeader, Payload, SegmentKey},
     segmenter::PartInfo,
 };
 
-const PERSIST_DELAY: Duration = Duration::from_millis(100);
-/// A part counts as at least this many bytes, so that the byte limit also bounds the part count.
-const MIN_ACCOUNTED_BYTES: usize = 16 << 10;
+/// Two clocks may drift apart by the elapsed time divided by this.
+pub(crate) const CLOCK_DRIFT_DIVISOR: i64 = 1000;
+/// Beyond this many tracks, those without parts are forgotten, least recently used first.
+const MAX_RETAINED_TRACKS: usize = 128;
 
 /// One queue per track.
 pub(crate) struct Spool {
     directory: PathBuf,
+    /// No queue is empty.
     queues: BTreeMap<String, VecDeque<Arc<SpooledPart>>>,
+    /// The part that each track offered last, whether or not it was queued.
+    newest_parts: BTreeMap<String, Arc<SpooledPart>>,
     next_sequence: u64,
-    /// Shared by all streams.
-    used_bytes: Gauge,
+    metrics: SpoolMetrics,
     own_bytes: i64,
-    status: Option<StreamStatus>,
+    metadata: SpoolMetadata,
+    is_metadata_changed: bool,
+    epoch_change_count: u64,
+    /// The numbers of the latest status request that was sent, and of the latest that was applied.
+    sent_request_number: u64,
+    applied_request_number: u64,
+    report: SpoolReport,
 }
 
-pub(crate) struct SpooledPart {
-    pub header: PartHeader,
-    path: PathBuf,
-    payload: Mutex<Payload>,
-    removed: CancellationToken,
-    write_lock: Arc<tokio::sync::Mutex<()>>,
+/// Shared by all streams.
+#[derive(Clone, Default)]
+pub(crate) struct SpoolMetrics {
+    pub used_bytes: Gauge,
+    pub acknowledged_parts: Counter,
+    pub discarded_parts: Counter,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PartHeader {
-    pub info: PartInfo,
-    pub length: usize,
-    sequence: u64,
+/// What has happened to queued parts since the previous report.
+#[derive(Default)]
+pub(crate) struct SpoolReport {
+    pub failures: Vec<Failure>,
+    /// A part was acknowledged, or its media was found on the origins.
+    pub has_progress: bool,
 }
 
-/// A share of the gateway's buffer limit.
-pub(crate) type BufferPermit = Option<Arc<OwnedSemaphorePermit>>;
-
-enum Payload {
-    Memory {
-        bytes: Bytes,
-        predecessor: Weak<SpooledPart>,
-        _permit: BufferPermit,
-    },
-    /// The track's earlier parts are on disk or removed too.
-    Disk,
-    Removed,
+/// The spool's state when a request for the stream's status was sent.
+pub(crate) struct StatusRequest {
+    number: u64,
+    epoch_change_count: u64,
+    run_ids: Vec<(String, u64)>,
 }
 
 impl Spool {
-    /// Loads the parts in `directory`.
-    pub fn open(directory: &Path, used_bytes: Gauge) -> anyhow::Result<Self> {
+    /// Loads the parts and the metadata in `directory`.
+    pub fn open(directory: &Path, metrics: SpoolMetrics) -> anyhow::Result<Self> {
         let mut spool = Self {
             directory: directory.into(),
             queues: BTreeMap::new(),
+            newest_parts: BTreeMap::new(),
             next_sequence: 0,
-            used_bytes,
+            metrics,
             own_bytes: 0,
-            status: None,
+            metadata: SpoolMetadata::load(directory)?,
+            is_metadata_changed: false,
+            epoch_change_count: 0,
+            sent_request_number: 0,
+            applied_request_number: 0,
+            report: SpoolReport::default(),
         };
         files::load_files(directory, "tmp", |path| std::fs::remove_file(path))?;
-        for (path, header) in files::load_files(directory, "part", files::read_value)? {
-            spool.insert_part(header, path, Payload::Disk);
+        let corrupt_count = Cell::new(0);
+        let read_header = |path: &_| {
+            files::read_value::<PartHeader>(path)
+                .inspect_err(|_| corrupt_count.set(corrupt_count.get() + 1))
+        };
+        for (path, header) in files::load_files(directory, "part", read_header)? {
+            spool.restore_binding(&header);
+            let part = SpooledPart::new(header, path, Payload::Disk);
+            spool.record_newest_part(&part);
+            spool.enqueue_part(part);
+        }
+        if corrupt_count.get() > 0 {
+            let message = format!(
+                "{} spooled parts are lost: their files are corrupt",
+                corrupt_count.get()
+            );
+            spool.add_failure(FailureReason::Storage.with_message(message));
         }
         Ok(spool)
     }
 
-    /// Queues a part in memory. The caller must run [`SpooledPart::make_durable`] on the result.
+    /// Queues a part in memory, or discards it if its position is closed. The caller must run
+    /// [`SpooledPart::make_durable`] on the result, which also returns the reason for a refusal.
     pub fn push_part(
         &mut self,
         info: PartInfo,
         bytes: Bytes,
         permit: BufferPermit,
     ) -> Arc<SpooledPart> {
+        let refusal = self.find_refusal(&info);
         let predecessor = self
-            .queues
-            .get(&info.track)
-            .and_then(VecDeque::back)
+            .list_parts(&info.track)
+            .next_back()
             .map_or(Weak::new(), Arc::downgrade);
-        let header = PartHeader {
-            info,
-            length: bytes.len(),
-            sequence: self.next_sequence,
-        };
+        let header = self.create_header(info, bytes.len());
         let path = self.directory.join(format!("{:020}.part", header.sequence));
-        self.insert_part(
+        let part = SpooledPart::new(
             header,
             path,
             Payload::Memory {
@@ -113,23 +135,20 @@ impl Spool {
                 predecessor,
                 _permit: permit,
             },
-        )
-    }
-
-    /// The stream's status on the origins when it was last fetched.
-    pub fn get_status(&self) -> Option<&StreamStatus> {
-        self.status.as_ref()
-    }
-
-    pub fn set_status(&mut self, status: Option<StreamStatus>) {
-        self.status = status;
+        );
+        self.record_newest_part(&part);
+        match refusal {
+            Some(reason) => self.discard_part(&part, &reason),
+            None => self.enqueue_part(part.clone()),
+        }
+        part
     }
 
     /// Whether this stream may add a part, if `stream_count` streams share `limit_bytes`. It may
     /// exceed an equal share only while it leaves as much free as it holds. A single stream leaves
     /// an eighth for those that start later.
     pub fn has_capacity(&self, limit_bytes: i64, stream_count: usize) -> bool {
-        let free_bytes = limit_bytes - self.used_bytes.get();
+        let free_bytes = limit_bytes - self.metrics.used_bytes.get();
         let share_bytes = (limit_bytes / stream_count.max(1) as i64).min(limit_bytes / 8 * 7);
         free_bytes > 0 && self.own_bytes < share_bytes.max(free_bytes)
     }
@@ -144,135 +163,399 @@ impl Spool {
         self.list_queues().filter_map(VecDeque::front)
     }
 
+    /// Yields the parts of `track`, oldest first.
+    pub fn list_parts(
+        &self,
+        track: &str,
+    ) -> impl DoubleEndedIterator<Item = &Arc<SpooledPart>> + use<'_> {
+        self.queues.get(track).into_iter().flatten()
+    }
+
+    /// Yields the parts of segment `key` in each track whose queue starts with that segment.
+    pub fn list_segment_parts(
+        &self,
+        key: SegmentKey,
+    ) -> impl Iterator<Item = &Arc<SpooledPart>> + Clone {
+        self.list_queues().flat_map(move |queue| {
+            queue
+                .iter()
+                .take_while(move |part| part.get_segment_key() == key)
+        })
+    }
+
+    pub fn find_oldest_segment(&self) -> Option<SegmentKey> {
+        self.list_heads().map(|part| part.get_segment_key()).min()
+    }
+
+    /// Returns the highest period in any stored file.
+    pub fn find_newest_period(&self) -> Option<u64> {
+        let periods = self.newest_parts.values().map(|part| part.info().period);
+        periods
+            .chain(self.metadata.lower_bound.as_ref().map(|bound| bound.key.0))
+            .chain(
+                self.metadata
+                    .stored_mapping
+                    .as_ref()
+                    .map(|mapping| mapping.period),
+            )
+            .max()
+    }
+
+    pub fn get_newest_part(&self, track: &str) -> Option<&Arc<SpooledPart>> {
+        self.newest_parts.get(track)
+    }
+
     pub fn count_parts(&self) -> usize {
         self.list_queues().map(VecDeque::len).sum()
     }
 
-    /// Removes the oldest part of each track for as long as `predicate` holds. Returns their number.
-    pub fn remove_while(&mut self, mut predicate: impl FnMut(&PartInfo) -> bool) -> u64 {
-        let mut removed_count = 0;
-        self.queues.retain(|_, queue| {
-            while let Some(part) = queue.pop_front_if(|part| predicate(part.info())) {
-                self.own_bytes -= part.count_accounted_bytes();
-                part.mark_removed(&self.used_bytes);
-                removed_count += 1;
-            }
-            !queue.is_empty()
-        });
-        removed_count
+    /// Removes `part`, which the origins have acknowledged, unless it was discarded meanwhile.
+    pub fn acknowledge_part(&mut self, part: &Arc<SpooledPart>) {
+        if self
+            .pop_head_if(&part.info().track, |head| Arc::ptr_eq(head, part))
+            .is_some()
+        {
+            part.mark_removed(Ok(()));
+            self.record_published_init(part.info());
+            self.metrics.acknowledged_parts.inc();
+            self.report.has_progress = true;
+        }
     }
 
-    /// Removes the parts of `track` from `first_period` on. Returns their number.
-    pub fn remove_periods(&mut self, track: &str, first_period: u64) -> u64 {
-        let mut queue = self.queues.remove(track).unwrap_or_default();
-        let removed =
-            queue.split_off(queue.partition_point(|part| part.info().period < first_period));
-        for part in &removed {
-            self.own_bytes -= part.count_accounted_bytes();
-            part.mark_removed(&self.used_bytes);
-        }
-        if !queue.is_empty() {
-            self.queues.insert(track.into(), queue);
-        }
-        removed.len() as u64
-    }
-
-    fn insert_part(
+    /// Discards the oldest parts of each track for as long as `predicate` holds.
+    pub fn discard_parts(
         &mut self,
-        header: PartHeader,
-        path: PathBuf,
-        payload: Payload,
-    ) -> Arc<SpooledPart> {
-        self.next_sequence = header.sequence.saturating_add(1);
-        let part = Arc::new(SpooledPart {
-            header,
-            path,
-            payload: Mutex::new(payload),
-            removed: CancellationToken::new(),
-            write_lock: Arc::default(),
+        reason: &DiscardReason,
+        predicate: impl Fn(&SpooledPart) -> bool,
+    ) {
+        let heads = self.list_heads().filter(|head| predicate(head));
+        for track in Vec::from_iter(heads.map(|head| head.info().track.clone())) {
+            while let Some(part) = self.pop_head_if(&track, |head| predicate(head)) {
+                self.discard_part(&part, reason);
+            }
+            match reason.to_result(&track) {
+                Ok(()) => self.report.has_progress = true,
+                Err(failure) => self.add_failure(failure),
+            }
+        }
+    }
+
+    /// Discards the parts of `track` from `first_period` on.
+    pub fn remove_periods(&mut self, track: &str, first_period: u64) {
+        let parts = Vec::from_iter(std::iter::from_fn(|| self.pop_head_if(track, |_| true)));
+        for part in parts {
+            if part.info().period < first_period {
+                self.enqueue_part(part);
+            } else {
+                self.discard_part(&part, &DiscardReason::Covered);
+            }
+        }
+    }
+
+    /// Discards the present and future parts before `key`: those of `track`, or of all tracks.
+    pub fn close_segments(&mut self, track: Option<&str>, key: SegmentKey, reason: &DiscardReason) {
+        let bound = match track {
+            Some(track) => &mut self.get_track_metadata_mut(track).lower_bound,
+            None => &mut self.metadata.lower_bound,
+        };
+        self.is_metadata_changed |= LowerBound::raise_bound(bound, key, reason);
+        self.discard_parts(reason, |part| {
+            part.get_segment_key() < key && track.is_none_or(|track| part.info().track == track)
         });
+    }
+
+    /// Discards `head`, and the present and future parts that follow it in its segment.
+    pub fn discard_segment(&mut self, head: &PartInfo, reason: &DiscardReason) {
+        self.close_segments(Some(&head.track), (head.period, head.segment + 1), reason);
+    }
+
+    /// The stream's status on the origins when it was last fetched.
+    pub fn get_status(&self) -> Option<&StreamStatus> {
+        self.metadata.status.as_ref()
+    }
+
+    /// Must be called before the request is sent.
+    pub fn begin_status_request(&mut self) -> StatusRequest {
+        self.sent_request_number += 1;
+        let run_ids = self
+            .newest_parts
+            .iter()
+            .map(|(track, part)| (track.clone(), part.info().get_run_id()));
+        StatusRequest {
+            number: self.sent_request_number,
+            epoch_change_count: self.epoch_change_count,
+            run_ids: run_ids.collect(),
+        }
+    }
+
+    /// Binds the encoder runs that began before `request` to the stream, or discards those that are
+    /// bound to a deleted one. A later run stays unbound, because it may follow a deletion.
+    pub fn apply_status(&mut self, request: StatusRequest, lookup: StreamLookup) {
+        // A concurrent request may have seen a later state.
+        if request.number < self.applied_request_number
+            || request.epoch_change_count != self.epoch_change_count
+        {
+            return;
+        }
+        self.applied_request_number = request.number;
+        // A stream that the origins have lost in a forced recovery is created again.
+        let is_lost = matches!(lookup, StreamLookup::Unknown);
+        let status = match lookup {
+            StreamLookup::Found(status) => Some(status),
+            StreamLookup::Deleted | StreamLookup::Unknown => None,
+        };
+        let epoch = status.as_ref().map(|status| status.original_epoch.clone());
+        if self.metadata.epoch != epoch {
+            self.metadata.epoch = epoch;
+            self.epoch_change_count += 1;
+            self.unbind_runs(!is_lost);
+        }
+        let is_ended = status.as_ref().map(|status| status.ended);
+        self.is_metadata_changed |= self.get_status().map(|status| status.ended) != is_ended;
+        self.metadata.status = status;
+        match is_ended {
+            Some(true) => self.discard_parts(&DiscardReason::StreamEnded, |_| true),
+            Some(false) => request
+                .run_ids
+                .iter()
+                .for_each(|(track, run_id)| self.bind_run(track, *run_id)),
+            None => {}
+        }
+    }
+
+    pub fn get_metadata(&self) -> &SpoolMetadata {
+        &self.metadata
+    }
+
+    /// Returns whether the metadata has changed since the previous call.
+    pub fn take_metadata_change(&mut self) -> bool {
+        std::mem::take(&mut self.is_metadata_changed)
+    }
+
+    /// Records that the stream's latest initialization sections are another writer's.
+    pub fn clear_published_inits(&mut self) {
+        for track in self.metadata.tracks.values_mut() {
+            self.is_metadata_changed |= track.init_hash.take().is_some();
+        }
+    }
+
+    pub fn add_failure(&mut self, failure: Failure) {
+        self.report.failures.push(failure);
+    }
+
+    pub fn take_report(&mut self) -> SpoolReport {
+        std::mem::take(&mut self.report)
+    }
+
+    /// The only function that drops a part. `part` must not be queued.
+    fn discard_part(&mut self, part: &SpooledPart, reason: &DiscardReason) {
+        part.mark_removed(reason.to_result(&part.info().track));
+        self.metrics.discarded_parts.inc();
+        if *reason == DiscardReason::AlreadyPublished {
+            self.record_published_init(part.info());
+        }
+    }
+
+    fn find_refusal(&self, info: &PartInfo) -> Option<DiscardReason> {
+        let track = self.metadata.tracks.get(&info.track);
+        if track.is_some_and(|track| Some(info.get_run_id()) <= track.deleted_run_id) {
+            return Some(DiscardReason::StreamDeleted);
+        }
+        if self.get_status().is_some_and(|status| status.ended) {
+            return Some(DiscardReason::StreamEnded);
+        }
+        let track_bound = track.and_then(|track| track.lower_bound.as_ref());
+        let mut bounds = track_bound.into_iter().chain(&self.metadata.lower_bound);
+        Some(
+            bounds
+                .find(|bound| (info.period, info.segment) < bound.key)?
+                .reason
+                .clone(),
+        )
+    }
+
+    fn create_header(&self, info: PartInfo, length: usize) -> PartHeader {
+        let previous = self
+            .get_newest_part(&info.track)
+            .filter(|previous| previous.info().period == info.period);
+        let previous_part_count = previous
+            .filter(|previous| previous.info().segment + 1 == info.segment)
+            .map(|previous| previous.info().part + 1);
+        let max_offset_us = previous
+            .and_then(|previous| previous.header.clock_offset_us)
+            .map_or(i64::MAX, |offset_us| {
+                offset_us + info.duration_us / CLOCK_DRIFT_DIVISOR
+            });
+        let bound_run_id = self
+            .metadata
+            .tracks
+            .get(&info.track)
+            .and_then(|track| track.bound_run_id);
+        PartHeader {
+            length,
+            sequence: self.next_sequence,
+            epoch: self
+                .metadata
+                .epoch
+                .clone()
+                .filter(|_| Some(info.get_run_id()) <= bound_run_id),
+            previous_part_count,
+            clock_offset_us: Some(max_offset_us.min(compute_arrival_offset_us(&info))),
+            info,
+        }
+    }
+
+    fn record_newest_part(&mut self, part: &Arc<SpooledPart>) {
+        self.next_sequence = part.header.sequence.saturating_add(1);
+        self.newest_parts
+            .insert(part.info().track.clone(), part.clone());
+        if self.newest_parts.len() > MAX_RETAINED_TRACKS {
+            let unused = self
+                .newest_parts
+                .iter()
+                .filter(|(track, _)| !self.queues.contains_key(*track));
+            if let Some(track) = unused
+                .min_by_key(|(_, part)| part.header.sequence)
+                .map(|(track, _)| track.clone())
+            {
+                self.newest_parts.remove(&track);
+                self.metadata.tracks.remove(&track);
+            }
+        }
+    }
+
+    fn enqueue_part(&mut self, part: Arc<SpooledPart>) {
         self.own_bytes += part.count_accounted_bytes();
-        self.used_bytes.inc_by(part.count_accounted_bytes());
+        self.metrics.used_bytes.inc_by(part.count_accounted_bytes());
         self.queues
             .entry(part.info().track.clone())
             .or_default()
-            .push_back(part.clone());
-        part
+            .push_back(part);
+    }
+
+    fn pop_head_if(
+        &mut self,
+        track: &str,
+        predicate: impl Fn(&Arc<SpooledPart>) -> bool,
+    ) -> Option<Arc<SpooledPart>> {
+        let queue = self.queues.get_mut(track)?;
+        let part = queue.pop_front_if(|part| predicate(part))?;
+        if queue.is_empty() {
+            self.queues.remove(track);
+        }
+        self.own_bytes -= part.count_accounted_bytes();
+        self.metrics.used_bytes.dec_by(part.count_accounted_bytes());
+        Some(part)
+    }
+
+    fn record_published_init(&mut self, info: &PartInfo) {
+        if let Some(hash) = info.init.as_deref().map(compute_hash) {
+            let previous = self
+                .get_track_metadata_mut(&info.track)
+                .init_hash
+                .replace(hash);
+            self.is_metadata_changed |= previous != Some(hash);
+        }
+    }
+
+    /// The metadata file may be missing or older than the part.
+    fn restore_binding(&mut self, header: &PartHeader) {
+        if self.metadata.epoch.is_none() {
+            self.metadata.epoch.clone_from(&header.epoch);
+        }
+        if header.epoch.is_some() && header.epoch == self.metadata.epoch {
+            self.bind_run(&header.info.track, header.info.get_run_id());
+        }
+    }
+
+    fn bind_run(&mut self, track: &str, run_id: u64) {
+        let bound_run_id = &mut self.get_track_metadata_mut(track).bound_run_id;
+        if *bound_run_id < Some(run_id) {
+            *bound_run_id = Some(run_id);
+            self.is_metadata_changed = true;
+        }
+    }
+
+    fn unbind_runs(&mut self, is_deleted: bool) {
+        self.is_metadata_changed = true;
+        self.clear_published_inits();
+        let mut deleted_run_ids = BTreeMap::new();
+        for (name, track) in &mut self.metadata.tracks {
+            track.deleted_run_id = track
+                .deleted_run_id
+                .max(track.bound_run_id.take().filter(|_| is_deleted));
+            deleted_run_ids.extend(track.deleted_run_id.map(|run_id| (name.clone(), run_id)));
+        }
+        self.discard_parts(&DiscardReason::StreamDeleted, |part| {
+            Some(&part.info().get_run_id()) <= deleted_run_ids.get(&part.info().track)
+        });
+    }
+
+    fn get_track_metadata_mut(&mut self, track: &str) -> &mut TrackMetadata {
+        self.metadata.tracks.entry(track.into()).or_default()
     }
 }
 
-impl SpooledPart {
-    pub fn info(&self) -> &PartInfo {
-        &self.header.info
+/// Returns the part's arrival time minus the media time of its end.
+pub(crate) fn compute_arrival_offset_us(info: &PartInfo) -> i64 {
+    info.received_at_us - info.start_us - info.duration_us
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn push_part(spool: &mut Spool, part: u32) -> Arc<SpooledPart> {
+        spool.push_part(
+            PartInfo {
+                part,
+                ..PartInfo::default()
+            },
+            Bytes::from_static(b"media"),
+            None,
+        )
     }
 
-    /// Returns once the part has left its queue, or is synced to disk with the earlier parts of its
-    /// track. After a failed write it stays queued in memory, and another call writes it again.
-    pub async fn make_durable(self: Arc<Self>) -> Result<(), Failure> {
-        tokio::time::timeout(PERSIST_DELAY, self.removed.cancelled())
-            .await
-            .ok();
-        for part in self.list_unwritten_parts() {
-            let guard = part.write_lock.clone().lock_owned().await;
-            let write = files::run_blocking(move || {
-                let _guard = guard;
-                part.write_file()
+    #[tokio::test(start_paused = true)]
+    async fn part_is_confirmed_only_with_the_earlier_parts_whose_write_failed() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("stream");
+        let mut spool = Spool::open(&directory, SpoolMetrics::default()).unwrap();
+        fs::write(&directory, "").unwrap();
+        let first = push_part(&mut spool, 0);
+        for _ in 0..2 {
+            assert_eq!(
+                first.clone().make_durable().await.unwrap_err().reason,
+                FailureReason::Storage
+            );
+        }
+        fs::remove_file(&directory).unwrap();
+        push_part(&mut spool, 1).make_durable().await.unwrap();
+        assert_eq!(
+            Spool::open(&directory, SpoolMetrics::default())
+                .unwrap()
+                .count_parts(),
+            2
+        );
+        first.make_durable().await.unwrap();
+    }
+
+    #[test]
+    fn one_stream_leaves_capacity_for_the_others() {
+        const LIMIT_BYTES: i64 = 64 * (16 << 10);
+        let root = tempfile::tempdir().unwrap();
+        for (first_stream_count, expected_counts) in [(1, [56, 8]), (2, [32, 32])] {
+            let metrics = SpoolMetrics::default();
+            let part_counts = [first_stream_count, 2].map(|stream_count| {
+                let mut spool = Spool::open(root.path(), metrics.clone()).unwrap();
+                while spool.has_capacity(LIMIT_BYTES, stream_count) {
+                    push_part(&mut spool, 0);
+                }
+                spool.count_parts()
             });
-            write.await.map_err(|error| {
-                FailureReason::Storage.with_message(format!("cannot write to the spool: {error}"))
-            })?;
+            assert_eq!(part_counts, expected_counts);
         }
-        Ok(())
-    }
-
-    pub async fn read_bytes(&self) -> io::Result<Bytes> {
-        if let Payload::Memory { bytes, .. } = &*self.payload.lock() {
-            return Ok(bytes.clone());
-        }
-        let path = self.path.clone();
-        files::run_blocking(move || files::read_payload(&path).map(Bytes::from)).await
-    }
-
-    /// Returns the track's parts up to this one that are only in memory, oldest first.
-    fn list_unwritten_parts(self: &Arc<Self>) -> Vec<Arc<Self>> {
-        let (mut parts, mut next) = (Vec::new(), Some(self.clone()));
-        while let Some(part) = next.take() {
-            if let Payload::Memory { predecessor, .. } = &*part.payload.lock() {
-                next = predecessor.upgrade();
-                parts.push(part.clone());
-            }
-        }
-        parts.reverse();
-        parts
-    }
-
-    fn write_file(&self) -> io::Result<()> {
-        let bytes = match &*self.payload.lock() {
-            Payload::Memory { bytes, .. } => bytes.clone(),
-            _ => return Ok(()),
-        };
-        files::write_file(&self.path, &self.header, &bytes)?;
-        let mut payload = self.payload.lock();
-        if matches!(*payload, Payload::Removed) {
-            drop(payload);
-            files::remove_file(&self.path);
-        } else {
-            *payload = Payload::Disk;
-        }
-        Ok(())
-    }
-
-    fn mark_removed(&self, used_bytes: &Gauge) {
-        used_bytes.dec_by(self.count_accounted_bytes());
-        if let Payload::Disk = std::mem::replace(&mut *self.payload.lock(), Payload::Removed) {
-            let path = self.path.clone();
-            tokio::task::spawn_blocking(move || files::remove_file(&path));
-        }
-        self.removed.cancel();
-    }
-
-    fn count_accounted_bytes(&self) -> i64 {
-        let init_bytes = self.info().init.as_ref().map_or(0, Bytes::len);
-        (self.header.length + init_bytes).max(MIN_ACCOUNTED_BYTES) as i64
     }
 }

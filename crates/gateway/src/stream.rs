@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, task::JoinHandle, time::Instant};
 
 use crate::{
-    acquisition::PeriodMapping,
     clock::{advance_time_to, get_time_us},
     files,
     health::{Failure, FailureReason},
@@ -51,22 +50,20 @@ pub(crate) struct StreamState {
 pub(crate) type PendingWrite = JoinHandle<Result<(), Failure>>;
 
 impl Stream {
-    /// Loads the stream's initialization sections, parts and current period from `directory`.
+    /// Loads the stream's initialization sections and spool from `directory`.
     pub fn open(
         name: &str,
         directory: PathBuf,
         services: Arc<Services>,
-    ) -> anyhow::Result<(Arc<Self>, Option<PeriodMapping>)> {
-        let spool = Spool::open(&directory, services.health.spool_bytes.clone())?;
+    ) -> anyhow::Result<Arc<Self>> {
+        let spool = Spool::open(&directory, services.health.spool.clone())?;
         for part in spool.list_queues().flatten() {
             advance_time_to(part.info().received_at_us);
         }
-        let mapping = PeriodMapping::load(&directory)?;
-        let periods = spool.list_queues().flatten().map(|part| part.info().period);
-        let newest_period = periods
-            .chain(mapping.as_ref().map(|mapping| mapping.period))
-            .max();
-        let mut segmenter = Segmenter::new(newest_period.map_or(0, |period| period + 1));
+        // The clock keeps a gateway with an old or empty disk from reusing a published period's number.
+        let next_period = spool.find_newest_period().map_or(0, |period| period + 1);
+        let mut segmenter = Segmenter::new(next_period.max(get_time_us() as u64));
+        segmenter.set_durations(spool.get_status().map(crate::definition::get_durations));
         let load_init = |path: &_| {
             Ok((
                 files::read_value::<String>(path)?,
@@ -89,7 +86,7 @@ impl Stream {
             changed: Notify::new(),
             init_write_lock: Mutex::new(()),
         };
-        Ok((Arc::new(stream), mapping))
+        Ok(Arc::new(stream))
     }
 
     pub fn get_init(&self, track: &str) -> Option<InitSection> {
@@ -204,19 +201,15 @@ impl Stream {
 
     /// Fetches the stream's status from the origins, and passes it to the spool and the segmenter.
     pub async fn refresh_status(&self) -> Result<Option<StreamStatus>, IngestError> {
-        let status = self.services.client.get_stream(&self.name).await?;
+        let request = self.state.lock().spool.begin_status_request();
+        let lookup = self.services.client.lookup_stream(&self.name).await?;
         let mut state = self.state.lock();
-        state.spool.set_status(status.clone());
+        state.spool.apply_status(request, lookup);
+        let status = state.spool.get_status().cloned();
         state
             .segmenter
             .set_durations(status.as_ref().map(crate::definition::get_durations));
         Ok(status)
-    }
-
-    /// Discards the oldest parts of each track for as long as `predicate` holds.
-    pub fn discard_parts(&self, predicate: impl FnMut(&PartInfo) -> bool) {
-        let count = self.state.lock().spool.remove_while(predicate);
-        self.services.health.discarded_parts.inc_by(count);
     }
 
     pub fn report_failure(&self, reason: FailureReason, message: impl ToString) {
@@ -253,8 +246,7 @@ impl Stream {
         let mut state = self.state.lock();
         let parts = create_parts(&mut state.segmenter).into_iter();
         for (track, first_period) in state.segmenter.take_merged_tracks() {
-            let count = state.spool.remove_periods(&track, first_period);
-            self.services.health.discarded_parts.inc_by(count);
+            state.spool.remove_periods(&track, first_period);
             tracing::warn!(
                 stream = self.name,
                 track,

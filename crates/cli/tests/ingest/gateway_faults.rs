@@ -87,7 +87,12 @@ async fn tracks_that_resume_at_different_numbers_give_one_discontinuity() {
         encoder.send_segments(&[1, 2], 7..8)
     );
     encoder.send_segments(ALL_TRACKS, 8..9).await;
-    assert_timeline(&fixture.finish_stream(STREAM).await, &[0, 2, 14, 16], &[2]);
+    let renditions = fixture.finish_stream(STREAM).await;
+    assert_timeline(&renditions[..1], &[0, 2, 12, 14, 16], &[2]);
+    for rendition in &renditions[1..] {
+        assert_eq!(rendition.list_start_times(), [0, 2, -1, 14, 16]);
+    }
+    assert_aligned(&renditions);
 }
 
 #[tokio::test]
@@ -140,8 +145,15 @@ async fn spool_and_init_sections_survive_a_crash_without_quorum() {
         "{single_count} of 342 parts"
     );
     let directory = fixture.node(GATEWAY).data_dir.join("streams").join(STREAM);
-    wait_until("only the init sections and the period remain", async || {
-        directory.read_dir().unwrap().count() == 4
+    wait_until("no part file remains", async || {
+        let mut paths = directory
+            .read_dir()
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        paths.all(|path| {
+            path.extension()
+                .is_none_or(|extension| extension != "part" && extension != "tmp")
+        })
     })
     .await;
 }
@@ -209,9 +221,17 @@ async fn padded_track_rejoins_while_it_trails_by_whole_segments() {
     let (rejoin_number, end_number) = (number, number + TRAILING_SEGMENTS + 2);
     for number in rejoin_number..end_number {
         let late_number = number - TRAILING_SEGMENTS;
-        encoder
-            .send_segments(&[1], late_number..late_number + 1)
+        // A segment whose position is a gap already must not be confirmed.
+        let path = format!("chunk-stream1-{:05}.m4s", late_number + 1);
+        let (status, message) = encoder
+            .send_file(&path, encoder.create_parts(1, late_number).concat())
             .await;
+        let expected_status = if late_number < rejoin_number {
+            409
+        } else {
+            200
+        };
+        assert_eq!(status, expected_status, "{path}: {message}");
         fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
         encoder.send_segments(&[0, 2], number..number + 1).await;
         // Longer than the interval at which the origin pads.
@@ -341,7 +361,7 @@ async fn standby_takes_over_all_tracks_and_fences_the_paused_gateway() {
 }
 
 #[tokio::test]
-async fn deleted_stream_is_created_again() {
+async fn deleted_stream_is_created_again_only_by_a_restarted_encoder() {
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     let url = format!(
@@ -356,6 +376,22 @@ async fn deleted_stream_is_created_again() {
         request.send().await.unwrap().status() != 503
     })
     .await;
-    encoder.send_segments(ALL_TRACKS, 2..5).await;
-    assert_timeline(&fixture.finish_stream(STREAM).await, &[4, 6, 8], &[]);
+    let send_segment = async |number: usize| {
+        let path = format!("chunk-stream0-{:05}.m4s", number + 1);
+        encoder
+            .send_file(&path, encoder.create_parts(0, number).concat())
+            .await
+    };
+    send_segment(2).await;
+    fixture.wait_for_error(STREAM, "was deleted").await;
+    let (status, message) = send_segment(3).await;
+    assert!(
+        status == 409 && message.contains("was deleted"),
+        "{status} {message}"
+    );
+    assert_eq!(fixture.ingest.get_stream(STREAM).await, Ok(None));
+
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 0..3).await;
+    assert_timeline(&fixture.finish_stream(STREAM).await, &[0, 2, 4], &[]);
 }

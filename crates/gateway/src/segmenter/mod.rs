@@ -37,6 +37,13 @@ pub(crate) struct PartInfo {
     pub init: Option<Bytes>,
 }
 
+impl PartInfo {
+    /// Increases when the track's encoder restarts.
+    pub fn get_run_id(&self) -> u64 {
+        self.period
+    }
+}
+
 /// The state of one stream's tracks.
 #[derive(Debug, Default)]
 pub(crate) struct Segmenter {
