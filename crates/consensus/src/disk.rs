@@ -11,13 +11,14 @@ use std::{
 use parking_lot::Mutex;
 
 use crate::{
-    LogWrite, Snapshot,
-    format::{upgrade_log, upgrade_snapshot},
+    LogId, LogWrite, Snapshot,
+    format::{decode_frame, encode_frame, upgrade_log, upgrade_snapshot},
 };
 
 /// The format version is in the file names, where no corrupt block can change it.
 const LOG_NAMES: FileNames = ["log.v2", "log.v1"];
 const SNAPSHOT_NAMES: FileNames = ["snapshot.v2", "snapshot.v1"];
+const COMMIT_NAME: &str = "commit.v2";
 
 /// The names of a file in the current version and in version 1. The latter is converted when it is
 /// read, and deleted once the former exists, so opening a directory needs no free space.
@@ -99,6 +100,27 @@ impl Disk {
         Ok(snapshot)
     }
 
+    /// Returns the entry that [`Self::write_commit`] stored, unless its file is absent or corrupt.
+    pub fn read_commit(&self) -> io::Result<Option<LogId>> {
+        let encoded = self.read_file(COMMIT_NAME)?.unwrap_or_default();
+        Ok(decode_frame(&mut &encoded[..]))
+    }
+
+    /// Stores an applied entry for [`crate::Replica::restore_commit`]. Losing it is safe.
+    pub fn write_commit(&self, applied: LogId, should_sync: bool) -> io::Result<()> {
+        let mut encoded = Vec::new();
+        encode_frame(&applied, &mut encoded);
+        let mut file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.path.join(COMMIT_NAME))?;
+        match should_sync {
+            true => write_synced(&file, &encoded),
+            false => file.write_all(&encoded),
+        }
+    }
+
     /// Makes `write` durable. Fails if another program has deleted, replaced or truncated the log,
     /// or the snapshot that its entries follow.
     pub fn write_log(&self, write: &LogWrite) -> io::Result<()> {
@@ -116,9 +138,19 @@ impl Disk {
 
     /// Replaces the snapshot atomically and durably.
     pub fn write_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
-        self.replace_file(SNAPSHOT_NAMES, &self.snapshot_stamp, &snapshot.encode())?;
+        let (encoded, space) = (snapshot.encode(), rustix::fs::fstatvfs(&self.directory)?);
+        // An attempt would take the last free blocks, and make writes of the log fail meanwhile.
+        if space.f_bavail * space.f_frsize < encoded.len() as u64 {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        self.replace_file(SNAPSHOT_NAMES, &self.snapshot_stamp, &encoded)?;
         self.is_snapshot_lost.store(false, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// The size of the snapshot file. The next one is written beside it, and needs as much space.
+    pub fn get_snapshot_bytes(&self) -> u64 {
+        self.snapshot_stamp.lock().map_or(0, |stamp| stamp.length)
     }
 
     /// Whether [`Self::write_log`] fails until the next [`Self::write_snapshot`].
@@ -209,8 +241,8 @@ fn write_synced(mut file: &File, bytes: &[u8]) -> io::Result<()> {
 mod tests {
     use super::*;
     use crate::{
-        Entry, LogId,
-        format::{LogRecord, decode_log, encode_frame},
+        Entry,
+        format::{LogRecord, decode_log},
     };
 
     fn list_names(directory: &Path) -> Vec<String> {

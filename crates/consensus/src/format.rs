@@ -103,7 +103,7 @@ fn mark_as_version_1(encoded: &[u8]) -> Bytes {
     [&[1], encoded].concat().into()
 }
 
-fn decode_frame<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
+pub(crate) fn decode_frame<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
     let (length, remainder) = input.split_first_chunk()?;
     let (checksum, remainder) = remainder.split_first_chunk()?;
     let (body, remainder) =

@@ -14,3 +14,10 @@ pub fn follows_data_loss(previous_term: u64, term: u64) -> bool {
 pub(crate) fn get_generation(term: u64) -> u32 {
     (term >> GENERATION_SHIFT) as u32
 }
+
+/// Returns the first term of a generation that follows that of `term`, and is at least `minimum`.
+pub(crate) fn begin_generation(term: u64, minimum: u32, may_lack_entries: bool) -> u64 {
+    let lowest = minimum.max(get_generation(term) + 1);
+    let generation = lowest + u32::from((lowest % 2 == 1) != may_lack_entries);
+    u64::from(generation) << GENERATION_SHIFT
+}

@@ -3,8 +3,11 @@
 //! The protocol is Raft with pre-vote, changed in these ways (see `journal/consensus.md`):
 //!
 //! - Each term belongs to one replica, so votes never split and an election needs no timeout.
-//! - After every start, a replica takes no part until both peers have reported their logs. So an
-//!   empty, old or corrupt disk needs neither detection nor a membership change.
+//! - After a start, a replica takes no part until both peers have reported their logs, unless a
+//!   [`DiskPosition`] proves its disk current. So an empty, old or corrupt disk needs no membership
+//!   change.
+//! - A forced recovery begins a new generation of terms, which fences the replica that it left out.
+//! - Each message names its sender's cluster and process, and those of others are dropped.
 //! - Messages take a detour through the third replica while a link is down.
 //!
 //! [`Replica`] is the protocol, and performs no I/O. [`Disk`] keeps its files.
@@ -16,6 +19,7 @@ mod links;
 mod log;
 mod message;
 mod persistence;
+mod position;
 mod replica;
 
 pub use disk::Disk;
@@ -24,4 +28,5 @@ pub use generation::follows_data_loss;
 pub use log::{Entry, LogId};
 pub use message::{Envelope, ReplicaId};
 pub use persistence::LogWrite;
-pub use replica::{HEARTBEAT_INTERVAL, Phase, Replica, ReplicaStatus};
+pub use position::DiskPosition;
+pub use replica::{HEARTBEAT_INTERVAL, PeerConflict, Phase, Replica, ReplicaStatus};

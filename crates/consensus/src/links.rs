@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::HEARTBEAT_INTERVAL;
+use crate::{HEARTBEAT_INTERVAL, message::Pong};
 
 /// The number of heartbeat intervals over which round trips are remembered.
 const SAMPLE_COUNT: usize = 64;
@@ -19,6 +19,9 @@ pub(crate) struct Link {
     pub round_trip: Duration,
     /// The peer's own estimate of its fsync time.
     pub sync_time: Duration,
+    /// Of the recent intervals in which a round trip ended.
+    pub median_round_trip: Duration,
+    alternative_round_trip: Option<Duration>,
 }
 
 impl Default for Link {
@@ -28,22 +31,33 @@ impl Default for Link {
             last_pong_at: Duration::ZERO,
             round_trip: Duration::ZERO,
             sync_time: Duration::ZERO,
+            median_round_trip: Duration::ZERO,
+            alternative_round_trip: None,
         }
     }
 }
 
 impl Link {
-    pub fn record_pong(&mut self, sent_at: Duration, sync_time: Duration, now: Duration) {
-        self.samples[0] = self.samples[0].max(now.saturating_sub(sent_at));
+    pub fn record_pong(&mut self, pong: Pong, now: Duration) {
+        self.samples[0] = self.samples[0].max(now.saturating_sub(pong.sent_at));
         self.last_pong_at = now;
-        self.sync_time = sync_time;
+        self.sync_time = pong.sync_time;
+        self.alternative_round_trip = pong.alternative_round_trip;
+    }
+
+    /// Whether the peer could lead, and needs `margin` less for four round trips to the third
+    /// replica than this link needs for one.
+    pub fn has_faster_alternative(&self, margin: Duration) -> bool {
+        self.alternative_round_trip
+            .is_some_and(|alternative| self.median_round_trip > margin + 4 * alternative)
     }
 
     pub fn finish_interval(&mut self) {
         let mut samples = self.samples;
-        self.round_trip = *samples
-            .select_nth_unstable(SAMPLE_COUNT - 1 - IGNORED_SAMPLE_COUNT)
-            .1;
+        samples.sort_unstable();
+        self.round_trip = samples[SAMPLE_COUNT - 1 - IGNORED_SAMPLE_COUNT];
+        let empty_count = samples.partition_point(Duration::is_zero);
+        self.median_round_trip = samples[(empty_count + SAMPLE_COUNT - 1) / 2];
         self.samples.rotate_right(1);
         self.samples[0] = Duration::ZERO;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, LogId};
+use crate::{Entry, LogId, position::Lineage};
 
 /// One of the three replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,10 @@ impl ReplicaId {
 pub struct Envelope {
     pub(crate) from: ReplicaId,
     pub(crate) to: ReplicaId,
+    /// The identity of the sender's cluster, unless it has applied no entry that states it.
+    pub(crate) cluster: Option<u64>,
+    /// Identifies the sender's process.
+    pub(crate) incarnation: u64,
     /// The sender's term.
     pub(crate) term: u64,
     pub(crate) message: Message,
@@ -49,19 +53,25 @@ pub struct Envelope {
 /// may have had another log, from counting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Ping {
-        sent_at: Duration,
-    },
-    Pong {
-        sent_at: Duration,
-        sync_time: Duration,
-    },
-    RecoveryRequest {
+    /// Asks which process receives the messages for a replica.
+    IdentityRequest,
+    IdentityResponse {
         incarnation: u64,
+    },
+    Ping {
+        lineage: Lineage,
+        sent_at: Duration,
+    },
+    Pong(Pong),
+    RecoveryRequest {
+        lineage: Lineage,
     },
     RecoveryResponse {
         incarnation: u64,
-        last: LogId,
+        lineages: [Lineage; 3],
+        /// The sender has not forgotten any lineage that it has reported before.
+        is_complete: bool,
+        log: LogSummary,
     },
     PreVoteRequest {
         last: LogId,
@@ -95,6 +105,32 @@ pub(crate) enum Message {
     },
 }
 
+/// The answer to a ping.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pong {
+    /// `sent_at` is a time on the clock of this process.
+    pub incarnation: u64,
+    pub sent_at: Duration,
+    /// The latest lineage of the recipient that the sender knows.
+    pub lineage: Lineage,
+    pub sync_time: Duration,
+    /// The sender's round trip to the third replica, if it could lead with that one.
+    pub alternative_round_trip: Option<Duration>,
+}
+
+/// What a recovering replica needs to know about a log.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LogSummary {
+    /// 0 only on a replica that has no state at all.
+    pub term: u64,
+    pub last: LogId,
+    pub applied: LogId,
+    /// The last entry that an earlier process had synced, if the disk has lost it since.
+    pub lost: Option<LogId>,
+    /// The log is known to have every entry that its replica has confirmed.
+    pub is_current: bool,
+}
+
 /// Entries from the leader. Without entries it is a heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Append {
@@ -102,6 +138,7 @@ pub(crate) struct Append {
     pub attempt: u64,
     /// The last entry that the leader has compacted. A follower without it needs a snapshot.
     pub base: LogId,
+    pub last_index: u64,
     pub previous: LogId,
     pub entries: Vec<Entry>,
     pub commit_index: u64,

@@ -67,7 +67,14 @@ impl Persistence {
         self.is_appendable = false;
     }
 
-    pub fn begin_write(&mut self, term: u64, log: &Log, now: Duration) -> Option<LogWrite> {
+    /// A new file omits the entries up to `snapshot_index`, which stay in memory for lagging peers.
+    pub fn begin_write(
+        &mut self,
+        term: u64,
+        log: &Log,
+        snapshot_index: u64,
+        now: Duration,
+    ) -> Option<LogWrite> {
         let target = Watermark {
             term,
             index: log.last().index,
@@ -84,11 +91,12 @@ impl Persistence {
             encode_changes(self.submitted, term, log, &mut encoded);
             LogWrite::Append(encoded)
         } else {
-            encode_frame(&LogRecord::Base(log.base()), &mut encoded);
+            let base = log.get_id(snapshot_index).unwrap_or(log.base());
+            encode_frame(&LogRecord::Base(base), &mut encoded);
             encode_changes(
                 Watermark {
                     term: 0,
-                    index: log.base().index,
+                    index: base.index,
                 },
                 term,
                 log,

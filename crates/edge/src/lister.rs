@@ -8,7 +8,7 @@ use std::{
 };
 
 use livetier_manifest::{StreamListing, TrackListing};
-use livetier_relay::{Event, Relay};
+use livetier_relay::{ClusterId, Event, Relay};
 use livetier_timeline::{Epoch, Record, Stream, Timeline, Track};
 
 use crate::rules::{Confirmation, TrackProgress};
@@ -31,6 +31,8 @@ pub struct Publication {
 #[derive(Debug)]
 pub struct StreamUpdate {
     pub listing: Arc<StreamListing>,
+    /// The stream continues under another epoch, and only its media is still served.
+    pub is_superseded: bool,
     /// In the order of the definition.
     pub progress: Vec<TrackProgress>,
 }
@@ -38,6 +40,8 @@ pub struct StreamUpdate {
 /// The listings of all streams.
 pub struct Lister {
     relay: Relay,
+    /// The cluster of the latest [`Event::TimelineReplaced`].
+    cluster: Option<ClusterId>,
     streams: HashMap<Epoch, StreamState>,
     /// The streams that have an unlisted part or an unpublished change.
     active: BTreeSet<Epoch>,
@@ -94,6 +98,7 @@ impl Lister {
         };
         Self {
             relay,
+            cluster: None,
             streams: HashMap::new(),
             active: BTreeSet::new(),
             confirmation,
@@ -103,7 +108,12 @@ impl Lister {
 
     pub fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
-            Event::TimelineReplaced { .. } => {
+            Event::TimelineReplaced { cursor } => {
+                // In another cluster, a stream can have fewer parts than are listed.
+                if self.cluster.replace(cursor.cluster) != Some(cursor.cluster) {
+                    self.active
+                        .extend(self.streams.drain().map(|(epoch, _)| epoch));
+                }
                 self.relay
                     .clone()
                     .read_timeline(|_, timeline| self.handle_new_timeline(timeline, now));
@@ -131,7 +141,10 @@ impl Lister {
         now: Instant,
     ) -> Option<Publication> {
         let relay = self.relay.clone();
-        relay.read_timeline(|_, timeline| {
+        relay.read_timeline(|cluster, timeline| {
+            if self.cluster != Some(cluster) {
+                return None;
+            }
             let mut has_changed = self.confirmation != self.published_confirmation;
             for &epoch in &self.active {
                 has_changed |= timeline.get_stream(epoch).is_none_or(|stream| {
@@ -200,7 +213,7 @@ impl Lister {
             let state = self.streams.get(&epoch);
             let Some(update) = timeline
                 .get_stream(epoch)
-                .and_then(|stream| state?.to_update(stream))
+                .and_then(|stream| state?.to_update(stream, timeline))
             else {
                 self.streams.remove(&epoch);
                 deleted.insert(epoch);
@@ -285,7 +298,7 @@ impl StreamState {
             || stream.tracks.iter().zip(&self.tracks).any(is_outdated)
     }
 
-    fn to_update(&self, stream: &Stream) -> Option<StreamUpdate> {
+    fn to_update(&self, stream: &Stream, timeline: &Timeline) -> Option<StreamUpdate> {
         let progress = stream
             .tracks
             .iter()
@@ -303,6 +316,7 @@ impl StreamState {
             });
         Some(StreamUpdate {
             listing: self.listing.clone()?,
+            is_superseded: timeline.is_superseded(stream),
             progress: progress.collect(),
         })
     }

@@ -1,5 +1,7 @@
 //! What an origin needs from its machine, apart from files and timers.
 
+use std::path::PathBuf;
+
 use livetier_node::NodeContext;
 use tokio::task::spawn_blocking;
 
@@ -13,6 +15,11 @@ pub(crate) trait Host: Send + Sync {
     fn open_connection(&self, peer_name: &str) -> Box<dyn Connection>;
 
     fn generate_seed(&self) -> u64;
+
+    fn get_unix_time_s(&self) -> u32;
+
+    /// A directory in memory, which outlives the process but not the machine.
+    fn get_runtime_directory(&self) -> PathBuf;
 }
 
 impl Host for NodeContext {
@@ -26,5 +33,13 @@ impl Host for NodeContext {
 
     fn generate_seed(&self) -> u64 {
         rand::random()
+    }
+
+    fn get_unix_time_s(&self) -> u32 {
+        jiff::Timestamp::now().as_second() as u32
+    }
+
+    fn get_runtime_directory(&self) -> PathBuf {
+        format!("/dev/shm/livetier-{}", rustix::process::geteuid().as_raw()).into()
     }
 }

@@ -16,7 +16,7 @@ mod simulation;
 mod source;
 mod status;
 
-use std::{fs::File, sync::Arc};
+use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use encoders::EncoderMonitor;
@@ -26,11 +26,12 @@ pub use ingest::FORCE_RECOVERY_PATH;
 use livetier_consensus::Disk;
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
 use livetier_store::{Options, Store};
-use log::{Driver, ReplicatedLog};
+use livetier_timeline::Checksum;
+use log::{Driver, PositionFile, ReplicatedLog};
 use metrics::Metrics;
 use parts::{LocalParts, RepairQueue};
 use peers::Peers;
-pub use status::needs_forced_recovery;
+pub use status::{is_awaiting_peers, needs_forced_recovery};
 use tokio::{net::TcpListener, sync::oneshot, task::JoinSet};
 
 /// Also the read buffer of each HTTP/1.1 connection, which is outside the budget for bodies.
@@ -93,12 +94,24 @@ impl Origin {
             ..store_options
         };
         let store = Store::open(&data_dir.join("parts"), options)?;
+        store.set_log_reserve(disk.get_snapshot_bytes());
         File::open(data_dir)?.sync_all()?;
+        let position_file = PositionFile::open(&get_position_path(&context, &*host))
+            .inspect_err(|error| {
+                let directory = host.get_runtime_directory();
+                tracing::warn!(%error, ?directory, "cannot store the log's position, so a restart will wait for both peers");
+            })
+            .ok();
+        // The reserve must hold the log, its replacement, and what its entries add to a snapshot.
+        let max_log_bytes = settings
+            .snapshot_log_bytes
+            .min(store.get_base_reserve()? / 4);
         let (log, driver) = ReplicatedLog::open(
             peers.local_id,
             host.generate_seed(),
             disk,
-            settings.snapshot_log_bytes,
+            position_file,
+            max_log_bytes,
         )?;
         let origin = Self {
             log,
@@ -137,6 +150,19 @@ impl Origin {
             status::update_readiness(self.clone()).boxed(),
         ]
     }
+}
+
+/// Returns the file in which the origin of `context` keeps its log's position until the next reboot.
+pub fn find_position_file(context: &NodeContext) -> PathBuf {
+    get_position_path(context, context)
+}
+
+fn get_position_path(context: &NodeContext, host: &dyn Host) -> PathBuf {
+    let node = context.node();
+    let data_dir = std::path::absolute(&node.data_dir).unwrap_or(node.data_dir.clone());
+    let checksum = Checksum::compute(data_dir.as_os_str().as_encoded_bytes());
+    host.get_runtime_directory()
+        .join(format!("{}-{checksum}.v2", node.name))
 }
 
 /// Starts the listeners for publishers and shields. Each ends when it has drained after shutdown.

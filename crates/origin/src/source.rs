@@ -1,6 +1,6 @@
 //! What an origin offers to shields: records, probes and parts.
 
-use std::{io, sync::Arc};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use livetier_timeline::{Part, Timeline};
@@ -8,10 +8,18 @@ use livetier_wire::{
     Backlog, Caller, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody, Priority,
     ProbeError, Source, Tier, wait_for_record,
 };
-use tokio::{runtime::Handle, time::timeout};
+use tokio::{
+    runtime::Handle,
+    time::{sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Origin, peers::Urgency, rewind::RewindThreads};
+use crate::{Origin, log::Operation, peers::Urgency, rewind::RewindThreads};
+
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// After this time, a read from the local disk is also sent to the peers.
+const READ_HEDGE_DELAY: Duration = Duration::from_millis(500);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct OriginSource {
@@ -35,7 +43,13 @@ impl OriginSource {
         caller: Caller,
         request: FetchRequest,
     ) -> Result<PartBody, FetchError> {
-        let part = wait_for_record(&self, request.key).await?;
+        let part = tokio::select! {
+            biased;
+            part = wait_for_record(&self, request.key) => part?,
+            () = self.wait_for_quorum_loss(), if request.priority != Priority::Live => {
+                return Err(FetchError::UNAVAILABLE);
+            }
+        };
         let bytes = match request.priority {
             Priority::Live | Priority::Join => self.read_any_copy(&part, Urgency::Live).await?,
             Priority::Rewind => {
@@ -52,6 +66,14 @@ impl OriginSource {
         Ok(PartBody::from_bytes(&part, bytes))
     }
 
+    /// Without a quorum, no record will arrive, and another origin may have it.
+    async fn wait_for_quorum_loss(&self) {
+        sleep(QUORUM_CHECK_INTERVAL).await;
+        while self.origin.log.has_quorum() {
+            sleep(QUORUM_CHECK_INTERVAL).await;
+        }
+    }
+
     async fn read_for_rewind(&self, part: &Part) -> Result<Bytes, FetchError> {
         if let Some(copy) = self.origin.parts.store.find_copy(part.checksum)
             && let Some(bytes) = self.rewinds.read_copy(copy).await
@@ -62,11 +84,16 @@ impl OriginSource {
     }
 
     async fn read_any_copy(&self, part: &Part, urgency: Urgency) -> Result<Bytes, FetchError> {
-        if let Ok(Some(bytes)) = self.origin.read_local_part(part.checksum, urgency).await {
+        let mut local = pin!(self.origin.read_local_part(part.checksum, urgency));
+        let early_result = timeout(READ_HEDGE_DELAY, &mut local).await;
+        if let Ok(Ok(Some(bytes))) = early_result {
             return Ok(bytes);
         }
-        let fetch = self.origin.fetch_from_peers(part.checksum, urgency);
-        fetch.await.map_err(|_| FetchError::UNAVAILABLE)
+        tokio::select! {
+            Ok(Ok(Some(bytes))) = timeout(READ_TIMEOUT, local), if early_result.is_err() => Ok(bytes),
+            Ok(bytes) = self.origin.fetch_from_peers(part.checksum, urgency) => Ok(bytes),
+            else => Err(FetchError::UNAVAILABLE),
+        }
     }
 }
 
@@ -81,7 +108,7 @@ impl Source for OriginSource {
         let state = self
             .origin
             .log
-            .is_synchronized()
+            .is_readable()
             .then(|| self.origin.log.read_state())?;
         Some(read(state.cluster?, state.sequencer.timeline()))
     }
@@ -95,6 +122,21 @@ impl Source for OriginSource {
             sequence: timeline.sequence(),
         })
         .ok_or(ProbeError::NoLeader)
+    }
+
+    fn report_lost_records(&self, applied: Cursor) -> Result<(), ProbeError> {
+        tracing::warn!(
+            sequence = applied.sequence,
+            "a cache has records that the origins have lost, so each live stream gets a new epoch"
+        );
+        let origin = self.origin.clone();
+        self.main_runtime.spawn(async move {
+            let renewal = origin
+                .log
+                .commit_operation(Operation::RenewTimeline(applied.cluster));
+            origin.log.run_with_quorum_timeout(renewal).await
+        });
+        Err(ProbeError::LostRecords)
     }
 
     async fn fetch_part(

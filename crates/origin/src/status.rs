@@ -2,23 +2,27 @@
 
 use std::{sync::Arc, time::Duration};
 
-use livetier_consensus::{Phase, ReplicaStatus};
+use livetier_consensus::{PeerConflict, Phase, ReplicaStatus};
 use livetier_node::status::{NodeStatus, ReplicationStatus};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Origin;
 
 pub(crate) const WAITING_PHASES: [Phase; 2] = [Phase::AwaitingPeers, Phase::MajorityLost];
 const READINESS_INTERVAL: Duration = Duration::from_millis(50);
-/// An election is shorter than this, so it does not change readiness.
-const MAX_LEADERLESS_TIME: Duration = Duration::from_secs(1);
+const MAX_WRITE_TIME: Duration = Duration::from_secs(5);
 
 /// Whether the origin that reported `status` waits for a peer's state.
 pub fn needs_forced_recovery(status: &ReplicationStatus) -> bool {
     WAITING_PHASES
         .map(format_phase)
         .contains(&status.state.as_str())
+}
+
+/// Whether the origin that reported `status` has had no answer from one of its peers.
+pub fn is_awaiting_peers(status: &ReplicationStatus) -> bool {
+    status.state == format_phase(Phase::AwaitingPeers)
 }
 
 pub(crate) fn register_reports(origin: &Arc<Origin>) {
@@ -30,14 +34,10 @@ pub(crate) fn register_reports(origin: &Arc<Origin>) {
 
 /// An origin is ready when it is part of a quorum, and has caught up on the log and on the bytes.
 pub(crate) async fn update_readiness(origin: Arc<Origin>) {
-    let mut leader_seen_at = Instant::now();
     loop {
         let status = origin.log.get_status();
-        if status.leader.is_some() {
-            leader_seen_at = Instant::now();
-        }
         origin.context.set_ready(
-            origin.repairs.is_complete() && leader_seen_at.elapsed() < MAX_LEADERLESS_TIME,
+            origin.repairs.is_complete() && origin.log.has_quorum() && can_write_log(&status),
         );
         origin
             .metrics
@@ -55,6 +55,10 @@ pub(crate) async fn update_readiness(origin: Arc<Origin>) {
     }
 }
 
+fn can_write_log(status: &ReplicaStatus) -> bool {
+    !status.has_disk_failed && status.write_age < MAX_WRITE_TIME
+}
+
 fn fill_report(origin: &Origin, report: &mut NodeStatus) {
     let (status, metrics) = (origin.log.get_status(), &origin.metrics);
     let state = origin.log.read_state();
@@ -63,6 +67,7 @@ fn fill_report(origin: &Origin, report: &mut NodeStatus) {
     report.steering = json!(timeline.steering()).into();
     report.streams = timeline
         .streams()
+        .filter(|stream| !timeline.is_superseded(stream))
         .map(|stream| stream.name.to_string())
         .collect();
     report.encoders = origin
@@ -95,24 +100,35 @@ fn format_phase(phase: Phase) -> &'static str {
 
 fn list_warnings(origin: &Origin, status: &ReplicaStatus) -> Vec<String> {
     let mut warnings = Vec::new();
-    for peer in origin.peers.local_id.peers() {
-        if !status.is_reachable[peer.index()] {
-            warnings.push(format!(
-                "Peer {} does not answer.",
-                origin.peers.get_name(peer)
-            ));
-        }
+    for id in origin.peers.local_id.peers() {
+        let (peer, name) = (origin.peers.get_peer(id), origin.peers.get_name(id));
+        warnings.push(match status.conflicts[id.index()] {
+            Some(PeerConflict::OtherCluster) => format!(
+                "The data_dir of {name} belongs to another cluster. Empty the one that is wrong."
+            ),
+            Some(PeerConflict::DuplicateProcess) => format!(
+                "A second process claims to be {name}, and is ignored. Stop it on the replaced machine."
+            ),
+            None if status.is_reachable[id.index()] => continue,
+            None => match peer.get_connection_error() {
+                Some(error) => format!("Peer {name} does not answer: {error}."),
+                None => format!("Peer {name} does not answer."),
+            },
+        });
     }
     match status.phase {
-        Phase::AwaitingPeers => warnings.push(
-            "After a start, both peers must answer. If one is lost, see `livetier recover`.".into(),
+        Phase::AwaitingPeers if !status.has_diverged() => warnings.push(
+            "After a reboot or with a replaced disk, both peers must answer. If one is lost, see `livetier recover`.".into(),
         ),
         Phase::MajorityLost => {
-            warnings.push("Two origins have lost their data. See `livetier recover`.".into())
+            warnings.push("Two origins have empty or old disks. See `livetier recover`.".into())
         }
         _ => {}
     }
-    if status.has_disk_failed {
+    if status.is_fenced {
+        warnings.push("A forced recovery left this origin out. It is replacing its log.".into());
+    }
+    if !can_write_log(status) {
         warnings.push("The replicated log cannot be written.".into());
     }
     if let Some(error) = &*origin.parts.write_error.lock() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use livetier_timeline::{Epoch, PartKey, Timeline, TrackId};
-use livetier_wire::{Backlog, ClusterId, Priority};
+use livetier_wire::{Backlog, ClusterId, Cursor, Priority};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
@@ -20,6 +20,7 @@ use crate::{
 pub struct Shared {
     pub(crate) role: RelayRole,
     pub(crate) timeline: RwLock<Option<(ClusterId, Timeline)>>,
+    downstream_cursor: Mutex<Option<Cursor>>,
     pub(crate) backlog: Backlog,
     pub(crate) cache: Mutex<Cache>,
     pub(crate) metrics: Metrics,
@@ -41,6 +42,7 @@ impl Shared {
         Self {
             role,
             timeline: RwLock::default(),
+            downstream_cursor: Mutex::default(),
             backlog: Backlog::default(),
             cache: Mutex::new(Cache::new(cache_bytes, metrics.clone())),
             metrics,
@@ -54,6 +56,22 @@ impl Shared {
         guard
             .as_ref()
             .map(|(cluster, timeline)| read(*cluster, timeline))
+    }
+
+    /// Has this node's probes tell the origins of `applied`, which a caller has and they lack.
+    pub fn report_lost_records(&self, applied: Cursor) {
+        *self.downstream_cursor.lock() = Some(applied);
+    }
+
+    /// Returns the value of [`livetier_wire::Probe::applied`].
+    pub(crate) fn get_applied_cursor(&self) -> Option<Cursor> {
+        let downstream = *self.downstream_cursor.lock();
+        self.read_timeline(|cluster, timeline| {
+            let sequence = timeline.sequence();
+            downstream
+                .filter(|cursor| cursor.cluster == cluster && cursor.sequence > sequence)
+                .unwrap_or(Cursor { cluster, sequence })
+        })
     }
 
     /// Returns the part if it is complete in memory. Starts no fill.

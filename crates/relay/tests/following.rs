@@ -329,6 +329,23 @@ async fn new_cluster_is_adopted_only_when_the_old_one_answers_no_probe() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn fill_in_progress_is_not_reported_gone_when_the_cluster_changes() {
+    let (old, new) = (create_upstream(1, 20), create_upstream(2, 30));
+    new.set_running(false);
+    let relay = start_warm_edge(&[&old, &new]).await;
+    let key = PartKey {
+        index: 0,
+        ..publish_parts(&new, 1)
+    };
+    let _scripts = [&old, &new].map(|upstream| upstream.script_fetch(key));
+    let fill = relay.get_part(key, Priority::Rewind);
+    new.set_running(true);
+    old.set_probe_mode(ProbeMode::Fail(ProbeError::NoPath));
+    wait_for_timeline(&relay, &new).await;
+    assert_ne!(fill.wait_for_result().await, Err(FillError::Gone));
+}
+
+#[tokio::test(start_paused = true)]
 async fn barrier_needs_a_probe_that_is_sent_after_it() {
     let upstream = create_upstream(1, 1);
     let relay = start_warm_edge(&[&upstream]).await;

@@ -13,8 +13,8 @@ use livetier_relay::{
 };
 use livetier_timeline::{Part, PartKey, Timeline};
 use livetier_wire::{
-    Backlog, Caller, CallerRole, ClusterId, Commit, FetchError, FetchRequest, PartBody, Priority,
-    ProbeError, Source, Tier, wait_for_record,
+    Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody,
+    Priority, ProbeError, Source, Tier, wait_for_record,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{
@@ -266,6 +266,11 @@ impl Source for Shield {
         });
         let _ = timeout(START_TIMEOUT, is_decided).await;
         commit
+    }
+
+    fn report_lost_records(&self, applied: Cursor) -> Result<(), ProbeError> {
+        self.relay.report_lost_records(applied);
+        Err(ProbeError::LostRecords)
     }
 
     async fn fetch_part(

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LoadEntry, LoadReport};
 
-/// A random number chosen when the origins form a cluster. Sequences of different clusters are
-/// unrelated.
+/// A random number chosen when the origins form a cluster, and again when they may have lost
+/// records. Sequences of different clusters are unrelated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
@@ -30,6 +30,10 @@ pub enum ProbeError {
     /// The shield reaches no origin.
     #[error("the shield reaches no origin")]
     NoPath,
+    /// The origins have not committed the caller's records, as after a restore of their disks. They
+    /// are about to become another cluster.
+    #[error("the origins have lost records that the caller has applied")]
+    LostRecords,
 }
 
 /// One message of a feed.
@@ -50,6 +54,8 @@ pub struct Probe {
     pub id: u64,
     /// A viewer waits for the answer, so a shield does not defer it to its next periodic probe.
     pub urgent: bool,
+    /// The longest prefix that the caller, or a node behind it, is known to have applied.
+    pub applied: Option<Cursor>,
     pub load: Option<LoadReport>,
 }
 

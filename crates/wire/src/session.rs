@@ -145,11 +145,17 @@ impl<S: Source> Session<S> {
                     arrived_at.into(),
                 )
             });
-        let commit = self
+        let mut commit = self
             .server
             .source
             .probe_commit(&self.caller, probe.urgent)
             .await;
+        if let (Ok(committed), Some(applied)) = (commit, probe.applied)
+            && committed.cluster == applied.cluster
+            && committed.sequence < applied.sequence
+        {
+            commit = self.server.source.report_lost_records(applied).and(commit);
+        }
         let held_us = arrived_at
             .elapsed()
             .as_micros()

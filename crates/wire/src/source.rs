@@ -10,7 +10,9 @@ use std::{
 
 use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 
-use crate::{Backlog, ClusterId, Commit, FetchError, FetchRequest, PartBody, Priority};
+use crate::{
+    Backlog, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody, Priority, ProbeError,
+};
 
 /// An origin or a shield, as the next tier sees it. The server drops a returned future when the
 /// requester cancels.
@@ -27,6 +29,12 @@ pub trait Source: Send + Sync + 'static {
     /// Returns a cursor that covers every record committed before this call. Origins implement it
     /// with a linearizable read behind a [`crate::Batcher`], and ignore both parameters.
     fn probe_commit(&self, caller: &Caller, urgent: bool) -> impl Future<Output = Commit> + Send;
+
+    /// Reports that a caller had `applied` more than a later probe found committed. An error
+    /// replaces that probe's answer.
+    fn report_lost_records(&self, _applied: Cursor) -> Result<(), ProbeError> {
+        Ok(())
+    }
 
     /// Supplies a part, after waiting for as long as it is not committed: see [`wait_for_record`].
     fn fetch_part(

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, select_all};
 use livetier_control::ControlClient;
 use livetier_node::{ClusterAccess, NodeConfig, Role, TokenScope, status::ReplicationStatus};
-use livetier_origin::{FORCE_RECOVERY_PATH, needs_forced_recovery};
+use livetier_origin::{FORCE_RECOVERY_PATH, is_awaiting_peers, needs_forced_recovery};
+use reqwest::Method;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -24,11 +25,10 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const RISKS: &str = "\
 The cluster continues from the origins that answer now. The risks:
 - Parts that were acknowledged while only the lost disks held them are lost.
-- The positions and URIs of lost parts are used again, so a cache or a player may hold other bytes
-  under them. To exclude that, delete each live stream afterwards and create it again.
-- An origin that does not answer now must never start again with its old data_dir.";
+- If any may be lost, each live stream continues under new URIs, and its players must load it again.
+- An origin that does not answer now discards the lost records when it returns.";
 
-/// Resume after the loss of two origins, or after a restart of one while another is lost
+/// Resume after the loss of two origins, or after a reboot of one while another is lost
 #[derive(clap::Args)]
 #[command(after_help = RISKS)]
 pub struct Arguments {
@@ -52,6 +52,15 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         "{} of 3 origins answer, and recovery needs 2: start a lost one with an empty data_dir",
         origins.len()
     );
+    if let [_, _, _] = origins[..]
+        && let Some((node, _)) = origins.iter().find(|(_, status)| is_awaiting_peers(status))
+    {
+        bail!(
+            "all 3 origins answer, but {} has no answer from a peer, whose parts a recovery would \
+             discard: repair what `livetier status` reports, or stop that peer",
+            node.name
+        );
+    }
     origins.retain(|(_, status)| needs_forced_recovery(status));
     let names: Vec<_> = origins.iter().map(|(node, _)| node.name.as_str()).collect();
     ensure!(
@@ -60,9 +69,9 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         names.join(" and ")
     );
     for (node, _) in &origins {
-        force_recovery(&access, node).await?;
+        send_request(&access, node, Method::POST, FORCE_RECOVERY_PATH).await?;
     }
-    let has_quorum = timeout(RECOVERY_TIMEOUT, wait_for_quorum(&access, &client))
+    let has_quorum = timeout(RECOVERY_TIMEOUT, wait_for_quorum(&access))
         .await
         .is_ok();
     match (has_quorum, names.is_empty()) {
@@ -94,7 +103,12 @@ async fn list_running_origins<'a>(
     statuses.into_iter().flatten().collect()
 }
 
-async fn force_recovery(access: &ClusterAccess, node: &NodeConfig) -> Result<()> {
+async fn send_request(
+    access: &ClusterAccess,
+    node: &NodeConfig,
+    method: Method,
+    path: &str,
+) -> Result<()> {
     let client = access
         .config
         .create_client_builder()?
@@ -103,7 +117,7 @@ async fn force_recovery(access: &ClusterAccess, node: &NodeConfig) -> Result<()>
     let url = node
         .https_url()
         .context("the origin has no https listener")?;
-    let request = client.post(url + FORCE_RECOVERY_PATH);
+    let request = client.request(method, url + path);
     request
         .bearer_auth(access.read_token(TokenScope::Admin)?)
         .send()
@@ -112,13 +126,16 @@ async fn force_recovery(access: &ClusterAccess, node: &NodeConfig) -> Result<()>
     Ok(())
 }
 
-async fn wait_for_quorum(access: &ClusterAccess, client: &ControlClient) {
-    let has_leader = |(_, status): &(_, ReplicationStatus)| status.leader.is_some();
-    while !list_running_origins(access, client)
-        .await
-        .iter()
-        .any(has_leader)
-    {
-        sleep(POLL_INTERVAL).await;
-    }
+/// A read succeeds only once two origins have synced an entry of the recovery's generation.
+async fn wait_for_quorum(access: &ClusterAccess) {
+    let wait_for_read = async |node| {
+        while send_request(access, node, Method::GET, "/v1/steering")
+            .await
+            .is_err()
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let origins = access.config.nodes_with_role(Role::Origin);
+    select_all(origins.map(wait_for_read).map(Box::pin)).await;
 }

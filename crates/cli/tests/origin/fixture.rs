@@ -109,8 +109,12 @@ impl Origins {
     }
 
     pub fn create_with_config(edit_config: impl FnOnce(&mut Config)) -> Self {
+        Self::create_with_topology(Topology::new(1, 0), edit_config)
+    }
+
+    pub fn create_with_topology(topology: Topology, edit_config: impl FnOnce(&mut Config)) -> Self {
         let program = env!("CARGO_BIN_EXE_livetier");
-        let cluster = TestCluster::create(program, Topology::new(1, 0), edit_config);
+        let cluster = TestCluster::create(program, topology, edit_config);
         Self {
             cluster,
             links: Vec::new(),
@@ -166,7 +170,11 @@ impl Origins {
         ] {
             send_with_retries(request).await.error_for_status().unwrap();
         }
-        self.epoch = self.get_stream(NAMES[2]).await["epoch"]
+        self.update_epoch(NAMES[2]).await;
+    }
+
+    pub async fn update_epoch(&mut self, name: &str) {
+        self.epoch = self.get_stream(name).await["epoch"]
             .as_str()
             .unwrap()
             .parse()

@@ -9,3 +9,4 @@ mod identity;
 mod ingest_api;
 mod operator_commands;
 mod resources;
+mod restarts;

@@ -68,9 +68,8 @@ async fn loss_of_two_origins_needs_a_confirmed_recovery() {
 
 #[tokio::test]
 async fn replacement_at_another_address_refills_and_joins_the_quorum() {
-    let mut origins = start_with_parts().await;
-    let replaced = NAMES[2];
-    origins.kill_node(replaced).await.unwrap();
+    let origins = start_with_parts().await;
+    origins.kill_node(NAMES[2]).await.unwrap();
     assert_command_output(
         &origins,
         &["replace-origin", NAMES[1], "127.0.0.2"],
@@ -78,7 +77,15 @@ async fn replacement_at_another_address_refills_and_joins_the_quorum() {
         "is not ready",
     )
     .await;
+    assert_replacement_joins(origins, NAMES[2]).await;
+}
 
+#[tokio::test]
+async fn peers_leave_a_replaced_origin_that_still_runs() {
+    assert_replacement_joins(start_with_parts().await, NAMES[2]).await;
+}
+
+async fn assert_replacement_joins(mut origins: Origins, replaced: &str) {
     let host = "127.0.0.2";
     let base_port = format!(
         "base_port={}",

@@ -18,6 +18,7 @@ impl Replica {
 
     pub(super) fn adopt_term(&mut self, term: u64) {
         if term > self.term {
+            self.exclude_absent_peers(term);
             self.term = term;
             self.role = Role::Idle;
         }
@@ -28,7 +29,7 @@ impl Replica {
         let timeout = self.get_election_timeout();
         match self.role {
             Role::Leader(_) | Role::Candidate { has_quorum: false } => {
-                if silence > timeout || self.is_disk_bottleneck() {
+                if silence > timeout || self.is_disk_bottleneck() || self.is_link_bottleneck() {
                     self.step_down();
                 }
             }
@@ -152,10 +153,21 @@ impl Replica {
         }
     }
 
+    /// Returns what this replica offers `peer` as its successor.
+    pub(super) fn get_alternative_round_trip(&self, peer: ReplicaId) -> Option<Duration> {
+        let link = &self.links[self.id.get_third(peer).index()];
+        (self.can_lead() && link.is_up(self.now)).then_some(link.round_trip)
+    }
+
+    fn can_lead(&self) -> bool {
+        self.recovery.is_none()
+            && !self.is_fenced
+            && !self.is_stopping
+            && !self.persistence.has_failed()
+    }
+
     fn begin_pre_vote(&mut self) {
-        let can_lead =
-            self.recovery.is_none() && !self.is_stopping && !self.persistence.has_failed();
-        self.role = if can_lead {
+        self.role = if self.can_lead() {
             Role::PreCandidate
         } else {
             Role::Idle
@@ -171,6 +183,15 @@ impl Replica {
     /// Returns the lowest term above the current one that belongs to this replica.
     fn get_next_term(&self) -> u64 {
         self.term + 1 + (self.id.index() as u64 + 2 - self.term % 3) % 3
+    }
+
+    /// The election timeout grows with the round trip, so it never replaces a leader whose links
+    /// become slow gradually. Whether the followers would be a much faster quorum.
+    fn is_link_bottleneck(&self) -> bool {
+        let links = self.id.peers().map(|peer| &self.links[peer.index()]);
+        let margin = MIN_ELECTION_TIMEOUT + links[0].sync_time.max(links[1].sync_time);
+        self.has_committed_as_leader()
+            && links.iter().all(|link| link.has_faster_alternative(margin))
     }
 
     /// A commit needs the leader's disk. Whether both followers are waiting for it, and are faster.

@@ -1,6 +1,9 @@
 //! The protocol state of one replica, and its interface to the code that drives it.
 
 mod election;
+mod fencing;
+mod identity;
+mod lineage;
 mod reads;
 mod recovery;
 mod replication;
@@ -10,17 +13,27 @@ mod tests;
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
+pub use identity::PeerConflict;
+use identity::PeerIdentity;
 use reads::Reads;
 use recovery::Recovery;
 use replication::{Following, Leadership};
 
 use crate::{
-    Envelope, LogId, LogWrite, ReplicaId, format::decode_log, links::Link, log::Log,
-    message::Message, persistence::Persistence,
+    Envelope, LogId, LogWrite, ReplicaId,
+    format::decode_log,
+    links::Link,
+    log::Log,
+    message::{Message, Pong},
+    persistence::Persistence,
+    position::Lineage,
 };
 
 /// The interval of heartbeats, pings and retransmissions.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Limits the entries that stay in memory although a snapshot covers them.
+const MAX_RETAINED_BYTES: u64 = 128 << 20;
 
 /// One replica of the log.
 ///
@@ -30,6 +43,7 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Debug)]
 pub struct Replica {
     id: ReplicaId,
+    cluster: Option<u64>,
     incarnation: u64,
     term: u64,
     role: Role,
@@ -40,10 +54,11 @@ pub struct Replica {
     persistence: Persistence,
     /// `None` once this replica holds everything that it may have confirmed before its start.
     recovery: Option<Recovery>,
+    lineages: [Lineage; 3],
+    is_fenced: bool,
     reads: Reads,
     links: [Link; 3],
-    /// The incarnation in each peer's latest request for a report.
-    peer_incarnations: [u64; 3],
+    identities: [PeerIdentity; 3],
     peer_start_count: u64,
     is_stopping: bool,
     /// The time for which this replica has been running. It stands still during a pause.
@@ -60,7 +75,7 @@ pub enum Phase {
     /// It waits for its peers' reports, and takes no part in the protocol.
     #[default]
     AwaitingPeers,
-    /// It and one peer are empty while the third has data, so committed entries may be lost.
+    /// It and a peer have empty or old disks, so committed entries may be lost.
     MajorityLost,
     /// It copies the entries that it may have confirmed before its start.
     CatchingUp,
@@ -81,14 +96,40 @@ pub struct ReplicaStatus {
     pub uncompacted_bytes: u64,
     /// The peer from which the driver must fetch a snapshot for [`Replica::adopt_snapshot`].
     pub snapshot_source: Option<ReplicaId>,
+    /// A forced recovery has dropped entries that this replica has committed. The driver must pass
+    /// the snapshot of `snapshot_source` to [`Replica::replace_state`].
+    pub is_fenced: bool,
+    /// All three disks are old, as after a restore from backups. No newer one is left to wait for,
+    /// so the driver calls [`Replica::force_recovery`].
+    pub are_all_disks_old: bool,
     pub election_timeout: Duration,
     /// How long a proposal can take to commit when no message is lost.
     pub proposal_timeout: Duration,
     pub has_disk_failed: bool,
+    /// For how long the current write to the log file has been in progress.
+    pub write_age: Duration,
     /// Whether each replica answers pings, by [`ReplicaId::index`].
     pub is_reachable: [bool; 3],
+    /// Whether a forced recovery has left each peer out, and it has been silent since.
+    pub is_excluded: [bool; 3],
+    /// By [`ReplicaId::index`].
+    pub conflicts: [Option<PeerConflict>; 3],
     /// Increases for each new process of a peer, before that process can finish its recovery.
     pub peer_start_count: u64,
+}
+
+impl ReplicaStatus {
+    /// Whether neither peer answers.
+    pub fn is_alone(&self) -> bool {
+        self.is_reachable.iter().filter(|&&is_up| is_up).count() == 1
+    }
+
+    /// Whether the applied entries are not those of the peers: they are from before a forced
+    /// recovery, or every peer that runs belongs to another cluster.
+    pub fn has_diverged(&self) -> bool {
+        self.is_fenced
+            || (self.is_alone() && self.conflicts.contains(&Some(PeerConflict::OtherCluster)))
+    }
 }
 
 #[derive(Debug)]
@@ -122,6 +163,7 @@ impl Replica {
         }
         Self {
             id,
+            cluster: None,
             incarnation,
             term: term.max(log.last().term),
             role: Role::Idle,
@@ -131,15 +173,25 @@ impl Replica {
             snapshot_index: snapshot.index,
             persistence: Persistence::default(),
             recovery: Some(Recovery::default()),
+            lineages: Default::default(),
+            is_fenced: false,
             reads: Reads::default(),
             links: Default::default(),
-            peer_incarnations: [0; 3],
+            identities: Default::default(),
             peer_start_count: 0,
             is_stopping: false,
             now: Duration::ZERO,
             next_heartbeat_at: Duration::ZERO,
             last_contact_at: Duration::ZERO,
             outbox: Vec::new(),
+        }
+    }
+
+    /// Reports that an earlier process had applied `applied`. If the log has that entry,
+    /// [`Self::take_committed`] supplies all entries up to it without a leader.
+    pub fn restore_commit(&mut self, applied: LogId) {
+        if self.log.get_id(applied.index) == Some(applied) {
+            self.commit_index = self.commit_index.max(applied.index);
         }
     }
 
@@ -153,7 +205,10 @@ impl Replica {
         }
         self.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
         self.links.iter_mut().for_each(Link::finish_interval);
-        self.broadcast_message(&Message::Ping { sent_at: self.now });
+        self.broadcast_message(&Message::Ping {
+            lineage: self.get_announced_lineages()[self.id.index()],
+            sent_at: self.now,
+        });
         self.request_reports();
         self.request_votes();
         self.reads.schedule_retransmission();
@@ -170,8 +225,12 @@ impl Replica {
             }
             return;
         }
+        if !self.verify_sender(&envelope) {
+            return;
+        }
         let Envelope {
             from,
+            incarnation,
             term,
             message,
             ..
@@ -180,21 +239,39 @@ impl Replica {
             self.adopt_term(term);
         }
         match message {
-            Message::Ping { sent_at } => {
-                let sync_time = self.persistence.estimate_sync_time(self.now);
-                self.send_message(from, Message::Pong { sent_at, sync_time });
+            Message::Ping { lineage, sent_at } => {
+                self.record_lineage(from, lineage);
+                let pong = Pong {
+                    incarnation,
+                    sent_at,
+                    lineage: self.lineages[from.index()],
+                    sync_time: self.persistence.estimate_sync_time(self.now),
+                    alternative_round_trip: self.get_alternative_round_trip(from),
+                };
+                self.send_message(from, Message::Pong(pong));
             }
-            Message::Pong { sent_at, sync_time } => {
-                self.links[from.index()].record_pong(sent_at, sync_time, self.now);
+            Message::Pong(pong) if pong.incarnation == self.incarnation => {
+                self.supersede_lineage(pong.lineage);
+                self.links[from.index()].record_pong(pong, self.now);
             }
-            Message::RecoveryRequest { incarnation } => {
-                let previous = mem::replace(&mut self.peer_incarnations[from.index()], incarnation);
-                self.peer_start_count += u64::from(previous != incarnation);
-                let last = self.log.last();
-                self.send_message(from, Message::RecoveryResponse { incarnation, last });
+            Message::RecoveryRequest { lineage } => {
+                self.record_lineage(from, lineage);
+                let response = Message::RecoveryResponse {
+                    incarnation,
+                    lineages: self.get_announced_lineages(),
+                    is_complete: self.is_validated() || self.is_disk_proven(),
+                    log: self.summarize_log(),
+                };
+                self.send_message(from, response);
             }
-            Message::RecoveryResponse { incarnation, last } if incarnation == self.incarnation => {
-                self.handle_report(from, term, last);
+            Message::RecoveryResponse {
+                incarnation,
+                lineages,
+                is_complete,
+                log,
+            } if incarnation == self.incarnation => {
+                self.merge_lineages(from, lineages, is_complete);
+                self.handle_report(from, log);
             }
             Message::Proposal(payload) => self.append_proposal(payload),
             message if self.is_validated() && term == self.term => {
@@ -225,7 +302,8 @@ impl Replica {
 
     /// Returns the next write to the log file. None follows until [`Self::finish_write`].
     pub fn take_write(&mut self) -> Option<LogWrite> {
-        self.persistence.begin_write(self.term, &self.log, self.now)
+        self.persistence
+            .begin_write(self.term, &self.log, self.snapshot_index, self.now)
     }
 
     /// Reports whether the latest write and its fsync succeeded.
@@ -253,14 +331,17 @@ impl Replica {
     }
 
     /// Reports that a snapshot up to `last`, made here or by a peer, is on stable storage. Up to
-    /// `retained_bytes` of entries stay in the log for followers that lag.
+    /// `retained_bytes` of entries stay in the log for followers that lag. A leader keeps more for a
+    /// follower that answers, which may be fetching an earlier snapshot.
     ///
     /// Returns true if the snapshot is ahead of the applied entries. The driver must then replace
     /// its state machine with it before the next [`Self::take_committed`].
     pub fn adopt_snapshot(&mut self, last: LogId, retained_bytes: u64) -> bool {
         self.adopt_term(last.term);
         if self.log.contains(last) {
-            self.log.compact_entries(last.index, retained_bytes);
+            self.log.compact_entries(last.index, MAX_RETAINED_BYTES);
+            let index = last.index.min(self.get_slowest_follower_index());
+            self.log.compact_entries(index, retained_bytes);
         } else {
             self.log = Log::new(last);
             self.persistence.invalidate_after(0);
@@ -293,7 +374,7 @@ impl Replica {
                 leader_base,
                 ..
             }) => {
-                let needs_snapshot = !self.log.contains(*leader_base);
+                let needs_snapshot = self.is_fenced || !self.log.contains(*leader_base);
                 let source = self.find_detour(*leader).unwrap_or(*leader);
                 (
                     Phase::Follower,
@@ -312,10 +393,18 @@ impl Replica {
             uncompacted_bytes: self.log.count_bytes_after(self.snapshot_index)
                 - self.log.count_bytes_after(self.applied.index),
             snapshot_source,
+            is_fenced: self.is_fenced,
+            are_all_disks_old: self.are_all_disks_old(),
             election_timeout: self.get_election_timeout(),
             proposal_timeout: 2 * (HEARTBEAT_INTERVAL + self.get_round_trip() + sync_time),
             has_disk_failed: self.persistence.has_failed(),
+            write_age: self.persistence.get_write_age(self.now),
             is_reachable,
+            is_excluded: self.identities.each_ref().map(|peer| peer.is_excluded),
+            conflicts: self
+                .identities
+                .each_ref()
+                .map(|peer| peer.get_conflict(self.now)),
             peer_start_count: self.peer_start_count,
         }
     }
@@ -357,10 +446,12 @@ impl Replica {
     }
 
     fn send_message(&mut self, to: ReplicaId, message: Message) {
-        let measures_link = matches!(message, Message::Ping { .. } | Message::Pong { .. });
+        let measures_link = matches!(message, Message::Ping { .. } | Message::Pong(_));
         let envelope = Envelope {
             from: self.id,
             to,
+            cluster: self.cluster,
+            incarnation: self.incarnation,
             term: self.term,
             message,
         };

@@ -42,7 +42,10 @@ impl Replica {
     /// Returns the highest identifier of a completed read. For it and all earlier reads, the applied
     /// entries include every entry that any replica had applied when the read began.
     pub fn poll_completed_read(&mut self) -> u64 {
-        let is_applied = |&mut (_, index): &mut (u64, u64)| index <= self.applied.index;
+        // In an earlier generation, the same index can name another entry.
+        let is_comparable = self.is_in_current_generation(self.applied);
+        let is_applied =
+            |&mut (_, index): &mut (u64, u64)| is_comparable && index <= self.applied.index;
         while let Some((read_id, _)) = self.reads.unapplied.pop_front_if(is_applied) {
             self.reads.completed_id = read_id;
         }

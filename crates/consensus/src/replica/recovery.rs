@@ -1,36 +1,45 @@
 //! Recovery after a start, with a disk that may have lost votes and entries.
 //!
-//! A replica cannot tell an old disk from a current one, so every start is treated as a loss. If the
-//! loss is real, both peers have their state (losses come one at a time). Each term in which this
-//! replica voted is then known to its candidate, and each entry that it helped to commit is in the
-//! log of the other replica of that quorum. So it is enough to adopt the highest term that the peers
-//! report, and to vote only for logs that are as up to date as both of theirs.
+//! A disk cannot prove itself current, so a start without a proof from elsewhere (see `lineage`) is
+//! treated as a loss. If the loss is real, both peers have their state (losses come one at a time).
+//! Each term in which this replica voted is then known to its candidate, and each entry that it
+//! helped to commit is in the log of the other replica of that quorum. So it is enough to adopt the
+//! highest term that the peers report, and to vote only for logs that are as up to date as theirs.
 
-use super::{Phase, Replica};
-use crate::{LogId, ReplicaId, message::Message};
+use std::time::Duration;
+
+use super::{Phase, Replica, lineage::DiskProof};
+use crate::{
+    LogId, ReplicaId, follows_data_loss,
+    generation::{begin_generation, get_generation},
+    message::{LogSummary, Message},
+};
+
+/// A forced recovery that has found no peer by then is cancelled, because the operator has accepted
+/// only the loss of the replicas that were missing at the time.
+const FORCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
     /// The report of each peer. They are renewed until recovery ends, because a crash of the
     /// peer can drop uncommitted entries that this replica would otherwise wait for.
-    reports: [Option<Report>; 3],
-    is_forced: bool,
+    reports: [Option<LogSummary>; 3],
+    /// The lowest generation that a forced recovery may begin, and when that permission expires.
+    forced_generation: Option<(u32, Duration)>,
     is_validated: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Report {
-    /// 0 only on a replica that has no state at all.
-    term: u64,
-    last: LogId,
+    pub proof: DiskProof,
 }
 
 impl Replica {
-    /// Lets this replica recover with one peer's report, or although two replicas are empty.
+    /// Lets this replica recover with one peer's report, or although two replicas have lost entries.
     /// Entries that only the missing replica and a lost disk held are lost.
-    pub fn force_recovery(&mut self) {
+    ///
+    /// `min_generation` must grow from one call to the next on any replica, as the Unix time does.
+    /// It orders two recoveries that know nothing of each other.
+    pub fn force_recovery(&mut self, min_generation: u32) {
+        let expires_at = self.now + FORCE_TIMEOUT + self.get_election_timeout();
         if let Some(recovery) = &mut self.recovery {
-            recovery.is_forced = true;
+            recovery.forced_generation = Some((min_generation, expires_at));
         }
     }
 
@@ -57,63 +66,121 @@ impl Replica {
         })
     }
 
+    pub(super) fn are_all_disks_old(&self) -> bool {
+        let is_old = |log: &LogSummary| log.term > 0 && self.has_lost_entries(log);
+        self.iter_logs().filter(is_old).count() == 3
+    }
+
+    pub(super) fn summarize_log(&self) -> LogSummary {
+        let recovery = self.recovery.as_ref();
+        LogSummary {
+            term: self.term,
+            last: self.log.last(),
+            applied: self.applied,
+            lost: recovery.and_then(|recovery| recovery.proof.lost_entry),
+            is_current: recovery.is_none_or(|recovery| recovery.proof.is_disk_current),
+        }
+    }
+
     pub(super) fn request_reports(&mut self) {
         if self.recovery.is_some() {
             self.broadcast_message(&Message::RecoveryRequest {
-                incarnation: self.incarnation,
+                lineage: self.get_announced_lineages()[self.id.index()],
             });
         }
     }
 
-    pub(super) fn handle_report(&mut self, from: ReplicaId, term: u64, last: LogId) {
+    pub(super) fn handle_report(&mut self, from: ReplicaId, mut report: LogSummary) {
         let Some(recovery) = &mut self.recovery else {
             return;
         };
         // Every report since the start covers the entries that this replica confirmed before it.
         // Under continuous writes, a slow disk would never reach a target that kept rising.
-        let report = &mut recovery.reports[from.index()];
-        let last = match report {
-            Some(previous) if recovery.is_validated => last.min(previous.last),
-            _ => last,
-        };
-        *report = Some(Report { term, last });
-        // Even by force, two empty replicas must not form a new cluster without the third.
-        let is_forced =
-            recovery.is_forced && self.get_recovery_target().max(self.log.last()).index > 0;
+        if let Some(previous) = recovery.reports[from.index()].filter(|_| recovery.is_validated) {
+            report.last = report.last.min(previous.last);
+        }
+        recovery.reports[from.index()] = Some(report);
+        let forced_generation = recovery.forced_generation;
         let is_complete = self.iter_reports().count() == 2 && !self.is_majority_lost();
-        let highest_term = self
-            .iter_reports()
-            .map(|report| report.term)
-            .fold(1, u64::max);
-        if let Some(recovery) = &mut self.recovery
-            && (is_complete || is_forced)
-        {
-            recovery.is_validated = true;
-            self.adopt_term(highest_term);
+        let highest_term = self.get_highest_term();
+        let term = match forced_generation {
+            _ if is_complete || self.is_validated() => highest_term,
+            // Even by force, two empty replicas must not form a new cluster without the third.
+            Some((minimum, expires_at))
+                if self.now < expires_at && self.get_newest_entry().index > 0 =>
+            {
+                begin_generation(highest_term, minimum, self.may_lack_entries())
+            }
+            _ => return,
+        };
+        if self.is_validated() || self.announce_lineage() {
+            self.recovery.get_or_insert_default().is_validated = true;
+            self.adopt_term(term);
         }
     }
 
     pub(super) fn finish_recovery(&mut self) {
         let durable = self.persistence.durable();
         let durable_last = self.log.get_id(durable.index);
-        let is_covered = |report: &Report| {
+        let is_covered = |report: LogSummary| {
             durable.term >= report.term.max(1) && durable_last >= Some(report.last)
         };
-        if self.is_validated() && self.iter_reports().all(is_covered) {
+        if self.is_validated()
+            && get_generation(durable.term) == get_generation(self.term)
+            && self.iter_reports().all(is_covered)
+        {
             self.recovery = None;
         }
     }
 
     fn is_majority_lost(&self) -> bool {
-        self.term == 0
-            && self.iter_reports().any(|report| report.term == 0)
-            && self.get_recovery_target().index > 0
+        self.has_lost_entries(&self.summarize_log())
+            && self.iter_reports().any(|log| self.has_lost_entries(&log))
     }
 
-    fn iter_reports(&self) -> impl Iterator<Item = &Report> {
+    /// Whether the replica of `log` may have confirmed entries that no known log has, and whose loss
+    /// no forced recovery has accepted.
+    fn has_lost_entries(&self, log: &LogSummary) -> bool {
+        let (newest, generation) = (
+            self.get_newest_entry(),
+            get_generation(self.get_highest_term()),
+        );
+        let is_missing = |lost: LogId| lost > newest && get_generation(lost.term) >= generation;
+        newest.index > 0 && (log.term == 0 || log.lost.is_some_and(is_missing))
+    }
+
+    /// Whether a forced recovery must assume a loss. It need not if one log is current and the other
+    /// ends where that one does, which is what a reboot beside a lost peer leaves.
+    fn may_lack_entries(&self) -> bool {
+        let is_level = |current: LogSummary, other: LogSummary| {
+            current.is_current
+                && other.term > 0
+                && other.lost.is_none()
+                && (current.applied..=current.last).contains(&other.last)
+        };
+        let own = self.summarize_log();
+        let mut reports = self.iter_reports();
+        !reports.any(|report| is_level(report, own) || is_level(own, report))
+            || follows_data_loss(self.get_newest_entry().term, self.get_highest_term())
+    }
+
+    fn get_newest_entry(&self) -> LogId {
+        self.get_recovery_target().max(self.log.last())
+    }
+
+    fn get_highest_term(&self) -> u64 {
+        self.iter_logs().map(|log| log.term).fold(1, u64::max)
+    }
+
+    /// Iterates over the peers' reports and this replica's own log.
+    fn iter_logs(&self) -> impl Iterator<Item = LogSummary> {
+        self.iter_reports().chain([self.summarize_log()])
+    }
+
+    fn iter_reports(&self) -> impl Iterator<Item = LogSummary> {
         self.recovery
             .iter()
-            .flat_map(|recovery| &recovery.reports)
+            .flat_map(|recovery| recovery.reports)
             .flatten()
     }
 }

@@ -1,6 +1,10 @@
 //! Copies the leader's log to the followers, and commits entries.
 
-use std::{collections::VecDeque, mem};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -14,6 +18,8 @@ const MAX_APPEND_BYTES: u64 = 128 << 10;
 const MAX_APPENDS_IN_FLIGHT: usize = 32;
 /// Beyond this, the leader drops proposals.
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
+/// A leader keeps the entries that a follower lacks until it has been silent for this long.
+const RETENTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The state of a leader.
 #[derive(Debug)]
@@ -32,6 +38,7 @@ struct Progress {
     /// The last index of each message that the follower has not received yet.
     in_flight: VecDeque<u64>,
     is_heartbeat_due: bool,
+    last_contact_at: Duration,
 }
 
 /// The state of a follower that knows its leader.
@@ -79,6 +86,33 @@ impl Replica {
         matches!(&self.role, Role::Leader(leadership) if self.commit_index >= leadership.first_index)
     }
 
+    /// Returns the index after which a follower that answers this leader still needs entries.
+    pub(super) fn get_slowest_follower_index(&self) -> u64 {
+        let Role::Leader(leadership) = &self.role else {
+            return u64::MAX;
+        };
+        let timeout = RETENTION_TIMEOUT + self.get_election_timeout();
+        let followers = self.id.peers().map(|id| &leadership.followers[id.index()]);
+        followers
+            .iter()
+            .filter(|progress| self.now < progress.last_contact_at + timeout)
+            .map(|progress| progress.durable_index)
+            .fold(u64::MAX, u64::min)
+    }
+
+    /// Submits `payloads` again, except those that the current leader has appended already.
+    pub fn repeat_proposals(&mut self, mut payloads: Vec<Bytes>) {
+        let appended: BTreeSet<_> = (self.applied.index + 1..)
+            .map_while(|index| self.log.get_entry(index))
+            .filter(|entry| entry.term == self.term)
+            .map(|entry| &entry.payload[..])
+            .collect();
+        payloads.retain(|payload| !appended.contains(&payload[..]));
+        for payload in payloads {
+            self.propose_entry(payload);
+        }
+    }
+
     pub(super) fn append_proposal(&mut self, payload: Bytes) {
         let has_capacity = self.log.count_bytes_after(self.commit_index) < MAX_UNCOMMITTED_BYTES;
         if matches!(self.role, Role::Leader(_)) && has_capacity {
@@ -119,6 +153,7 @@ impl Replica {
             *progress = Progress {
                 sent_index: next_index.saturating_sub(1),
                 attempt: attempt + 1,
+                last_contact_at: progress.last_contact_at,
                 ..Progress::default()
             };
         }
@@ -146,7 +181,9 @@ impl Replica {
             return None;
         };
         self.last_contact_at = self.now;
-        Some(&mut leadership.followers[follower.index()])
+        let progress = &mut leadership.followers[follower.index()];
+        progress.last_contact_at = self.now;
+        Some(progress)
     }
 
     fn create_append(&mut self, follower: ReplicaId) -> Option<Append> {
@@ -167,6 +204,7 @@ impl Replica {
         is_due.then_some(Append {
             attempt: progress.attempt,
             base,
+            last_index: self.log.last().index,
             previous,
             entries,
             commit_index: self.commit_index,
@@ -184,7 +222,12 @@ impl Replica {
             _ => Acceptance::default(),
         };
         acceptance.read_id = acceptance.read_id.max(append.read_id);
-        if self.log.contains(append.previous) {
+        let is_inconclusive = self.check_committed_prefix(&append, acceptance.received_index);
+        if self.is_fenced {
+            acceptance.received_index = 0;
+        } else if is_inconclusive {
+            self.reject_append(leader, &append);
+        } else if self.log.contains(append.previous) {
             let last_index = append.previous.index + append.entries.len() as u64;
             self.merge_entries(append.previous.index + 1, append.entries);
             acceptance.received_index = acceptance.received_index.max(last_index);
@@ -229,7 +272,7 @@ impl Replica {
             assert!(
                 index > self.commit_index,
                 "the leader's entry {index} differs from a committed entry: this replica's data \
-                 is from another cluster, or from before a forced recovery"
+                 is from another cluster, or two disks were old"
             );
             self.log.truncate_after(index - 1);
             self.persistence.invalidate_after(index - 1);

@@ -4,16 +4,20 @@ use super::*;
 use crate::{
     Entry,
     ReplicaId::{First, Second, Third},
-    message::{Acceptance, Append},
+    message::{Acceptance, Append, LogSummary},
 };
 
 const INCARNATION: u64 = 7;
+const PEER_INCARNATION: u64 = 8;
 
 /// Delivers `message`, and completes all writes.
 fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: Message) {
+    replica.identities[from.index()].incarnation = Some(PEER_INCARNATION);
     replica.handle_message(Envelope {
         from,
         to: First,
+        cluster: None,
+        incarnation: PEER_INCARNATION,
         term,
         message,
     });
@@ -23,13 +27,30 @@ fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: 
     replica.take_messages();
 }
 
+/// The report of a peer that knows the lineage that `replica` has announced so far.
+fn create_report(replica: &Replica, term: u64, last: LogId) -> Message {
+    Message::RecoveryResponse {
+        incarnation: INCARNATION,
+        log: LogSummary {
+            term,
+            last,
+            ..LogSummary::default()
+        },
+        lineages: replica.lineages,
+        is_complete: true,
+    }
+}
+
 fn create_recovered_replica(reported_terms: [u64; 2]) -> Replica {
     let mut replica = Replica::new(First, INCARNATION, &[], LogId::default());
-    for (from, term) in First.peers().into_iter().zip(reported_terms) {
-        let report = Message::RecoveryResponse {
-            incarnation: INCARNATION,
-            last: LogId::default(),
-        };
+    for (from, term) in First
+        .peers()
+        .into_iter()
+        .zip(reported_terms)
+        .cycle()
+        .take(4)
+    {
+        let report = create_report(&replica, term, LogId::default());
         exchange_message(&mut replica, from, term, report);
     }
     replica
@@ -39,6 +60,7 @@ fn create_first_append(term: u64) -> Message {
     Message::Append(Append {
         attempt: 0,
         base: LogId::default(),
+        last_index: 1,
         previous: LogId::default(),
         entries: vec![Entry {
             term,
@@ -90,12 +112,9 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
 #[test]
 fn recovery_ends_although_the_peers_stay_ahead_of_the_disk() {
     let mut replica = Replica::new(First, INCARNATION, &[], LogId::default());
-    for index in [1, 2] {
+    for index in [1, 1, 2] {
         for from in First.peers() {
-            let report = Message::RecoveryResponse {
-                incarnation: INCARNATION,
-                last: LogId { term: 1, index },
-            };
+            let report = create_report(&replica, 1, LogId { term: 1, index });
             exchange_message(&mut replica, from, 1, report);
         }
     }
@@ -111,6 +130,7 @@ fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() 
     let heartbeat = Append {
         attempt: 0,
         base,
+        last_index: 9,
         previous: base,
         entries: Vec::new(),
         commit_index: 9,
@@ -119,10 +139,11 @@ fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() 
     exchange_message(&mut replica, Second, 1, Message::Append(heartbeat));
     assert_eq!(replica.get_status().snapshot_source, Some(Second));
     (0..4).for_each(|_| replica.advance_time(HEARTBEAT_INTERVAL));
-    let pong = Message::Pong {
+    let pong = Message::Pong(Pong {
+        incarnation: INCARNATION,
         sent_at: replica.now,
-        sync_time: Duration::ZERO,
-    };
+        ..Pong::default()
+    });
     exchange_message(&mut replica, Third, 1, pong);
     assert_eq!(replica.get_status().snapshot_source, Some(Third));
 }

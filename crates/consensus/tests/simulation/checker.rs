@@ -28,6 +28,8 @@ pub enum Violation {
 pub struct Checker {
     /// The state after each entry that any replica has applied.
     states: Vec<u64>,
+    /// The states that only a fenced replica may pass through.
+    lost_states: Vec<u64>,
     leaders: HashMap<u64, (ReplicaId, u64)>,
 }
 
@@ -44,7 +46,16 @@ impl Checker {
         self.states.len() as u64
     }
 
+    /// Accepts the loss of the entries after `index`, as the operator of a forced recovery does.
+    pub fn forget_entries_after(&mut self, index: u64) {
+        self.lost_states
+            .extend(self.states.drain(self.states.len().min(index as usize)..));
+    }
+
     pub fn check_state(&mut self, index: u64, state: u64) -> Result<(), Violation> {
+        if self.is_lost(state) {
+            return Ok(());
+        }
         if index == self.get_acknowledged_index() + 1 {
             self.states.push(state);
         }
@@ -52,6 +63,10 @@ impl Checker {
         is_equal
             .then_some(())
             .ok_or(Violation::Divergence { index })
+    }
+
+    pub fn is_lost(&self, state: u64) -> bool {
+        self.lost_states.contains(&state)
     }
 
     pub fn check_leader(

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use livetier_consensus::{Phase, ReplicaId};
+use livetier_consensus::{Phase, ReplicaId, ReplicaStatus};
 use rand::{RngExt, SeedableRng};
 
 use crate::{
@@ -22,6 +22,8 @@ pub struct Cluster {
     pub random: Random,
     pub now_ms: u64,
     pub step_ms: u64,
+    /// Added to the time that a snapshot from a peer takes.
+    pub transfer_ms: u64,
 }
 
 impl Cluster {
@@ -34,9 +36,28 @@ impl Cluster {
             random: Random::seed_from_u64(seed),
             now_ms: 0,
             step_ms: 1,
+            transfer_ms: 0,
         };
         cluster.start_processes();
         cluster
+    }
+
+    /// Starts replicas with fast disks and links, and lets all of them apply the same entries.
+    pub fn start_healthy() -> Self {
+        let mut cluster = Self::start(1, 2..=2, 1..=1);
+        cluster.run_until_healthy().unwrap();
+        cluster.run_for(100).unwrap();
+        cluster
+    }
+
+    /// The replica must be running.
+    pub fn get_status(&self, index: usize) -> ReplicaStatus {
+        self.machines[index]
+            .process
+            .as_ref()
+            .unwrap()
+            .replica
+            .get_status()
     }
 
     pub fn start_processes(&mut self) {
@@ -150,13 +171,14 @@ impl Cluster {
             .process
             .as_ref()?
             .build_snapshot();
-        if source == id || snapshot.last > status.applied {
-            let due_ms = self.now_ms + self.random.random_range(1..60);
-            self.machines[id.index()]
-                .process
-                .as_mut()?
-                .snapshot_write
-                .get_or_insert((due_ms, snapshot));
+        if source == id || snapshot.last > status.applied || status.is_fenced {
+            let transfer_ms = if source == id { 0 } else { self.transfer_ms };
+            let due_ms = self.now_ms + transfer_ms + self.random.random_range(1..60);
+            let process = self.machines[id.index()].process.as_mut()?;
+            if process.snapshot_write.is_none() {
+                process.snapshot_write = Some((due_ms, snapshot));
+                process.is_replacing_state = status.is_fenced && source != id;
+            }
         }
         Some(())
     }

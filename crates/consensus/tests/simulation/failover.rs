@@ -164,3 +164,47 @@ fn only_electable_replica_wins_although_its_disk_is_the_slowest() {
     cluster.network.is_cut = Default::default();
     cluster.measure_requests(&[slow, lagging]).unwrap();
 }
+
+#[test]
+fn leader_whose_links_slow_down_gradually_is_replaced() {
+    let mut cluster = Cluster::start_healthy();
+    let leader = cluster.find_leader().unwrap();
+    for delay_ms in (0..800).step_by(4) {
+        cluster.network.extra_delay_ms[leader.index()] = delay_ms;
+        cluster.run_for(50).unwrap();
+        let duration_ms = cluster.measure_requests(&leader.peers()).unwrap();
+        assert!(
+            duration_ms < 300,
+            "{duration_ms} ms at a delay of {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn leader_keeps_its_term_when_all_links_slow_down() {
+    let mut cluster = Cluster::start_healthy();
+    let term = cluster.get_status(0).term;
+    for delay_ms in 0..200 {
+        cluster.network.extra_delay_ms = [delay_ms; 3];
+        cluster.run_for(50).unwrap();
+    }
+    assert_eq!(cluster.get_status(0).term, term);
+}
+
+#[test]
+fn proposal_that_awaits_its_commit_is_not_appended_again() {
+    let mut cluster = Cluster::start_healthy();
+    let first_index = cluster.checker.get_acknowledged_index();
+    for machine in &mut cluster.machines {
+        machine.sync_ms = 80..=80;
+    }
+    for _ in 0..5 {
+        for machine in &mut cluster.machines {
+            let replica = &mut machine.process.as_mut().unwrap().replica;
+            replica.repeat_proposals(vec![format!("{:?}", machine.id).into()]);
+        }
+        cluster.run_for(10).unwrap();
+    }
+    cluster.run_for(1000).unwrap();
+    assert_eq!(cluster.checker.get_acknowledged_index(), first_index + 3);
+}

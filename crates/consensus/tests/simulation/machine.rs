@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
-use livetier_consensus::{LogWrite, Phase, Replica, ReplicaId, Snapshot};
+use livetier_consensus::{DiskPosition, LogId, LogWrite, Phase, Replica, ReplicaId, Snapshot};
 use rand::RngExt;
 
 use crate::{
@@ -15,12 +15,18 @@ use crate::{
 pub struct Files {
     pub log: Vec<u8>,
     pub snapshot: Vec<u8>,
+    pub commit: LogId,
+    pub cluster: Option<u64>,
 }
 
 pub struct Machine {
     pub id: ReplicaId,
     /// What has been synced.
     pub files: Files,
+    /// Outlives a process, but not a power cut.
+    pub disk_position: Option<DiskPosition>,
+    /// The disk and the memory of each machine from which the replica has moved away.
+    pub previous_hosts: Vec<(Files, Option<DiskPosition>)>,
     /// Earlier contents of `files`.
     pub backups: Vec<Files>,
     pub sync_ms: RangeInclusive<u64>,
@@ -39,6 +45,8 @@ pub struct Process {
     /// Each with the time at which it is synced.
     write: Option<(u64, LogWrite)>,
     pub snapshot_write: Option<(u64, Snapshot)>,
+    /// `snapshot_write` began while the replica was fenced.
+    pub is_replacing_state: bool,
     /// Each read with the index that it must see.
     reads: VecDeque<(u64, u64)>,
     /// A client's unacknowledged payload, and when it was last sent.
@@ -52,6 +60,8 @@ impl Machine {
         Self {
             id,
             files: Files::default(),
+            disk_position: None,
+            previous_hosts: Vec::new(),
             backups: vec![Files::default()],
             sync_ms,
             is_disk_failing: false,
@@ -66,13 +76,20 @@ impl Machine {
         self.process.get_or_insert_with(|| {
             let snapshot = Snapshot::decode(&self.files.snapshot).unwrap_or_default();
             let incarnation = random.random();
+            let mut replica = Replica::new(self.id, incarnation, &self.files.log, snapshot.last);
+            replica.restore_commit(self.files.commit);
+            replica.set_cluster(self.files.cluster);
+            if let Some(position) = self.disk_position {
+                replica.prove_disk(position);
+            }
             Process {
-                replica: Replica::new(self.id, incarnation, &self.files.log, snapshot.last),
+                replica,
                 incarnation,
                 state: decode_state(&snapshot),
                 last_run_ms: now_ms,
                 write: None,
                 snapshot_write: None,
+                is_replacing_state: false,
                 reads: VecDeque::new(),
                 proposal: None,
                 leader: None,
@@ -81,8 +98,15 @@ impl Machine {
         });
     }
 
-    /// Ends the process. Each unsynced write is lost, torn or kept.
     pub fn cut_power(&mut self, random: &mut Random) {
+        self.kill_process(random);
+        // To the replica, a move to another machine with a copy of its disk looks the same.
+        self.previous_hosts
+            .push((self.files.clone(), self.disk_position.take()));
+    }
+
+    /// Each unsynced write is lost, torn or kept.
+    pub fn kill_process(&mut self, random: &mut Random) {
         self.is_paused = false;
         let Some(process) = self.process.take() else {
             return;
@@ -122,14 +146,21 @@ impl Machine {
             .take_if(|(due_ms, _)| *due_ms <= now_ms)
         {
             self.files.snapshot = snapshot.encode();
-            if process
-                .replica
-                .adopt_snapshot(snapshot.last, random.random_range(0..2000))
+            let is_fenced = process.is_replacing_state;
+            if is_fenced {
+                process.replica.replace_state(snapshot.last);
+            }
+            if is_fenced
+                || process
+                    .replica
+                    .adopt_snapshot(snapshot.last, random.random_range(0..2000))
             {
                 process.state = decode_state(&snapshot);
                 checker.check_state(snapshot.last.index, process.state)?;
             }
         }
+        self.files.commit = process.replica.get_status().applied;
+        self.disk_position = process.replica.get_disk_position();
         if let Some(write) = process.replica.take_write() {
             process.write = Some((now_ms + random.random_range(self.sync_ms.clone()), write));
         }
@@ -190,7 +221,7 @@ impl Process {
         );
         while let Some((_, required_index)) = self.reads.pop_front_if(|(id, _)| *id <= completed_id)
         {
-            if status.applied.index < required_index {
+            if status.applied.index < required_index || checker.is_lost(self.state) {
                 return Err(Violation::StaleRead {
                     applied_index: status.applied.index,
                     required_index,

@@ -93,7 +93,7 @@ fn run_clients(cluster: &mut Cluster, defect: Option<Defect>) -> Result<(), Viol
     for machine in &mut cluster.machines {
         machine.backups.push(machine.files.clone());
         if let (Some(process), Some(Defect::RecoveryWithOnePeer)) = (&mut machine.process, defect) {
-            process.replica.force_recovery();
+            process.replica.force_recovery(0);
         }
     }
     for _ in 0..cluster.random.random_range(0..max_step_count) {
@@ -127,14 +127,14 @@ fn inject_fault(cluster: &mut Cluster, fault: Fault, defect: Option<Defect>) {
         .any(|peer| machines[peer.index()].is_damaged);
     let machine = &mut machines[id.index()];
     match fault {
-        Fault::Crash => machine.cut_power(random),
+        Fault::Crash => stop_machine(machine, random),
         Fault::Restart => restart_machine(machine, *now_ms, random, defect),
         Fault::RestartAll => machines
             .iter_mut()
             .for_each(|machine| restart_machine(machine, *now_ms, random, defect)),
         Fault::LoseDisk if is_peer_damaged && defect != Some(Defect::ConcurrentDiskLosses) => {}
         Fault::LoseDisk => {
-            machine.cut_power(random);
+            stop_machine(machine, random);
             damage_disk(machine, random);
             machine.start_process(*now_ms, random);
         }
@@ -161,13 +161,20 @@ fn inject_fault(cluster: &mut Cluster, fault: Fault, defect: Option<Defect>) {
     }
 }
 
+fn stop_machine(machine: &mut Machine, random: &mut Random) {
+    match random.random() {
+        true => machine.cut_power(random),
+        false => machine.kill_process(random),
+    }
+}
+
 fn restart_machine(
     machine: &mut Machine,
     now_ms: u64,
     random: &mut Random,
     defect: Option<Defect>,
 ) {
-    machine.cut_power(random);
+    stop_machine(machine, random);
     if defect == Some(Defect::IneffectiveFsync) {
         machine.files = machine.backups.last().unwrap().clone();
     }
@@ -180,6 +187,11 @@ fn damage_disk(machine: &mut Machine, random: &mut Random) {
     let (files, backup) = (&mut machine.files, backups.choose(random).unwrap().clone());
     match random.random_range(0..8) {
         0 | 1 => *files = Files::default(),
+        // The replica returns to a machine on which it ran earlier.
+        3 if !machine.previous_hosts.is_empty() => {
+            let index = random.random_range(0..machine.previous_hosts.len());
+            (*files, machine.disk_position) = machine.previous_hosts.remove(index);
+        }
         2 | 3 => *files = backup,
         4 => files.log = backup.log,
         5 => files.snapshot = backup.snapshot,
@@ -211,13 +223,21 @@ fn heal_faults(cluster: &mut Cluster) {
     cluster.start_processes();
 }
 
-/// The cluster must recover by itself, and then survive the loss of any replica.
+/// The cluster must recover by itself, and then survive the loss of any replica together with
+/// restarts of the other two processes, at any point of their writes and elections.
 fn check_liveness(cluster: &mut Cluster) -> Result<(), Violation> {
     heal_faults(cluster);
     cluster.network.fault_probability = 0.0;
     cluster.run_until_healthy()?;
     let lost = *ReplicaId::ALL.choose(&mut cluster.random).unwrap();
     cluster.machines[lost.index()].cut_power(&mut cluster.random);
+    cluster.measure_requests(&lost.peers())?;
+    for _ in 0..4 {
+        let id = *lost.peers().choose(&mut cluster.random).unwrap();
+        run_clients(cluster, None)?;
+        cluster.machines[id.index()].kill_process(&mut cluster.random);
+        cluster.machines[id.index()].start_process(cluster.now_ms, &mut cluster.random);
+    }
     cluster.measure_requests(&lost.peers()).map(drop)
 }
 

@@ -91,6 +91,7 @@ mod tests {
             ended: false,
         };
         let update = StreamUpdate {
+            is_superseded: false,
             listing: StreamListing::new(&stream, Vec::new()).into(),
             progress: Vec::new(),
         };

@@ -250,6 +250,13 @@ impl MediaStore {
             let track = timeline
                 .get_track(key.epoch, key.track)
                 .ok_or(MediaError::Gone)?;
+            // Lost records may have added parts to this segment, which caches have served.
+            if stream.is_superseded
+                && let Some(segment) = track.get_open_segment()
+                && key.file == MediaFile::Segment(segment.header.msn)
+            {
+                return Err(MediaError::Gone);
+            }
             find_layout(track, &stream.listing.definition, key.file, part_end)
         });
         layout.unwrap_or(Err(MediaError::NotLoaded))

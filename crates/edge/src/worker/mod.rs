@@ -286,7 +286,7 @@ impl Worker {
                 .config
                 .edge
                 .is_protected(&update.listing.name);
-            let stream = self.view.get_or_insert(&update.listing, is_protected);
+            let stream = self.view.get_or_insert(update, is_protected);
             if stream.apply_update(update, now) {
                 self.tracks.media.extend_segments(stream, responder);
                 for track in update.listing.definition.track_ids() {

@@ -224,6 +224,7 @@ impl TrackService {
         } = request;
         let situation = stream.get_situation(track, self.confirmation, arrived_at, now);
         let decision = match target {
+            Target::Playlist { .. } if stream.is_superseded => Decision::Refuse(Refusal::NotFound),
             Target::Playlist {
                 directive,
                 needs_barrier,

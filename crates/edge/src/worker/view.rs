@@ -35,6 +35,7 @@ pub struct StreamView {
     pub listing: Arc<StreamListing>,
     pub limits: StreamLimits,
     pub is_protected: bool,
+    pub is_superseded: bool,
     pub tracks: Vec<TrackView>,
     next_demand_report_at: Cell<Option<Instant>>,
 }
@@ -60,18 +61,18 @@ impl View {
         self.streams.get(self.epochs.get(name)?)
     }
 
-    /// Returns the view of the stream in `listing`, and creates it if the stream is new.
-    pub fn get_or_insert(
-        &mut self,
-        listing: &Arc<StreamListing>,
-        is_protected: bool,
-    ) -> &mut StreamView {
+    /// Returns the view of the stream in `update`, and creates it if the stream is new.
+    pub fn get_or_insert(&mut self, update: &StreamUpdate, is_protected: bool) -> &mut StreamView {
+        let listing = &update.listing;
         self.streams.entry(listing.epoch).or_insert_with(|| {
-            self.epochs.insert(listing.name.clone(), listing.epoch);
+            if !update.is_superseded {
+                self.epochs.insert(listing.name.clone(), listing.epoch);
+            }
             StreamView {
                 listing: listing.clone(),
                 limits: StreamLimits::from(&*listing.definition),
                 is_protected,
+                is_superseded: update.is_superseded,
                 next_demand_report_at: Cell::default(),
                 tracks: listing
                     .tracks
@@ -116,6 +117,7 @@ impl StreamView {
         let is_new_listing = !Arc::ptr_eq(&self.listing, &update.listing);
         let mut has_released = is_new_listing;
         self.listing = update.listing.clone();
+        self.is_superseded = update.is_superseded;
         for (track, progress) in self.tracks.iter_mut().zip(&update.progress) {
             has_released |= progress.released_part_end != track.progress.released_part_end;
             if progress.last_listed != track.progress.last_listed {

@@ -1,13 +1,11 @@
 //! The request behind `livetier recover`. It is on the ingest listener, which has TLS.
 
-use std::sync::Arc;
-
 use axum::Json;
 use livetier_node::Permission;
 use serde_json::{Value, json};
 
 use super::request::{IngestRequest, IngestResult};
-use crate::{Origin, log::Operation, status::WAITING_PHASES};
+use crate::status::WAITING_PHASES;
 
 /// A POST to this path makes a waiting origin recover without both peers. The reply is
 /// `{"forced": BOOLEAN}`, which is false if the origin was not waiting.
@@ -19,20 +17,6 @@ pub(super) async fn force_recovery(request: IngestRequest) -> IngestResult<Json<
     if is_waiting {
         tracing::warn!("the operator forced recovery; acknowledged parts may be lost");
         request.origin.log.force_recovery().await;
-        tokio::spawn(renew_cluster_id(request.origin.clone()));
     }
     Ok(Json(json!({ "forced": is_waiting })))
-}
-
-async fn renew_cluster_id(origin: Arc<Origin>) {
-    origin.log.wait_until_synchronized().await;
-    let Some(cluster) = origin.log.read_state().cluster else {
-        return;
-    };
-    let renew = || {
-        origin
-            .log
-            .commit_operation(Operation::RenewTimeline(cluster))
-    };
-    while origin.require_quorum(renew()).await.is_err() {}
 }

@@ -1,16 +1,18 @@
 //! Connects the sans-I/O replica to the clock, the disk, the peers and the state.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     io,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
-use livetier_consensus::{Disk, Envelope, HEARTBEAT_INTERVAL, Phase, Replica, ReplicaStatus};
-use livetier_sequencer::{Command, Outcome, Rejection};
+use livetier_consensus::{
+    Disk, Envelope, HEARTBEAT_INTERVAL, LogId, Phase, Replica, ReplicaStatus,
+};
+use livetier_sequencer::Command;
 use livetier_timeline::Record;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -19,15 +21,17 @@ use tokio::{
 };
 
 use super::{
-    INPUT_QUEUE_LENGTH, Operation, Proposal, ProposalId,
+    INPUT_QUEUE_LENGTH, Operation, PositionFile, Proposal, ProposalId,
+    proposals::{PendingProposals, Reply},
     snapshots::{StoredSnapshot, store_snapshot},
 };
 use crate::Origin;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(500);
-
-type Reply = oneshot::Sender<Result<Outcome, Rejection>>;
+const BARRIER_INTERVAL: Duration = Duration::from_millis(100);
+/// An origin that has found no leader for this long serves what it has committed.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
+const COMMIT_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) enum Input {
     Message(Envelope),
@@ -41,48 +45,55 @@ pub(super) enum Input {
 pub(crate) struct Driver {
     replica: Replica,
     disk: Arc<Disk>,
+    position_file: Option<PositionFile>,
     inputs: mpsc::Receiver<Input>,
-    snapshot_log_bytes: u64,
-    proposals: BTreeMap<ProposalId, PendingProposal>,
+    /// The size of the applied entries at which a snapshot replaces them.
+    max_log_bytes: u64,
+    proposals: PendingProposals,
     reads: VecDeque<(u64, oneshot::Sender<()>)>,
-    /// Holds at most one task, as does `snapshot_task`.
+    /// The identifier and the start of the latest periodic read.
+    barrier: (u64, Instant),
+    /// Holds at most one task, as do the next two.
     write_task: JoinSet<io::Result<()>>,
     snapshot_task: JoinSet<Option<StoredSnapshot>>,
+    commit_task: JoinSet<io::Result<()>>,
+    /// The entry in the commit file, and when that file was last synced.
+    stored_commit: (LogId, Instant),
+    leader_seen_at: Instant,
     /// The term and the time of this replica's latest tick.
     last_tick: (u64, Instant),
     now: Instant,
-}
-
-struct PendingProposal {
-    payload: Bytes,
-    reply: Reply,
-    sent_at: Instant,
 }
 
 impl Driver {
     pub(super) fn new(
         mut replica: Replica,
         disk: Disk,
+        position_file: Option<PositionFile>,
         inputs: mpsc::Receiver<Input>,
-        snapshot_log_bytes: u64,
+        max_log_bytes: u64,
     ) -> Self {
-        // This read completes when the origin has caught up.
-        replica.request_read();
+        let now = Instant::now();
         Self {
+            barrier: (replica.request_read(), now),
+            stored_commit: (replica.get_status().applied, now),
             replica,
             disk: Arc::new(disk),
+            position_file,
             inputs,
-            snapshot_log_bytes,
-            proposals: BTreeMap::new(),
+            max_log_bytes,
+            proposals: PendingProposals::default(),
             reads: VecDeque::new(),
             write_task: JoinSet::new(),
             snapshot_task: JoinSet::new(),
-            last_tick: (0, Instant::now()),
-            now: Instant::now(),
+            commit_task: JoinSet::new(),
+            leader_seen_at: now,
+            last_tick: (0, now),
+            now,
         }
     }
 
-    /// Returns only if a committed entry cannot be decoded.
+    /// Returns only if a committed entry cannot be decoded, or the position file cannot be written.
     pub async fn run(mut self, origin: &Arc<Origin>) -> Result<()> {
         let mut timer = interval(HEARTBEAT_INTERVAL / 4);
         timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -92,55 +103,60 @@ impl Driver {
                 biased;
                 Some(result) = self.write_task.join_next() => self.finish_write(result?),
                 Some(stored) = self.snapshot_task.join_next() => self.adopt_snapshot(origin, stored?),
-                _ = timer.tick() => self.handle_timer(),
+                _ = timer.tick() => self.handle_timer(origin),
                 _ = self.inputs.recv_many(&mut inputs, INPUT_QUEUE_LENGTH) => {}
             }
             let previous = std::mem::replace(&mut self.now, Instant::now());
             self.replica.advance_time(self.now - previous);
-            inputs.drain(..).for_each(|input| self.handle_input(input));
+            for input in inputs.drain(..) {
+                self.handle_input(origin, input);
+            }
             self.apply_entries(origin)?;
             let status = self.publish_status(origin);
             self.complete_reads(origin, &status);
             self.propose_tick(origin, &status);
-            self.start_output(origin, &status);
+            self.start_output(origin, status)?;
         }
     }
 
-    fn handle_input(&mut self, input: Input) {
+    fn handle_input(&mut self, origin: &Origin, input: Input) {
         match input {
             Input::Message(envelope) => self.replica.handle_message(envelope),
             Input::Propose(id, payload, reply) => {
                 self.replica.propose_entry(payload.clone());
-                self.proposals.insert(
-                    id,
-                    PendingProposal {
-                        payload,
-                        reply,
-                        sent_at: self.now,
-                    },
-                );
+                self.proposals.insert_proposal(id, payload, reply, self.now);
             }
             Input::Read(reply) => self.reads.push_back((self.replica.request_read(), reply)),
-            Input::ForceRecovery => self.replica.force_recovery(),
+            Input::ForceRecovery => self.replica.force_recovery(origin.host.get_unix_time_s()),
             Input::BeginShutdown => self.replica.begin_shutdown(),
         }
     }
 
-    fn handle_timer(&mut self) {
+    fn handle_timer(&mut self, origin: &Arc<Origin>) {
         self.reads.retain(|(_, reply)| !reply.is_closed());
-        self.proposals
-            .retain(|_, proposal| !proposal.reply.is_closed());
-        let timeout = self.replica.get_status().proposal_timeout;
-        self.retransmit_proposals(timeout.min(MAX_RETRANSMISSION_INTERVAL));
+        let status = self.replica.get_status();
+        self.store_commit(origin, status.applied);
+        let overdue = self
+            .proposals
+            .take_overdue(status.proposal_timeout, self.now);
+        if !overdue.is_empty() {
+            self.replica.repeat_proposals(overdue);
+        }
     }
 
-    fn retransmit_proposals(&mut self, min_age: Duration) {
-        for proposal in self.proposals.values_mut() {
-            if self.now - proposal.sent_at >= min_age {
-                proposal.sent_at = self.now;
-                self.replica.propose_entry(proposal.payload.clone());
-            }
+    /// The file only shortens what a waiting origin cannot serve, so a failed write is ignored.
+    fn store_commit(&mut self, origin: &Arc<Origin>, applied: LogId) {
+        self.commit_task.try_join_next();
+        let (stored, synced_at) = self.stored_commit;
+        if applied == stored || !self.commit_task.is_empty() {
+            return;
         }
+        let should_sync = self.now - synced_at >= COMMIT_SYNC_INTERVAL;
+        self.stored_commit = (applied, if should_sync { self.now } else { synced_at });
+        let (origin, disk) = (origin.clone(), self.disk.clone());
+        let write = move |_: &Origin| disk.write_commit(applied, should_sync);
+        self.commit_task
+            .spawn(async move { origin.run_blocking(write).await });
     }
 
     fn finish_write(&mut self, result: io::Result<()>) {
@@ -151,35 +167,50 @@ impl Driver {
     }
 
     fn adopt_snapshot(&mut self, origin: &Origin, stored: Option<StoredSnapshot>) {
-        if let Some(stored) = stored
-            && self
-                .replica
-                .adopt_snapshot(stored.last, self.snapshot_log_bytes / 8)
+        let Some(stored) = stored else {
+            return;
+        };
+        if stored.ends_fencing {
+            tracing::warn!("a forced recovery left this origin out, so it has discarded its log");
+            self.replica.replace_state(stored.last);
+        } else if !self
+            .replica
+            .adopt_snapshot(stored.last, self.max_log_bytes / 8)
         {
-            let state = stored
-                .fetched_state
-                .expect("a local snapshot is never ahead of the state");
-            let sequence = state.sequencer.timeline().sequence();
-            tracing::info!(sequence, "installed a peer's snapshot");
-            *origin.log.state.write() = state;
-            origin.log.backlog.reset_to(sequence);
-            origin.repairs.request_scan();
+            return;
         }
+        let state = stored
+            .fetched_state
+            .expect("a local snapshot is never ahead of the state");
+        let sequence = state.sequencer.timeline().sequence();
+        tracing::info!(sequence, "installed a peer's snapshot");
+        self.replica.set_cluster(state.identity);
+        // Under the lock, so that no feed combines the new state with the old records.
+        let mut guard = origin.log.state.write();
+        *guard = state;
+        origin.log.backlog.reset_to(sequence);
+        origin.repairs.request_scan();
     }
 
     fn apply_entries(&mut self, origin: &Origin) -> Result<()> {
-        let mut records = Vec::new();
+        let (mut records, mut is_new_cluster) = (Vec::new(), false);
         while let Some((id, payload)) = self.replica.take_committed() {
             let mut state = origin.log.state.write();
-            if let Some((proposal_id, result)) = state.apply_entry(id, &payload, &mut records)?
-                && let Some(pending) = self.proposals.remove(&proposal_id)
-            {
-                let _ = pending.reply.send(result);
+            let cluster = state.cluster;
+            if let Some((proposal_id, result)) = state.apply_entry(id, &payload, &mut records)? {
+                self.proposals.complete_proposal(proposal_id, result);
             }
+            is_new_cluster |= state.cluster != cluster;
+            self.replica.set_cluster(state.identity);
         }
-        if !records.is_empty() && origin.log.is_synchronized() {
-            let sequence = origin.log.read_state().sequencer.timeline().sequence();
-            origin.log.backlog.append_records(sequence, &records);
+        let log = &origin.log;
+        if is_new_cluster {
+            origin.repairs.request_scan();
+            log.backlog.reset_to(log.get_sequence());
+        } else if !records.is_empty() && log.is_readable() {
+            log.backlog.append_records(log.get_sequence(), &records);
+        }
+        if !records.is_empty() && log.is_synchronized() {
             origin.encoders.observe_records(&records);
             origin.repairs.add_committed(
                 records
@@ -198,28 +229,55 @@ impl Driver {
             && (status.term, status.leader) != (previous.term, previous.leader)
         {
             origin.metrics.leader_changes.inc();
-            self.retransmit_proposals(Duration::ZERO);
+            self.replica
+                .repeat_proposals(self.proposals.restart_timers(self.now));
         }
         if (status.phase, status.leader) != (previous.phase, previous.leader) {
             let leader = status.leader.map(|id| origin.peers.get_name(id));
             tracing::info!(phase = ?status.phase, term = status.term, leader, "replication state changed");
         }
+        if status.are_all_disks_old && !previous.are_all_disks_old {
+            tracing::warn!(
+                "all origins have old disks; they continue without the parts that were acknowledged since"
+            );
+        }
+        if status.are_all_disks_old {
+            self.handle_input(origin, Input::ForceRecovery);
+        }
         status
     }
 
     fn complete_reads(&mut self, origin: &Origin, status: &ReplicaStatus) {
-        let completed_id = self.replica.poll_completed_read();
+        let (log, completed_id) = (&origin.log, self.replica.poll_completed_read());
+        if completed_id > 0
+            && status.phase != Phase::CatchingUp
+            && !log.is_synchronized()
+            && log.read_state().cluster.is_some()
+        {
+            let _ = log.synchronized.set(());
+        }
+        self.update_readability(origin, status);
         while let Some((_, reply)) = self.reads.pop_front_if(|(id, _)| *id <= completed_id) {
             let _ = reply.send(());
         }
-        if completed_id > 0 && status.phase != Phase::CatchingUp && !origin.log.is_synchronized() {
-            let state = origin.log.read_state();
-            if state.cluster.is_some() && origin.log.synchronized.set(()).is_ok() {
-                origin
-                    .log
-                    .backlog
-                    .reset_to(state.sequencer.timeline().sequence());
+        let (barrier_id, started_at) = self.barrier;
+        if completed_id >= barrier_id {
+            *log.barrier_time.lock() = Some(started_at);
+            if self.now - started_at >= BARRIER_INTERVAL {
+                self.barrier = (self.replica.request_read(), self.now);
             }
+        }
+    }
+
+    fn update_readability(&mut self, origin: &Origin, status: &ReplicaStatus) {
+        if status.leader.is_some() {
+            self.leader_seen_at = self.now;
+        }
+        let log = &origin.log;
+        let has_waited = log.is_readable() || self.now - self.leader_seen_at > LEADER_TIMEOUT;
+        let is_readable = log.is_synchronized() || (has_waited && !status.has_diverged());
+        if log.is_readable.swap(is_readable, Ordering::AcqRel) != is_readable {
+            log.backlog.reset_to(log.get_sequence());
         }
     }
 
@@ -241,8 +299,13 @@ impl Driver {
             .propose_entry(Proposal { id, operation }.encode());
     }
 
-    fn start_output(&mut self, origin: &Arc<Origin>, status: &ReplicaStatus) {
-        for (next_hop, envelope) in self.replica.take_messages() {
+    fn start_output(&mut self, origin: &Arc<Origin>, status: ReplicaStatus) -> Result<()> {
+        let messages = self.replica.take_messages();
+        if let Some(file) = &mut self.position_file {
+            file.set_position(self.replica.get_disk_position())
+                .context("cannot write the position file")?;
+        }
+        for (next_hop, envelope) in messages {
             origin.peers.get_peer(next_hop).send_message(&envelope);
         }
         if let Some(write) = self.replica.take_write() {
@@ -250,14 +313,13 @@ impl Driver {
             self.write_task
                 .spawn(async move { origin.run_blocking(move |_| disk.write_log(&write)).await });
         }
-        let is_snapshot_due =
-            status.snapshot_source.is_some() || status.uncompacted_bytes > self.snapshot_log_bytes;
+        let is_snapshot_due = status.snapshot_source.is_some()
+            || status.uncompacted_bytes > self.max_log_bytes
+            || self.disk.is_snapshot_lost();
         if is_snapshot_due && self.snapshot_task.is_empty() {
-            self.snapshot_task.spawn(store_snapshot(
-                origin.clone(),
-                self.disk.clone(),
-                status.snapshot_source,
-            ));
+            self.snapshot_task
+                .spawn(store_snapshot(origin.clone(), self.disk.clone(), status));
         }
+        Ok(())
     }
 }

@@ -1,11 +1,16 @@
 //! The replicated log as the other modules see it: commit a command, and read the state.
 
 mod driver;
+mod position;
+mod proposals;
 mod snapshots;
 mod state;
 mod version_1;
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
 
 use anyhow::Result;
 pub(crate) use driver::Driver;
@@ -14,6 +19,7 @@ use livetier_consensus::{Disk, Envelope, Phase, Replica, ReplicaId, ReplicaStatu
 use livetier_sequencer::{Outcome, Rejection};
 use livetier_wire::Backlog;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+pub(crate) use position::PositionFile;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub(crate) use state::{Operation, Proposal, ProposalId, ReplicatedState};
 use tokio::{
@@ -25,6 +31,8 @@ const INPUT_QUEUE_LENGTH: usize = 256;
 const MIN_QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Below the lifetime of a proposal.
 pub(crate) const MAX_QUORUM_TIMEOUT: Duration = Duration::from_secs(15);
+/// An election is shorter than this, so it does not change readiness.
+const MAX_BARRIER_AGE: Duration = Duration::from_secs(1);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The handle of the [`Driver`]. Its futures wait for as long as there is no quorum.
@@ -34,6 +42,8 @@ pub(crate) struct ReplicatedLog {
     status: watch::Sender<ReplicaStatus>,
     /// Set once recovery has ended and the state has been current.
     synchronized: SetOnce<()>,
+    is_readable: AtomicBool,
+    barrier_time: Mutex<Option<Instant>>,
     inputs: mpsc::Sender<Input>,
     random: Mutex<StdRng>,
 }
@@ -43,28 +53,43 @@ impl ReplicatedLog {
         id: ReplicaId,
         seed: u64,
         disk: Disk,
-        snapshot_log_bytes: u64,
+        position_file: Option<PositionFile>,
+        max_log_bytes: u64,
     ) -> Result<(Self, Driver)> {
         let snapshot = disk.read_snapshot()?;
-        let state = snapshot
+        let mut state = snapshot
             .as_ref()
             .map(ReplicatedState::from_snapshot)
             .transpose()?
             .unwrap_or_default();
         let mut random = StdRng::seed_from_u64(seed);
-        let replica = Replica::new(id, random.random(), &disk.read_log()?, state.applied);
+        let mut replica = Replica::new(id, random.random(), &disk.read_log()?, state.applied);
+        replica.restore_commit(disk.read_commit()?.unwrap_or_default());
+        while let Some((id, payload)) = replica.take_committed() {
+            state.apply_entry(id, &payload, &mut Vec::new())?;
+        }
+        replica.set_cluster(state.identity);
+        if let Some(position) = position_file.as_ref().and_then(PositionFile::get_position)
+            && !replica.prove_disk(position)
+        {
+            tracing::warn!(
+                "the log lacks entries that this origin has confirmed, so it waits for both peers"
+            );
+        }
         let (inputs, receiver) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let log = Self {
             backlog: Backlog::default(),
             state: RwLock::new(state),
             status: watch::Sender::new(replica.get_status()),
             synchronized: SetOnce::new(),
+            is_readable: AtomicBool::new(false),
+            barrier_time: Mutex::default(),
             inputs,
             random: Mutex::new(random),
         };
         Ok((
             log,
-            Driver::new(replica, disk, receiver, snapshot_log_bytes),
+            Driver::new(replica, disk, position_file, receiver, max_log_bytes),
         ))
     }
 
@@ -77,9 +102,27 @@ impl ReplicatedLog {
         *self.status.borrow()
     }
 
-    /// Whether this origin has caught up since its start. Until then it answers nothing.
+    /// Whether this origin has caught up since its start.
     pub fn is_synchronized(&self) -> bool {
         self.synchronized.initialized()
+    }
+
+    /// Whether shields may read the state. Without a quorum, they get its committed prefix.
+    pub fn is_readable(&self) -> bool {
+        self.is_readable.load(Ordering::Acquire)
+    }
+
+    /// When the latest completed read barrier began. Every earlier commit is applied.
+    pub fn get_barrier_time(&self) -> Option<Instant> {
+        *self.barrier_time.lock()
+    }
+
+    /// Whether a read barrier has completed recently. Heartbeats do not show that: a follower that
+    /// hears its leader may be unable to reach it, or to catch up with it.
+    pub fn has_quorum(&self) -> bool {
+        let max_age = MAX_BARRIER_AGE + self.get_status().election_timeout;
+        self.get_barrier_time()
+            .is_some_and(|time| time.elapsed() < max_age)
     }
 
     pub async fn wait_until_synchronized(&self) {
@@ -143,15 +186,16 @@ impl ReplicatedLog {
             let mut status = self.status.subscribe();
             let has_successor =
                 |status: &ReplicaStatus| status.phase == Phase::Follower && status.leader.is_some();
-            let is_alone = |status: &ReplicaStatus| {
-                status.is_reachable.iter().filter(|&&is_up| is_up).count() == 1
-            };
             let _ = timeout(
                 HANDOVER_TIMEOUT,
-                status.wait_for(|status| has_successor(status) || is_alone(status)),
+                status.wait_for(|status| has_successor(status) || status.is_alone()),
             )
             .await;
         }
+    }
+
+    fn get_sequence(&self) -> u64 {
+        self.read_state().sequencer.timeline().sequence()
     }
 
     pub fn generate_proposal_id(&self) -> ProposalId {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use livetier_consensus::{Disk, LogId, ReplicaId, Snapshot};
+use livetier_consensus::{Disk, LogId, ReplicaId, ReplicaStatus, Snapshot};
 
 use super::{ReplicatedLog, ReplicatedState};
 use crate::Origin;
@@ -15,6 +15,8 @@ pub(super) struct StoredSnapshot {
     pub last: LogId,
     /// Its contents, if it came from a peer.
     pub fetched_state: Option<ReplicatedState>,
+    /// It was fetched because of [`ReplicaStatus::is_fenced`].
+    pub ends_fencing: bool,
 }
 
 impl ReplicatedLog {
@@ -25,14 +27,15 @@ impl ReplicatedLog {
     }
 }
 
-/// Stores a snapshot of the peer `source`, or else of this origin. A failure returns after a delay.
+/// Stores a snapshot of the peer that `status` names, or else of this origin. A failure returns
+/// after a delay.
 pub(super) async fn store_snapshot(
     origin: Arc<Origin>,
     disk: Arc<Disk>,
-    source: Option<ReplicaId>,
+    status: ReplicaStatus,
 ) -> Option<StoredSnapshot> {
-    let result = match source {
-        Some(source) => store_peer_snapshot(&origin, disk, source).await,
+    let result = match status.snapshot_source {
+        Some(source) => store_peer_snapshot(&origin, disk, source, status.is_fenced).await,
         None => {
             origin
                 .run_blocking(move |origin| store_local_snapshot(origin, &disk))
@@ -48,10 +51,11 @@ pub(super) async fn store_snapshot(
 
 fn store_local_snapshot(origin: &Origin, disk: &Disk) -> Result<StoredSnapshot> {
     let snapshot = origin.log.build_snapshot();
-    disk.write_snapshot(&snapshot)?;
+    write_snapshot(origin, disk, &snapshot)?;
     Ok(StoredSnapshot {
         last: snapshot.last,
         fetched_state: None,
+        ends_fencing: false,
     })
 }
 
@@ -59,20 +63,29 @@ async fn store_peer_snapshot(
     origin: &Arc<Origin>,
     disk: Arc<Disk>,
     source: ReplicaId,
+    is_fenced: bool,
 ) -> Result<StoredSnapshot> {
     let encoded = origin.peers.get_peer(source).fetch_snapshot().await?;
     let store = move |origin: &Origin| {
         let snapshot = Snapshot::decode(&encoded).context("the peer's snapshot is corrupt")?;
         let state = ReplicatedState::from_snapshot(&snapshot)?;
         ensure!(
-            snapshot.last > origin.log.read_state().applied,
+            is_fenced || snapshot.last > origin.log.read_state().applied,
             "the peer's snapshot is not ahead of the local state"
         );
-        disk.write_snapshot(&snapshot)?;
+        write_snapshot(origin, &disk, &snapshot)?;
         Ok(StoredSnapshot {
             last: snapshot.last,
             fetched_state: Some(state),
+            ends_fencing: is_fenced,
         })
     };
     origin.run_blocking(store).await
+}
+
+fn write_snapshot(origin: &Origin, disk: &Disk, snapshot: &Snapshot) -> Result<()> {
+    // Before the write, so that parts leave room for the next attempt if this one fails.
+    let store = &origin.parts.store;
+    store.set_log_reserve(snapshot.state.len() as u64);
+    Ok(disk.write_snapshot(snapshot)?)
 }

@@ -147,6 +147,10 @@ impl Origin {
         checksum: Checksum,
         urgency: Urgency,
     ) -> io::Result<Bytes> {
+        // The operator has accepted the loss of that disk.
+        if self.log.get_status().is_excluded[id.index()] {
+            return Err(ErrorKind::NotFound.into());
+        }
         let bytes = self
             .peers
             .get_peer(id)

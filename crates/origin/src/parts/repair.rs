@@ -12,7 +12,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use livetier_timeline::{Part, PartKey, PartLookup};
+use livetier_timeline::{Epoch, Part, PartKey, PartLookup};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -33,7 +33,7 @@ const CONCURRENT_BATCHES: usize = 4;
 pub(crate) struct RepairQueue {
     committed: Mutex<Vec<PartKey>>,
     is_scan_requested: AtomicBool,
-    /// When this origin last held every committed part of which a copy exists.
+    /// This origin holds every part that was committed before this time, and of which a copy exists.
     complete_at: Mutex<Option<Instant>>,
 }
 
@@ -64,6 +64,8 @@ pub(crate) async fn repair_parts(origin: Arc<Origin>) {
         missing: Vec::new(),
         failed: Vec::new(),
         unchecked: Vec::new(),
+        unchecked_barrier: None,
+        checked_barrier: None,
         dropped_count: 0,
         next_check_at: now,
         next_retry_at: now,
@@ -86,6 +88,10 @@ struct Repairer {
     failed: Vec<(PartKey, Failure)>,
     /// The parts that were committed before the previous check.
     unchecked: Vec<PartKey>,
+    /// Every part that was committed before this time has been checked, or is in `unchecked`.
+    unchecked_barrier: Option<Instant>,
+    /// Every part that was committed before this time is stored, or is in `missing` or `failed`.
+    checked_barrier: Option<Instant>,
     /// [`livetier_store::Usage::dropped_count`] at the latest scan.
     dropped_count: u64,
     next_check_at: Instant,
@@ -102,7 +108,9 @@ enum Failure {
 impl Repairer {
     async fn update_queue(&mut self) {
         let (origin, now) = (&self.origin, Instant::now());
-        if now >= self.next_retry_at {
+        // Read first: the driver queues its parts, or requests a scan, before a barrier completes.
+        let barrier = origin.log.get_barrier_time();
+        if now >= self.next_retry_at || origin.repairs.is_scan_requested.load(Ordering::Relaxed) {
             self.next_retry_at = now + RETRY_INTERVAL;
             let dropped_count = origin.parts.store.get_usage().dropped_count;
             if mem::replace(&mut self.dropped_count, dropped_count) != dropped_count {
@@ -122,6 +130,7 @@ impl Repairer {
         }
         if now >= self.next_check_at {
             self.next_check_at = now + CHECK_INTERVAL;
+            self.checked_barrier = mem::replace(&mut self.unchecked_barrier, barrier);
             let committed = mem::take(&mut *origin.repairs.committed.lock());
             let keys = mem::replace(&mut self.unchecked, committed).into_iter();
             self.missing
@@ -142,7 +151,7 @@ impl Repairer {
         }
         // The retry of lost parts can take long, and does not make this origin incomplete.
         if missing_count <= self.origin.metrics.lost_parts.get() as usize {
-            *self.origin.repairs.complete_at.lock() = Some(Instant::now());
+            *self.origin.repairs.complete_at.lock() = self.checked_barrier;
         }
     }
 
@@ -244,6 +253,12 @@ fn find_missing_part(origin: &Origin, key: PartKey) -> Option<Part> {
 fn list_missing_parts(origin: &Origin) -> Vec<PartKey> {
     let mut missing = Vec::new();
     origin.visit_streams(|parts| {
+        if parts
+            .first()
+            .is_some_and(|(key, _)| is_superseded(origin, key.epoch))
+        {
+            return;
+        }
         for track in parts.chunk_by(|(left, _), (right, _)| left.track == right.track) {
             let newest_first = track.iter().rev().enumerate();
             let absent =
@@ -253,4 +268,13 @@ fn list_missing_parts(origin: &Origin) -> Vec<PartKey> {
     });
     missing.sort_unstable();
     missing.into_iter().map(|(_, key)| key).collect()
+}
+
+/// Whether the stream's parts are also those of a later epoch, and so would be counted twice.
+fn is_superseded(origin: &Origin, epoch: Epoch) -> bool {
+    let state = origin.log.read_state();
+    let timeline = state.sequencer.timeline();
+    timeline
+        .get_stream(epoch)
+        .is_some_and(|stream| timeline.is_superseded(stream))
 }

@@ -4,6 +4,7 @@ use std::{convert::Infallible, io, time::Duration};
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::StreamExt;
 use http::Method;
 use livetier_consensus::{Envelope, HEARTBEAT_INTERVAL};
 use livetier_timeline::Checksum;
@@ -89,10 +90,21 @@ impl Peer {
         .await?
     }
 
-    pub async fn fetch_snapshot(&self) -> io::Result<Bytes> {
-        self.bulk
-            .send_request(Method::GET, SNAPSHOT_PATH, Body::empty())
-            .await
+    /// A snapshot can have any size, so the timeout applies to each chunk.
+    pub async fn fetch_snapshot(&self) -> io::Result<Vec<u8>> {
+        let request = self
+            .bulk
+            .open_response(Method::GET, SNAPSHOT_PATH, Body::empty());
+        let mut chunks = timeout(FETCH_TIMEOUT, request).await??.into_data_stream();
+        let mut encoded = Vec::new();
+        while let Some(chunk) = timeout(FETCH_TIMEOUT, chunks.next()).await? {
+            encoded.extend_from_slice(&chunk.map_err(io::Error::other)?);
+        }
+        Ok(encoded)
+    }
+
+    pub fn get_connection_error(&self) -> Option<String> {
+        self.control.get_error()
     }
 
     pub(super) async fn stream_messages(&self) {

@@ -2,17 +2,20 @@
 
 use std::{
     io::{self, ErrorKind},
+    net::Shutdown,
+    sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use http::{Method, Request, Response, StatusCode};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use livetier_node::NodeContext;
+use livetier_node::{Config, NodeContext};
+use socket2::SockRef;
 use tokio::{
     net::TcpStream,
     sync::watch,
@@ -38,6 +41,11 @@ pub(crate) trait Connection: Send + Sync {
     /// Fails at once while the connection is closed.
     fn exchange_request(&self, request: Request<Body>)
     -> BoxFuture<'_, io::Result<Response<Body>>>;
+
+    /// Why the connection is closed, if that is known.
+    fn get_error(&self) -> Option<String> {
+        None
+    }
 }
 
 /// HTTP/2 over mutual TLS.
@@ -46,34 +54,45 @@ pub(crate) struct TlsConnection {
     _task: AbortOnDropHandle<()>,
 }
 
-/// `None` while the connection is closed.
-type SenderSlot = watch::Sender<Option<SendRequest<Body>>>;
+/// Holds the latest error while the connection is closed.
+type SenderSlot = watch::Sender<Result<SendRequest<Body>, String>>;
 
 impl dyn Connection {
     /// Returns the body of a 200 response.
     pub async fn send_request(&self, method: Method, path: &str, body: Body) -> io::Result<Bytes> {
+        read_body(self.open_response(method, path, body).await?).await
+    }
+
+    /// Returns when the head of a 200 response has arrived.
+    pub async fn open_response(&self, method: Method, path: &str, body: Body) -> io::Result<Body> {
         let request = Request::builder()
             .method(method)
             .uri(format!("https://origin{path}"));
         let request = request.body(body).map_err(io::Error::other)?;
         let (head, body) = self.exchange_request(request).await?.into_parts();
-        let body = axum::body::to_bytes(body, usize::MAX)
-            .await
-            .map_err(io::Error::other)?;
         let kind = match head.status {
             StatusCode::OK => return Ok(body),
             StatusCode::NOT_FOUND => ErrorKind::NotFound,
             StatusCode::INSUFFICIENT_STORAGE => ErrorKind::StorageFull,
             _ => ErrorKind::Other,
         };
-        Err(io::Error::new(kind, String::from_utf8_lossy(&body)))
+        Err(io::Error::new(
+            kind,
+            String::from_utf8_lossy(&read_body(body).await?),
+        ))
     }
+}
+
+async fn read_body(body: Body) -> io::Result<Bytes> {
+    axum::body::to_bytes(body, usize::MAX)
+        .await
+        .map_err(io::Error::other)
 }
 
 impl TlsConnection {
     /// Keeps connecting to the origin `name` at its latest configured address.
     pub fn start(context: NodeContext, name: String) -> Self {
-        let sender = SenderSlot::default();
+        let sender = SenderSlot::new(Err("no connection yet".into()));
         let task = tokio::spawn(maintain_connection(context, name, sender.clone()));
         Self {
             sender,
@@ -84,7 +103,7 @@ impl TlsConnection {
 
 impl Connection for TlsConnection {
     fn wait_until_open(&self) -> BoxFuture<'_, ()> {
-        Box::pin(async { _ = self.sender.subscribe().wait_for(Option::is_some).await })
+        Box::pin(async { _ = self.sender.subscribe().wait_for(Result::is_ok).await })
     }
 
     fn exchange_request(
@@ -94,22 +113,27 @@ impl Connection for TlsConnection {
         let sender = self.sender.borrow().clone();
         Box::pin(async {
             let response = sender
-                .ok_or(ErrorKind::NotConnected)?
+                .map_err(|_| ErrorKind::NotConnected)?
                 .send_request(request)
                 .await;
             Ok(response.map_err(io::Error::other)?.map(Body::new))
         })
+    }
+
+    fn get_error(&self) -> Option<String> {
+        self.sender.borrow().as_ref().err().cloned()
     }
 }
 
 async fn maintain_connection(context: NodeContext, name: String, slot: SenderSlot) {
     let mut previous_error = String::new();
     loop {
-        let result = run_connection(&context, &name, &slot).await;
-        slot.send_replace(None);
-        if let Err(error) = result.map_err(|error| format!("{error:#}"))
-            && error != previous_error
-        {
+        let error = match run_connection(&context, &name, &slot).await {
+            Ok(()) => "the peer closed the connection".into(),
+            Err(error) => format!("{error:#}"),
+        };
+        _ = slot.send_replace(Err(error.clone()));
+        if error != previous_error {
             tracing::info!(peer = name, error, "no connection to a peer");
             previous_error = error;
         }
@@ -126,8 +150,11 @@ async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) ->
     let connect = async {
         let socket = TcpStream::connect(listener.advertised_address()).await?;
         limit_unsent_bytes(&socket)?;
-        context.tls().connect_peer(socket, &node.identity()).await
+        let duplicate = SockRef::from(&socket).try_clone()?;
+        let stream = context.tls().connect_peer(socket, &node.identity()).await?;
+        anyhow::Ok((stream, duplicate))
     };
+    let (stream, socket) = timeout(CONNECT_TIMEOUT, connect).await??;
     let (mut sender, connection) = Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEPALIVE_INTERVAL)
@@ -136,12 +163,24 @@ async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) ->
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
-        .handshake(TokioIo::new(timeout(CONNECT_TIMEOUT, connect).await??))
+        .handshake(TokioIo::new(stream))
         .await?;
     let connection = AbortOnDropHandle::new(tokio::spawn(connection));
     let request = Request::get(format!("https://origin{VERSION_PATH}")).body(Body::empty())?;
     let response = sender.send_request(request).await?;
     ensure!(response.status() == StatusCode::OK, VERSION_ERROR);
-    slot.send_replace(Some(sender));
-    Ok(connection.await??)
+    _ = slot.send_replace(Ok(sender));
+    let has_moved = |config: &Arc<Config>| {
+        let current = config.find_node(name);
+        !current.is_ok_and(|current| current.replication == node.replication)
+    };
+    let mut configs = context.watch_config();
+    tokio::select! {
+        result = connection => Ok(result??),
+        _ = configs.wait_for(has_moved) => {
+            // A task of hyper would keep the socket open for the endless request of messages.
+            socket.shutdown(Shutdown::Both)?;
+            bail!("the peer has a new address")
+        }
+    }
 }

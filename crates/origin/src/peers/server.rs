@@ -145,6 +145,10 @@ async fn put_parts(
     Query(query): Query<WriteQuery>,
     body: Bytes,
 ) -> PeerResult<()> {
+    if origin.log.get_status().has_diverged() {
+        let message = "this origin's log is not that of its peers";
+        return Err((StatusCode::CONFLICT, message.into()));
+    }
     let create_error = || {
         (
             StatusCode::BAD_REQUEST,

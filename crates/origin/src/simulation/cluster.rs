@@ -1,6 +1,10 @@
 //! Three machines, and the checks on the parts that they have acknowledged.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use livetier_cluster::{Topology, provision_directory};
@@ -37,6 +41,7 @@ pub struct Cluster {
     pub publishers: Process,
     acknowledgements: mpsc::UnboundedReceiver<AcknowledgedPart>,
     store_options: Options,
+    started_at: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +58,7 @@ pub struct Machine {
     pub disk: Arc<Mutex<Disk>>,
     pub max_job_delay: Arc<Mutex<Duration>>,
     pub backups: Vec<Image>,
+    runtime_directory: PathBuf,
     context: NodeContext,
     pub origin: Option<Arc<Origin>>,
 }
@@ -77,6 +83,7 @@ impl Cluster {
             loss: None,
             publishers: Process::default(),
             acknowledgements,
+            started_at: Instant::now(),
             store_options: Options {
                 file_bytes,
                 ..Options::default()
@@ -123,6 +130,7 @@ impl Cluster {
         if disk.power_cut.take().is_some() {
             let image = disk.create_crash_image(&mut self.random.lock());
             disk.restore_image(&image);
+            machine.clear_memory();
         }
     }
 
@@ -141,6 +149,8 @@ impl Cluster {
             max_job_delay: machine.max_job_delay.clone(),
             network: self.network.clone(),
             random: self.random.clone(),
+            runtime_directory: machine.runtime_directory.clone(),
+            epoch: self.started_at,
         });
         let open_origin = || Origin::open(machine.context.clone(), host, self.store_options);
         let (origin, driver) = run_on_disk(&machine.disk, open_origin)?;
@@ -279,13 +289,19 @@ impl Machine {
             disk: Arc::new(Mutex::new(Disk::new(context.node().data_dir.clone()))),
             max_job_delay: Arc::default(),
             backups: vec![Image::new()],
+            runtime_directory: directory.join("memory").join(name),
             context,
             origin: None,
         }
     }
 
+    /// Deletes the files that do not outlive a power cut.
+    pub fn clear_memory(&self) {
+        let _ = std::fs::remove_dir_all(&self.runtime_directory);
+    }
+
     /// Whether `/readyz` would answer 200.
-    fn is_ready(&self) -> bool {
+    pub fn is_ready(&self) -> bool {
         self.process.is_running() && self.context.is_ready()
     }
 }

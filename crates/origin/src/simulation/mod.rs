@@ -10,6 +10,7 @@ mod disk;
 mod network;
 mod process;
 mod publisher;
+mod readiness;
 mod schedule;
 
 use std::{ops::Range, sync::Arc};

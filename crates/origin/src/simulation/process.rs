@@ -1,6 +1,6 @@
 //! One lifetime of an origin, which can be paused and killed.
 
-use std::{future::poll_fn, pin::pin, sync::Arc, task::ready, time::Duration};
+use std::{future::poll_fn, path::PathBuf, pin::pin, sync::Arc, task::ready, time::Duration};
 
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -32,6 +32,9 @@ pub struct SimulatedHost {
     pub max_job_delay: Arc<Mutex<Duration>>,
     pub network: Arc<Network>,
     pub random: Random,
+    pub runtime_directory: PathBuf,
+    /// The instant of Unix time 0.
+    pub epoch: Instant,
 }
 
 impl Process {
@@ -87,5 +90,13 @@ impl Host for SimulatedHost {
 
     fn generate_seed(&self) -> u64 {
         self.random.lock().random()
+    }
+
+    fn get_unix_time_s(&self) -> u32 {
+        self.epoch.elapsed().as_secs() as u32
+    }
+
+    fn get_runtime_directory(&self) -> PathBuf {
+        self.runtime_directory.clone()
     }
 }

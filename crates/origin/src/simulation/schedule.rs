@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::runtime::Builder;
 
 use super::{
-    cluster::{Cluster, Loss},
+    cluster::{Cluster, Loss, Machine},
     disk::{Image, is_part_file},
     network::{METHODS, Route},
     publisher::STREAMS,
@@ -204,7 +204,7 @@ impl Schedule {
                 self.cluster.kill_origin(index).await;
                 self.cluster.start_origin(index).await?;
             }
-            Fault::CutPower => self.edit_disk(index, |_, _| {}).await?,
+            Fault::CutPower => self.cut_power(index).await?,
             Fault::CutPowerDuringFsync => {
                 let machine = &self.cluster.machines[index];
                 machine.disk.lock().power_cut = Some(machine.process.killed.clone());
@@ -213,7 +213,7 @@ impl Schedule {
                 let machines = self.cluster.machines.iter();
                 machines.for_each(|machine| machine.process.killed.cancel());
                 for index in 0..3 {
-                    self.edit_disk(index, |_, _| {}).await?;
+                    self.cut_power(index).await?;
                 }
             }
             Fault::EmptyDisk | Fault::OldDisk | Fault::CorruptDisk => {
@@ -266,6 +266,9 @@ impl Schedule {
             Fault::CorruptDisk => Loss::Corrupted { scrubbed_at: None },
             _ => Loss::Replaced { index },
         });
+        if self.random.random() {
+            self.cluster.machines[index].clear_memory();
+        }
         let backup = self.cluster.machines[index]
             .backups
             .choose(&mut self.random)
@@ -278,7 +281,50 @@ impl Schedule {
         .await
     }
 
-    /// Cuts the power of machine `index`, applies `edit` to its files, and starts it again.
+    async fn cut_power(&mut self, index: usize) -> Result<()> {
+        self.cluster.machines[index].clear_memory();
+        self.edit_disk(index, |_, _| {}).await
+    }
+
+    /// Ingest must resume while one origin is down and the processes of the others restart.
+    async fn restart_with_peer_down(&mut self) -> Result<()> {
+        let is_ready = |cluster: &Cluster| cluster.machines.iter().all(Machine::is_ready);
+        ensure!(
+            self.cluster.run_until(RECOVERY_TIMEOUT, is_ready).await?,
+            "an origin is not ready"
+        );
+        let lost = self.random.random_range(0..3);
+        self.cluster.kill_origin(lost).await;
+        for _ in 0..3 {
+            self.run_until_next_fault().await?;
+            let index = (lost + self.random.random_range(1..3)) % 3;
+            self.cluster.kill_origin(index).await;
+            self.cluster.start_origin(index).await?;
+        }
+        self.wait_for_progress()
+            .await
+            .context("with one origin down")?;
+        self.cluster.heal_faults().await
+    }
+
+    async fn wait_for_progress(&mut self) -> Result<()> {
+        let part_count = self.cluster.acknowledged.len();
+        let has_recovered = |cluster: &Cluster| {
+            let new_parts = &cluster.acknowledged[part_count..];
+            let has_advanced =
+                |(name, _): &(&str, _)| new_parts.iter().any(|part| part.stream == *name);
+            cluster.loss.is_none() && STREAMS.iter().all(has_advanced)
+        };
+        ensure!(
+            self.cluster
+                .run_until(RECOVERY_TIMEOUT, has_recovered)
+                .await?,
+            "no refill or no progress within {RECOVERY_TIMEOUT:?} after the last fault"
+        );
+        Ok(())
+    }
+
+    /// Drops the unsynced writes of origin `index`, applies `edit` to its files, and starts it again.
     async fn edit_disk(
         &mut self,
         index: usize,
@@ -292,7 +338,7 @@ impl Schedule {
         self.cluster.start_origin(index).await
     }
 
-    fn cut_routes(&self, is_cut: impl Fn(&Route) -> bool) {
+    pub fn cut_routes(&self, is_cut: impl Fn(&Route) -> bool) {
         let pairs = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)].into_iter();
         let routes = pairs.flat_map(|(from, to)| METHODS.map(|method| Route { from, to, method }));
         self.cluster
@@ -308,8 +354,8 @@ impl Schedule {
     }
 
     /// Every stream must advance again, and every origin must end up with every part.
-    async fn check_recovery(self) -> Result<Summary> {
-        let mut cluster = self.cluster;
+    async fn check_recovery(mut self) -> Result<Summary> {
+        let cluster = &mut self.cluster;
         cluster.check_all_copies()?;
         for index in 0..3 {
             if cluster.machines[index].disk.lock().power_cut.is_some() {
@@ -318,16 +364,9 @@ impl Schedule {
         }
         cluster.heal_faults().await?;
         let part_count = cluster.acknowledged.len();
-        let has_recovered = |cluster: &Cluster| {
-            let new_parts = &cluster.acknowledged[part_count..];
-            let has_advanced =
-                |(name, _): &(&str, _)| new_parts.iter().any(|part| part.stream == *name);
-            cluster.loss.is_none() && STREAMS.iter().all(has_advanced)
-        };
-        ensure!(
-            cluster.run_until(RECOVERY_TIMEOUT, has_recovered).await?,
-            "no refill or no progress within {RECOVERY_TIMEOUT:?} after the last fault"
-        );
+        self.wait_for_progress().await?;
+        self.restart_with_peer_down().await?;
+        let mut cluster = self.cluster;
         cluster.publishers.killed.cancel();
         for _ in 0..RECOVERY_TIMEOUT.as_secs() {
             cluster.run_until(Duration::from_secs(1), |_| false).await?;

@@ -284,6 +284,7 @@ impl Engine {
                 is_new_cluster,
             } => {
                 if is_new_cluster {
+                    self.transfers.abort_all_jobs(&mut self.environment);
                     self.prefetcher
                         .remove_all_tracks(&mut self.transfers, &mut self.environment);
                 }

@@ -233,6 +233,13 @@ impl Transfers {
         environment.shared.cache.lock().remove_parts(track, indices);
     }
 
+    /// Ends every fill with an error that a reader can retry. Its part may exist in a new cluster.
+    pub(super) fn abort_all_jobs(&mut self, environment: &mut Environment) {
+        for job in self.jobs.take_jobs(.., |_| true) {
+            self.abort_job(job, FillError::Unavailable, environment);
+        }
+    }
+
     /// Cancels the fills that have no reader and no bytes. A shield completes those of committed
     /// parts, because a later request would otherwise need a second origin fetch.
     pub(super) fn cancel_unread_jobs(

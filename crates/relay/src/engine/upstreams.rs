@@ -224,7 +224,9 @@ impl Upstreams {
         let health = match outcome {
             Ok(AnswerOutcome::Accepted | AnswerOutcome::ClusterChanged) => Health::Healthy,
             Err(ProbeError::NoLeader) => Health::Leaderless,
-            Ok(AnswerOutcome::OtherCluster) | Err(ProbeError::NoPath) => Health::Failing,
+            Ok(AnswerOutcome::OtherCluster) | Err(ProbeError::NoPath | ProbeError::LostRecords) => {
+                Health::Failing
+            }
         };
         upstream.set_answered_health(answer.id, health, now);
         if outcome == Ok(AnswerOutcome::ClusterChanged) {
@@ -433,6 +435,7 @@ impl Upstreams {
             Probe {
                 id: self.probe_count,
                 urgent,
+                applied: environment.shared.get_applied_cursor(),
                 load,
             },
         ));

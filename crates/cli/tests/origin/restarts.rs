@@ -1,0 +1,312 @@
+//! Overlapping losses and restarts of origins, forced recovery, and restores from backups.
+
+use std::fs;
+
+use livetier_cluster::{
+    Topology,
+    testing::{TEST_TIMEOUT, wait_until},
+};
+use livetier_harness::disk::copy_directory;
+use livetier_node::settings::OriginSettings;
+use livetier_origin::find_position_file;
+use livetier_wire::FetchError;
+use reqwest::StatusCode;
+
+use crate::fixture::{Fault, NAMES, Origins, create_part_bytes, list_peers, send_with_retries};
+
+/// Starts three origins, and stores 6 parts on the two that are not `lost`.
+async fn start_with_loss(lost: &str) -> Origins {
+    let origins = Origins::create(OriginSettings::default())
+        .start_nodes()
+        .await;
+    origins.kill_node(lost).await.unwrap();
+    origins.publish_parts(&list_peers(lost), 0..6).await;
+    origins
+}
+
+/// Kills the origin `name`, and discards what its machine would keep only in memory.
+async fn stop_machine(origins: &Origins, name: &str) {
+    origins.kill_node(name).await.unwrap();
+    fs::remove_file(find_position_file(&origins.load_context(name))).unwrap();
+}
+
+async fn force_recovery(origins: &Origins) {
+    let output = origins
+        .run_command(&["recover", "--accept-data-loss"])
+        .await;
+    assert!(output.status.success(), "{output:?}");
+}
+
+async fn assert_no_quorum(origins: &Origins, name: &str) {
+    let response = origins.build_upload(name, 100).send().await.unwrap();
+    assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
+}
+
+async fn start_waiting_origin(origins: &Origins, name: &str) {
+    origins.start_node(name).unwrap();
+    wait_until("the origin waits for its peers", async || {
+        origins.has_state(name, "awaiting_peers").await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn ingest_resumes_after_process_restarts_but_not_with_an_old_disk() {
+    let (origins, survivors) = (start_with_loss(NAMES[2]).await, &NAMES[..2]);
+    let (data_dir, backup) = (
+        &origins.node(NAMES[0]).data_dir,
+        origins.directory().join("backup"),
+    );
+    for name in survivors {
+        origins.kill_node(name).await.unwrap();
+    }
+    copy_directory(data_dir, &backup).unwrap();
+    origins.restart_origins(survivors).await;
+    origins.publish_parts(survivors, 6..9).await;
+    origins.assert_parts_served(survivors, 0..9).await;
+
+    origins.kill_and_wipe(NAMES[0]).await;
+    copy_directory(&backup, data_dir).unwrap();
+    start_waiting_origin(&origins, NAMES[0]).await;
+    assert_no_quorum(&origins, NAMES[1]).await;
+    assert!(origins.has_state(NAMES[0], "awaiting_peers").await);
+}
+
+#[tokio::test]
+async fn rebooted_origins_serve_their_parts_while_they_wait() {
+    let (origins, survivors) = (start_with_loss(NAMES[2]).await, &NAMES[..2]);
+    let read_commit = |name| fs::read(origins.node(name).data_dir.join("log/commit.v2")).ok();
+    for name in survivors {
+        // A read makes the origin current, and the next two writes of the file begin after it.
+        origins.get_stream(name).await;
+        for _ in 0..2 {
+            let previous = read_commit(name);
+            wait_until("the commit is stored", async || {
+                read_commit(name) != previous
+            })
+            .await;
+        }
+    }
+    for name in survivors {
+        stop_machine(&origins, name).await;
+        start_waiting_origin(&origins, name).await;
+    }
+    assert_no_quorum(&origins, NAMES[0]).await;
+    origins.assert_parts_served(survivors, 0..6).await;
+    let connection = origins.connect_as_shield(NAMES[0]).await;
+    assert_eq!(
+        origins.fetch_part(&connection, 6).await,
+        Err(FetchError::UNAVAILABLE)
+    );
+}
+
+#[tokio::test]
+async fn origin_that_a_forced_recovery_left_out_adopts_the_new_history() {
+    let [stale, wiped, absent] = NAMES;
+    let mut origins = start_with_loss(stale).await;
+    let upload = origins.build_upload(absent, 6).body("lost");
+    send_with_retries(upload).await.error_for_status().unwrap();
+    origins.kill_node(absent).await.unwrap();
+    origins.kill_and_wipe(wiped).await;
+    origins.start_node(stale).unwrap();
+    start_waiting_origin(&origins, wiped).await;
+    force_recovery(&origins).await;
+    origins.update_epoch(stale).await;
+    origins.publish_parts(&[stale, wiped], 0..2).await;
+
+    origins.restart_node(absent).await;
+    assert_eq!(origins.get_stream(absent).await["tracks"][0]["next_msn"], 2);
+    origins.wait_until_ready(wiped, TEST_TIMEOUT).await.unwrap();
+    origins.kill_node(stale).await.unwrap();
+    origins.publish_parts(&[wiped, absent], 2..8).await;
+    origins.assert_parts_served(&[wiped, absent], 0..8).await;
+}
+
+#[tokio::test]
+async fn forced_recovery_without_the_third_origin_counts_the_lost_parts() {
+    let [survivor, wiped, absent] = NAMES;
+    let origins = start_with_loss(absent).await;
+    origins.kill_node(survivor).await.unwrap();
+    fs::remove_dir_all(origins.node(survivor).data_dir.join("parts")).unwrap();
+    origins.kill_and_wipe(wiped).await;
+    origins.start_node(survivor).unwrap();
+    start_waiting_origin(&origins, wiped).await;
+    force_recovery(&origins).await;
+    for name in [survivor, wiped] {
+        origins.wait_until_ready(name, TEST_TIMEOUT).await.unwrap();
+        assert_eq!(
+            origins.sum_metric(name, "livetier_origin_lost_parts").await,
+            6.0
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recovery_does_not_discard_an_origin_that_runs() {
+    let origins = Origins::start_with_fault_controls().await;
+    origins.inject_fault(NAMES[0], Fault::CutBothWays);
+    origins.kill_and_wipe(NAMES[2]).await;
+    start_waiting_origin(&origins, NAMES[2]).await;
+    let output = origins
+        .run_command(&["recover", "--accept-data-loss"])
+        .await;
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        error.contains("origin-3 has no answer from a peer"),
+        "{error}"
+    );
+    assert!(origins.has_state(NAMES[2], "awaiting_peers").await);
+}
+
+#[tokio::test]
+async fn data_directory_of_another_cluster_is_refused() {
+    let (origins, other) = tokio::join!(start_with_loss(NAMES[0]), start_with_loss(NAMES[2]));
+    other.kill_node(NAMES[0]).await.unwrap();
+    origins.wipe_data(NAMES[0]).unwrap();
+    copy_directory(
+        &other.node(NAMES[0]).data_dir,
+        &origins.node(NAMES[0]).data_dir,
+    )
+    .unwrap();
+    origins.start_node(NAMES[0]).unwrap();
+    wait_until("the status names the cause", async || {
+        let status = origins.fetch_status(NAMES[0]).await;
+        status.is_some_and(|status| status.warnings.concat().contains("another cluster"))
+    })
+    .await;
+    origins.publish_parts(&NAMES[1..], 6..8).await;
+    assert!(origins.has_state(NAMES[0], "awaiting_peers").await);
+    origins.kill_and_wipe(NAMES[0]).await;
+    origins.restart_node(NAMES[0]).await;
+}
+
+/// How the origins lose acknowledged parts, and so who can tell.
+#[derive(Clone, Copy, PartialEq)]
+enum Rollback {
+    ForcedRecovery,
+    Restore,
+    RestoreWithReboot,
+    RestoreWithRebootAndNewShield,
+}
+
+/// Returns the first status other than 503 that the edge gives for `path`, and the body.
+async fn fetch_from_edge(origins: &Origins, path: &str) -> (StatusCode, Vec<u8>) {
+    let url = origins.node("edge-1").http_url().unwrap() + "/live/test/" + path;
+    let response = send_with_retries(origins.client().get(url)).await;
+    (response.status(), response.bytes().await.unwrap().into())
+}
+
+/// Part 2 is the first of its segment. The parts after it are served, and then lost.
+async fn assert_no_uri_is_reused(rollback: Rollback) {
+    let mut origins = Origins::create_with_topology(Topology::new(1, 1), |_| {})
+        .start_nodes()
+        .await;
+    origins.restart_origins(&["shield-1", "edge-1"]).await;
+    let upload_part = async |origins: &Origins, position: &str, index| {
+        let path = format!("/v1/streams/test/tracks/v0/parts/{position}?duration_us=500000");
+        let request = origins.build_request(NAMES[0], reqwest::Method::PUT, &path);
+        let response = send_with_retries(request.body(create_part_bytes(index))).await;
+        response.error_for_status().unwrap();
+    };
+    origins.publish_parts(&NAMES, 0..2).await;
+    upload_part(&origins, "2/0", 2).await;
+    let directory = origins.directory().join("backups");
+    for name in NAMES {
+        // A restarted origin is ready only when it holds every part.
+        origins.kill_node(name).await.unwrap();
+        origins.restart_node(name).await;
+        origins.kill_node(name).await.unwrap();
+        copy_directory(&origins.node(name).data_dir, &directory.join(name)).unwrap();
+        origins.restart_node(name).await;
+    }
+    upload_part(&origins, "2/1", 3).await;
+    upload_part(&origins, "3/0", 4).await;
+    let previous_epoch = origins.epoch;
+    let lost_paths = ["p3.m4s", "s2.m4s", "p4.m4s", "live.m3u8"]
+        .map(|file| format!("{previous_epoch}/v0/{file}"));
+    for path in &lost_paths {
+        assert_eq!(
+            fetch_from_edge(&origins, path).await.0,
+            StatusCode::OK,
+            "{path}"
+        );
+    }
+
+    for name in NAMES {
+        match rollback {
+            Rollback::ForcedRecovery | Rollback::Restore => origins.kill_node(name).await.unwrap(),
+            _ => stop_machine(&origins, name).await,
+        }
+        origins.wipe_data(name).unwrap();
+        if rollback != Rollback::ForcedRecovery || name == NAMES[0] {
+            copy_directory(&directory.join(name), &origins.node(name).data_dir).unwrap();
+        }
+    }
+    let restarted_caches: &[&str] = match rollback {
+        Rollback::Restore => &["shield-1", "edge-1"],
+        Rollback::RestoreWithRebootAndNewShield => &["shield-1"],
+        _ => &[],
+    };
+    for name in restarted_caches {
+        origins.kill_node(name).await.unwrap();
+    }
+    for name in NAMES.iter().chain(restarted_caches) {
+        origins.start_node(name).unwrap();
+    }
+    if rollback == Rollback::ForcedRecovery {
+        wait_until("the loss is reported", async || {
+            origins.has_state(NAMES[1], "majority_lost").await
+        })
+        .await;
+        force_recovery(&origins).await;
+    }
+    wait_until("the edge serves a new epoch", async || {
+        origins.update_epoch(NAMES[0]).await;
+        let (_, playlist) = fetch_from_edge(&origins, "master.m3u8").await;
+        origins.epoch != previous_epoch
+            && String::from_utf8_lossy(&playlist).contains(&origins.epoch.to_string())
+    })
+    .await;
+
+    upload_part(&origins, "2/1", 13).await;
+    upload_part(&origins, "3/0", 14).await;
+    for (epoch, index, expected) in [
+        (previous_epoch, 0, 0),
+        (previous_epoch, 2, 2),
+        (origins.epoch, 0, 0),
+        (origins.epoch, 3, 13),
+    ] {
+        let (status, body) = fetch_from_edge(&origins, &format!("{epoch}/v0/p{index}.m4s")).await;
+        assert!(
+            body == create_part_bytes(expected),
+            "part {index}: {status}"
+        );
+    }
+    for path in &lost_paths {
+        assert_eq!(
+            fetch_from_edge(&origins, path).await.0,
+            StatusCode::NOT_FOUND,
+            "{path}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn forced_recovery_reuses_no_uri() {
+    assert_no_uri_is_reused(Rollback::ForcedRecovery).await;
+}
+
+#[tokio::test]
+async fn restore_that_only_the_origins_can_detect_reuses_no_uri() {
+    assert_no_uri_is_reused(Rollback::Restore).await;
+}
+
+#[tokio::test]
+async fn restore_that_only_the_caches_can_detect_reuses_no_uri() {
+    assert_no_uri_is_reused(Rollback::RestoreWithReboot).await;
+}
+
+#[tokio::test]
+async fn restore_that_only_an_edge_can_detect_reuses_no_uri() {
+    assert_no_uri_is_reused(Rollback::RestoreWithRebootAndNewShield).await;
+}
