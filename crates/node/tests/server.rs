@@ -211,10 +211,15 @@ async fn a_request_behind_an_unread_response_does_not_keep_its_connection() {
         idle_timeout: SHORT_TIMEOUT,
         ..build_limits()
     };
-    let router = Router::new().route("/large", put(async || vec![0u8; 32 << 20]));
+    // The server reads the next request when a body ends after its response.
+    let respond_early = async |body| {
+        tokio::spawn(axum::body::to_bytes(body, usize::MAX));
+        vec![0u8; 16_000]
+    };
+    let router = Router::new().route("/large", put(respond_early));
     let (address, _) = start_server(limits, router).await;
-    let request = b"PUT /large HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
-    let mut stream = send_bytes(address, &request.repeat(3)).await;
+    let request = b"PUT /large HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n1\r\nb\r\n1\r\nc\r\n0\r\n\r\n";
+    let mut stream = send_bytes(address, &request.repeat(1000)).await;
     let wait_until_closed = async {
         while stream.write_all(b"\r\n").await.is_ok() {
             sleep(SHORT_TIMEOUT).await;
