@@ -43,6 +43,7 @@ struct FileState {
     /// As of the latest collection.
     live_bytes: u64,
     unchanged_collections: u32,
+    has_corrupt_header: bool,
     lease: Weak<()>,
 }
 
@@ -100,6 +101,12 @@ impl FileTable {
         self.stale_indexes.remove(&file);
     }
 
+    pub fn require_compaction(&mut self, file: FileId) {
+        self.files
+            .entry(file)
+            .and_modify(|state| state.has_corrupt_header = true);
+    }
+
     pub fn invalidate_index(&mut self, file: FileId) {
         self.stale_indexes.insert(file);
     }
@@ -144,7 +151,7 @@ impl FileTable {
             let live_bytes = live_bytes.get(&file).copied().unwrap_or(0);
             state.update_live_bytes(live_bytes);
             let is_due = is_full || state.unchanged_collections >= COMPACTION_DELAY_COLLECTIONS;
-            if live_bytes == 0 || is_due && state.is_sparse(is_full) {
+            if live_bytes == 0 || state.has_corrupt_header || is_due && state.is_sparse(is_full) {
                 reclaimable.push(ReclaimableFile { file, live_bytes });
             }
         }

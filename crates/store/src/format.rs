@@ -96,6 +96,14 @@ pub(crate) fn read_part(file: &File, checksum: Checksum, location: Location) -> 
     Ok(bytes.into())
 }
 
+/// Whether a scan of `file` can continue beyond this entry.
+pub(crate) fn is_header_intact(file: &File, checksum: Checksum, location: Location) -> bool {
+    let mut header = [0; HEADER_BYTES];
+    file.read_exact_at(&mut header, location.offset - HEADER_BYTES as u64)
+        .is_ok()
+        && header == encode_header(checksum, location.length)
+}
+
 /// Fills `entries` from the index file of `file`. Without an intact one, it scans and seals the data
 /// file. After an I/O error, `entries` has those that could be read, and the file is not sealed.
 pub(crate) fn load_entries(

@@ -44,9 +44,8 @@ impl Store {
             .lock()
             .files
             .select_reclaimable_files(&live_bytes, is_full);
-        for writer in [&self.live_writer, &self.bulk_writer] {
-            result = result.and(writer.seal_sparse_file(self, is_full));
-        }
+        result = result
+            .and(self.seal_files(|file| self.index.lock().files.is_file_sparse(file, is_full)));
 
         files.retain(|file| closed_files.contains(&file.file));
         files.sort_by_key(|file| file.live_bytes);

@@ -20,7 +20,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use format::Location;
+use format::{FileId, Location};
 pub use garbage::collect_checksums;
 use index::Index;
 use livetier_timeline::Checksum;
@@ -145,7 +145,12 @@ impl Store {
             };
             let result = match File::open(location.file.to_data_path(&self.directory)) {
                 Err(error) if is_resource_exhaustion(&error) => return Err(error),
-                file => file.and_then(|file| format::read_part(&file, checksum, location)),
+                file => file.and_then(|file| {
+                    if !format::is_header_intact(&file, checksum, location) {
+                        self.retire_file(location.file);
+                    }
+                    format::read_part(&file, checksum, location)
+                }),
             };
             let error = result.as_ref().err().map(io::Error::kind);
             // If the entry has changed, garbage collection moved or deleted it during the read.
@@ -174,6 +179,19 @@ impl Store {
     /// Returns the current size. It performs no I/O.
     pub fn get_usage(&self) -> Usage {
         self.index.lock().get_usage()
+    }
+
+    /// Seals a file that cannot be scanned, and has the next collection move its parts.
+    fn retire_file(&self, file: FileId) {
+        self.index.lock().files.require_compaction(file);
+        if let Err(error) = self.seal_files(|id| id == file) {
+            tracing::warn!(%file, %error, "cannot seal a part file with a corrupt header");
+        }
+    }
+
+    fn seal_files(&self, is_selected: impl Fn(FileId) -> bool) -> io::Result<()> {
+        let result = self.live_writer.seal_file_if(self, &is_selected);
+        result.and(self.bulk_writer.seal_file_if(self, &is_selected))
     }
 
     fn has_intact_copy(&self, checksum: Checksum) -> bool {

@@ -85,11 +85,13 @@ impl Writer {
         result
     }
 
-    /// Seals the current file if it is sparse, so that its space can be reclaimed.
-    pub fn seal_sparse_file(&self, store: &Store, is_full: bool) -> io::Result<()> {
-        let is_sparse =
-            |file: &mut Arc<OpenFile>| store.index.lock().files.is_file_sparse(file.id, is_full);
-        let file = self.current.lock().take_if(is_sparse);
+    /// Seals the current file if it `is_selected`, so that it can be compacted.
+    pub fn seal_file_if(
+        &self,
+        store: &Store,
+        is_selected: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
+        let file = self.current.lock().take_if(|file| is_selected(file.id));
         file.map_or(Ok(()), |file| file.seal(store))
     }
 }

@@ -37,7 +37,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     unpack_package()
     link = root / "etc/livetier/data"
     link.parent.mkdir(parents=True, exist_ok=True)
-    link.unlink(missing_ok=True)
+    link.rmdir() if link.is_dir() and not link.is_symlink() else link.unlink(missing_ok=True)
     link.symlink_to(root / "media-disk")
     if not IS_CONTROL:
         unpack_package()

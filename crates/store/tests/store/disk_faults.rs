@@ -158,3 +158,19 @@ fn file_counts_only_while_it_is_in_the_directory() {
     run_collections(&store, 6, &[0, 1, 2, 3]);
     assert_stored(&store, 0..4);
 }
+
+#[test]
+fn parts_behind_a_corrupt_header_survive_reopening_after_a_scrub() {
+    for corrupt_range in [16..20, 0..100] {
+        let directory = tempdir().unwrap();
+        let store = create_store(directory.path(), 3);
+        edit_file(&get_data_path(directory.path(), 0), |bytes| {
+            bytes[corrupt_range].fill(0xff)
+        });
+        let _ = store.get(compute_checksum(0));
+        assert_stored(&create_store(directory.path(), 0), 1..3);
+        run_collections(&store, 1, &[0, 1, 2]);
+        assert!(!get_data_path(directory.path(), 0).exists());
+        assert_stored(&store, 1..3);
+    }
+}
