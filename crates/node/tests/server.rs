@@ -7,13 +7,15 @@ use axum::{
     body::Bytes,
     routing::{get, put},
 };
-use livetier_node::{HttpServer, ServerLimits};
+use livetier_node::{HttpServer, ServerLimits, tls::build_crypto_provider};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::Barrier,
     time::{sleep, timeout},
 };
+use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::sync::CancellationToken;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -46,6 +48,38 @@ async fn start_server(limits: ServerLimits, router: Router) -> (SocketAddr, Canc
         .serve(router, shutdown.clone()),
     );
     (address, shutdown)
+}
+
+async fn connect_to_tls_server(limits: ServerLimits, router: Router) -> TlsStream<TcpStream> {
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let certificate = identity.cert.der().clone();
+    let server_config = ServerConfig::builder_with_provider(build_crypto_provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.clone()], identity.signing_key.into());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap())
+        .await
+        .unwrap();
+    let server = HttpServer {
+        listener,
+        tls: Some(server_config.unwrap().into()),
+        limits,
+    };
+    tokio::spawn(server.serve(router, CancellationToken::new()));
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate).unwrap();
+    let client_config = ClientConfig::builder_with_provider(build_crypto_provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let connector = TlsConnector::from(Arc::new(client_config));
+    connector
+        .connect("localhost".try_into().unwrap(), stream)
+        .await
+        .unwrap()
 }
 
 async fn send_bytes(address: SocketAddr, bytes: &[u8]) -> TcpStream {
@@ -217,9 +251,9 @@ async fn a_request_behind_an_unread_response_does_not_keep_its_connection() {
         vec![0u8; 16_000]
     };
     let router = Router::new().route("/large", put(respond_early));
-    let (address, _) = start_server(limits, router).await;
+    let mut stream = connect_to_tls_server(limits, router).await;
     let request = b"PUT /large HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n1\r\nb\r\n1\r\nc\r\n0\r\n\r\n";
-    let mut stream = send_bytes(address, &request.repeat(1000)).await;
+    stream.write_all(&request.repeat(1000)).await.unwrap();
     let wait_until_closed = async {
         while stream.write_all(b"\r\n").await.is_ok() {
             sleep(SHORT_TIMEOUT).await;
