@@ -7,7 +7,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Limited};
 use livetier_node::{Config, NodeConfig, Role, status::NodeStatus};
 use livetier_timeline::SteeringUpdate;
-use reqwest::{RequestBuilder, Response};
+use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +20,7 @@ const STEERING_TIMEOUT: Duration = Duration::from_secs(10);
 const STEERING_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Edges run at outside providers, so the size of their replies is not trusted.
 const MAX_REPLY_BYTES: usize = 1 << 20;
+const REVISION_HEADER: &str = "livetier-revision";
 
 /// A client of one cluster.
 #[derive(Clone)]
@@ -53,8 +54,8 @@ impl ControlClient {
         self.validate_update(update)?;
         let deadline = Instant::now() + STEERING_TIMEOUT;
         loop {
-            // An update goes only to an origin that has just answered a read. One that was sent to
-            // a paused origin could be applied after a later update.
+            // An update states the revision of a read, so that a delayed copy of it cannot be
+            // applied after a later update.
             let mut reads: FuturesUnordered<_> = self
                 .config
                 .nodes_with_role(Role::Origin)
@@ -62,14 +63,25 @@ impl ControlClient {
                 .map(|url| send_steering_request(self.http.get(url + "/v1/steering"), admin_token))
                 .collect();
             let (mut errors, mut has_answer) = (Vec::new(), false);
+            // An origin may have missed a change of tokens, so only a majority's 401 is final.
+            let mut tolerated_refusals = reads.len() / 2;
             while let Some(mut result) = reads.next().await {
                 if let Ok(read) = &result {
                     has_answer = true;
-                    let request = self.http.put(read.url().clone()).json(update);
+                    let mut request = self.http.put(read.url().clone()).json(update);
+                    if let Some(revision) = read.headers().get(REVISION_HEADER) {
+                        request = request.header(REVISION_HEADER, revision);
+                    }
                     result = send_steering_request(request, admin_token).await;
                 }
                 match result {
                     Ok(reply) if reply.status().is_success() => return Ok(()),
+                    Ok(reply)
+                        if reply.status() == StatusCode::UNAUTHORIZED && tolerated_refusals > 0 =>
+                    {
+                        tolerated_refusals -= 1;
+                        errors.push(describe_refusal(reply).await);
+                    }
                     Ok(reply) if reply.status().is_client_error() => {
                         bail!(describe_refusal(reply).await)
                     }

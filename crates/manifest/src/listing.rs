@@ -161,16 +161,16 @@ impl TrackListing {
         };
         (self.is_missing_history && track.get_missing_history().is_none())
             || track.get_segment(last.header.msn).is_none()
-            || track.first_msn() > Some(self.find_window(definition.window_us()).start)
+            || track.first_listed_msn() > Some(self.find_window(definition.window_us()).start)
     }
 
     /// Extends the listing to everything in `track` that precedes the part with index `part_end`.
     pub fn extend(&mut self, track: &Track, part_end: u64, definition: &StreamDefinition) {
         if self.tail.is_empty() || self.needs_rebuild(track, definition) {
-            let has_expired = track.segments().is_empty();
+            let has_expired = track.first_listed_msn() == track.next_segment_msn();
             *self = Self {
                 msns: track
-                    .first_msn()
+                    .first_listed_msn()
                     .filter(|_| has_expired)
                     .map(|msn| msn..msn),
                 is_missing_history: track.get_missing_history().is_some(),
@@ -179,6 +179,7 @@ impl TrackListing {
         }
         self.part_end = part_end;
         let next_msn = self.next_position().map_or(0, |position| position.msn);
+        let next_msn = next_msn.max(track.first_listed_msn().unwrap_or(0));
         let offset = track
             .segments()
             .partition_point(|segment| segment.header.msn < next_msn);

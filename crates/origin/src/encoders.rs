@@ -6,6 +6,9 @@ use livetier_node::status::EncoderStatus;
 use livetier_timeline::{Epoch, Record, Timeline};
 use parking_lot::Mutex;
 
+/// With this length, the errors of all streams fit into the 1 MiB of a status reply.
+const MAX_ERROR_BYTES: usize = 256;
+
 #[derive(Default)]
 pub(crate) struct EncoderMonitor(Mutex<HashMap<Epoch, Activity>>);
 
@@ -34,7 +37,8 @@ impl EncoderMonitor {
         let mut streams = self.0.lock();
         let activity = streams.entry(epoch).or_default();
         activity.rejected_count += 1;
-        activity.last_error = Some(error);
+        let error = &error[..error.floor_char_boundary(MAX_ERROR_BYTES)];
+        activity.last_error = Some(error.replace(char::is_control, " "));
     }
 
     /// The leader reports every live stream, and a follower those whose requests it rejects.

@@ -37,6 +37,8 @@ pub async fn publish_streams(
     for (index, name) in (0..).zip(names) {
         let publisher = StreamPublisher {
             name,
+            writer: format!("publish-{:016x}", rand::random::<u64>()),
+            bound_client: Default::default(),
             seed: seed.wrapping_add(index),
             options: options.clone(),
             source: source.clone(),

@@ -4,7 +4,7 @@
 //! discontinuity.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -18,8 +18,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio_util::task::TaskTracker;
 
 use crate::{
-    PublishOptions,
-    api::{PartUpload, StreamDefinition, TrackKind},
+    IngestClient, IngestError, PublishOptions,
+    api::{ConflictReason, PartUpload, StreamDefinition, StreamStatus, TrackKind},
     options::convert_to_us,
     source::{MediaSource, PartLayout},
     uploader::{PreparedPart, Uploader, retry_while_unavailable},
@@ -34,6 +34,10 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 
 pub(crate) struct StreamPublisher {
     pub name: String,
+    /// Differs in each run, so that two runs never use each other's initialization sections.
+    pub writer: String,
+    /// Set once the stream's epoch is known.
+    pub bound_client: OnceLock<IngestClient>,
     pub seed: u64,
     pub options: Arc<PublishOptions>,
     pub source: Arc<dyn MediaSource>,
@@ -70,16 +74,11 @@ enum UploadFault {
 impl StreamPublisher {
     /// Publishes until `--duration` has passed. Calls `on_live` once each track has a live part.
     pub async fn publish_stream(&self, on_live: impl FnOnce(&str)) -> Result<()> {
-        let (definition, first_msn) = self.open_stream().await?;
+        let (definition, mut period) = self.open_stream().await?;
         let tracks = definition.tracks.iter().enumerate();
         let mut cursors =
             try_join_all(tracks.map(|(index, track)| self.open_track(index, &track.name))).await?;
-        let date_us = get_unix_time_us().saturating_sub(convert_to_us(self.options.prefill));
-        let mut period = Period {
-            first_msn,
-            date_us,
-            live_start_us: None,
-        };
+        let date_us = period.date_us;
         let step_us = compute_history_step_us(&definition, self.options.get_size_scale(None));
         let live_start_us = self.write_history(period, &mut cursors, step_us).await?;
         period.live_start_us = Some(live_start_us);
@@ -130,7 +129,7 @@ impl StreamPublisher {
 
     pub async fn end_stream(&self) -> Result<()> {
         let sent_us = get_unix_time_us();
-        self.uploader.client.end_stream(&self.name).await?;
+        self.get_client().end_stream(&self.name).await?;
         self.uploader.record_event(&UploadEvent::End {
             stream: self.name.clone(),
             sent_us,
@@ -139,8 +138,18 @@ impl StreamPublisher {
         Ok(())
     }
 
-    /// Creates or continues the stream. Returns its definition and the number of its next segment.
-    async fn open_stream(&self) -> Result<(StreamDefinition, u64)> {
+    fn get_client(&self) -> &IngestClient {
+        self.bound_client.get().unwrap_or(&self.uploader.client)
+    }
+
+    async fn fetch_status(&self) -> Result<StreamStatus> {
+        let status =
+            retry_while_unavailable(&self.name, || self.get_client().get_stream(&self.name));
+        status.await?.context("the stream has been deleted")
+    }
+
+    /// Creates or continues the stream. Returns its definition and the first period of this run.
+    async fn open_stream(&self) -> Result<(StreamDefinition, Period)> {
         let client = &self.uploader.client;
         let status = client.get_stream(&self.name).await?;
         ensure!(
@@ -172,11 +181,35 @@ impl StreamPublisher {
                 window_s: definition.window_s,
                 tracks: tracks.collect(),
             }));
-        let first_msn = match status {
-            Some(status) if status.started => self.insert_discontinuity().await?,
-            _ => self.options.first_msn,
+        let mut status = self.fetch_status().await?;
+        self.bound_client
+            .get_or_init(|| client.bind_epoch(&status.original_epoch));
+        let mut first_msn = self.options.first_msn;
+        if status.started || status.writer.is_some() {
+            let next_msn = self.insert_discontinuity().await?;
+            status = self.fetch_status().await?;
+            if status.started {
+                first_msn = next_msn;
+            }
+        }
+        let now_us = get_unix_time_us();
+        let history_start_us = now_us.saturating_sub(convert_to_us(self.options.prefill));
+        let end_date_us = u64::try_from(status.end_date_us.unwrap_or(0))?;
+        let date_us = end_date_us.clamp(history_start_us, now_us);
+        if date_us > history_start_us {
+            let prefill_s = (now_us - date_us) as f64 / 1e6;
+            tracing::info!(
+                stream = self.name,
+                prefill_s,
+                "--prefill is limited to the time since the stream's last media"
+            );
+        }
+        let period = Period {
+            first_msn,
+            date_us,
+            live_start_us: None,
         };
-        Ok((definition, first_msn))
+        Ok((definition, period))
     }
 
     async fn open_track(&self, track: usize, name: &str) -> Result<TrackCursor> {
@@ -196,9 +229,8 @@ impl StreamPublisher {
             hash: compute_hash(&bytes),
             sent_us: get_unix_time_us(),
         }));
-        self.uploader
-            .client
-            .put_init(&self.name, name, None, bytes)
+        self.get_client()
+            .put_init(&self.name, name, Some(&self.writer), bytes)
             .await?;
         let random = StdRng::seed_from_u64(self.seed.rotate_left(8) ^ track as u64);
         Ok(TrackCursor {
@@ -213,9 +245,8 @@ impl StreamPublisher {
     async fn insert_discontinuity(&self) -> Result<u64> {
         let (stream, request_id) = (&self.name, rand::random());
         let next_msn = retry_while_unavailable(stream, || {
-            self.uploader
-                .client
-                .insert_discontinuity(stream, request_id, None, false)
+            self.get_client()
+                .insert_discontinuity(stream, request_id, Some(&self.writer), false)
         })
         .await?;
         self.uploader.record_event(&UploadEvent::Discontinuity {
@@ -281,7 +312,9 @@ impl StreamPublisher {
             cursor.ordinal += 1;
             cursor.index += 1;
             if !part.header.prefill {
-                self.publish_live_part(part, &mut cursor.random).await?;
+                if let Err(error) = self.publish_live_part(part, &mut cursor.random).await {
+                    self.skip_gaps(period, cursor, error).await?;
+                }
                 continue;
             }
             batch_bytes += part.upload.bytes.len();
@@ -297,6 +330,39 @@ impl StreamPublisher {
         }
         if !batch.is_empty() {
             self.uploader.upload_parts(&batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves `cursor` past the gaps with which the origins have padded its trailing track. Returns
+    /// `error` if the latest upload has failed for another reason.
+    async fn skip_gaps(
+        &self,
+        period: Period,
+        cursor: &mut TrackCursor,
+        error: anyhow::Error,
+    ) -> Result<()> {
+        let Some(IngestError::Conflict {
+            reason: ConflictReason::PositionPassed,
+            ..
+        }) = error.downcast_ref()
+        else {
+            return Err(error);
+        };
+        let status = self.fetch_status().await?;
+        if status.writer_first_msn > Some(period.first_msn) {
+            return Err(error.context("another encoder has inserted a discontinuity"));
+        }
+        let next_msn = status.definition.tracks[cursor.track].next_msn;
+        tracing::warn!(
+            stream = self.name,
+            track = cursor.name,
+            next_msn,
+            "the track trails the others, and continues after a gap"
+        );
+        cursor.index -= 1;
+        while self.describe_next_part(cursor).segment < next_msn.saturating_sub(period.first_msn) {
+            cursor.ordinal += 1;
         }
         Ok(())
     }
@@ -367,7 +433,7 @@ impl StreamPublisher {
             duration_us: header.duration_us,
             independent: header.independent,
             last: header.last,
-            writer: None,
+            writer: Some(self.writer.clone()),
             date_us: (cursor.ordinal == 0).then_some(period.date_us as i64),
             decode_time_us: layout.decode_time_us,
             bytes: self.source.create_bytes(
@@ -376,7 +442,11 @@ impl StreamPublisher {
                 self.options.get_size_scale(live_time_s),
             )?,
         };
-        Ok(PreparedPart { header, upload })
+        Ok(PreparedPart {
+            client: self.get_client().clone(),
+            header,
+            upload,
+        })
     }
 
     fn describe_next_part(&self, cursor: &TrackCursor) -> PartLayout {

@@ -32,6 +32,8 @@ pub(crate) struct Uploader {
 
 /// An upload and its schedule. For CMAF, `header` is not in the bytes.
 pub(crate) struct PreparedPart {
+    /// Bound to the epoch of the stream.
+    pub client: IngestClient,
     pub header: PayloadHeader,
     pub upload: PartUpload,
 }
@@ -104,11 +106,11 @@ impl Uploader {
             part,
             ..
         } = &parts[0].upload;
-        retry_while_unavailable(stream, || self.client.send_request(request.clone()))
+        retry_while_unavailable(stream, || parts[0].client.send_request(request.clone()))
             .await
             .with_context(|| format!("part {msn}.{part} of track {track}"))?;
         let (end_us, mut statistics) = (get_unix_time_us(), self.statistics.lock());
-        for PreparedPart { header, upload } in parts {
+        for PreparedPart { header, upload, .. } in parts {
             statistics.report.part_count += 1;
             statistics.report.byte_count += upload.bytes.len() as u64;
             if header.prefill {
@@ -129,12 +131,17 @@ impl Uploader {
     pub async fn send_cut_upload(self: &Arc<Self>, part: &PreparedPart) {
         let mut request = self.create_request(std::slice::from_ref(part));
         request.cut_offset = Some(part.upload.bytes.len() / 2);
-        self.client.send_once(request).await;
+        part.client.send_once(request).await;
     }
 
     /// Uploads to a committed position, and counts the reply if it is not the expected one.
     pub async fn send_second_upload(self: Arc<Self>, part: PreparedPart, expects_success: bool) {
-        let is_wrong = match self.client.send_request(self.create_request(&[part])).await {
+        let is_wrong = match part
+            .client
+            .clone()
+            .send_request(self.create_request(&[part]))
+            .await
+        {
             Err(IngestError::Unavailable(_)) => false,
             result => result.is_ok() != expects_success,
         };
@@ -187,7 +194,7 @@ impl Uploader {
     }
 }
 
-fn describe_upload(PreparedPart { header, upload }: &PreparedPart) -> Upload {
+fn describe_upload(PreparedPart { header, upload, .. }: &PreparedPart) -> Upload {
     Upload {
         stream: upload.stream.clone(),
         track: upload.track.clone(),

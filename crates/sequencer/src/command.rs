@@ -1,5 +1,7 @@
 //! The entries of the replicated log, and their results.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use livetier_timeline::{
     DefinitionError, Epoch, Part, PartKey, Position, SteeringUpdate, StreamDefinition,
@@ -44,7 +46,11 @@ pub enum Command {
     DeleteStream {
         stream: String,
     },
-    Steer(SteeringUpdate),
+    /// `providers` are those of the configuration, which have equal shares until the first update.
+    Steer {
+        update: SteeringUpdate,
+        providers: BTreeSet<String>,
+    },
     /// Advances the replicated clock, which drives expiry, gap padding and gradual steering.
     ///
     /// The leader proposes one about every 500 ms with the monotonic time since its previous tick
@@ -67,6 +73,9 @@ pub enum Command {
         next_msn: u64,
         writer: String,
     },
+    /// An upload has found too few origins with disk space. For the next minute, segments expire
+    /// as soon as their window has passed by the clock.
+    ReportFullDisks,
 }
 
 impl Command {
@@ -81,7 +90,7 @@ impl Command {
             | Self::DeleteStream { stream }
             | Self::ResumeTrack { stream, .. }
             | Self::InsertGaps { stream, .. } => Some(stream),
-            Self::Steer(_) | Self::Tick { .. } => None,
+            Self::Steer { .. } | Self::ReportFullDisks | Self::Tick { .. } => None,
         }
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use livetier_timeline::{Epoch, Record, Stream, Timeline, Track, TrackChange, TrackId};
+use livetier_timeline::{
+    Epoch, PagedDeque, Record, Segment, Stream, Timeline, Track, TrackChange, TrackId, TrackKind,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Conflict, Outcome, Rejection, WriterLease, get_next_position};
@@ -32,11 +34,13 @@ pub(crate) struct StreamState {
     /// Recent discontinuity request identifiers, each with the `next_msn` that it was given.
     pub discontinuity_requests: VecDeque<(u64, u64)>,
     pub lease: WriterLease,
-    /// The time of the last part, or of the stream's end.
+    /// The time of the stream's creation, last part or end.
     pub updated_at_ms: u64,
     pub tracks: Vec<TrackState>,
     /// The epochs that the stream had before forced recoveries, oldest first.
     pub superseded_epochs: Vec<Epoch>,
+    /// The gaps so far, less those that a real-time stream could have needed since.
+    pub recent_gap_count: u64,
 }
 
 /// The segments between two discontinuities. All tracks begin it at one number and one date.
@@ -51,12 +55,18 @@ pub(crate) struct Period {
 pub(crate) struct TrackState {
     /// Each writer's initialization section, least recently sent first.
     pub inits: VecDeque<(String, Bytes)>,
+    /// The section of some writer has been removed from `inits`.
+    pub has_forgotten_init: bool,
     /// The writer of the newest segment's first part.
     pub owner: String,
     /// For how long other tracks have kept committing since this track's last part.
     pub silence_ms: u64,
     /// The time of the last change to each retained segment, oldest first.
-    pub segment_times_ms: VecDeque<u64>,
+    pub segment_times_ms: PagedDeque<u64>,
+    /// The `first_msn` and the time of each [`TrackChange::Unlisted`] whose segments are retained.
+    pub unlistings: VecDeque<(u64, u64)>,
+    /// The newest expired segment, from which dates continue after a long pause.
+    pub last_expired: Option<Segment>,
 }
 
 impl Recorder<'_> {
@@ -74,6 +84,14 @@ impl StreamState {
             tracks: vec![TrackState::default(); track_count],
             ..Self::default()
         }
+    }
+
+    /// Returns the latest date at which a track of `stream` ends.
+    pub fn get_end_date(&self, stream: &Stream) -> Option<i64> {
+        (stream.tracks.iter().zip(&self.tracks))
+            .filter_map(|(track, state)| track.segments().back().or(state.last_expired.as_ref()))
+            .map(Segment::end_date_us)
+            .max()
     }
 }
 
@@ -95,6 +113,27 @@ impl StreamEditor<'_> {
 
     pub fn get_state_mut(&mut self, track: TrackId) -> &mut TrackState {
         &mut self.state.tracks[usize::from(track)]
+    }
+
+    pub fn get_kind(&self, track: TrackId) -> TrackKind {
+        self.stream().definition.tracks[usize::from(track)].kind
+    }
+
+    /// Returns segment `msn` of `track`, if it is retained or was the last to expire.
+    pub fn find_segment(&self, track: TrackId, msn: u64) -> Option<&Segment> {
+        let expired = self.get_state(track).last_expired.as_ref();
+        (self.get_track(track).get_segment(msn))
+            .or(expired.filter(|segment| segment.header.msn == msn))
+    }
+
+    pub fn get_newest_segment(&self, track: TrackId) -> Option<&Segment> {
+        self.find_segment(track, self.get_track(track).next_segment_msn()? - 1)
+    }
+
+    /// Iterates over segment `msn` of each track that has it, with the track's kind.
+    pub fn iter_segments(&self, msn: u64) -> impl Iterator<Item = (TrackKind, &Segment)> {
+        (self.stream().definition.track_ids())
+            .filter_map(move |track| Some((self.get_kind(track), self.find_segment(track, msn)?)))
     }
 
     pub fn find_track(&self, name: &str) -> Result<TrackId, Rejection> {

@@ -10,15 +10,15 @@ use crate::{Conflict, Outcome, Rejection, WriterLease, editor::StreamEditor, get
 /// durations, without it.
 const MIN_SILENCE_MS: u64 = 6000;
 const MAX_DISCONTINUITY_REQUESTS: usize = 1024;
+/// The gaps that a stream may cause faster than real time. It bounds the work of one command.
+const GAP_BUDGET: u64 = 65_536;
+/// Each track earns one gap in this time, which is the shortest `segment_duration_us`.
+const GAP_INTERVAL_MS: u64 = 100;
 
 /// Whether `track` has segments from `msn` on, and all of them are gaps.
 pub fn is_in_final_gap(track: &Track, msn: u64) -> bool {
-    let gaps = track
-        .segments()
-        .iter()
-        .rev()
-        .take_while(|segment| segment.is_gap());
-    gaps.map(|gap| gap.header.msn).any(|gap_msn| gap_msn == msn)
+    let segment = track.get_segment(msn);
+    segment.is_some_and(|segment| segment.first_part_index == track.part_indices().end)
 }
 
 impl StreamEditor<'_> {
@@ -34,18 +34,14 @@ impl StreamEditor<'_> {
         if let Some(&(_, next_msn)) = requests.find(|(id, _)| Some(*id) == request_id) {
             return Ok(Outcome::Discontinuity { next_msn });
         }
-        let next_msn = self
-            .stream()
-            .tracks
-            .iter()
-            .filter_map(Track::next_segment_msn)
-            .max()
-            .unwrap_or(0);
+        let next_msn = self.get_next_common_msn();
         for track in self.stream().definition.track_ids() {
-            self.pad_track(track, next_msn);
             if self.get_track(track).get_open_segment().is_some() {
                 self.emit_change(track, TrackChange::SegmentClosed);
             }
+        }
+        for track in self.stream().definition.track_ids() {
+            self.pad_track(track, next_msn);
             self.get_state_mut(track).silence_ms = 0;
         }
         self.state.discontinuity_pending = true;
@@ -83,16 +79,62 @@ impl StreamEditor<'_> {
         Ok(Outcome::Applied)
     }
 
-    /// Declares a gap in each silent track for every segment that another track has completed.
-    pub fn pad_silent_tracks(&mut self) {
+    /// Declares a gap in each silent track for every segment that another track has completed, but
+    /// no more than `max_gap_count` in one track.
+    pub fn pad_silent_tracks(&mut self, elapsed_ms: u64, max_gap_count: u64) {
+        let earned_count = self.state.tracks.len() as u64 * elapsed_ms / GAP_INTERVAL_MS;
+        self.state.recent_gap_count = self.state.recent_gap_count.saturating_sub(earned_count);
         if self.stream().ended || self.state.lease.explicit_gaps {
             return;
         }
-        for track in self.stream().definition.track_ids() {
-            if self.is_silent(track) {
-                self.pad_track(track, self.get_live_msn());
-            }
+        let (silent_tracks, active_tracks): (Vec<_>, Vec<_>) = self
+            .stream()
+            .definition
+            .track_ids()
+            .partition(|&track| self.is_silent(track));
+        // A video gap waits for the renditions that trail the audio, whose duration it must have.
+        let video_msn = (active_tracks.into_iter())
+            .filter(|&track| self.get_kind(track) == TrackKind::Video)
+            .filter_map(|track| Some(self.get_track(track).next_position()?.msn))
+            .max();
+        for track in silent_tracks {
+            let next_msn = video_msn
+                .filter(|_| self.get_kind(track) == TrackKind::Video)
+                .unwrap_or_else(|| self.get_live_msn());
+            let limit_msn = self
+                .get_next_segment_msn(track)
+                .saturating_add(max_gap_count);
+            self.pad_track(track, next_msn.min(limit_msn));
         }
+    }
+
+    /// Returns the number of the first segment that no track has begun; 0 before the first part.
+    pub fn get_next_common_msn(&self) -> u64 {
+        self.stream()
+            .tracks
+            .iter()
+            .filter_map(Track::next_segment_msn)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Counts the gaps with which all tracks would reach segment `next_msn`.
+    pub fn count_missing_segments(&self, next_msn: u64) -> u64 {
+        (self.stream().definition.track_ids())
+            .map(|track| next_msn.saturating_sub(self.get_next_segment_msn(track)))
+            .sum()
+    }
+
+    /// Checks that one later command may add `gap_count` gaps.
+    pub fn check_gap_budget(&self, gap_count: u64) -> Result<(), Rejection> {
+        let remaining_count = GAP_BUDGET.saturating_sub(self.state.recent_gap_count);
+        if gap_count <= remaining_count {
+            return Ok(());
+        }
+        Err(Rejection::Invalid(format!(
+            "the other tracks lack {gap_count} segments in total, but at most {remaining_count} \
+             may be missing; upload all tracks together"
+        )))
     }
 
     /// The track is padded again only after another full period of silence.
@@ -112,72 +154,77 @@ impl StreamEditor<'_> {
 
     /// Appends gaps to `track` until its next segment is `next_msn`.
     pub fn pad_track(&mut self, track: TrackId, next_msn: u64) {
-        let Some(next) = get_next_position(self.stream(), track) else {
-            return;
-        };
-        for msn in self.get_track(track).next_segment_msn().unwrap_or(next.msn)..next_msn {
+        for msn in self.get_next_segment_msn(track)..next_msn {
             let change = self.create_gap(track, msn);
             self.emit_change(track, change);
             self.record_segment_time(track);
+            self.state.recent_gap_count += 1;
         }
     }
 
-    /// Returns the date of segment `msn` according to the tracks that have media.
-    pub fn find_reference_date(&self, msn: u64) -> Option<i64> {
-        self.find_in_reference_track(|track| {
-            let start = get_media_segment(track, msn).map(|segment| segment.header.date_us);
-            let previous =
-                get_media_segment(track, msn.checked_sub(1)?).filter(|segment| segment.closed);
-            start.or(previous.map(Segment::end_date_us))
-        })
+    /// Returns `u64::MAX` before the stream's first part, when no track lacks a segment.
+    fn get_next_segment_msn(&self, track: TrackId) -> u64 {
+        (self.get_track(track).next_segment_msn())
+            .or_else(|| Some(get_next_position(self.stream(), track)?.msn))
+            .unwrap_or(u64::MAX)
     }
 
-    /// A gap copies the date and duration of another track's segment, so that one number keeps
-    /// meaning one media time in all renditions.
+    /// A gap starts and ends with another track's segment, so that one number keeps meaning one
+    /// media time in all renditions. Only a closed segment has its final end.
     fn create_gap(&self, track: TrackId, msn: u64) -> TrackChange {
         let period = self
             .state
             .period
             .expect("a track is padded only after the first part");
-        let previous = self.get_track(track).segments().back();
-        let reference = self.find_in_reference_track(|track| get_media_segment(track, msn));
-        let (date_us, duration_us) = match reference {
-            Some(segment) => (segment.header.date_us, segment.duration_us),
-            // The segment has already expired in the other tracks.
-            None => (
-                previous.map_or(period.date_us, Segment::end_date_us),
-                self.stream().definition.target_duration_us() as u32,
-            ),
-        };
-        let header = SegmentHeader {
+        let (stream, kind) = (self.stream(), self.get_kind(track));
+        let definition = &stream.definition;
+        // A segment of the same kind ranks highest, and then one with media.
+        let references =
+            (definition.tracks.iter().zip(&stream.tracks)).filter_map(|(other, track)| {
+                let segment = track.get_segment(msn)?;
+                Some(((other.kind == kind, !segment.is_gap()), segment))
+            });
+        let (mut start, mut end) = (None, None);
+        for (rank, segment) in references {
+            if start.is_none_or(|(start_rank, _)| rank > start_rank) {
+                start = Some((rank, segment.header));
+            }
+            end = end.max(segment.closed.then(|| (rank, segment.end_date_us())));
+        }
+        let previous = self.get_newest_segment(track);
+        // Without a reference, the segment has already expired in the other tracks.
+        let mut header = start.map(|(_, header)| header).unwrap_or(SegmentHeader {
             msn,
-            date_us,
+            date_us: previous.map_or(period.date_us, Segment::end_date_us),
             discontinuity_sequence: period.discontinuity_sequence,
-            init: previous.and_then(|segment| segment.header.init),
-            decode_time_us: reference.and_then(|segment| segment.header.decode_time_us),
-        };
+            init: None,
+            decode_time_us: None,
+        });
+        header.init = self
+            .get_track(track)
+            .segments()
+            .back()
+            .and_then(|segment| segment.header.init);
+        let nominal_us = definition
+            .segment_duration_us
+            .map_or(definition.target_duration_us(), u64::from);
+        let end_date_us = end.map_or(header.date_us + nominal_us as i64, |(_, date_us)| date_us);
+        let max_duration_us = definition.max_segment_duration_us() as i64;
+        // Audio segments need not start with the video's, and players expect no jump of dates.
+        if let Some(date_us) = previous.map(Segment::end_date_us)
+            && kind == TrackKind::Audio
+            && msn > period.first_msn
+            && (1..=max_duration_us).contains(&(end_date_us - date_us))
+        {
+            let shift_us = date_us - std::mem::replace(&mut header.date_us, date_us);
+            header.decode_time_us = header
+                .decode_time_us
+                .map(|time_us| time_us.saturating_add_signed(shift_us));
+        }
         TrackChange::GapAdded {
             header,
-            duration_us,
+            duration_us: (end_date_us - header.date_us).clamp(1, max_duration_us) as u32,
         }
-    }
-
-    /// Returns the first result of `find` among the tracks, video first.
-    fn find_in_reference_track<'a, T>(
-        &'a self,
-        find: impl Fn(&'a Track) -> Option<T>,
-    ) -> Option<T> {
-        let tracks = self
-            .stream()
-            .definition
-            .tracks
-            .iter()
-            .zip(&self.stream().tracks);
-        let results =
-            tracks.filter_map(|(definition, track)| Some((definition.kind, find(track)?)));
-        results
-            .min_by_key(|(kind, _)| *kind != TrackKind::Video)
-            .map(|(_, result)| result)
     }
 
     fn is_silent(&self, track: TrackId) -> bool {
@@ -195,8 +242,4 @@ impl StreamEditor<'_> {
             .unwrap_or_default()
             .msn
     }
-}
-
-fn get_media_segment(track: &Track, msn: u64) -> Option<&Segment> {
-    track.get_segment(msn).filter(|segment| !segment.is_gap())
 }

@@ -113,7 +113,7 @@ impl Sequencer {
                     Command::Discontinuity { .. } if self.has_started_period(name) => {
                         return Err(Rejection::StaleRequest);
                     }
-                    Command::Steer(_) if is_repeated => return Ok(Outcome::Unchanged),
+                    Command::Steer { .. } if is_repeated => return Ok(Outcome::Unchanged),
                     _ if is_repeated => {}
                     _ => return Err(Rejection::StaleRequest),
                 }
@@ -196,13 +196,14 @@ impl NameTable {
 fn create_setting(command: &Command, written_at: u64) -> Option<Setting> {
     let target = match command {
         Command::PutInit { track, writer, .. } => ["init", track, writer],
-        Command::Steer(_) => ["settings", "", ""],
+        Command::Steer { .. } => ["settings", "", ""],
         Command::Discontinuity { .. } => ["discontinuity", "", ""],
         Command::CreateStream { .. }
         | Command::PutPart { .. }
         | Command::EndStream { .. }
         | Command::DeleteStream { .. }
         | Command::Tick { .. }
+        | Command::ReportFullDisks
         | Command::ResumeTrack { .. }
         | Command::InsertGaps { .. } => return None,
     };

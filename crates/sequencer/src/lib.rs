@@ -4,10 +4,12 @@
 //! discontinuity numbers. It is deterministic and performs no I/O.
 
 mod command;
+mod dates;
 mod editor;
 mod expiry;
 mod gaps;
 mod identity;
+mod inits;
 mod parts;
 mod recovery;
 mod steering;
@@ -31,6 +33,12 @@ pub const MAX_STREAMS: usize = 1024;
 
 /// A longer tick means that the leader was paused. That time must not count as encoder silence.
 const MAX_TICK_MS: u32 = 1000;
+/// One tick adds at most this many gaps to a track, divided by the number of streams.
+const MAX_TICK_GAPS: u64 = 256;
+/// That quotient is raised to this count, which keeps up with the shortest segments in real time.
+const MIN_TICK_GAPS: u64 = 10;
+/// For how long a [`Command::ReportFullDisks`] has an effect.
+const FULL_DISKS_DURATION_MS: u64 = 60_000;
 
 /// The state machine. Its serialized form is the snapshot of the replicated log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,6 +49,7 @@ pub struct Sequencer {
     /// The sum of all ticks.
     clock_ms: u64,
     names: NameTable,
+    full_disks_until_ms: u64,
 }
 
 /// Lets redundant encoders agree on one writer for all tracks of a stream.
@@ -79,16 +88,17 @@ impl Sequencer {
     /// Returns the progress of the stream `epoch`.
     pub fn get_progress(&self, epoch: Epoch) -> Option<StreamProgress> {
         let (stream, state) = (self.timeline.get_stream(epoch)?, self.streams.get(&epoch)?);
-        let newest_segments = stream
-            .tracks
-            .iter()
-            .filter_map(|track| track.segments().back());
         Some(StreamProgress {
             original_epoch: *state.superseded_epochs.first().unwrap_or(&epoch),
-            end_date_us: newest_segments.map(|segment| segment.end_date_us()).max(),
+            end_date_us: state.get_end_date(stream),
             idle_ms: self.clock_ms - state.updated_at_ms,
             writer_first_msn: state.lease.first_msn,
         })
+    }
+
+    /// Whether less than half of the effect of the latest [`Command::ReportFullDisks`] remains.
+    pub fn needs_full_disks_report(&self) -> bool {
+        self.full_disks_until_ms < self.clock_ms + FULL_DISKS_DURATION_MS / 2
     }
 
     /// The timeline after all commands so far.
@@ -114,9 +124,7 @@ impl Sequencer {
                 track,
                 writer,
                 bytes,
-            } => self
-                .edit_stream(stream, records)?
-                .put_init(track, writer, bytes),
+            } => self.put_init(stream, track, writer, bytes, records),
             Command::PutPart {
                 stream,
                 track,
@@ -134,15 +142,19 @@ impl Sequencer {
             ),
             Command::EndStream { stream } => Ok(self.edit_stream(stream, records)?.end_stream()),
             Command::DeleteStream { stream } => self.delete_stream(stream, records),
-            Command::Steer(update) => {
+            Command::Steer { update, providers } => {
                 let mut recorder = Recorder {
                     timeline: &mut self.timeline,
                     records,
                 };
                 self.steering_ramp
-                    .apply_update(update, self.clock_ms, &mut recorder)
+                    .apply_update(update, providers, self.clock_ms, &mut recorder)
             }
             Command::Tick { elapsed_ms } => self.advance_clock(*elapsed_ms, records),
+            Command::ReportFullDisks => {
+                self.full_disks_until_ms = self.clock_ms + FULL_DISKS_DURATION_MS;
+                Ok(Outcome::Applied)
+            }
             Command::ResumeTrack { stream, track, msn } => {
                 self.edit_stream(stream, records)?.resume_track(track, *msn)
             }
@@ -253,15 +265,17 @@ impl Sequencer {
         elapsed_ms: u32,
         records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
-        self.clock_ms += u64::from(elapsed_ms.min(MAX_TICK_MS));
+        let elapsed_ms = u64::from(elapsed_ms.min(MAX_TICK_MS));
+        self.clock_ms += elapsed_ms;
+        let is_disk_full = self.clock_ms < self.full_disks_until_ms;
+        let max_gap_count = MIN_TICK_GAPS.max(MAX_TICK_GAPS / self.streams.len().max(1) as u64);
         let mut expired_epochs = Vec::new();
         for epoch in Vec::from_iter(self.streams.keys().copied()) {
             let mut editor = self.edit_epoch(epoch, records);
-            if editor.stream().ended && editor.is_abandoned() {
+            editor.pad_silent_tracks(elapsed_ms, max_gap_count);
+            editor.expire_segments(is_disk_full);
+            if editor.has_expired() {
                 expired_epochs.push(epoch);
-            } else {
-                editor.pad_silent_tracks();
-                editor.expire_segments();
             }
         }
         for epoch in expired_epochs {

@@ -1,6 +1,6 @@
 //! Applies steering updates, at once or gradually.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use livetier_timeline::{Record, SHARE_TOTAL, SteeringPolicy, SteeringUpdate, validate_name};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,7 @@ impl SteeringRamp {
     pub fn apply_update(
         &mut self,
         update: &SteeringUpdate,
+        providers: &BTreeSet<String>,
         clock_ms: u64,
         recorder: &mut Recorder,
     ) -> Result<Outcome, Rejection> {
@@ -43,6 +44,7 @@ impl SteeringRamp {
                 policy.shares = compute_shares(
                     &weights
                         .keys()
+                        .chain(providers)
                         .map(|provider| (provider.clone(), 1))
                         .collect(),
                 );

@@ -6,6 +6,7 @@
 
 mod definition;
 mod identifiers;
+mod paged_deque;
 mod record;
 mod steering;
 mod timeline;
@@ -17,6 +18,7 @@ pub use definition::{
     validate_name,
 };
 pub use identifiers::{Checksum, ChecksumHasher, Epoch, InitId, PartKey, Position, TrackId};
+pub use paged_deque::PagedDeque;
 pub use record::{Part, Record, SegmentHeader, TrackChange};
 pub use steering::{SHARE_TOTAL, SteeringPolicy, SteeringUpdate};
 pub use timeline::{ApplyError, Stream, Timeline};

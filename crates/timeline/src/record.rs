@@ -55,6 +55,8 @@ pub enum TrackChange {
         first_msn: u64,
         first_part_index: u64,
     },
+    /// Removes every segment before `first_msn` from the playlists. They stay fetchable.
+    Unlisted { first_msn: u64 },
 }
 
 /// The committed description of one part.

@@ -328,6 +328,22 @@ mod tests {
     }
 
     #[test]
+    fn clone_shares_the_window_and_keeps_its_state() {
+        let mut timeline = create_timeline(1000);
+        let snapshot = timeline.clone();
+        timeline.apply_record(&create_part_record(1000)).unwrap();
+        let [original, cloned] = [&timeline, &snapshot].map(|timeline| {
+            timeline
+                .get_track(EPOCH, TRACK)
+                .unwrap()
+                .get_segment(300)
+                .unwrap()
+        });
+        assert!(std::ptr::eq(original, cloned));
+        assert_eq!(snapshot, create_timeline(1000));
+    }
+
+    #[test]
     fn skipped_record_is_rejected_without_a_change() {
         let mut timeline = create_timeline(3);
         let error = timeline.apply_record(&create_part_record(4)).unwrap_err();

@@ -1,14 +1,11 @@
 //! The segments of one track.
 
-use std::{
-    collections::{BTreeMap, VecDeque, vec_deque},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApplyError, InitId, Part, Position, SegmentHeader, TrackChange};
+use crate::{ApplyError, InitId, PagedDeque, Part, Position, SegmentHeader, TrackChange};
 
 /// Whether a run of media begins a DASH period depends on the two runs before it, and that period
 /// can last through the gaps after it. So this many expired runs of the same discontinuity are kept.
@@ -22,11 +19,13 @@ const RETAINED_EXPIRED_RUNS: usize = 3;
 pub struct Track {
     /// The oldest retained segment, loaded or not. `None` before the first segment.
     pub(crate) first_msn: Option<u64>,
+    /// No playlist names a segment before this number.
+    pub(crate) unlisted_end_msn: u64,
     /// The indices of the retained parts, loaded or not.
     pub(crate) part_indices: Range<u64>,
     /// The total duration of all segments so far, expired ones included.
     pub(crate) end_us: u64,
-    pub(crate) segments: VecDeque<Segment>,
+    pub(crate) segments: PagedDeque<Segment>,
     pub(crate) inits: BTreeMap<InitId, InitSection>,
     pub(crate) period_starts: Vec<SegmentHeader>,
 }
@@ -96,13 +95,18 @@ impl Segment {
 
 impl Track {
     /// The loaded segments, oldest first. Their numbers are contiguous.
-    pub fn segments(&self) -> &VecDeque<Segment> {
+    pub fn segments(&self) -> &PagedDeque<Segment> {
         &self.segments
     }
 
     /// The number of the oldest retained segment, loaded or not.
     pub fn first_msn(&self) -> Option<u64> {
         self.first_msn
+    }
+
+    /// The number of the oldest retained segment that a playlist may name.
+    pub fn first_listed_msn(&self) -> Option<u64> {
+        Some(self.first_msn?.max(self.unlisted_end_msn))
     }
 
     /// The indices of the retained parts, loaded or not. The end is the index of the next part.
@@ -190,7 +194,10 @@ impl Track {
     }
 
     /// Returns the loaded segments that overlap the last `duration_us` of media.
-    pub fn get_window(&self, duration_us: u64) -> vec_deque::Iter<'_, Segment> {
+    pub fn get_window(
+        &self,
+        duration_us: u64,
+    ) -> impl DoubleEndedIterator<Item = &Segment> + ExactSizeIterator + Clone {
         let start_us = self.end_us.saturating_sub(duration_us);
         let offset = self
             .segments
@@ -235,6 +242,7 @@ impl Track {
     pub(crate) fn to_tail(&self, duration_us: u64) -> Self {
         Self {
             first_msn: self.first_msn,
+            unlisted_end_msn: self.unlisted_end_msn,
             part_indices: self.part_indices(),
             end_us: self.end_us,
             segments: self.get_window(duration_us).cloned().collect(),
@@ -270,6 +278,7 @@ impl Track {
                 first_msn,
                 first_part_index,
             } => self.expire_segments(*first_msn, *first_part_index),
+            TrackChange::Unlisted { first_msn } => self.unlisted_end_msn = *first_msn,
         }
         Ok(())
     }
@@ -379,7 +388,7 @@ impl Track {
         let count = self
             .segments
             .partition_point(|segment| segment.header.msn < first_msn);
-        self.segments.drain(..count);
+        self.segments.remove_front(count);
         let begun_count = self
             .period_starts
             .partition_point(|start| start.msn <= first_msn);

@@ -168,6 +168,7 @@ impl From<Track> for crate::Track {
         let inits = stored.inits.into_iter();
         let mut track = Self {
             first_msn: stored.first_msn,
+            unlisted_end_msn: 0,
             part_indices: stored.part_indices,
             end_us: stored.end_us,
             segments: stored.segments.into_iter().map(Into::into).collect(),

@@ -1,8 +1,15 @@
 //! `livetier publish`.
 
-use livetier_cluster::Signal;
+use axum::{
+    Router,
+    http::{HeaderMap, Method, Uri},
+};
+use bytes::Bytes;
+use livetier_cluster::{Signal, testing::wait_until};
 use livetier_publisher::PublishReport;
 use livetier_synthetic::{Upload, UploadEvent, compute_hash, read_upload_events, verify_payloads};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
 
 use crate::{fixture::Fixture, playback::assert_aligned};
 
@@ -113,6 +120,102 @@ async fn looped_clips_stay_continuous_while_the_first_origin_is_paused() {
         );
         assert_eq!(renditions[0].list_discontinuities(), [0; 0]);
         assert_aligned(&renditions);
+    }
+}
+
+#[tokio::test]
+async fn prefill_of_a_second_run_does_not_overlap_the_first() {
+    let fixture = Fixture::start().await;
+    let arguments = format!("--stream final {SMALL_LADDER} --prefill 600 --duration 1");
+    let first = run_publish(&fixture, &arguments).await.unwrap();
+    let second = run_publish(&fixture, &arguments).await.unwrap();
+    assert!(second.prefill_part_count < first.prefill_part_count / 2);
+}
+
+#[tokio::test]
+async fn run_keeps_its_initialization_sections_until_a_second_run_replaces_it() {
+    let fixture = Fixture::start().await;
+    let arguments = format!("--stream final {SMALL_LADDER}");
+    let (first, second) = tokio::join!(run_publish(&fixture, &arguments), async {
+        fixture.wait_for_position("final", (1, 0)).await;
+        fixture
+            .ingest
+            .put_init("final", "v0", None, "other".into())
+            .await
+            .unwrap();
+        let status = fixture.ingest.get_stream("final").await.unwrap().unwrap();
+        fixture
+            .wait_for_position("final", (status.definition.tracks[0].next_msn + 2, 0))
+            .await;
+        run_publish(&fixture, &format!("{arguments} --duration 1 --end")).await
+    });
+    assert!(first.is_err() && second.is_ok(), "{first:?}, {second:?}");
+    for segment in &fixture.download_stream("final").await[0].segments {
+        let [init_seed, media_seed] =
+            [&segment.init, &segment.bytes].map(|bytes| verify_payloads(bytes).unwrap()[0].seed);
+        assert_eq!(init_seed, media_seed);
+    }
+}
+
+#[tokio::test]
+async fn padded_track_continues_after_its_gaps() {
+    let fixture = Fixture::start().await;
+    let (client, origin_url) = (
+        fixture.client().clone(),
+        fixture.node("origin-1").http_url().unwrap(),
+    );
+    let is_released = CancellationToken::new();
+    let release = is_released.clone();
+    let forward_request = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        if uri.path().ends_with("/v1/parts/1/0") {
+            is_released.cancelled().await;
+        }
+        let request = client.request(method, format!("{origin_url}{uri}"));
+        let response = request.headers(headers).body(body).send().await.unwrap();
+        (
+            response.status(),
+            response.headers().clone(),
+            response.bytes().await.unwrap(),
+        )
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let arguments = format!(
+        "--stream final {SMALL_LADDER} --origin http://{}",
+        listener.local_addr().unwrap()
+    );
+    tokio::spawn(axum::serve(listener, Router::new().fallback(forward_request)).into_future());
+    let wait_for_rejoin = async {
+        fixture.wait_for_position("final", (2, 0)).await;
+        release.cancel();
+        wait_until("v1 has an open segment", async || {
+            let status = fixture.ingest.get_stream("final").await.unwrap().unwrap();
+            status.definition.tracks[1].next_part > 0
+        })
+        .await;
+    };
+    tokio::select! {
+        result = run_publish(&fixture, &arguments) => panic!("publish has exited: {result:?}"),
+        () = wait_for_rejoin => {}
+    }
+}
+
+#[tokio::test]
+async fn only_a_majority_of_origins_can_refuse_a_token() {
+    let mut fixture = Fixture::start().await;
+    let mut config = fixture.config().clone();
+    config.tokens.clear();
+    for (name, is_accepted) in [("origin-1", true), ("origin-2", false)] {
+        fixture.kill_node(name).await.unwrap();
+        fixture.cluster.set_node_config(name, &config).unwrap();
+        fixture.restart_node(name).await;
+        match run_publish(&fixture, "--stream final --duration 0").await {
+            Ok(_) => assert!(is_accepted),
+            Err(error) => assert!(!is_accepted && error.contains("401"), "{error}"),
+        }
+        for _ in 0..5 {
+            let output = fixture.run_command(&["steer", "--weights", "a=1"]).await;
+            assert_eq!(output.status.success(), is_accepted, "{output:?}");
+        }
     }
 }
 

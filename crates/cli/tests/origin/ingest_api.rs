@@ -286,3 +286,90 @@ async fn replication_listener_admits_only_origins() {
         assert_eq!(stream.read_u8().await.is_ok(), is_admitted, "{client}");
     }
 }
+
+async fn read_status_line(mut socket: TcpStream) -> String {
+    let mut line = [0; 12];
+    socket.read_exact(&mut line).await.unwrap();
+    String::from_utf8_lossy(&line).into()
+}
+
+#[tokio::test]
+async fn query_of_a_request_without_parameters_is_refused() {
+    let origins = start_origins().await;
+    let definition = create_definition(7200).to_string();
+    for (method, path, body) in [
+        (Method::PUT, STREAM_PATH.into(), definition.as_str()),
+        (
+            Method::POST,
+            format!("{STREAM_PATH}/tracks/v0/parts"),
+            "0/0?duration_us=1 1\nx",
+        ),
+        (Method::POST, format!("{STREAM_PATH}/end"), ""),
+        (Method::DELETE, STREAM_PATH.into(), ""),
+        (Method::PUT, "/v1/steering".into(), "{}"),
+    ] {
+        let (client, request) = origins
+            .build_request(NAMES[0], method, &path)
+            .body(body.to_owned())
+            .build_split();
+        let mut request = request.unwrap();
+        request.url_mut().set_query(Some("dry_run=true"));
+        let reply = assert_status(RequestBuilder::from_parts(client, request), 400).await;
+        assert!(reply["error"].as_str().unwrap().contains("dry_run"));
+    }
+}
+
+#[tokio::test]
+async fn paused_body_gets_a_timeout_status() {
+    let origins = start_origins().await;
+    let socket = write_raw_upload(&origins, 100, 50).await;
+    assert_eq!(read_status_line(socket).await, "HTTP/1.1 408");
+}
+
+#[tokio::test]
+async fn upload_is_refused_if_its_token_is_revoked_before_its_body_ends() {
+    let mut origins = Origins::create(OriginSettings::default());
+    let mut config = origins.config().clone();
+    origins.cluster.set_node_config(NAMES[0], &config).unwrap();
+    let mut origins = origins.start_nodes().await;
+    let mut socket = write_raw_upload(&origins, 100, 50).await;
+    config.tokens.clear();
+    origins.cluster.set_node_config(NAMES[0], &config).unwrap();
+    wait_until("the token is revoked", async || {
+        let request = origins.build_request(NAMES[0], Method::GET, STREAM_PATH);
+        send_with_retries(request).await.status() == StatusCode::UNAUTHORIZED
+    })
+    .await;
+    socket.write_all(&[7; 50]).await.unwrap();
+    assert_eq!(read_status_line(socket).await, "HTTP/1.1 401");
+    assert_eq!(origins.get_stream(NAMES[1]).await["started"], false);
+}
+
+#[tokio::test]
+async fn status_reports_only_refused_writes_and_shortens_their_errors() {
+    let origins = start_origins().await;
+    let fetch_error = async || {
+        origins
+            .fetch_status(NAMES[0])
+            .await
+            .unwrap()
+            .encoders
+            .pop()?
+            .last_error
+    };
+    assert_status(
+        origins.build_anonymous_request(NAMES[0], Method::GET, STREAM_PATH),
+        401,
+    )
+    .await;
+    assert_eq!(fetch_error().await, None);
+    let definition = json!({ "x".repeat(60_000): 1 });
+    assert_status(
+        origins
+            .build_request(NAMES[0], Method::PUT, STREAM_PATH)
+            .json(&definition),
+        400,
+    )
+    .await;
+    assert_eq!(fetch_error().await.unwrap().len(), 256);
+}

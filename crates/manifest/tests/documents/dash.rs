@@ -82,7 +82,7 @@ fn later_period_keeps_its_attributes_when_it_becomes_the_oldest() {
     fixture.insert_discontinuity();
     for part_count in [2, 100] {
         fixture.publish_parts("v0", part_count);
-        fixture.advance_clock(20);
+        fixture.advance_clock(24);
         let last = list_periods(&mut fixture, false).pop().unwrap();
         assert_eq!((&*last.id, last.start_s), ("1-105", 1_800_000_010.0));
     }

@@ -114,6 +114,24 @@ fn discontinuity_sequence_survives_the_expiry_of_all_segments() {
 }
 
 #[test]
+fn idle_stream_lists_no_segment_before_it_expires_or_after_the_stream_resumes() {
+    let mut fixture = Fixture::new(&["v0"], 20);
+    fixture.publish_parts("v0", 4);
+    fixture.extend_listing(0);
+    fixture.advance_clock(30);
+    for expected_count in [0, 1] {
+        let playlist = render_playlist(&fixture.extend_listing(0), Span::Dvr, false).unwrap();
+        assert_eq!(
+            playlist.matches("#EXTINF").count(),
+            expected_count,
+            "{playlist}"
+        );
+        assert!(playlist.contains("MEDIA-SEQUENCE:102\n"), "{playlist}");
+        fixture.publish_parts("v0", 2);
+    }
+}
+
+#[test]
 fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_parts("v0", 7300);

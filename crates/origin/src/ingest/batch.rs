@@ -19,6 +19,7 @@ const MAX_BATCH_PARTS: usize = 256;
 pub(super) async fn post_parts(mut request: IngestRequest) -> IngestResult {
     request.authorize_publisher().await?;
     let (stream, track): (String, String) = request.parse_path().await?;
+    request.reject_query()?;
     let body = request.read_body(MAX_PART_BYTES as usize).await?;
     let entries = parse_batch(&stream, &track, body).map_err(IngestError::from_invalid_input)?;
     let (_, key) = commit_parts(&request.create_proposer()?, &entries).await?;

@@ -1,14 +1,16 @@
 //! Reads request bodies within limits of size, time and total memory.
 
-use std::{sync::Arc, time::Duration};
+use std::{error::Error, iter::successors, sync::Arc, time::Duration};
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
+use livetier_node::ServerLimits;
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
+use tower_http::timeout::TimeoutError;
 
 use super::error::IngestError;
 
@@ -86,9 +88,7 @@ impl UploadBody {
         while let Some(chunks) = &mut self.chunks
             && let Some(chunk) = chunks.next().await
         {
-            let chunk = chunk.map_err(|error| {
-                IngestError::from_invalid_input(format!("the body is incomplete: {error}"))
-            })?;
+            let chunk = chunk.map_err(convert_body_error)?;
             if bytes.len() + chunk.len() > max_bytes {
                 return Err(IngestError::TooLarge { max_bytes });
             }
@@ -121,6 +121,15 @@ impl UploadBody {
         }
         Ok(())
     }
+}
+
+/// A client may repeat a request after a timeout, so that must not look like invalid input.
+fn convert_body_error(error: axum::Error) -> IngestError {
+    if successors(error.source(), |&cause| cause.source()).any(|cause| cause.is::<TimeoutError>()) {
+        let timeout_s = ServerLimits::default().body_idle_timeout.as_secs();
+        return IngestError::BodyIdleTimeout { timeout_s };
+    }
+    IngestError::from_invalid_input(format!("the body is incomplete: {error}"))
 }
 
 /// Discards the remainder of a refused body. Many clients read the response only after they have

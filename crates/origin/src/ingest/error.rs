@@ -23,6 +23,8 @@ pub(super) enum IngestError {
     TooLarge { max_bytes: usize },
     #[error("the body did not arrive within {timeout_s} s")]
     BodyTimeout { timeout_s: u64 },
+    #[error("the body paused for longer than {timeout_s} s")]
+    BodyIdleTimeout { timeout_s: u64 },
     #[error("the memory for uploads is exhausted")]
     Overloaded,
     #[error("no quorum of origins answered in time, so the outcome is unknown")]
@@ -59,7 +61,7 @@ impl IngestError {
                 | Rejection::OtherEpoch(..),
             ) => StatusCode::CONFLICT,
             Self::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::BodyTimeout { .. } => StatusCode::REQUEST_TIMEOUT,
+            Self::BodyTimeout { .. } | Self::BodyIdleTimeout { .. } => StatusCode::REQUEST_TIMEOUT,
             Self::NotStored(error) if is_disk_full(error) => StatusCode::INSUFFICIENT_STORAGE,
             Self::NotStored(_)
             | Self::Overloaded

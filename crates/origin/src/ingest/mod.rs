@@ -33,6 +33,8 @@ use crate::Origin;
 struct IngestState {
     origin: Arc<Origin>,
     budget: UploadBudget,
+    /// Limits the rendering of stream lists to one thread.
+    list_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
@@ -74,6 +76,7 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .with_state(IngestState {
             origin,
             budget: UploadBudget::default(),
+            list_lock: Arc::default(),
         })
 }
 
@@ -97,6 +100,7 @@ async fn record_response(
     next: Next,
 ) -> Response {
     let (uri, version) = (request.uri().clone(), request.version());
+    let is_from_encoder = [Method::PUT, Method::POST].contains(request.method());
     let states_revision = request.headers().contains_key(REVISION_HEADER);
     // A request that has not come through a listener counts as a connection of its own.
     let create_history = || ConnectionHistory::new(Observation::from_origin(&origin));
@@ -110,15 +114,15 @@ async fn record_response(
         .headers_mut()
         .insert(REVISION_HEADER, observation.revision.into());
     history.record_reply(version, observation);
+    let is_stale = response.extensions().get::<StaleRequest>().is_some();
     // Only a new connection tells the repetition from the requests that are still on their way.
-    if version >= Version::HTTP_2
-        && !states_revision
-        && response.extensions().get::<StaleRequest>().is_some()
-    {
+    if version >= Version::HTTP_2 && !states_revision && is_stale {
         response.extensions_mut().insert(CloseConnection);
     }
     origin.metrics.record_response(response.status());
     if let Some(ErrorMessage(message)) = response.extensions_mut().remove()
+        && is_from_encoder
+        && !is_stale
         && let Some(name) = uri.path().split('/').nth(3)
         && let Some(stream) = origin
             .log

@@ -17,6 +17,7 @@ use super::{
     request::{IngestRequest, IngestResult, Proposer},
     streams::build_creation_response,
 };
+use crate::{Origin, log::Operation, parts::is_disk_full};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -114,10 +115,12 @@ pub(super) async fn commit_parts(
         .map(|(entry, (checksum, _))| entry.to_command(*checksum))
         .collect();
     let peer_start_count = origin.log.get_status().peer_start_count;
-    origin
-        .write_to_quorum(&staged)
-        .await
-        .map_err(IngestError::NotStored)?;
+    if let Err(error) = origin.write_to_quorum(&staged).await {
+        if is_disk_full(&error) {
+            report_full_disks(origin).await;
+        }
+        return Err(IngestError::NotStored(error));
+    }
     let result = proposer.commit_commands(id, commands).await?;
     if let Err(Rejection::Conflict {
         conflict: Conflict::PositionPassed,
@@ -136,6 +139,16 @@ pub(super) async fn commit_parts(
         unreachable!("an accepted PutPart command has the key of its part");
     };
     Ok((outcome, key))
+}
+
+/// Lets segments expire although media time stands still. The next upload repeats a failed report.
+async fn report_full_disks(origin: &Origin) {
+    if origin.log.read_state().sequencer.needs_full_disks_report() {
+        let commit = origin
+            .log
+            .commit_operation(Operation::Command(Command::ReportFullDisks));
+        let _ = origin.require_quorum(commit).await;
+    }
 }
 
 /// An upload into a track's final gap shows that the track is late, and not dead.

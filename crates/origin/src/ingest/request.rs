@@ -120,12 +120,26 @@ impl IngestRequest {
             .0)
     }
 
+    /// For a request that changes something and has no parameters.
+    pub fn reject_query(&self) -> IngestResult<()> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct EmptyQuery {}
+        self.parse_query().map(|EmptyQuery {}| ())
+    }
+
+    /// Checks the token again afterwards, because it may have been revoked meanwhile.
     pub async fn read_body(&mut self, max_bytes: usize) -> IngestResult<Bytes> {
         let result = self.body.read_bytes(max_bytes).await;
         if matches!(result, Err(IngestError::Overloaded)) {
             self.origin.metrics.shed_uploads.inc();
         }
-        result
+        let bytes = result?;
+        match self.parse_stream_name().await {
+            Ok(stream) => self.check_permission(Permission::Ingest { stream: &stream })?,
+            Err(_) => self.check_permission(Permission::Admin)?,
+        }
+        Ok(bytes)
     }
 
     pub async fn read_json<T: DeserializeOwned>(&mut self) -> IngestResult<T> {

@@ -1,17 +1,21 @@
 //! The requests about whole streams, and the steering policy.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use axum::{
     Json,
+    extract::State,
     response::{IntoResponse, Response},
 };
-use http::StatusCode;
-use livetier_node::Permission;
+use http::{StatusCode, header::CONTENT_TYPE};
+use livetier_node::{Permission, Role};
 use livetier_sequencer::{Command, Outcome, Sequencer, get_next_position};
 use livetier_timeline::{Epoch, Stream, TrackId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
+    IngestState,
     parts::deserialize_flag,
     request::{IngestRequest, IngestResult},
 };
@@ -19,6 +23,7 @@ use crate::Origin;
 
 pub(super) async fn create_stream(mut request: IngestRequest) -> IngestResult {
     let stream = request.authorize_publisher().await?;
+    request.reject_query()?;
     let definition = request.read_json().await?;
     let command = Command::CreateStream {
         stream,
@@ -40,19 +45,40 @@ pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult<Json<
     Ok(Json(describe_stream(sequencer, stream)))
 }
 
-pub(super) async fn list_streams(request: IngestRequest) -> IngestResult<Json<Value>> {
+pub(super) async fn list_streams(
+    State(state): State<IngestState>,
+    request: IngestRequest,
+) -> IngestResult {
     request.check_token()?;
     request.origin.require_current_state().await?;
-    let sequencer = &request.origin.log.read_state().sequencer;
-    let mut streams: Vec<_> = sequencer.timeline().streams().collect();
-    streams.retain(|stream| !sequencer.timeline().is_superseded(stream));
-    streams.retain(|stream| request.check_read_permission(&stream.name).is_ok());
-    streams.sort_by_key(|stream| &stream.name);
-    let streams: Value = streams
-        .into_iter()
-        .map(|stream| describe_stream(sequencer, stream))
-        .collect();
-    Ok(Json(json!({ "streams": streams })))
+    let mut names: BTreeSet<_> = {
+        let sequencer = &request.origin.log.read_state().sequencer;
+        sequencer
+            .timeline()
+            .streams()
+            .map(|stream| stream.name.clone())
+            .collect()
+    };
+    names.retain(|name| request.check_read_permission(name).is_ok());
+    let guard = state.list_lock.lock_owned().await;
+    let body = request.origin.run_blocking(move |origin| {
+        let _guard = guard;
+        render_stream_list(origin, &names)
+    });
+    Ok(([(CONTENT_TYPE, "application/json")], body.await).into_response())
+}
+
+/// Blocks for a long time at the limits, so it locks the state for one stream at a time.
+fn render_stream_list(origin: &Origin, names: &BTreeSet<Arc<str>>) -> String {
+    let descriptions = names.iter().filter_map(|name| {
+        let sequencer = &origin.log.read_state().sequencer;
+        Some(describe_stream(
+            sequencer,
+            sequencer.timeline().find_stream(name)?,
+        ))
+    });
+    let texts = Vec::from_iter(descriptions.map(|description| description.to_string()));
+    format!(r#"{{"streams":[{}]}}"#, texts.join(","))
 }
 
 pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestResult<Json<Value>> {
@@ -105,6 +131,7 @@ pub(super) async fn insert_gaps(mut request: IngestRequest) -> IngestResult<Json
 
 pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
     let stream = request.authorize_publisher().await?;
+    request.reject_query()?;
     request
         .commit_command(Command::EndStream { stream })
         .await
@@ -114,6 +141,7 @@ pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<
 pub(super) async fn delete_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
     request.check_permission(Permission::Admin)?;
     let stream = request.parse_stream_name().await?;
+    request.reject_query()?;
     request
         .commit_command(Command::DeleteStream { stream })
         .await
@@ -128,8 +156,16 @@ pub(super) async fn get_steering(request: IngestRequest) -> IngestResult {
 
 pub(super) async fn put_steering(mut request: IngestRequest) -> IngestResult {
     request.check_permission(Permission::Admin)?;
+    request.reject_query()?;
     let (update, origin) = (request.read_json().await?, request.origin.clone());
-    request.commit_command(Command::Steer(update)).await?;
+    let config = origin.context.config();
+    let providers = config
+        .nodes_with_role(Role::Edge)
+        .filter_map(|edge| edge.provider.clone())
+        .collect();
+    request
+        .commit_command(Command::Steer { update, providers })
+        .await?;
     Ok(build_steering_response(&origin))
 }
 

@@ -188,6 +188,7 @@ impl From<Sequencer> for crate::Sequencer {
                 .collect(),
             timeline: stored.timeline.into(),
             names: Default::default(),
+            full_disks_until_ms: 0,
             steering_ramp: stored.steering_ramp.into(),
             clock_ms: stored.clock_ms,
         }
@@ -197,10 +198,12 @@ impl From<Sequencer> for crate::Sequencer {
 impl StreamState {
     fn convert(self) -> editor::StreamState {
         let convert_track = |stored: TrackState| editor::TrackState {
+            has_forgotten_init: stored.inits.len() >= crate::inits::MAX_WRITERS,
             inits: stored.inits,
             owner: stored.owner,
             silence_ms: stored.silence_ms,
-            segment_times_ms: stored.segment_times_ms,
+            segment_times_ms: stored.segment_times_ms.into_iter().collect(),
+            ..Default::default()
         };
         let writer_first_msn = self.discontinuity_requests.back().map(|&(_, msn)| msn);
         editor::StreamState {
@@ -219,6 +222,7 @@ impl StreamState {
             },
             updated_at_ms: self.updated_at_ms,
             superseded_epochs: Vec::new(),
+            recent_gap_count: 0,
             tracks: self.tracks.into_iter().map(convert_track).collect(),
         }
     }

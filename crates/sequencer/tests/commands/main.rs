@@ -1,5 +1,10 @@
 //! The ingest rules, as seen through commands.
 
+mod expiry;
+mod limits;
+mod requests;
+mod times;
+
 use livetier_sequencer::{
     Command, Conflict, Outcome, PartUpload, Rejection, Sequencer, get_next_position,
 };
@@ -19,8 +24,15 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let tracks = ["v0", "v1"].map(|name| serde_json::json!({"name": name, "kind": "video", "bandwidth": 1, "codecs": "avc1"}));
-        let definition = serde_json::json!({"target_duration_s": 2, "part_target_s": 1, "window_s": 20, "tracks": tracks});
+        Self::with_tracks(&["video"; 2], 20)
+    }
+
+    /// Track `index` is called `v{index}`, whatever its kind.
+    fn with_tracks(kinds: &[&str], window_s: u32) -> Self {
+        let tracks = Vec::from_iter(kinds.iter().enumerate().map(|(index, kind)| {
+            serde_json::json!({"name": format!("v{index}"), "kind": kind, "bandwidth": 1, "codecs": "avc1"})
+        }));
+        let definition = serde_json::json!({"target_duration_s": 2, "part_target_s": 1, "window_s": window_s, "tracks": tracks});
         let definition = serde_json::from_value(definition).unwrap();
         let mut fixture = Self::default();
         fixture
@@ -30,7 +42,7 @@ impl Fixture {
                 epoch: Epoch(1),
             })
             .unwrap();
-        for (track, writer) in [(0, "a"), (1, "a"), (0, "b")] {
+        for (track, writer) in (0..kinds.len()).map(|track| (track, "a")).chain([(0, "b")]) {
             let command = Command::PutInit {
                 stream: STREAM.into(),
                 track: format!("v{track}"),
@@ -337,7 +349,7 @@ fn parts_outlive_the_window_by_clock_and_by_media_time() {
         PartLookup::Found { .. }
     ));
     fixture.publish_segments(&[0], 110..150);
-    assert_eq!(fixture.stream().tracks[0].first_msn(), Some(135));
+    assert_eq!(fixture.stream().tracks[0].first_msn(), Some(127));
 }
 
 #[test]
@@ -357,18 +369,27 @@ fn ended_stream_is_deleted_after_the_window() {
 
 #[test]
 fn gradual_steering_moves_shares_linearly() {
-    let mut fixture = Fixture::new();
-    let weights = Some([("a".into(), 0), ("b".into(), 100)].into());
-    fixture
-        .apply_command(Command::Steer(SteeringUpdate {
-            weights,
+    for weights in [
+        vec![("a".into(), 0), ("b".into(), 100)],
+        vec![("b".into(), 100)],
+    ] {
+        let mut fixture = Fixture::new();
+        let update = SteeringUpdate {
+            weights: Some(weights.into_iter().collect()),
             duration_s: 10,
             ..Default::default()
-        }))
-        .unwrap();
-    for expected in [5000, 3000, 1000, 0] {
-        assert_eq!(fixture.follower.steering().shares["a"], expected);
-        fixture.advance_clock(4);
+        };
+        let providers = ["a".into(), "b".into()].into();
+        fixture
+            .apply_command(Command::Steer { update, providers })
+            .unwrap();
+        for expected in [5000, 3000, 1000, 0] {
+            assert_eq!(
+                fixture.follower.steering().shares.get("a").unwrap_or(&0),
+                &expected
+            );
+            fixture.advance_clock(4);
+        }
     }
 }
 
@@ -389,7 +410,7 @@ proptest! {
                 _ => prop_assert!(matches!(fixture.put_part(track, next.msn, next.part), Ok(Outcome::PartCommitted(_)))),
             }
             let tracks = &fixture.stream().tracks;
-            for segment in tracks[0].segments() {
+            for segment in tracks[0].segments().iter() {
                 let other = tracks[1].get_segment(segment.header.msn).unwrap_or(segment);
                 prop_assert_eq!(segment.header.discontinuity_sequence, other.header.discontinuity_sequence);
             }

@@ -1,0 +1,91 @@
+//! Preconditions of requests, and epochs after a forced recovery.
+
+use livetier_sequencer::Precondition;
+
+use super::*;
+
+fn apply_request(
+    sequencer: &mut Sequencer,
+    revision: u64,
+    epoch: Option<Epoch>,
+    command: Command,
+) -> Result<Outcome, Rejection> {
+    sequencer.apply_request(
+        Precondition { revision, epoch },
+        &[command],
+        &mut Vec::new(),
+    )
+}
+
+#[test]
+fn request_without_an_effect_overrides_an_older_one_in_flight() {
+    let mut sequencer = Fixture::new().sequencer;
+    for (bytes, expected) in [
+        ("a", Ok(Outcome::Unchanged)),
+        ("delayed", Err(Rejection::StaleRequest)),
+    ] {
+        let command = Command::PutInit {
+            stream: STREAM.into(),
+            track: "v0".into(),
+            writer: "a".into(),
+            bytes: bytes.into(),
+        };
+        assert_eq!(apply_request(&mut sequencer, 0, None, command), expected);
+    }
+}
+
+#[test]
+fn renewed_stream_continues_under_new_keys_and_is_deleted_with_its_old_ones() {
+    let mut fixture = Fixture::new();
+    fixture.put_part(0, 0, 0).unwrap();
+    let (original, mut sequencer) = (fixture.stream().epoch, fixture.sequencer);
+    sequencer.renew_epochs(9);
+    let command = Command::PutPart {
+        stream: STREAM.into(),
+        track: "v0".into(),
+        upload: create_upload(0, 1),
+    };
+    assert_eq!(
+        apply_request(&mut sequencer, 0, Some(original), command.clone()),
+        Err(Rejection::StaleRequest)
+    );
+    let revision = sequencer.revision();
+    let Ok(Outcome::PartCommitted(key)) =
+        apply_request(&mut sequencer, revision, Some(original), command)
+    else {
+        panic!("the part was not committed")
+    };
+    let count_parts = |epoch| {
+        sequencer
+            .timeline()
+            .get_stream(epoch)
+            .unwrap()
+            .iter_parts()
+            .count()
+    };
+    assert_eq!([original, key.epoch].map(count_parts), [1, 2]);
+    assert_eq!(
+        sequencer.get_progress(key.epoch).unwrap().original_epoch,
+        original
+    );
+    apply_request(
+        &mut sequencer,
+        revision,
+        None,
+        Command::DeleteStream {
+            stream: STREAM.into(),
+        },
+    )
+    .unwrap();
+    assert_eq!(sequencer.timeline().streams().len(), 0);
+}
+
+#[test]
+fn superseded_epoch_expires_without_its_successor() {
+    let mut fixture = Fixture::new();
+    fixture.sequencer.renew_epochs(9);
+    fixture.follower = fixture.sequencer.timeline().clone();
+    fixture.publish_segments(&[0, 1], 0..20);
+    assert_eq!(fixture.follower.streams().len(), 1);
+    assert!(!fixture.stream().ended);
+}
