@@ -75,3 +75,17 @@ pub(crate) fn find_full_box<'a>(
 pub(crate) fn skip_bytes(bytes: &[u8], count: usize) -> Result<&[u8]> {
     bytes.get(count..).ok_or(CmafError::Truncated)
 }
+
+/// Returns the offset in `bytes` of the header of its first box of type `kind`.
+pub(crate) fn find_box_offset(bytes: &[u8], kind: &'static str) -> Result<usize> {
+    find_box(bytes, kind)?;
+    let preceding = iterate_boxes(bytes).take_while(|(found, _)| found != kind.as_bytes());
+    Ok(preceding
+        .last()
+        .map_or(0, |(_, content)| get_offset(bytes, content) + content.len()))
+}
+
+/// Returns the offset of `inner`, which must be a slice of `bytes`.
+pub(crate) fn get_offset(bytes: &[u8], inner: &[u8]) -> usize {
+    inner.as_ptr().addr() - bytes.as_ptr().addr()
+}

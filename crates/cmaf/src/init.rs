@@ -26,6 +26,7 @@ pub struct InitSection {
     /// The highest rate in bits per second that the encoder declared.
     pub bitrate: Option<u32>,
     pub(crate) default_sample_duration: u32,
+    pub(crate) default_sample_size: u32,
     pub(crate) default_sample_flags: u32,
 }
 
@@ -76,6 +77,7 @@ impl InitSection {
             language,
             bitrate: parse_bitrate(children).ok().filter(|&bitrate| bitrate > 0),
             default_sample_duration: skip_bytes(trex, 12)?.try_get_u32()?,
+            default_sample_size: skip_bytes(trex, 16)?.try_get_u32()?,
             default_sample_flags: skip_bytes(trex, 20)?.try_get_u32()?,
         })
     }

@@ -3,12 +3,16 @@
 
 mod boxes;
 mod codecs;
+mod decode_time;
 mod fragment;
 mod init;
+mod samples;
 mod splitter;
 
-pub use fragment::{Fragment, shift_decode_time};
+pub use decode_time::shift_decode_time;
+pub use fragment::Fragment;
 pub use init::{InitSection, MediaFormat};
+pub use samples::SampleTable;
 pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
 
 /// The reason for which input is not a usable CMAF track.

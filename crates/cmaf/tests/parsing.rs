@@ -1,7 +1,7 @@
 //! Parses the output of ffmpeg, and mutations of it.
 
 use livetier_cmaf::{
-    CmafError, Fragment, InitSection, Item, MediaFormat, Splitter, shift_decode_time,
+    CmafError, Fragment, InitSection, Item, MediaFormat, SampleTable, Splitter, shift_decode_time,
 };
 use proptest::{prelude::*, test_runner::RngSeed};
 
@@ -123,4 +123,70 @@ proptest! {
             prop_assert_eq!(shift_decode_time(&fragment.bytes, 0)?, fragment.bytes);
         }
     }
+}
+
+#[test]
+fn cut_fragment_keeps_its_sample_data_and_times() {
+    let get_data = |fragment: &Fragment| {
+        let offset = fragment.bytes.windows(4).position(|kind| kind == b"mdat");
+        fragment.bytes.slice(offset.unwrap() + 4..)
+    };
+    for input in [VIDEO, AUDIO] {
+        let (init, fragments) = parse_track(input).unwrap();
+        for fragment in &fragments {
+            let table = SampleTable::parse(fragment, &init).unwrap();
+            let [head, tail] = [0..3, 3..table.count_samples()]
+                .map(|indices| table.write_fragment(indices).unwrap());
+            assert_eq!(
+                [head.start_us, head.end_us, tail.end_us],
+                [fragment.start_us, tail.start_us, fragment.end_us]
+            );
+            assert_eq!(
+                [get_data(&head), get_data(&tail)].concat(),
+                get_data(fragment)
+            );
+            assert_eq!(
+                [head.independent, tail.independent],
+                [fragment.independent, !init.is_video()]
+            );
+            assert_eq!(
+                [head.starts_segment, tail.starts_segment],
+                [fragment.starts_segment, false]
+            );
+            let table = SampleTable::parse(&head, &init).unwrap();
+            assert_eq!(table.write_fragment(0..3).unwrap(), head);
+        }
+    }
+}
+
+#[test]
+fn wrapped_32_bit_decode_time_is_widened() {
+    let (init, fragments) = parse_track(AUDIO).unwrap();
+    let mut narrow = fragments[1].bytes.to_vec();
+    let find_type = |kind: &[u8]| {
+        fragments[1]
+            .bytes
+            .windows(4)
+            .position(|found| found == kind)
+            .unwrap()
+    };
+    let sizes = [b"moof", b"traf", b"tfdt"].map(|kind| find_type(kind) - 4);
+    for offset in sizes.into_iter().chain([find_type(b"trun") + 12]) {
+        let field = narrow[offset..].first_chunk_mut().unwrap();
+        *field = (u32::from_be_bytes(*field) - 4).to_be_bytes();
+    }
+    narrow.drain(find_type(b"tfdt") + 4..find_type(b"tfdt") + 8);
+    let narrow = Fragment::parse(narrow.into(), &init).unwrap();
+    let wrap_us = (1_000_000 << 32) / 48_000;
+    assert_eq!(
+        narrow
+            .clone()
+            .extend_wrapped_time(&init, wrap_us * 3 / 4)
+            .unwrap(),
+        narrow
+    );
+    assert_eq!(
+        narrow.extend_wrapped_time(&init, wrap_us).unwrap().bytes,
+        shift_decode_time(&fragments[1].bytes, 1 << 32).unwrap()
+    );
 }
