@@ -26,7 +26,7 @@ pub(crate) fn derive_from_spool(
     period: u64,
     window_s: u32,
 ) -> Option<StreamDefinition> {
-    let (mut tracks, now_us) = (Vec::new(), get_time_us());
+    let (mut tracks, mut longest_segment_us, now_us) = (Vec::new(), 0, get_time_us());
     for (name, updated_at_us) in state.segmenter.list_tracks() {
         let is_active = now_us - updated_at_us < INPUT_TIMEOUT_US;
         let queue = state
@@ -53,6 +53,11 @@ pub(crate) fn derive_from_spool(
         }
         let init = InitSection::parse(first.init.as_ref()?).ok()?;
         let sort_key = (!init.is_video(), name.len(), name);
+        let mut segment_us = 0;
+        for info in parts.clone().map(|part| part.info()) {
+            segment_us = info.duration_us + if info.part == 0 { 0 } else { segment_us };
+            longest_segment_us = segment_us.max(longest_segment_us);
+        }
         let mut sample = TrackSample::new(name, init);
         parts.for_each(|part| {
             sample.add_fragment(
@@ -76,7 +81,11 @@ pub(crate) fn derive_from_spool(
         (_, duration_us, _) => duration_us,
     };
     let samples: Vec<_> = tracks.into_iter().map(|(.., sample)| sample).collect();
-    Some(derive_definition(&samples, segment_duration_us, window_s))
+    let mut definition = derive_definition(&samples, segment_duration_us, window_s);
+    // Audio that was numbered before the first video segment ended can have a longer one.
+    let required_s = ((longest_segment_us + 500_000) / 1_000_000).min(30) as u32;
+    definition.target_duration_s = definition.target_duration_s.max(required_s);
+    Some(definition)
 }
 
 pub(crate) fn get_durations(status: &StreamStatus) -> SegmentDurations {
@@ -88,6 +97,7 @@ pub(crate) fn get_durations(status: &StreamStatus) -> SegmentDurations {
     SegmentDurations {
         nominal_us: nominal_us.max(1),
         target_us,
+        part_target_us: Some(status.definition.part_target_us()),
     }
 }
 

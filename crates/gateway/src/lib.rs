@@ -1,23 +1,28 @@
 //! The gateway role: takes CMAF from a stock encoder and publishes it through the ingest API.
 //!
-//! A request body (`routes`) is split into fragments, which each stream (`stream`) numbers
+//! A request body (`reader`) is split into fragments, which each stream (`stream`) numbers
 //! (`segmenter`) and queues (`spool`). The stream's `forwarder` waits for any other writer
 //! (`standby`), acquires the stream for each period of continuous media (`acquisition`), and
 //! publishes its parts (`period`). It performs no I/O: the `uploader` task sends its requests.
 
 mod acquisition;
+mod buffer;
+mod checkpoint;
 mod clock;
 mod definition;
 mod discard;
 mod files;
 mod forwarder;
 mod health;
+mod input;
 mod metadata;
 mod monitor;
 mod pacing;
 mod part;
 mod paths;
 mod period;
+mod reader;
+mod receipt;
 mod registry;
 mod routes;
 mod segmenter;
@@ -59,6 +64,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         });
     }
     let configs = context.watch_config();
+    let _clock_task = AbortOnDropHandle::new(tokio::spawn(clock::count_running_time()));
     let registry = Registry::open(&context)?;
     let services = registry.services.clone();
     let _config_task = AbortOnDropHandle::new(tokio::spawn(async move {

@@ -13,7 +13,6 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -28,9 +27,6 @@ const MIN_ACCOUNTED_BYTES: usize = 16 << 10;
 
 /// A period, and a segment number within it.
 pub(crate) type SegmentKey = (u64, i64);
-
-/// A share of the gateway's buffer limit.
-pub(crate) type BufferPermit = Option<Arc<OwnedSemaphorePermit>>;
 
 pub(crate) struct SpooledPart {
     pub header: PartHeader,
@@ -60,7 +56,6 @@ pub(crate) enum Payload {
     Memory {
         bytes: Bytes,
         predecessor: Weak<SpooledPart>,
-        _permit: BufferPermit,
     },
     /// The track's earlier parts are on disk or removed too.
     Disk,

@@ -1,5 +1,7 @@
 //! Derives track names from the paths that encoders upload to.
 
+use std::path::Path;
+
 const MANIFEST_EXTENSIONS: [&str; 2] = [".mpd", ".m3u8"];
 const MEDIA_EXTENSIONS: [&str; 11] = [
     "m4s", "mp4", "m4v", "m4a", "m4f", "fmp4", "cmfv", "cmfa", "cmaf", "ismv", "isma",
@@ -25,6 +27,30 @@ pub(crate) fn derive_init_track(path: &str) -> String {
 /// Returns the track of a request whose path ends with a segment number.
 pub(crate) fn derive_segment_track(path: &str) -> String {
     join_words(strip_extension(path).trim_end_matches(|character: char| character.is_ascii_digit()))
+}
+
+/// Returns the tracks that a request which starts with a fragment may belong to, the most likely
+/// first, each with the request's segment number. `init_path` is where the track that `path` names
+/// with its digits received its section, if that is known.
+pub(crate) fn list_segment_tracks(
+    path: &str,
+    init_path: Option<&str>,
+) -> Vec<(String, Option<u64>)> {
+    let stem = strip_extension(path);
+    let digit_count = stem.bytes().rev().take_while(u8::is_ascii_digit).count();
+    let unnumbered = (derive_init_track(path), None);
+    if digit_count == 0 || init_path == Some(path) {
+        return vec![unnumbered];
+    }
+    let mut tracks = vec![(
+        derive_segment_track(path),
+        stem[stem.len() - digit_count..].parse().ok(),
+    )];
+    let get_directory = |path| Path::new(path).parent();
+    if init_path.is_none_or(|init_path| get_directory(init_path) == get_directory(path)) {
+        tracks.push(unnumbered);
+    }
+    tracks
 }
 
 fn strip_extension(path: &str) -> &str {
@@ -69,5 +95,24 @@ mod tests {
             assert_eq!(derive_segment_track(segment_path), expected);
         }
         assert_eq!(derive_init_track("Streams(video1.cmfv)"), "video1");
+    }
+
+    #[test]
+    fn segment_number_does_not_select_another_track() {
+        let (numbered, unnumbered) = (
+            ("video".to_owned(), Some(720)),
+            ("video-720".to_owned(), None),
+        );
+        for (path, init_path, expected) in [
+            (
+                "video/720.m4s",
+                Some("video-720/init.mp4"),
+                vec![numbered.clone()],
+            ),
+            ("video/720.m4s", None, vec![numbered, unnumbered.clone()]),
+            ("video-720.mp4", Some("video-720.mp4"), vec![unnumbered]),
+        ] {
+            assert_eq!(list_segment_tracks(path, init_path), expected);
+        }
     }
 }

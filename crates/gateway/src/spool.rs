@@ -16,7 +16,7 @@ use livetier_publisher::api::{StreamLookup, StreamStatus};
 use livetier_synthetic::compute_hash;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 
-pub(crate) use crate::part::{BufferPermit, SpooledPart};
+pub(crate) use crate::part::SpooledPart;
 use crate::{
     discard::DiscardReason,
     files,
@@ -114,12 +114,7 @@ impl Spool {
 
     /// Queues a part in memory, or discards it if its position is closed. The caller must run
     /// [`SpooledPart::make_durable`] on the result, which also returns the reason for a refusal.
-    pub fn push_part(
-        &mut self,
-        info: PartInfo,
-        bytes: Bytes,
-        permit: BufferPermit,
-    ) -> Arc<SpooledPart> {
+    pub fn push_part(&mut self, info: PartInfo, bytes: Bytes) -> Arc<SpooledPart> {
         let refusal = self.find_refusal(&info);
         let predecessor = self
             .list_parts(&info.track)
@@ -127,15 +122,7 @@ impl Spool {
             .map_or(Weak::new(), Arc::downgrade);
         let header = self.create_header(info, bytes.len());
         let path = self.directory.join(format!("{:020}.part", header.sequence));
-        let part = SpooledPart::new(
-            header,
-            path,
-            Payload::Memory {
-                bytes,
-                predecessor,
-                _permit: permit,
-            },
-        );
+        let part = SpooledPart::new(header, path, Payload::Memory { bytes, predecessor });
         self.record_newest_part(&part);
         match refusal {
             Some(reason) => self.discard_part(&part, &reason),
@@ -236,18 +223,6 @@ impl Spool {
             match reason.to_result(&track) {
                 Ok(()) => self.report.has_progress = true,
                 Err(failure) => self.add_failure(failure),
-            }
-        }
-    }
-
-    /// Discards the parts of `track` from `first_period` on.
-    pub fn remove_periods(&mut self, track: &str, first_period: u64) {
-        let parts = Vec::from_iter(std::iter::from_fn(|| self.pop_head_if(track, |_| true)));
-        for part in parts {
-            if part.info().period < first_period {
-                self.enqueue_part(part);
-            } else {
-                self.discard_part(&part, &DiscardReason::Covered);
             }
         }
     }
@@ -514,7 +489,6 @@ mod tests {
                 ..PartInfo::default()
             },
             Bytes::from_static(b"media"),
-            None,
         )
     }
 

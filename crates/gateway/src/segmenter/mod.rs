@@ -1,21 +1,44 @@
-//! Assigns each fragment a period, a segment number and a part number. No I/O.
+//! Turns the fragments of a stream's requests into numbered parts. No I/O.
+//!
+//! A fragment waits in its request until it has a verdict: it is accepted, repeats an accepted one,
+//! or is refused with a cause. The stages before the verdict find its encoder run (`attribution`),
+//! its turn (`ordering`) and its clock (`placement`). The stages after it (`numbering`, `assembly`)
+//! cannot fail, so every accepted sample is in exactly one part.
 //!
 //! Numbers come from timestamps, never from URLs. Video tracks set the segment boundaries, and
-//! audio tracks cut at the nearest fragment, so one number means one media time in all tracks. A
-//! period is media without a hole or a restart; periods are separated by one discontinuity.
-//! A track that restarts alone is merged back: its timestamps are shifted to those of the others.
+//! audio tracks cut at the nearest fragment, so one number means one media time in all tracks.
+//! Periods are separated by one discontinuity. Within a track, positions strictly increase.
 
+mod assembly;
+mod attribution;
+mod key_frames;
+mod numbering;
+mod ordering;
+mod placement;
+mod restore;
+mod run;
 mod session;
 mod track;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use livetier_cmaf::{Fragment, InitSection};
+use livetier_cmaf::InitSection;
+use livetier_synthetic::compute_hash;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::session::SegmentDurations;
-use self::{session::Timing, track::Track};
+use self::{
+    attribution::{Announcement, Request, WaitingFragment},
+    placement::Peer,
+    run::FragmentId,
+    session::{TARGET_MARGIN_US, Timing},
+    track::Track,
+};
+use crate::{clock::Time, health::Failure, receipt::Receipt};
+
+/// Keeps the work for a backlog from growing with the square of its requests.
+const MIN_RESOLVE_INTERVAL_US: i64 = 10_000;
 
 /// The position and properties of one part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,30 +58,101 @@ pub(crate) struct PartInfo {
     pub received_at_us: i64,
     /// The initialization section, in part 0 only.
     pub init: Option<Bytes>,
+    /// The default in format version 1.
+    #[serde(default)]
+    pub source: PartSource,
 }
 
-impl PartInfo {
-    /// Increases when the track's encoder restarts.
-    pub fn get_run_id(&self) -> u64 {
-        self.period
-    }
+/// Where a part's media came from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartSource {
+    run_id: i64,
+    first_run_id: i64,
+    run_start_us: i64,
+    path_number: Option<u64>,
+    session: u64,
+    /// The shift of the encoder's timestamps.
+    offset_us: i64,
+    /// The fragments that end in this part.
+    fragments: Vec<FragmentId>,
+    pub ends_with_fragment: bool,
+}
+
+pub(crate) struct Part {
+    pub info: PartInfo,
+    pub bytes: Bytes,
+    /// Those of the fragments that have samples in this part.
+    pub receipts: Vec<Receipt>,
+}
+
+pub(crate) type RequestId = u64;
+
+/// An open request of one track.
+#[derive(Clone, Debug)]
+pub(crate) struct RequestKey {
+    pub track: String,
+    id: RequestId,
+}
+
+/// Checks that the stream can take a section of a track, and a fragment of a duration in µs.
+pub(crate) type MediaCheck<'a> = &'a dyn Fn(&str, &InitSection, i64) -> Result<(), Failure>;
+
+/// What decisions depend on, apart from the input.
+#[derive(Clone, Copy)]
+pub(crate) struct Environment<'a> {
+    pub now: Time,
+    pub reorder_timeout_us: i64,
+    pub check_media: MediaCheck<'a>,
+}
+
+/// The environment of one track.
+struct Context<'a> {
+    track: &'a str,
+    now: Time,
+    reorder_timeout_us: i64,
+    target_us: i64,
+    has_video: bool,
+    peers: Vec<Peer>,
+    check_media: &'a dyn Fn(&InitSection, i64) -> Result<(), Failure>,
 }
 
 /// The state of one stream's tracks.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Segmenter {
     tracks: BTreeMap<String, Track>,
     timing: Timing,
-    merged_tracks: Vec<(String, u64)>,
+    next_request_id: RequestId,
+}
+
+impl PartInfo {
+    /// Identifies the encoder process. It increases when the track restarts, and at no other event.
+    pub fn get_run_id(&self) -> u64 {
+        self.source.first_run_id as u64
+    }
+}
+
+#[cfg(test)]
+impl PartSource {
+    pub fn with_run_id(first_run_id: i64) -> Self {
+        Self {
+            first_run_id,
+            ..Self::default()
+        }
+    }
+}
+
+impl Context<'_> {
+    /// A live encoder sends some of each track within this time: the longest possible segment.
+    fn get_hold_us(&self) -> i64 {
+        self.target_us + TARGET_MARGIN_US
+    }
 }
 
 impl Segmenter {
     pub fn new(next_period: u64) -> Self {
-        Self {
-            tracks: BTreeMap::new(),
-            timing: Timing::new(next_period),
-            merged_tracks: Vec::new(),
-        }
+        let mut segmenter = Self::default();
+        segmenter.timing.next_period = next_period;
+        segmenter
     }
 
     /// Sets the durations of the stream on the origins. `None` if it does not exist there.
@@ -66,88 +160,197 @@ impl Segmenter {
         self.timing.set_durations(durations);
     }
 
+    /// Returns the tracks that have a section and have had no media.
+    pub fn list_unused_tracks(&self) -> Vec<&str> {
+        let tracks = self
+            .tracks
+            .iter()
+            .filter(|(_, track)| track.placement.is_none());
+        tracks.map(|(name, _)| &**name).collect()
+    }
+
+    /// Returns the track's latest section, which need not be that of the published run.
     pub fn get_init(&self, track: &str) -> Option<&InitSection> {
-        Some(&self.tracks.get(track)?.init)
+        Some(&self.tracks.get(track)?.input.announcement.init)
     }
 
     /// Yields each track's name and the time of its latest usable input.
     pub fn list_tracks(&self) -> impl Iterator<Item = (&str, i64)> {
         self.tracks
-            .values()
-            .map(|track| (&*track.name, track.updated_at_us))
+            .iter()
+            .map(|(name, track)| (&**name, track.updated_at_us))
     }
 
-    pub fn remove_track(&mut self, track: &str) {
-        self.tracks.remove(track);
-    }
-
-    pub fn handle_init(&mut self, name: &str, init: InitSection, now_us: i64) {
-        let track = self
-            .tracks
-            .entry(name.into())
-            .or_insert_with(|| Track::new(name, init.clone()));
-        track.handle_init(init, now_us);
-    }
-
-    /// Whether a fragment at `start_us` continues the track, or is the first of an encoder run.
-    pub fn is_next_fragment(&self, track: &str, start_us: i64) -> bool {
-        self.tracks
-            .get(track)
-            .is_none_or(|track| track.is_next_fragment(start_us))
-    }
-
-    /// Returns the parts that `fragment` makes ready. A fragment yields none if it is a repetition,
-    /// or if it follows a hole and cannot start a segment.
-    pub fn handle_fragment(
-        &mut self,
-        name: &str,
-        fragment: Fragment,
-        now_us: i64,
-    ) -> Vec<(PartInfo, Bytes)> {
-        self.merge_session(name, now_us);
-        let has_video = self.tracks.values().any(|track| track.init.is_video());
-        let Some(track) = self.tracks.get_mut(name) else {
-            return Vec::new();
+    /// Removes a track that has no open request and no input since `time_us`. Returns its name.
+    pub fn remove_idle_track(&mut self, time_us: i64) -> Option<String> {
+        let is_idle = |_: &String, track: &mut Track| {
+            track.updated_at_us < time_us && track.input.requests.is_empty()
         };
-        track.held_fragments.push((fragment, now_us));
-        if has_video && self.timing.get_durations().is_none() && track.needs_video_boundary() {
-            track.updated_at_us = now_us;
-            return Vec::new();
+        Some(self.tracks.extract_if(.., is_idle).next()?.0)
+    }
+
+    /// Opens a request that starts with `init`. Creates the track if needed.
+    pub fn open_init_request(
+        &mut self,
+        track: &str,
+        init: InitSection,
+        environment: Environment,
+    ) -> RequestKey {
+        if !self.tracks.contains_key(track) {
+            self.announce_init(track, init.clone(), environment.now);
         }
-        let mut parts = self.release_fragments(name);
-        if self.timing.get_durations().is_some() {
-            let tracks = self.tracks.values_mut();
-            parts.extend(tracks.flat_map(|track| track.release_fragments(&mut self.timing)));
+        let key = self.open_request(track, None).expect("the track exists");
+        self.handle_init(&key, init, environment);
+        key
+    }
+
+    /// Returns `None` if the track has no section. The request must be closed.
+    pub fn open_request(&mut self, track: &str, path_number: Option<u64>) -> Option<RequestKey> {
+        let id = self.next_request_id;
+        let request = Request {
+            path_number,
+            ..Request::default()
+        };
+        self.tracks
+            .get_mut(track)?
+            .input
+            .requests
+            .insert(id, request);
+        self.next_request_id += 1;
+        Some(RequestKey {
+            track: track.into(),
+            id,
+        })
+    }
+
+    /// A section has no effect until a fragment claims it. One that does not fit the stream is kept
+    /// too, so that its encoder succeeds once the stream is deleted.
+    pub fn handle_init(&mut self, key: &RequestKey, init: InitSection, environment: Environment) {
+        let is_usable = |init| (environment.check_media)(&key.track, init, 0).is_ok();
+        let previous = &self.tracks[&key.track].input.announcement;
+        if is_usable(&init) || !(previous.is_pending && is_usable(&previous.init)) {
+            self.announce_init(&key.track, init.clone(), environment.now);
+        }
+        let request = self.get_request(key);
+        request.run_id = None;
+        request.announcement = Some(Announcement {
+            init,
+            arrival: environment.now,
+            is_pending: true,
+        });
+    }
+
+    /// Adds the request's next fragment. Its verdict must be taken before the next call.
+    pub fn submit_fragment(
+        &mut self,
+        key: &RequestKey,
+        bytes: Bytes,
+        receipt: Receipt,
+        environment: Environment,
+    ) {
+        let hash = compute_hash(&bytes);
+        self.get_request(key).waiting = Some(WaitingFragment {
+            bytes,
+            hash,
+            arrival: environment.now,
+            receipt,
+        });
+        self.resolve_fragments(&key.track, environment);
+    }
+
+    /// Records that the request's next fragment was refused without being submitted.
+    pub fn skip_fragment(&mut self, key: &RequestKey) {
+        self.get_request(key).previous_hash = None;
+    }
+
+    /// Gives a verdict to each waiting fragment of the track `name` that need not wait any longer.
+    fn resolve_fragments(&mut self, name: &str, environment: Environment) {
+        let others = self.tracks.iter().filter(|(other, _)| *other != name);
+        let context = Context {
+            track: name,
+            now: environment.now,
+            reorder_timeout_us: environment.reorder_timeout_us,
+            target_us: self.timing.get_durations_or_default().target_us,
+            has_video: self
+                .tracks
+                .values()
+                .any(|track| track.input.announcement.init.is_video()),
+            peers: others
+                .filter_map(|(_, track)| track.describe_peer())
+                .collect(),
+            check_media: &|init, duration_us| (environment.check_media)(name, init, duration_us),
+        };
+        if let Some(track) = self.tracks.get_mut(name) {
+            track.resolved_at_us = environment.now.running_us;
+            while track.resolve_fragment(&mut self.timing, &context) {}
+        }
+        let placements = self.tracks.values().filter_map(|track| track.placement);
+        self.timing
+            .sessions
+            .retain(|&id, _| placements.clone().any(|placement| placement.session == id));
+    }
+
+    /// Returns the receipt that covers the submitted fragment, or the cause of its refusal. `None`
+    /// means that it waits: call again as time passes.
+    pub fn poll_verdict(
+        &mut self,
+        key: &RequestKey,
+        environment: Environment,
+    ) -> Option<Result<Receipt, Failure>> {
+        if environment.now.running_us - self.tracks[&key.track].resolved_at_us
+            >= MIN_RESOLVE_INTERVAL_US
+        {
+            self.resolve_fragments(&key.track, environment);
+        }
+        self.get_request(key).verdict.take()
+    }
+
+    /// Puts all accepted samples of the request into parts.
+    pub fn flush_request(&mut self, key: &RequestKey) {
+        let receipt = self.get_request(key).latest_receipt.take();
+        if let Some((track, receipt)) = self.tracks.get_mut(&key.track).zip(receipt) {
+            track.release_fragments(&mut self.timing);
+            track.assembler.flush_fragment(&receipt);
+        }
+    }
+
+    pub fn close_request(&mut self, key: &RequestKey) {
+        self.flush_request(key);
+        if let Some(track) = self.tracks.get_mut(&key.track) {
+            track.input.requests.remove(&key.id);
+        }
+    }
+
+    /// Returns the parts that were finished since the last call. All of them are to be published.
+    pub fn take_parts(&mut self) -> Vec<Part> {
+        let mut parts = Vec::new();
+        for track in self.tracks.values_mut() {
+            if self.timing.get_durations().is_some() {
+                track.release_fragments(&mut self.timing);
+            }
+            parts.append(&mut track.assembler.finished_parts);
         }
         parts
     }
 
-    /// Stops waiting for the video's segment duration, and returns the track's held parts.
-    pub fn release_fragments(&mut self, track: &str) -> Vec<(PartInfo, Bytes)> {
-        self.tracks.get_mut(track).map_or(Vec::new(), |track| {
-            track.release_fragments(&mut self.timing)
-        })
-    }
-
-    /// Returns each track that was merged since the last call, with the first period of its
-    /// restart. The parts that it yielded from that period until the merge must not be published.
-    pub fn take_merged_tracks(&mut self) -> Vec<(String, u64)> {
-        std::mem::take(&mut self.merged_tracks)
-    }
-
-    fn merge_session(&mut self, name: &str, now_us: i64) {
-        let session = self.tracks.get(name).and_then(Track::get_session);
-        let Some(merge) = session.and_then(|id| self.timing.merge_session(id, now_us)) else {
-            return;
+    fn announce_init(&mut self, name: &str, init: InitSection, arrival: Time) -> &mut Track {
+        let announcement = Announcement {
+            init,
+            arrival,
+            is_pending: true,
         };
-        for track in self
+        let track = self
             .tracks
-            .values_mut()
-            .filter(|track| track.get_session() == session)
-        {
-            track.apply_merge(merge);
-            self.merged_tracks.push((track.name.clone(), merge.source));
-        }
+            .entry(name.into())
+            .or_insert_with(|| Track::new(name, announcement.clone()));
+        (track.input.announcement, track.updated_at_us) = (announcement, arrival.wall_us);
+        track
+    }
+
+    fn get_request(&mut self, key: &RequestKey) -> &mut Request {
+        let track = self.tracks.get_mut(&key.track);
+        let request = track.and_then(|track| track.input.requests.get_mut(&key.id));
+        request.expect("a request is used only while it is open")
     }
 }
 

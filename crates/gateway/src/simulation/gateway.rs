@@ -110,7 +110,7 @@ impl Gateway {
             };
             process
                 .unanswered_parts
-                .push((tag, process.spool.push_part(info, tag.to_bytes(), None)));
+                .push((tag, process.spool.push_part(info, tag.to_bytes())));
         }
     }
 

@@ -17,7 +17,7 @@ use self::{
     gateway::{Gateway, Link},
     origins::Origins,
 };
-use crate::segmenter::PartInfo;
+use crate::segmenter::{PartInfo, PartSource};
 
 const TRACKS: [&str; 2] = ["video", "audio"];
 const SECOND_US: i64 = 1_000_000;
@@ -188,6 +188,9 @@ impl Simulation {
     }
 
     fn run_gateway(&mut self, index: usize) {
+        let fault = Fault::EncoderDown(index);
+        self.encoders[index].run +=
+            u8::from(self.has_fault(fault) && !self.has_fault_at(fault, self.time_us - STEP_US));
         let is_disk_failed = self.has_fault(Fault::DiskError(index));
         if is_disk_failed != self.has_fault_at(Fault::DiskError(index), self.time_us - STEP_US) {
             self.gateways[index].set_disk_failed(is_disk_failed);
@@ -227,10 +230,7 @@ impl Simulation {
 
     /// Queues the parts whose media ends now.
     fn encode_parts(&mut self, gateway: usize) {
-        let fault = Fault::EncoderDown(gateway);
-        if self.has_fault(fault) {
-            self.encoders[gateway].run +=
-                u8::from(!self.has_fault_at(fault, self.time_us - STEP_US));
+        if self.has_fault(Fault::EncoderDown(gateway)) {
             self.encoders[gateway].period_start = None;
             return;
         }
@@ -260,6 +260,7 @@ impl Simulation {
                 // Some segments are closed only by the next one.
                 last: part == PARTS_PER_SEGMENT - 1 && segment % 3 > 0,
                 init: (part == 0).then(|| tag.get_init()),
+                source: PartSource::with_run_id(tag.run as i64),
                 ..PartInfo::default()
             };
             encoder.unsent_parts[track].push_back((tag, info));

@@ -1,0 +1,589 @@
+//! Finds the encoder run, and so the initialization section, to which a fragment belongs.
+//!
+//! All runs use the same paths, and their requests can arrive in any order. So the evidence is the
+//! fragment's own request, then its bytes, then its timestamps, and last the times of arrival.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use livetier_cmaf::{CmafError, Fragment, InitSection};
+
+use super::{
+    Context, RequestId,
+    run::{FragmentId, Run},
+};
+use crate::{
+    clock::Time,
+    health::{Failure, FailureReason},
+    receipt::Receipt,
+};
+
+const MAX_OTHER_RUNS: usize = 3;
+const MAX_REFUSED_REQUESTS: usize = 64;
+/// The waits of refused requests make their run's clock late by up to this much.
+const CLOCK_TOLERANCE_US: i64 = 1_000_000;
+/// A section that no new run has claimed after this time no longer announces a restart.
+pub(super) const ANNOUNCEMENT_TIMEOUT_US: i64 = 5_000_000;
+/// An encoder that reconnects repeats at most this many segments from the start of its run.
+const MAX_REPEATED_SEGMENTS: i64 = 3;
+
+/// The runs and the open requests of one track.
+pub(super) struct TrackInput {
+    /// The run that is published.
+    pub current: Option<Run>,
+    /// Replaced and refused runs.
+    pub other_runs: VecDeque<Run>,
+    pub announcement: Announcement,
+    pub requests: BTreeMap<RequestId, Request>,
+}
+
+/// The latest initialization section.
+#[derive(Clone)]
+pub(super) struct Announcement {
+    pub init: InitSection,
+    pub arrival: Time,
+    /// No run has claimed the section yet.
+    pub is_pending: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Request {
+    pub path_number: Option<u64>,
+    /// A section in this request that no fragment has followed yet.
+    pub announcement: Option<Announcement>,
+    /// The run of the previous fragment, unless a section has followed it.
+    pub run_id: Option<i64>,
+    /// The hash of the previous fragment, if that was accepted or a repetition.
+    pub previous_hash: Option<u64>,
+    pub latest_receipt: Option<Receipt>,
+    /// A fragment has had its verdict, so the request has waited for its predecessors.
+    pub has_waited: bool,
+    pub waiting: Option<WaitingFragment>,
+    pub verdict: Option<Result<Receipt, Failure>>,
+}
+
+pub(super) struct WaitingFragment {
+    pub bytes: Bytes,
+    pub hash: u64,
+    pub arrival: Time,
+    pub receipt: Receipt,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Owner {
+    CurrentRun,
+    /// The fragment follows the current run, but so does a changed section in another request.
+    Ambiguous,
+    /// The current encoder continues with a changed section.
+    ReconfiguredRun,
+    /// The first fragment of the run that a section has announced.
+    NewRun,
+    OtherRun(i64),
+    /// The current run, in a hole that it has passed.
+    SkippedRange,
+    /// A run whose section has not arrived.
+    UnknownRun,
+}
+
+/// A waiting fragment, read with the section of its run.
+pub(super) struct Candidate {
+    pub request_id: RequestId,
+    pub owner: Owner,
+    pub init: InitSection,
+    pub fragment: Fragment,
+    pub hash: u64,
+    pub arrival: Time,
+}
+
+impl Candidate {
+    pub fn get_id(&self) -> FragmentId {
+        FragmentId {
+            start_us: self.fragment.start_us,
+            end_us: self.fragment.end_us,
+            hash: self.hash,
+        }
+    }
+}
+
+impl TrackInput {
+    pub fn new(announcement: Announcement) -> Self {
+        Self {
+            current: None,
+            other_runs: VecDeque::new(),
+            announcement,
+            requests: BTreeMap::new(),
+        }
+    }
+
+    pub fn find_run(&self, id: i64) -> Option<&Run> {
+        self.current
+            .iter()
+            .chain(&self.other_runs)
+            .find(|run| run.id == id)
+    }
+
+    /// Returns the section that a new run in `request` would have.
+    fn find_announcement<'a>(&'a self, request: &'a Request) -> Option<&'a Announcement> {
+        let pending = Some(&self.announcement).filter(|announcement| announcement.is_pending);
+        request.announcement.as_ref().or(pending)
+    }
+
+    /// Attributes each waiting fragment, and refuses those that cannot be parsed.
+    pub fn list_candidates(&mut self, context: &Context) -> Vec<Candidate> {
+        let results = Vec::from_iter(self.requests.iter().filter_map(|(&id, request)| {
+            Some((
+                id,
+                self.create_candidate(id, request.waiting.as_ref()?, context),
+            ))
+        }));
+        let filter = |(id, result): (_, Result<_, CmafError>)| {
+            result
+                .map_err(|error| self.set_verdict(id, Err(error.into())))
+                .ok()
+        };
+        results.into_iter().filter_map(filter).collect()
+    }
+
+    pub fn set_verdict(&mut self, id: RequestId, verdict: Result<Receipt, Failure>) {
+        let request = self.requests.entry(id).or_default();
+        let waiting = request.waiting.take().filter(|_| verdict.is_ok());
+        request.previous_hash = waiting.map(|waiting| waiting.hash);
+        request.latest_receipt = verdict.clone().ok().or(request.latest_receipt.take());
+        (request.verdict, request.has_waited) = (Some(verdict), true);
+    }
+
+    /// Makes the later fragments of the request `id` belong to the run `run_id`.
+    pub fn bind_request(&mut self, id: RequestId, run_id: i64) {
+        let request = self.requests.entry(id).or_default();
+        (request.run_id, request.announcement) = (Some(run_id), None);
+    }
+
+    /// Makes the run of `candidate` the current one, and `candidate` its latest fragment.
+    pub fn accept_candidate(
+        &mut self,
+        candidate: &Candidate,
+        context: &Context,
+    ) -> (&Run, Receipt) {
+        let waiting = self.requests[&candidate.request_id].waiting.as_ref();
+        let receipt = waiting.expect("a candidate is waiting").receipt.clone();
+        let mut run = self.take_advanced_run(candidate, context);
+        run.record_accepted(candidate.get_id(), receipt.clone());
+        run.refused_since_us = None;
+        let announcement_age_us =
+            candidate.arrival.running_us - self.announcement.arrival.running_us;
+        if announcement_age_us > ANNOUNCEMENT_TIMEOUT_US && self.announcement.init == run.init {
+            self.announcement.is_pending = false;
+        }
+        if let Some(mut replaced) = self.current.take() {
+            replaced.replaced_at_us = Some(self.announcement.arrival.wall_us);
+            self.insert_other_run(replaced);
+        }
+        self.set_verdict(candidate.request_id, Ok(receipt.clone()));
+        (self.current.insert(run), receipt)
+    }
+
+    /// Follows a refused run, so that its next request is not taken for the current run's.
+    pub fn refuse_candidate(&mut self, candidate: &Candidate, failure: Failure, context: &Context) {
+        match (candidate.owner, &self.current) {
+            (Owner::CurrentRun, Some(current)) => {
+                self.bind_request(candidate.request_id, current.id)
+            }
+            (Owner::SkippedRange, _) => {}
+            (Owner::OtherRun(id), _) if self.find_run(id).is_none() => {}
+            // The run begins at its next key frame.
+            (Owner::NewRun, _) if failure.reason == FailureReason::MissingKeyFrame => {}
+            _ => {
+                let starts_request = self.requests[&candidate.request_id].run_id.is_none();
+                let mut run = self.take_advanced_run(candidate, context);
+                if starts_request {
+                    run.refused_hashes.truncate(MAX_REFUSED_REQUESTS - 1);
+                    run.refused_hashes.push_front(candidate.hash);
+                }
+                run.refused_since_us.get_or_insert(context.now.running_us);
+                // The run of an ambiguous request ends with that request.
+                if candidate.owner != Owner::Ambiguous {
+                    self.insert_other_run(run);
+                }
+            }
+        }
+        self.set_verdict(candidate.request_id, Err(failure));
+    }
+
+    fn insert_other_run(&mut self, run: Run) {
+        self.other_runs.push_front(run);
+        self.other_runs.truncate(MAX_OTHER_RUNS);
+    }
+
+    /// Removes or creates the run of `candidate`, and advances it to that fragment.
+    fn take_advanced_run(&mut self, candidate: &Candidate, context: &Context) -> Run {
+        let (fragment, arrival) = (&candidate.fragment, candidate.arrival);
+        let existing = match candidate.owner {
+            Owner::CurrentRun => self.current.take(),
+            Owner::OtherRun(id) => {
+                let index = self.other_runs.iter().position(|run| run.id == id);
+                index.and_then(|index| self.other_runs.remove(index))
+            }
+            _ => None,
+        };
+        let mut run = existing.unwrap_or_else(|| self.create_run(candidate, context));
+        let request = &self.requests[&candidate.request_id];
+        if request.run_id.is_none() {
+            // An encoder that uploads whole segments is silent between its requests.
+            let silence_us = arrival.running_us - run.arrival.running_us;
+            run.interval_us = if run.is_continued_by(fragment) {
+                silence_us.min(context.target_us)
+            } else {
+                0
+            };
+        }
+        run.interval_us = run.interval_us.max(fragment.duration_us());
+        (run.latest, run.sequence_number) = (candidate.get_id(), fragment.sequence_number);
+        (run.path_number, run.is_restored) = (request.path_number, false);
+        (run.arrival, run.advanced_at_us) = (run.arrival.max(arrival), context.now.running_us);
+        run.clock.record_arrival(fragment.end_us, arrival.wall_us);
+        self.bind_request(candidate.request_id, run.id);
+        run
+    }
+
+    fn create_run(&mut self, candidate: &Candidate, context: &Context) -> Run {
+        let runs = self.current.iter().chain(&self.other_runs);
+        let id = runs
+            .map(|run| run.id + 1)
+            .fold(context.now.wall_us, i64::max);
+        let mut run = Run::new(
+            id,
+            candidate.init.clone(),
+            candidate.fragment.start_us,
+            candidate.arrival,
+        );
+        if let (Owner::ReconfiguredRun, Some(current)) = (candidate.owner, &self.current) {
+            run.first_id = current.first_id;
+        }
+        run.has_own_init = matches!(candidate.owner, Owner::NewRun | Owner::ReconfiguredRun);
+        if run.has_own_init && self.announcement.init == run.init {
+            let age_us = candidate.arrival.wall_us - self.announcement.arrival.wall_us;
+            // Encoders seldom start before time 0, and often send their section early.
+            run.origin_us = (run.first_start_us - age_us).max(0).min(run.first_start_us);
+            self.announcement.is_pending = false;
+        }
+        run
+    }
+
+    fn create_candidate(
+        &self,
+        request_id: RequestId,
+        waiting: &WaitingFragment,
+        context: &Context,
+    ) -> Result<Candidate, CmafError> {
+        let request = &self.requests[&request_id];
+        let owner = match (&self.current, request.run_id) {
+            (Some(current), Some(id)) if current.id == id => Owner::CurrentRun,
+            (_, Some(id)) => Owner::OtherRun(id),
+            (Some(current), None) => match self.find_owner(current, request, waiting, context)? {
+                owner
+                    if self.lacks_init(owner)
+                        && self.is_latest_announced_run(current, waiting, context)? =>
+                {
+                    Owner::NewRun
+                }
+                owner => owner,
+            },
+            (None, None) => Owner::NewRun,
+        };
+        let run = match owner {
+            Owner::NewRun | Owner::ReconfiguredRun => None,
+            Owner::OtherRun(id) => self.find_run(id).or(self.current.as_ref()),
+            _ => self.current.as_ref(),
+        };
+        let (init, fragment) = match run {
+            Some(run) => (&run.init, run.parse_fragment(&waiting.bytes)?),
+            None => {
+                let init = &request
+                    .announcement
+                    .as_ref()
+                    .unwrap_or(&self.announcement)
+                    .init;
+                (init, Fragment::parse(waiting.bytes.clone(), init)?)
+            }
+        };
+        Ok(Candidate {
+            request_id,
+            owner,
+            init: init.clone(),
+            fragment,
+            hash: waiting.hash,
+            arrival: waiting.arrival,
+        })
+    }
+
+    /// Attributes the first fragment of a request, or the first after a section.
+    fn find_owner(
+        &self,
+        current: &Run,
+        request: &Request,
+        waiting: &WaitingFragment,
+        context: &Context,
+    ) -> Result<Owner, CmafError> {
+        let fragment = current.parse_fragment(&waiting.bytes)?;
+        if let Some(own) = &request.announcement {
+            let is_changed = own.init != current.init;
+            if request.previous_hash == Some(current.latest.hash)
+                && (is_changed || fragment.start_us == current.first_start_us)
+            {
+                return Ok(Owner::ReconfiguredRun);
+            }
+            if is_changed {
+                let other = self
+                    .find_other_run(waiting)
+                    .filter(|run| run.init == own.init && fragment.start_us != run.first_start_us);
+                return Ok(other.map_or(Owner::NewRun, |run| Owner::OtherRun(run.id)));
+            }
+        }
+        // Only the start of a run can overtake its section by more than the reorder timeout.
+        let announcement = self.find_announcement(request).filter(|announcement| {
+            announcement.arrival.running_us - waiting.arrival.running_us
+                <= context.reorder_timeout_us
+                || fragment.start_us <= current.origin_us
+        });
+        let is_announced_start = |run: &Run| {
+            announcement.is_some_and(|announcement| {
+                let age_us = (waiting.arrival.wall_us - announcement.arrival.wall_us).max(0);
+                fragment.start_us - run.origin_us <= age_us + fragment.duration_us() / 2
+            })
+        };
+        if current.find_receipt(waiting.hash).is_some() {
+            let is_restart = is_announced_start(current)
+                && self.excludes_reconnection(current, &fragment, context);
+            return Ok(if is_restart {
+                Owner::NewRun
+            } else {
+                Owner::CurrentRun
+            });
+        }
+
+        // A live encoder cannot lose more media than the time for which it was silent.
+        let excess_us =
+            current.measure_hole(&fragment) - waiting.arrival.measure_since(current.arrival);
+        let is_forward = current.is_before(&fragment);
+        if let Some(other) = self.find_other_run(waiting) {
+            let [delay_us, other_delay_us] =
+                [current, other].map(|run| run.measure_delay(&fragment, waiting.arrival));
+            let has_outlived_current = other.arrival.running_us - current.arrival.running_us
+                > context.get_hold_us()
+                || (current.is_restored && !other.is_restored);
+            let fits_current = is_forward
+                && delay_us >= -context.reorder_timeout_us
+                && !(has_outlived_current
+                    && other_delay_us.abs() + context.reorder_timeout_us < delay_us);
+            if !fits_current && (other.is_continued_by(&fragment) || !is_announced_start(other)) {
+                // A section can arrive after the first fragments of its run.
+                let has_late_init = !other.has_own_init
+                    && announcement.is_some_and(|announcement| {
+                        announcement.arrival.wall_us - other.id <= context.get_hold_us()
+                            || (other.is_before(&fragment)
+                                && waiting.arrival.running_us - announcement.arrival.running_us
+                                    >= context.get_hold_us())
+                            || request.announcement.is_some()
+                    });
+                return Ok(if has_late_init {
+                    Owner::NewRun
+                } else {
+                    Owner::OtherRun(other.id)
+                });
+            }
+        }
+        if !is_forward
+            && current.lacks_media(&fragment, waiting.arrival.wall_us)
+            && !is_announced_start(current)
+        {
+            return Ok(Owner::SkippedRange);
+        }
+        let numbers = request.path_number.zip(current.path_number);
+        let has_lower_number = numbers.is_some_and(|(number, latest)| number < latest);
+        let is_current = if current.is_continued_by(&fragment) {
+            true
+        } else if is_forward && excess_us <= context.target_us {
+            let has_restarted_counter = has_lower_number
+                || (1..current.sequence_number).contains(&fragment.sequence_number);
+            match announcement {
+                Some(_) => !has_restarted_counter,
+                None => {
+                    !(self.may_have_missed_restart(current)
+                        && (has_lower_number
+                            || fits_missed_restart(current, &fragment, waiting, context)))
+                }
+            }
+        } else if announcement.is_some() {
+            false
+        } else if is_next_request(current, request, &fragment) {
+            true
+        } else if let Some(other) = self.find_nearby_run(&fragment, waiting, context) {
+            return Ok(if other.is_before(&fragment) {
+                Owner::OtherRun(other.id)
+            } else {
+                Owner::UnknownRun
+            });
+        } else {
+            numbers.map_or(is_forward, |(number, latest)| number > latest)
+        };
+        Ok(match announcement {
+            Some(_) if !is_current => Owner::NewRun,
+            None if !is_current => Owner::UnknownRun,
+            Some(announcement) if may_reconfigure(current, announcement, &fragment, context) => {
+                self.resolve_ambiguity(current, context)
+            }
+            _ => Owner::CurrentRun,
+        })
+    }
+
+    fn lacks_init(&self, owner: Owner) -> bool {
+        match owner {
+            Owner::OtherRun(id) => self.find_run(id).is_some_and(|run| !run.has_own_init),
+            _ => owner == Owner::UnknownRun,
+        }
+    }
+
+    /// Whether `waiting` is from a run that began with the latest section, although a stray fragment
+    /// has claimed that section for `current`.
+    fn is_latest_announced_run(
+        &self,
+        current: &Run,
+        waiting: &WaitingFragment,
+        context: &Context,
+    ) -> Result<bool, CmafError> {
+        let end_us = Fragment::parse(waiting.bytes.clone(), &self.announcement.init)?.end_us;
+        let age_us = waiting.arrival.wall_us - self.announcement.arrival.wall_us;
+        Ok(
+            waiting.arrival.measure_since(current.arrival) > context.get_hold_us()
+                && (age_us - end_us).abs() <= context.get_hold_us(),
+        )
+    }
+
+    /// Returns the other run that `waiting` repeats or continues exactly, or else one that could have
+    /// produced it.
+    fn find_other_run(&self, waiting: &WaitingFragment) -> Option<&Run> {
+        let ranked = self.other_runs.iter().filter_map(|run| {
+            let fragment = run.parse_fragment(&waiting.bytes).ok()?;
+            let evidence = [
+                run.find_receipt(waiting.hash).is_some()
+                    || run.refused_hashes.contains(&waiting.hash),
+                run.is_continued_by(&fragment),
+                run.replaced_at_us
+                    .is_some_and(|time_us| run.lacks_media(&fragment, time_us)),
+                self.current
+                    .as_ref()
+                    .is_some_and(|current| run.arrival > current.arrival)
+                    && run.is_before(&fragment)
+                    && run.measure_delay(&fragment, waiting.arrival) >= -CLOCK_TOLERANCE_US,
+            ];
+            Some((evidence.iter().position(|&holds| holds)?, run))
+        });
+        ranked.min_by_key(|(rank, _)| *rank).map(|(_, run)| run)
+    }
+
+    /// Returns the other run that could have reached the time of `fragment` by now.
+    fn find_nearby_run(
+        &self,
+        fragment: &Fragment,
+        waiting: &WaitingFragment,
+        context: &Context,
+    ) -> Option<&Run> {
+        self.other_runs.iter().find(|run| {
+            let limit_us =
+                run.latest.end_us + waiting.arrival.measure_since(run.arrival) + context.target_us;
+            (run.first_start_us..=limit_us).contains(&fragment.start_us)
+        })
+    }
+
+    /// An encoder that restarts on the same content repeats its section and its first bytes, and so
+    /// does one that reconnects early in its run. The first restarts all tracks.
+    fn excludes_reconnection(&self, current: &Run, fragment: &Fragment, context: &Context) -> bool {
+        let repeated_us = -current.measure_hole(fragment);
+        let threshold_us = current.id.midpoint(self.announcement.arrival.wall_us);
+        let has_all_tracks = context
+            .peers
+            .iter()
+            .all(|peer| peer.announced_at.wall_us > threshold_us);
+        repeated_us > MAX_REPEATED_SEGMENTS * context.target_us
+            || (has_all_tracks && repeated_us >= context.get_hold_us())
+    }
+
+    pub fn may_have_missed_restart(&self, current: &Run) -> bool {
+        let mut unknown_runs = self.other_runs.iter().filter(|run| !run.has_own_init);
+        current.is_restored || unknown_runs.any(|run| run.arrival > current.arrival)
+    }
+
+    /// A changed section belongs to the current encoder only if no other run claims it in time.
+    fn resolve_ambiguity(&self, current: &Run, context: &Context) -> Owner {
+        let announced_at_us = self.announcement.arrival.running_us;
+        let deadline_us = announced_at_us + context.get_hold_us();
+        let unbound = self
+            .requests
+            .values()
+            .filter(|request| request.run_id.is_none());
+        let mut is_encoder_alive = context.now.running_us >= deadline_us
+            && context
+                .peers
+                .iter()
+                .any(|peer| announced_at_us - peer.announced_at.running_us > context.get_hold_us());
+        for waiting in unbound.filter_map(|request| request.waiting.as_ref()) {
+            let is_successor = current
+                .parse_fragment(&waiting.bytes)
+                .is_ok_and(|fragment| {
+                    current.is_before(&fragment)
+                        && current.measure_hole(&fragment)
+                            <= waiting.arrival.measure_since(current.arrival) + context.target_us
+                });
+            if !is_successor && current.find_receipt(waiting.hash).is_none() {
+                return Owner::CurrentRun;
+            }
+            is_encoder_alive |= waiting.arrival.running_us >= deadline_us;
+        }
+        if is_encoder_alive {
+            Owner::ReconfiguredRun
+        } else {
+            Owner::Ambiguous
+        }
+    }
+}
+
+/// Whether the encoder's counters show that no request lies between `run` and `request`.
+pub(super) fn is_next_request(run: &Run, request: &Request, fragment: &Fragment) -> bool {
+    match request.path_number.zip(run.path_number) {
+        Some((number, latest)) if number.wrapping_sub(latest) == 1 => true,
+        Some((number, latest)) if number < latest => false,
+        _ => is_next_in_sequence(run, fragment),
+    }
+}
+
+pub(super) fn is_next_in_sequence(run: &Run, fragment: &Fragment) -> bool {
+    run.sequence_number > 0 && fragment.sequence_number.wrapping_sub(run.sequence_number) == 1
+}
+
+/// Whether `fragment` is too late for the clock of `run`, but not for a run that began at
+/// time 0 while the gateway was down.
+fn fits_missed_restart(
+    run: &Run,
+    fragment: &Fragment,
+    waiting: &WaitingFragment,
+    context: &Context,
+) -> bool {
+    let silence_us = waiting.arrival.measure_since(run.arrival);
+    silence_us - (fragment.end_us - run.latest.end_us) > context.target_us
+        && fragment.start_us
+            <= silence_us.min(waiting.arrival.wall_us - run.listened_until_us) + context.target_us
+}
+
+/// An encoder sends a changed section when it has produced all media of the previous one.
+fn may_reconfigure(
+    run: &Run,
+    announcement: &Announcement,
+    fragment: &Fragment,
+    context: &Context,
+) -> bool {
+    let announced_at_us = run.clock.estimate_media_time(announcement.arrival.wall_us);
+    announcement.init != run.init
+        && fragment.independent
+        && run.latest.end_us <= announced_at_us + context.reorder_timeout_us
+        && (context.check_media)(&announcement.init, 0).is_ok()
+}

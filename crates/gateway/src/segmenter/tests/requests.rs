@@ -1,0 +1,241 @@
+//! Late, repeated and reordered requests, second encoders, and restarts of the gateway.
+
+use super::{
+    MILLISECOND_US, SECOND_US,
+    breaks::serve_encoders,
+    driver::Gateway,
+    encoder::{Encoder, TIMESCALE, Upload},
+    output::Output,
+};
+use crate::health::FailureReason;
+
+const TRACKS: [&str; 2] = ["v0", "a0"];
+
+fn serve_uploads(uploads: Vec<Upload>) -> Output {
+    Gateway::with_definition().serve_uploads(uploads)
+}
+
+fn find_video_segment(uploads: &mut [Upload], number: u64) -> &mut Upload {
+    uploads
+        .iter_mut()
+        .find(|upload| upload.is_segment("v0", number))
+        .unwrap()
+}
+
+#[test]
+fn overtaken_last_fragment_is_awaited() {
+    for (fragment_us, delay_ms) in [(1, 100), (333_000, 900)] {
+        let mut uploads = Encoder {
+            fragment_us,
+            ..Encoder::new(1, &TRACKS, 0..16)
+        }
+        .list_uploads();
+        find_video_segment(&mut uploads, 4)
+            .items
+            .last_mut()
+            .unwrap()
+            .sent_at_us += delay_ms * MILLISECOND_US;
+        assert_eq!(serve_uploads(uploads).check_complete().count_periods(), 1);
+    }
+}
+
+#[test]
+fn segment_that_arrives_after_its_successor_was_published_is_refused() {
+    let mut uploads = Encoder::new(1, &TRACKS, 0..20).list_uploads();
+    let late = find_video_segment(&mut uploads, 4);
+    *late = late.postpone_until(13 * SECOND_US);
+    assert_eq!(
+        serve_uploads(uploads).check_samples().list_refusals(),
+        [("v0", 4, FailureReason::Late)]
+    );
+}
+
+#[test]
+fn pause_while_a_backlog_is_read_ends_no_wait() {
+    for seed in 0..20 {
+        let pauses_us = vec![7 * SECOND_US..12 * SECOND_US, 12_060_000..20 * SECOND_US];
+        let gateway = Gateway {
+            seed,
+            pauses_us,
+            ..Gateway::with_definition()
+        };
+        let output = gateway.serve_uploads(Encoder::new(1, &TRACKS, 0..24).list_uploads());
+        assert_eq!(output.check_complete().count_periods(), 1);
+    }
+}
+
+#[test]
+fn late_request_of_the_previous_run_is_refused_and_harms_no_other() {
+    let mut uploads = Encoder {
+        first_timestamp_us: 3600 * SECOND_US,
+        ..Encoder::new(1, &TRACKS, 0..8)
+    }
+    .list_uploads();
+    let late = find_video_segment(&mut uploads, 4);
+    *late = late.postpone_until(12 * SECOND_US);
+    uploads.extend(Encoder::new(2, &TRACKS, 8..30).list_uploads());
+    let output = serve_uploads(uploads).check_samples();
+    assert_eq!(
+        output.list_refusals(),
+        [("v0", 4, FailureReason::OtherEncoder)]
+    );
+    assert_eq!(output.count_periods(), 2);
+}
+
+#[test]
+fn segment_that_the_next_section_overtakes_keeps_its_own() {
+    let mut uploads = Encoder::new(1, &TRACKS, 0..10).list_uploads();
+    let late = find_video_segment(&mut uploads, 5);
+    *late = late.postpone_until(10_100_000);
+    uploads.extend(
+        Encoder {
+            width: 640,
+            ..Encoder::new(2, &TRACKS, 10..20)
+        }
+        .list_uploads(),
+    );
+    assert_eq!(serve_uploads(uploads).check_complete().count_periods(), 2);
+}
+
+#[test]
+fn changed_section_with_continuous_timestamps_costs_no_segment() {
+    let mut changed = Encoder {
+        width: 640,
+        ..Encoder::new(1, &["v0"], 0..20)
+    }
+    .list_uploads();
+    changed.drain(1..5);
+    changed[0] = changed[0].postpone_until(8 * SECOND_US);
+    let uploads = [
+        Encoder::new(1, &["a0"], 0..20).list_uploads(),
+        Encoder::new(1, &["v0"], 0..8).list_uploads(),
+        changed,
+    ];
+    let output = serve_uploads(uploads.concat()).check_complete();
+    assert_eq!(output.list_segments("v0"), output.list_segments("a0"));
+}
+
+#[test]
+fn repeated_segment_has_no_effect() {
+    for (number, repeats_init) in [(1, true), (3, true), (5, false)] {
+        let encoder = Encoder {
+            fragment_us: 1,
+            frame_ticks: TIMESCALE / 60,
+            segment_frames: 120,
+            ..Encoder::new(1, &TRACKS, 0..20)
+        };
+        let mut uploads = encoder.list_uploads();
+        let segment = find_video_segment(&mut uploads, number).clone();
+        let time_us = segment.get_end_us() + 500 * MILLISECOND_US;
+        uploads.extend(repeats_init.then(|| uploads[0].postpone_until(time_us)));
+        uploads.push(segment.postpone_until(time_us));
+        assert_eq!(serve_uploads(uploads).check_complete().count_periods(), 1);
+    }
+}
+
+#[test]
+fn restart_with_identical_bytes_begins_one_period() {
+    for (duration_s, tail_delay_us, lost_number) in [(5, 0, 0), (16, 200_000, 0), (16, 0, 1)] {
+        let mut uploads = Encoder::new(1, &TRACKS, 0..duration_s).list_uploads();
+        uploads
+            .iter_mut()
+            .for_each(|upload| upload.items.last_mut().unwrap().sent_at_us += tail_delay_us);
+        let second_run = Encoder::new(1, &TRACKS, duration_s..2 * duration_s).list_uploads();
+        uploads.extend(
+            second_run
+                .into_iter()
+                .filter(|upload| upload.number != Some(lost_number)),
+        );
+        let output = serve_uploads(uploads.clone());
+        for track in TRACKS {
+            let items = uploads
+                .iter()
+                .filter(|upload| upload.track == track)
+                .flat_map(|upload| &upload.items);
+            assert!(
+                items
+                    .flat_map(|item| &item.samples)
+                    .eq(&output.list_samples(track)),
+                "{duration_s} {lost_number}"
+            );
+        }
+        assert_eq!(output.count_periods(), 2);
+    }
+}
+
+#[test]
+fn section_without_media_does_not_replace_that_of_the_running_encoder() {
+    // The driver's stream refuses a width of 0.
+    for (width, time_s) in [(0, 8), (0, 9), (640, 9)] {
+        let other = Encoder {
+            width,
+            ..Encoder::new(2, &["v0"], time_s..time_s)
+        };
+        let output = serve_encoders(&[Encoder::new(1, &TRACKS, 0..20), other]);
+        assert_eq!(output.check_complete().count_periods(), 1);
+    }
+}
+
+#[test]
+fn second_encoder_is_refused_until_the_first_stops() {
+    for start_s in [7, 8] {
+        let second = Encoder {
+            width: 640,
+            ..Encoder::new(2, &TRACKS, start_s..40)
+        };
+        let output = serve_encoders(&[Encoder::new(1, &TRACKS, 0..24), second]).check_samples();
+        for reply in output
+            .replies
+            .iter()
+            .filter(|reply| reply.upload.number.is_some())
+        {
+            let (content, time_s) = (
+                reply.upload.items[0].samples[0].content,
+                reply.upload.get_start_us() / SECOND_US,
+            );
+            let expected = (content == 2 && time_s < 24).then_some(FailureReason::OtherEncoder);
+            assert_eq!(reply.failure, expected, "encoder {content} at {time_s} s");
+        }
+        assert_eq!(output.count_periods(), 2);
+    }
+}
+
+#[test]
+fn retry_across_a_gateway_restart_is_published_once() {
+    let gateway = Gateway {
+        downtime_us: 9_500_000..10_100_000,
+        has_retrying_encoder: true,
+        ..Gateway::with_definition()
+    };
+    let output = gateway
+        .serve_uploads(Encoder::new(1, &TRACKS, 0..16).list_uploads())
+        .check_samples();
+    assert_eq!(
+        (output.list_samples("v0").len(), output.count_periods()),
+        (16 * 30, 1)
+    );
+}
+
+#[test]
+fn run_that_started_while_the_gateway_was_down_does_not_get_the_stored_section() {
+    for restart_s in [12, 20] {
+        let gateway = Gateway {
+            downtime_us: 8_500_000..restart_s * SECOND_US,
+            ..Gateway::with_definition()
+        };
+        let encoders = [
+            Encoder::new(1, &TRACKS, 0..8),
+            Encoder {
+                width: 640,
+                ..Encoder::new(2, &TRACKS, 9..40)
+            },
+        ];
+        let output = gateway
+            .serve_uploads(encoders.iter().flat_map(Encoder::list_uploads).collect())
+            .check_samples();
+        assert_eq!(
+            output.replies.last().unwrap().failure,
+            Some(FailureReason::MissingInit)
+        );
+    }
+}
