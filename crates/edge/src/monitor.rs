@@ -208,6 +208,7 @@ impl Monitor {
             running_since: self.started_at,
         };
         if !state.is_warm
+            || state.is_media_silent
             || confirmation.is_stale(now)
             || self.context.tls().check_https_certificate().is_err()
         {

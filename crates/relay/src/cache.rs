@@ -43,7 +43,7 @@ pub(crate) struct Cache {
     pub(crate) capacity_bytes: u64,
     /// While set, a rewind miss fails on the requester's thread and costs the engine nothing.
     pub(crate) refuses_rewinds: bool,
-    /// The size of all complete parts in memory, evicted ones included.
+    /// The size of all parts and streamed chunks in memory, evicted ones included.
     resident_bytes: Gauge,
     pending: HashMap<PartKey, PendingFill>,
     entries: BTreeMap<PartKey, Entry>,
@@ -360,6 +360,28 @@ mod tests {
         assert!(read_part(10_000, Priority::Live).is_some());
         drop(responses);
         assert!(read_part(2000, Priority::Rewind).is_some());
+    }
+
+    #[test]
+    fn streamed_chunks_that_readers_still_hold_stop_rewind_misses() {
+        let mut cache = create_cache(10);
+        let chunk = Bytes::from(vec![0; 1 << 20]);
+        let header = PartHeader {
+            length: 2 << 20,
+            checksum: Checksum([0; 16]),
+        };
+        let read_chunk = |index| {
+            let (fill, _) = cache.open_fill(
+                build_key(TRACK, index),
+                Priority::Rewind,
+                Requester::Downstream,
+            );
+            fill.append_chunk(header, chunk.clone());
+            cache.finish_fill(fill.key(), None);
+            futures::FutureExt::now_or_never(fill.create_reader().read_chunk())?.ok()?
+        };
+        let responses: Vec<_> = (0..2000).map_while(read_chunk).collect();
+        assert_eq!(responses.len(), 1025);
     }
 
     #[test]

@@ -37,7 +37,6 @@ const MAX_QUEUED_EVENTS: usize = 16_384;
 const MAX_URGENT_INPUTS: usize = 2048;
 /// The same for the chunks of other parts. A live part waits behind at most these 2 MiB.
 const MAX_BULK_INPUTS: usize = 128;
-const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -94,6 +93,7 @@ pub(crate) struct Driver {
     disk: Option<Arc<dyn PartDisk>>,
     links: HashMap<UpstreamId, Link>,
     fetches: HashMap<AttemptId, AbortOnDropHandle<()>>,
+    history_fetches: HashMap<HistoryRequest, Vec<AbortOnDropHandle<()>>>,
 }
 
 impl Channels {
@@ -147,6 +147,7 @@ impl Driver {
             disk: options.disk,
             links: HashMap::new(),
             fetches: HashMap::new(),
+            history_fetches: HashMap::new(),
         };
         (driver, channels, event_receiver)
     }
@@ -174,6 +175,12 @@ impl Driver {
             batch
                 .drain(..)
                 .for_each(|(input, _permit)| self.engine.handle_input(input, now));
+            for (&id, link) in &self.links {
+                if let byte_count @ 1.. = link.take_live_byte_count() {
+                    self.engine
+                        .handle_input(Input::LiveBytesRead(id, byte_count), now);
+                }
+            }
             self.engine.advance_to(now);
             let state = self.engine.get_state();
             self.channels
@@ -212,6 +219,7 @@ impl Driver {
             Action::OpenFeed(id, cursor) => self.send_command(id, Command::OpenFeed(cursor)),
             Action::CloseFeed(id) => self.send_command(id, Command::CloseFeed),
             Action::FetchHistory(id, request) => self.start_history_fetch(id, request),
+            Action::CloseHistoryFetches(request) => drop(self.history_fetches.remove(&request)),
             Action::StartFetch(attempt, id, request) => self.start_part_fetch(attempt, id, request),
             Action::CloseFetch(attempt) => drop(self.fetches.remove(&attempt)),
             Action::ReadDisk(key, header, priority) => match self.disk.clone() {
@@ -253,16 +261,18 @@ impl Driver {
         self.links.get(&id)?.get_connection(priority)
     }
 
-    fn start_history_fetch(&self, id: UpstreamId, request: HistoryRequest) {
+    fn start_history_fetch(&mut self, id: UpstreamId, request: HistoryRequest) {
         let (connection, channels) = (
             self.get_connection(id, Priority::Rewind),
             self.channels.clone(),
         );
-        tokio::spawn(async move {
+        let progress_channels = channels.clone();
+        let report_progress = move || progress_channels.send_input(Input::HistoryProgressed(id));
+        let task = tokio::spawn(async move {
             let page = async {
-                timeout(HISTORY_TIMEOUT, connection?.fetch_history(request))
+                connection?
+                    .fetch_history(request, report_progress)
                     .await
-                    .ok()?
                     .ok()
             };
             channels.send_input(Input::HistoryReceived(
@@ -270,6 +280,8 @@ impl Driver {
                 page.await.unwrap_or_default(),
             ));
         });
+        let tasks = self.history_fetches.entry(request).or_default();
+        tasks.push(AbortOnDropHandle::new(task));
     }
 
     fn start_part_fetch(&mut self, attempt: AttemptId, id: UpstreamId, request: FetchRequest) {

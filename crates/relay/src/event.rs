@@ -67,6 +67,8 @@ pub struct RelayState {
     pub direct_freshness: Freshness,
     /// The timeline was confirmed and the live tail of every track was held. It stays set.
     pub is_warm: bool,
+    /// Every connected upstream has a silent connection for media, which could not be replaced yet.
+    pub is_media_silent: bool,
     /// The propagation delay to the best upstream and back.
     pub upstream_round_trip: Duration,
 }

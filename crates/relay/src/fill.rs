@@ -46,6 +46,7 @@ pub enum FillError {
 #[derive(Debug)]
 struct Inner {
     header: Option<PartHeader>,
+    is_waiting_for_peers: bool,
     state: State,
     wakers: Slab<Option<Waker>>,
 }
@@ -62,7 +63,7 @@ enum State {
     Aborted(FillError),
 }
 
-/// A complete part, which counts in `resident_bytes` until its last slice is dropped.
+/// A complete part or a streamed chunk, which counts in `resident_bytes` until its last slice is dropped.
 struct ResidentPart {
     bytes: Bytes,
     resident_bytes: Gauge,
@@ -86,6 +87,16 @@ impl Fill {
             State::Complete(bytes) => Some(Ok(bytes.clone())),
             State::Aborted(error) => Some(Err(*error)),
         }
+    }
+
+    /// Whether this shield has lost the part, has asked only peers for it, and has no byte yet.
+    pub fn is_waiting_for_peers(&self) -> bool {
+        let inner = self.inner.lock();
+        inner.is_waiting_for_peers && inner.header.is_none()
+    }
+
+    pub(crate) fn set_waiting_for_peers(&self, is_waiting: bool) {
+        self.inner.lock().is_waiting_for_peers = is_waiting;
     }
 
     /// Creates a reader at byte 0.
@@ -116,6 +127,7 @@ impl Fill {
         };
         let inner = Mutex::new(Inner {
             header: None,
+            is_waiting_for_peers: false,
             state,
             wakers: Slab::new(),
         });
@@ -136,7 +148,8 @@ impl Fill {
         };
         if *byte_count + chunk.len() < header.length as usize {
             *byte_count += chunk.len();
-            chunks.push(chunk);
+            // Responses may keep the chunk after the fill has copied it.
+            chunks.push(self.count_as_resident(chunk));
             drop(inner);
             return self.wake_readers();
         }
@@ -159,18 +172,21 @@ impl Fill {
         match result {
             _ if !matches!(inner.state, State::Streaming { .. }) => return,
             Ok((header, bytes)) => {
-                self.resident_bytes.inc_by(bytes.len() as i64);
-                let resident_bytes = self.resident_bytes.clone();
-                let bytes = Bytes::from_owner(ResidentPart {
-                    bytes,
-                    resident_bytes,
-                });
+                let bytes = self.count_as_resident(bytes);
                 (inner.header, inner.state) = (Some(header), State::Complete(bytes))
             }
             Err(error) => inner.state = State::Aborted(error),
         }
         drop(inner);
         self.wake_readers();
+    }
+
+    fn count_as_resident(&self, bytes: Bytes) -> Bytes {
+        self.resident_bytes.inc_by(bytes.len() as i64);
+        Bytes::from_owner(ResidentPart {
+            bytes,
+            resident_bytes: self.resident_bytes.clone(),
+        })
     }
 
     fn wake_readers(&self) {

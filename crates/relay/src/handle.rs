@@ -7,7 +7,7 @@ use std::{
 
 use livetier_node::NodeContext;
 use livetier_timeline::{Epoch, PartKey};
-use livetier_wire::{Cursor, LoadReport, Priority};
+use livetier_wire::{Cursor, HistoryRequest, LoadReport, Priority};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -73,7 +73,7 @@ impl Relay {
         (relay, events)
     }
 
-    /// Returns the part's fill: complete, in progress, or started by this call. The fill of a part
+    /// Returns the part's fill: complete, in progress, or started by this call. The fill of a live part
     /// that is not committed yet waits for it. Any other fill ends after 3 s without progress.
     pub fn get_part(&self, key: PartKey, priority: Priority) -> Arc<Fill> {
         self.get_part_for(key, priority, Requester::Downstream)
@@ -96,6 +96,27 @@ impl Relay {
     /// Prefetches the stream for the next 30 s, and loads its history before that of others.
     pub fn request_stream(&self, epoch: Epoch) {
         self.channels.send_input(Input::StreamRequested(epoch));
+    }
+
+    /// Loads the track of `request` before others, and waits until its page can be served.
+    pub async fn wait_for_history(&self, request: HistoryRequest) {
+        let HistoryRequest {
+            epoch,
+            track,
+            before_msn,
+        } = request;
+        loop {
+            let changed = self.history_changes.notified();
+            let missing = self.read_timeline(|_, timeline| {
+                timeline.get_track(epoch, track)?.get_missing_history()
+            });
+            if missing.flatten().is_none_or(|msns| msns.end < before_msn) {
+                return;
+            }
+            self.channels
+                .send_input(Input::HistoryRequested(epoch, track));
+            changed.await;
+        }
     }
 
     /// Causes a probe that is sent after this call, within 5 ms. Concurrent calls share it.

@@ -2,21 +2,31 @@
 //!
 //! Feeds and probes, live parts, and everything else each have their own connection, so that a
 //! record never waits behind media and a live part never waits behind rewind traffic.
+//! Probes reveal a silent control connection. A silent connection for media is replaced by itself.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, try_join},
 };
-use livetier_wire::{Cursor, Priority, Probe, WireError, client::Connection};
+use livetier_wire::{
+    Cursor, Priority, Probe, WireError,
+    client::{Connection, Progress},
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{mpsc, watch},
-    task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
 
 use crate::{
     driver::Channels,
@@ -48,6 +58,7 @@ pub(crate) struct Link {
     /// it limits the unanswered probes.
     commands: mpsc::UnboundedSender<Command>,
     media: watch::Receiver<Option<MediaConnections>>,
+    live_byte_count: Arc<AtomicU64>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -64,11 +75,25 @@ struct MediaConnections {
     bulk: Connection,
 }
 
-/// Dropping it closes the connections.
 struct Connections {
-    control: Connection,
-    media: MediaConnections,
-    tasks: JoinSet<WireError>,
+    control: OpenConnection,
+    live: OpenConnection,
+    bulk: OpenConnection,
+}
+
+/// Dropping it closes the connection.
+struct OpenConnection {
+    connection: Connection,
+    purpose: Purpose,
+    task: AbortOnDropHandle<Result<(), WireError>>,
+}
+
+/// What a connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Purpose {
+    Control,
+    Live,
+    Bulk,
 }
 
 struct LinkTask {
@@ -77,9 +102,18 @@ struct LinkTask {
     connector: Connector,
     channels: Arc<Channels>,
     media: watch::Sender<Option<MediaConnections>>,
+    live_byte_count: Arc<AtomicU64>,
 }
 
-type ConnectionFuture = BoxFuture<'static, WireError>;
+impl OpenConnection {
+    async fn wait_for_failure(&mut self) -> WireError {
+        let result = (&mut self.task).await;
+        result
+            .ok()
+            .and_then(Result::err)
+            .unwrap_or(WireError::Closed)
+    }
+}
 
 impl Link {
     pub(crate) fn start(
@@ -96,16 +130,23 @@ impl Link {
             connector,
             channels,
             media: watch::Sender::new(None),
+            live_byte_count: Arc::default(),
         };
         Self {
             commands,
             media: task.media.subscribe(),
+            live_byte_count: task.live_byte_count.clone(),
             _task: AbortOnDropHandle::new(tokio::spawn(sleep(delay).then(|()| task.run(receiver)))),
         }
     }
 
     pub(crate) fn send_command(&self, command: Command) {
         let _ = self.commands.send(command);
+    }
+
+    /// Returns the bytes that the connection for live parts has read since the previous call.
+    pub(crate) fn take_live_byte_count(&self) -> u64 {
+        self.live_byte_count.swap(0, Ordering::Relaxed)
     }
 
     pub(crate) fn get_connection(&self, priority: Priority) -> Option<Connection> {
@@ -127,7 +168,10 @@ impl LinkTask {
         let mut connections = self.dial_until_connected(false).await;
         loop {
             while commands.try_recv().is_ok() {}
-            self.media.send_replace(Some(connections.media.clone()));
+            self.media.send_replace(Some(MediaConnections {
+                live: connections.live.connection.clone(),
+                bulk: connections.bulk.connection.clone(),
+            }));
             self.channels.send_input(Input::Connected(self.id));
             connections = match self.serve_commands(&mut connections, &mut commands).await {
                 Ok(replacement) => replacement,
@@ -155,7 +199,15 @@ impl LinkTask {
         connections: &mut Connections,
         commands: &mut mpsc::UnboundedReceiver<Command>,
     ) -> Result<Connections, WireError> {
-        let control = &connections.control;
+        let control = &connections.control.connection.clone();
+        let mut failure = Box::pin(async {
+            tokio::select! {
+                biased;
+                error = connections.control.wait_for_failure() => error,
+                error = self.maintain_media_connection(&mut connections.live, control) => error,
+                error = self.maintain_media_connection(&mut connections.bulk, control) => error,
+            }
+        });
         let (mut probes, answers) = control.open_probes().await?;
         let mut answers: BoxFuture<Result<Connections, WireError>> = Box::pin(async {
             let mut answers = answers.await?;
@@ -168,24 +220,94 @@ impl LinkTask {
             std::future::pending().boxed(),
             std::future::pending().boxed(),
         );
+        let mut is_followed = false;
         loop {
             let command = tokio::select! {
                 command = commands.recv() => command.ok_or(WireError::Closed)?,
                 result = &mut answers => return result,
                 result = &mut feed => return result,
                 replacement = &mut replacement => return Ok(replacement),
-                Some(result) = connections.tasks.join_next() => return Err(result.unwrap_or(WireError::Closed)),
+                error = &mut failure => return Err(error),
             };
             match command {
-                Command::SendProbe(probe) => probes.send_probe(&probe)?,
-                Command::OpenFeed(cursor) => feed = self.forward_feed(control, cursor).boxed(),
-                Command::CloseFeed => feed = std::future::pending().boxed(),
+                Command::SendProbe(probe) => {
+                    probes.send_probe(&probe)?;
+                    control.request_progress_check();
+                    // A followed upstream takes over the live parts at the next failure.
+                    if let Some(media) = self.media.borrow().as_ref().filter(|_| is_followed) {
+                        media.live.request_progress_check();
+                    }
+                }
+                Command::OpenFeed(cursor) => {
+                    (feed, is_followed) = (self.forward_feed(control, cursor).boxed(), true)
+                }
+                Command::CloseFeed => (feed, is_followed) = (std::future::pending().boxed(), false),
                 Command::SetReconnecting(true) => {
                     replacement = self.dial_until_connected(true).boxed()
                 }
                 Command::SetReconnecting(false) => replacement = std::future::pending().boxed(),
             }
         }
+    }
+
+    /// Replaces `current` whenever it is silent, until it fails.
+    async fn maintain_media_connection(
+        &self,
+        current: &mut OpenConnection,
+        control: &Connection,
+    ) -> WireError {
+        loop {
+            let (purpose, progress) = (current.purpose, current.connection.watch_progress());
+            let replacement = tokio::select! {
+                biased;
+                error = current.wait_for_failure() => return error,
+                replacement = self.dial_when_silent(purpose, progress, control) => replacement,
+            };
+            tracing::warn!(
+                upstream = &*self.name,
+                ?purpose,
+                "replaced a silent connection"
+            );
+            self.media.send_modify(|media| match (media, purpose) {
+                (Some(media), Purpose::Live) => media.live = replacement.connection.clone(),
+                (Some(media), _) => media.bulk = replacement.connection.clone(),
+                (None, _) => {}
+            });
+            *current = replacement;
+            self.report_media_silence();
+        }
+    }
+
+    /// Returns once `progress` has been silent for as long as a new connection needed to answer a
+    /// ping. A connection that recovers first is kept, with its fetches.
+    async fn dial_when_silent(
+        &self,
+        purpose: Purpose,
+        mut progress: watch::Receiver<Progress>,
+        control: &Connection,
+    ) -> OpenConnection {
+        loop {
+            let _ = progress
+                .wait_for(|progress| *progress == Progress::Silent)
+                .await;
+            self.report_media_silence();
+            tokio::select! {
+                biased;
+                _ = progress.wait_for(|progress| *progress != Progress::Silent) => {}
+                replacement = self.retry_dial(|_| self.dial_replacement(purpose, control)) => return replacement,
+            }
+            self.report_media_silence();
+        }
+    }
+
+    fn report_media_silence(&self) {
+        let is_silent = self.media.borrow().as_ref().is_some_and(|media| {
+            [&media.live, &media.bulk]
+                .iter()
+                .any(|connection| *connection.watch_progress().borrow() == Progress::Silent)
+        });
+        self.channels
+            .send_input(Input::MediaSilenceChanged(self.id, is_silent));
     }
 
     /// Returns only with an error.
@@ -201,15 +323,22 @@ impl LinkTask {
         }
     }
 
-    async fn dial_until_connected(&self, mut is_upstream_silent: bool) -> Connections {
+    async fn dial_until_connected(&self, is_upstream_silent: bool) -> Connections {
+        self.retry_dial(|has_timed_out| self.dial_connections(is_upstream_silent || has_timed_out))
+            .await
+    }
+
+    /// Repeats `dial` until it succeeds. Its argument says whether an earlier call has timed out.
+    async fn retry_dial<T, F>(&self, dial: impl Fn(bool) -> F) -> T
+    where
+        F: Future<Output = Result<T, WireError>>,
+    {
         let (mut failure_count, mut dial_timeout) = (0u32, MIN_DIAL_TIMEOUT);
         loop {
-            let error = match timeout(dial_timeout, self.dial_connections(is_upstream_silent)).await
-            {
+            let error = match timeout(dial_timeout, dial(dial_timeout > MIN_DIAL_TIMEOUT)).await {
                 Ok(Ok(connections)) => return connections,
                 Ok(Err(error)) => error,
                 Err(elapsed) => {
-                    is_upstream_silent = true;
                     dial_timeout = MAX_DIAL_TIMEOUT.min(dial_timeout * 2);
                     io::Error::from(elapsed).into()
                 }
@@ -225,30 +354,55 @@ impl LinkTask {
     /// Opens all connections at once, which saves two round trips. If `is_upstream_silent`, the control
     /// connection goes first, so that a stopped upstream accumulates few sockets.
     async fn dial_connections(&self, is_upstream_silent: bool) -> Result<Connections, WireError> {
-        let control = self.dial_connection();
-        let media = try_join(self.dial_connection(), self.dial_connection());
+        let control = self.dial_connection(Purpose::Control);
+        let media = try_join(
+            self.dial_connection(Purpose::Live),
+            self.dial_connection(Purpose::Bulk),
+        );
         let (control, (live, bulk)) = match is_upstream_silent {
             true => (control.await?, media.await?),
             false => try_join(control, media).await?,
         };
         Ok(Connections {
-            control: control.0,
-            media: MediaConnections {
-                live: live.0,
-                bulk: bulk.0,
-            },
-            tasks: JoinSet::from_iter([control.1, live.1, bulk.1]),
+            control,
+            live,
+            bulk,
         })
     }
 
-    async fn dial_connection(&self) -> Result<(Connection, ConnectionFuture), WireError> {
-        let transport = (self.connector)(self.name.clone()).await?;
+    /// For the same reason, a connection for media is replaced only while `control` is not silent.
+    async fn dial_replacement(
+        &self,
+        purpose: Purpose,
+        control: &Connection,
+    ) -> Result<OpenConnection, WireError> {
+        let _ = control
+            .watch_progress()
+            .wait_for(|progress| *progress != Progress::Silent)
+            .await;
+        let replacement = self.dial_connection(purpose).await?;
+        let mut progress = replacement.connection.watch_progress();
+        let _ = progress
+            .wait_for(|progress| *progress != Progress::Unverified)
+            .await;
+        let is_answering = *progress.borrow() == Progress::Answering;
+        is_answering.then_some(replacement).ok_or(WireError::Closed)
+    }
+
+    async fn dial_connection(&self, purpose: Purpose) -> Result<OpenConnection, WireError> {
+        let live_byte_count = self.live_byte_count.clone();
+        let count_bytes = move |bytes: &[u8]| {
+            if purpose == Purpose::Live {
+                live_byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            }
+        };
+        let transport = InspectReader::new((self.connector)(self.name.clone()).await?, count_bytes);
         let (connection, future) = Connection::perform_handshake(transport).await?;
-        Ok((
+        let task = AbortOnDropHandle::new(tokio::spawn(async { Ok(future.await?) }));
+        Ok(OpenConnection {
             connection,
-            future
-                .map(|result| result.err().map_or(WireError::Closed, WireError::from))
-                .boxed(),
-        ))
+            purpose,
+            task,
+        })
     }
 }

@@ -110,6 +110,10 @@ fn list_upstreams(config: &Config, node: &NodeConfig) -> Vec<UpstreamSpec> {
             group.into_iter().map(move |upstream| UpstreamSpec {
                 name: upstream.name.as_str().into(),
                 region: upstream.region.as_str().into(),
+                address: upstream
+                    .internal
+                    .as_ref()
+                    .map(|listener| listener.advertised_address().to_string()),
                 is_peer,
                 is_remote,
             })

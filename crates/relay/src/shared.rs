@@ -8,6 +8,7 @@ use bytes::Bytes;
 use livetier_timeline::{Epoch, PartKey, Timeline, TrackId};
 use livetier_wire::{Backlog, ClusterId, Cursor, Priority};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 
 use crate::{
     Fill,
@@ -24,6 +25,8 @@ pub struct Shared {
     pub(crate) backlog: Backlog,
     pub(crate) cache: Mutex<Cache>,
     pub(crate) metrics: Metrics,
+    /// Notified after each page of history.
+    pub(crate) history_changes: Notify,
 }
 
 /// On whose behalf a part is requested.
@@ -46,6 +49,7 @@ impl Shared {
             backlog: Backlog::default(),
             cache: Mutex::new(Cache::new(cache_bytes, metrics.clone())),
             metrics,
+            history_changes: Notify::new(),
         }
     }
 

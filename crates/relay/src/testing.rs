@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{RelayOptions, RelayRole, Transport, engine::UpstreamSpec};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
-const PARTS_PER_SEGMENT: u32 = 6;
+const SEGMENT_DURATION_US: u32 = 2_000_000;
 
 /// A source whose timeline, probes and bodies a test controls.
 pub struct ScriptedUpstream {
@@ -143,13 +143,24 @@ impl ScriptedUpstream {
 
     /// Commits `bytes` at the track's next position, in segments of 6 parts of 333,333 µs.
     pub fn publish_next_part(&self, stream: &str, track: &str, bytes: Bytes) -> PartKey {
+        self.publish_timed_part(stream, track, 333_333, bytes)
+    }
+
+    /// Like [`Self::publish_next_part`]. A segment has as many parts as fit in 2 s, or one.
+    pub fn publish_timed_part(
+        &self,
+        stream: &str,
+        track: &str,
+        duration_us: u32,
+        bytes: Bytes,
+    ) -> PartKey {
         let position = self.find_next_position(stream, track).unwrap_or_default();
         let part = Part {
-            duration_us: 333_333,
+            duration_us,
             length: bytes.len() as u32,
             checksum: Checksum::compute(&bytes),
             independent: position.part == 0,
-            last: position.part + 1 == PARTS_PER_SEGMENT,
+            last: position.part + 1 >= SEGMENT_DURATION_US / duration_us,
         };
         let upload = PartUpload {
             position,
@@ -286,6 +297,7 @@ pub fn build_relay_options(role: RelayRole, upstreams: &[Arc<ScriptedUpstream>])
         }
         Ok(connect_in_memory(server, CallerRole::Edge, running))
     };
+    let first_name = upstreams.first().map(|upstream| upstream.name.clone());
     RelayOptions {
         role,
         region: "local".into(),
@@ -294,11 +306,21 @@ pub fn build_relay_options(role: RelayRole, upstreams: &[Arc<ScriptedUpstream>])
             .map(|upstream| UpstreamSpec {
                 name: upstream.name.clone(),
                 region: "local".into(),
+                address: None,
                 is_peer: false,
                 is_remote: false,
             })
             .collect(),
-        connector: Arc::new(move |name| Box::pin(std::future::ready(connect(name)))),
+        connector: Arc::new(move |name| {
+            let (is_first, result) = (Some(&name) == first_name.as_ref(), connect(name));
+            Box::pin(async move {
+                // A cold relay uses the upstream that answers first, which must not depend on the order of tasks.
+                if !is_first {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+                result
+            })
+        }),
         cache_bytes: 256 << 20,
         disk: None,
     }

@@ -56,12 +56,17 @@ fn start_rewind_runtime() -> std::io::Result<Handle> {
     Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 
-/// A shield is ready once it holds the live tail, and while its timeline keeps being confirmed.
+/// A shield is ready once it holds the live tail, and while its timeline keeps being confirmed and
+/// it can fetch media.
 async fn report_readiness(relay: Relay, context: NodeContext) {
     let mut states = relay.watch_state();
     let _ = states.wait_for(|state| state.is_warm).await;
     loop {
-        let confirmation = states.borrow().freshness.confirmation;
+        let state = *states.borrow();
+        let confirmation = state
+            .freshness
+            .confirmation
+            .filter(|_| !state.is_media_silent);
         context
             .set_ready(confirmation.is_some_and(|confirmation| {
                 confirmation.sent_at.elapsed() < source::START_TIMEOUT

@@ -13,8 +13,8 @@ use livetier_relay::{
 };
 use livetier_timeline::{Part, PartKey, Timeline};
 use livetier_wire::{
-    Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody,
-    Priority, ProbeError, Source, Tier, wait_for_record,
+    Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest,
+    HistoryRequest, PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{
@@ -187,6 +187,12 @@ impl Shield {
         {
             return Err(FetchError::UNAVAILABLE);
         }
+        // Shields that have all lost a part must not wait for each other.
+        if requester == Requester::Peer
+            && (self.relay.find_fill(request.key)).is_some_and(|fill| fill.is_waiting_for_peers())
+        {
+            return Err(FetchError::UNAVAILABLE);
+        }
         let length = part.map_or(ASSUMED_PART_BYTES, |part| part.length);
         let ticket = (request.priority != Priority::Live)
             .then(|| {
@@ -237,6 +243,10 @@ impl Source for Shield {
 
     fn get_rewind_runtime(&self) -> Option<&Handle> {
         self.rewind_runtime.as_ref()
+    }
+
+    async fn load_history(&self, request: HistoryRequest) {
+        let _ = timeout(START_TIMEOUT, self.relay.wait_for_history(request)).await;
     }
 
     fn check_admission(&self, caller: &Caller, priority: Priority) -> Result<(), FetchError> {

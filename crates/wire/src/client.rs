@@ -1,9 +1,9 @@
 //! The requesting side of the protocol.
 
-use std::{io, str::FromStr, time::Duration};
+use std::{io, str::FromStr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
+use futures::{StreamExt, stream::BoxStream};
 use h2::{
     RecvStream, SendStream,
     client::{ResponseFuture, SendRequest},
@@ -11,15 +11,20 @@ use h2::{
 use http::{Method, Request, Response, StatusCode};
 use livetier_timeline::{MAX_PART_BYTES, Segment};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::watch,
+};
+use tokio_util::io::InspectReader;
 
-pub use crate::framing::MessageReader;
 use crate::{
     CHECKSUM_HEADER, Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest,
     PROTOCOL_VERSION, PartHeader, Probe, ProbeAnswer, VERSION_HEADER, WireError,
     callers::MAX_REQUESTS,
     framing::{MAX_RESPONSE_BYTES, encode_message, read_chunks},
+    progress::ProgressMonitor,
 };
+pub use crate::{framing::MessageReader, progress::Progress};
 
 /// 200 Mbit/s for one part at a round trip of 160 ms.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -28,7 +33,10 @@ const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 
 /// One HTTP/2 connection to a server. Clones share the connection.
 #[derive(Clone)]
-pub struct Connection(SendRequest<Bytes>);
+pub struct Connection {
+    sender: SendRequest<Bytes>,
+    monitor: Arc<ProgressMonitor>,
+}
 
 /// The sending half of a probe stream.
 pub struct ProbeSender(SendStream<Bytes>);
@@ -48,7 +56,11 @@ impl Connection {
     where
         T: AsyncRead + AsyncWrite + Unpin,
     {
-        let (sender, connection) = h2::client::Builder::new()
+        let monitor = Arc::new(ProgressMonitor::default());
+        let (read_monitor, ping_monitor) = (monitor.clone(), monitor.clone());
+        let transport =
+            InspectReader::new(transport, move |_| read_monitor.record_received_bytes());
+        let (sender, mut connection) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .initial_max_send_streams(MAX_REQUESTS)
@@ -57,7 +69,25 @@ impl Connection {
             .enable_push(false)
             .handshake(transport)
             .await?;
-        Ok((Self(sender), connection))
+        let ping_pong = connection.ping_pong().ok_or(WireError::Closed)?;
+        let future = async move {
+            tokio::select! {
+                biased;
+                result = connection => result,
+                result = ping_monitor.send_pings(ping_pong) => result,
+            }
+        };
+        Ok((Self { sender, monitor }, future))
+    }
+
+    /// Checks an idle connection's progress as if it had sent a request.
+    pub fn request_progress_check(&self) {
+        self.monitor.record_request();
+    }
+
+    /// Subscribes to whether the connection delivers bytes.
+    pub fn watch_progress(&self) -> watch::Receiver<Progress> {
+        self.monitor.progress.subscribe()
     }
 
     /// Follows the records after `cursor`. Without a cursor, the first message is a tail.
@@ -65,7 +95,7 @@ impl Connection {
         &self,
         cursor: Option<Cursor>,
     ) -> Result<MessageReader<FeedMessage>, WireError> {
-        self.post_message("/v1/feed", &cursor).await
+        read_messages(self.post_message("/v1/feed", &cursor).await?).await
     }
 
     /// Opens a probe stream. Probes can be sent before the future of the answers has completed.
@@ -83,9 +113,16 @@ impl Connection {
     }
 
     /// Returns one page of history. It is empty if the server has not loaded those segments.
-    pub async fn fetch_history(&self, request: HistoryRequest) -> Result<Vec<Segment>, WireError> {
-        self.post_message("/v1/history", &request)
-            .await?
+    /// `report_progress` is called for each chunk of the page.
+    pub async fn fetch_history(
+        &self,
+        request: HistoryRequest,
+        mut report_progress: impl FnMut() + Send + 'static,
+    ) -> Result<Vec<Segment>, WireError> {
+        let response = self.post_message("/v1/history", &request).await?.await?;
+        let chunks = read_chunks(check_status(response).await?.into_body());
+        let chunks = chunks.inspect(move |_| report_progress()).boxed();
+        MessageReader::from_chunks(chunks, MAX_RESPONSE_BYTES)
             .read_message()
             .await
     }
@@ -126,14 +163,14 @@ impl Connection {
         }))
     }
 
-    async fn post_message<T: DeserializeOwned>(
+    async fn post_message(
         &self,
         path: &str,
         message: &impl Serialize,
-    ) -> Result<MessageReader<T>, WireError> {
+    ) -> Result<ResponseFuture, WireError> {
         let (response, mut stream) = self.send_request(Method::POST, path).await?;
         stream.send_data(encode_message(message)?, true)?;
-        read_messages(response).await
+        Ok(response)
     }
 
     async fn send_request(
@@ -147,8 +184,9 @@ impl Connection {
             .uri(format!("https://livetier{path}"))
             .header(VERSION_HEADER, PROTOCOL_VERSION)
             .body(())?;
+        self.monitor.record_request();
         Ok(self
-            .0
+            .sender
             .clone()
             .ready()
             .await?

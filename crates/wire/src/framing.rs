@@ -28,9 +28,13 @@ pub struct MessageReader<T> {
 
 impl<T: DeserializeOwned> MessageReader<T> {
     pub(crate) fn new(body: RecvStream, max_bytes: usize) -> Self {
+        Self::from_chunks(read_chunks(body), max_bytes)
+    }
+
+    pub(crate) fn from_chunks(chunks: Chunks, max_bytes: usize) -> Self {
         let frames = LengthDelimitedCodec::builder()
             .max_frame_length(max_bytes)
-            .new_read(StreamReader::new(read_chunks(body)));
+            .new_read(StreamReader::new(chunks));
         Self {
             frames,
             message_type: PhantomData,

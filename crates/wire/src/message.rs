@@ -70,7 +70,7 @@ pub struct ProbeAnswer {
 }
 
 /// Asks for the segments of one track that end just before `before_msn`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HistoryRequest {
     pub epoch: Epoch,
     pub track: TrackId,

@@ -179,6 +179,7 @@ impl<S: Source> Session<S> {
             .await?;
         let source = self.server.source.clone();
         let page = self.server.main_runtime.spawn(async move {
+            source.load_history(request).await;
             source.read_timeline(|_, timeline| {
                 let track = timeline.get_track(request.epoch, request.track)?;
                 Some(track.get_history(request.before_msn, HISTORY_PAGE_SEGMENTS))

@@ -11,7 +11,8 @@ use std::{
 use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 
 use crate::{
-    Backlog, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody, Priority, ProbeError,
+    Backlog, ClusterId, Commit, Cursor, FetchError, FetchRequest, HistoryRequest, PartBody,
+    Priority, ProbeError,
 };
 
 /// An origin or a shield, as the next tier sees it. The server drops a returned future when the
@@ -42,6 +43,11 @@ pub trait Source: Send + Sync + 'static {
         caller: &Caller,
         request: FetchRequest,
     ) -> impl Future<Output = Result<PartBody, FetchError>> + Send;
+
+    /// Waits, for a limited time, until the timeline has the segments of `_request`.
+    fn load_history(&self, _request: HistoryRequest) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 
     /// Refuses a fetch before it gets a task, which makes the refusal cheaper. It must not block.
     fn check_admission(&self, _caller: &Caller, _priority: Priority) -> Result<(), FetchError> {

@@ -1,20 +1,28 @@
 //! Loads the segments that are older than the tail from which this node started.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
-use livetier_timeline::{Segment, Timeline};
+use livetier_timeline::{Segment, Stream, Timeline};
 use livetier_wire::HistoryRequest;
 
 use super::{Action, Environment, UpstreamId, demand::Demand, upstreams::Upstreams};
 use crate::{Event, cache::TrackKey};
 
-const MAX_CONCURRENT_PAGES: usize = 8;
+/// A page for which a viewer or a downstream node may be waiting starts while fewer are pending.
+const MAX_REQUESTED_PAGES: usize = 64;
+/// The same for any other page.
+const MAX_BACKGROUND_PAGES: usize = 8;
 /// Rewind playlists are held until their history is loaded. So a further upstream is asked for a
-/// page after this time and two round trips, and then after twice as long.
+/// page after this time and two round trips without a byte of history, and then after twice as long.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// One page at a time is also repeated after this long although its upstream is sending, because
+/// only that upstream may be slow.
+const SLOW_PAGE_DELAY: Duration = Duration::from_millis(1500);
+/// A page starts anew after this long without a byte of history.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ATTEMPTS: usize = 3;
 
 #[derive(Default)]
@@ -22,26 +30,53 @@ pub(super) struct HistoryLoader {
     is_incomplete: bool,
     is_scan_due: bool,
     pending_pages: BTreeMap<TrackKey, PendingPage>,
+    /// Incomplete tracks whose history a downstream node has requested.
+    requested_tracks: BTreeSet<TrackKey>,
     /// Rises after a scan with a failure, because an upstream may lack the history itself.
     upstream_rank: usize,
     has_failure: bool,
+    /// The repetition of a slow page was slow too.
+    is_own_link_slow: bool,
 }
 
 struct PendingPage {
     request: HistoryRequest,
     asked_upstreams: Vec<UpstreamId>,
-    next_attempt_at: Instant,
+    failure_count: usize,
+    /// Of the newest attempt.
+    started_at: Instant,
+    hedge_delay: Duration,
+    /// The last attempt's start, or the last byte of history from one of `asked_upstreams`.
+    last_progress_at: Instant,
+    is_repeated_as_slow: bool,
 }
 
 impl HistoryLoader {
     /// Loading begins at the next sweep, which leaves the link to the live tail first.
-    pub(super) fn mark_incomplete(&mut self) {
+    pub(super) fn mark_incomplete(&mut self, environment: &mut Environment) {
+        let pages = std::mem::take(&mut self.pending_pages).into_values();
+        let cancellations = pages.map(|page| Action::CloseHistoryFetches(page.request));
+        environment.actions.extend(cancellations);
         (self.is_incomplete, self.upstream_rank) = (true, 0);
+        self.is_own_link_slow = false;
     }
 
     pub(super) fn schedule_scan(&mut self) {
         self.is_scan_due = self.is_incomplete;
         self.upstream_rank += usize::from(std::mem::take(&mut self.has_failure));
+    }
+
+    pub(super) fn request_track(&mut self, key: TrackKey) {
+        self.is_scan_due |= self.requested_tracks.insert(key);
+    }
+
+    /// The pages of one upstream share a connection, so the progress of one counts for all.
+    pub(super) fn record_progress(&mut self, upstream: UpstreamId, now: Instant) {
+        for page in self.pending_pages.values_mut() {
+            if page.asked_upstreams.contains(&upstream) {
+                page.last_progress_at = now;
+            }
+        }
     }
 
     pub(super) fn request_pages(
@@ -50,70 +85,122 @@ impl HistoryLoader {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        if std::mem::take(&mut self.is_scan_due) {
-            let requests = environment
-                .shared
-                .read_timeline(|_, timeline| list_requests(timeline, demand))
-                .unwrap_or_default();
-            self.is_incomplete = !requests.is_empty();
-            for request in requests {
-                if self.pending_pages.len() < MAX_CONCURRENT_PAGES {
-                    self.pending_pages
-                        .entry((request.epoch, request.track))
-                        .or_insert(PendingPage {
-                            request,
-                            asked_upstreams: Vec::new(),
-                            next_attempt_at: environment.now,
-                        });
-                }
-            }
+        let now = environment.now;
+        for (_, page) in self
+            .pending_pages
+            .extract_if(.., |_, page| now >= page.last_progress_at + IDLE_TIMEOUT)
+        {
+            self.has_failure = true;
+            environment.push_action(Action::CloseHistoryFetches(page.request));
         }
+        if std::mem::take(&mut self.is_scan_due) {
+            environment
+                .shared
+                .read_timeline(|_, timeline| self.add_pages(timeline, demand, now));
+        }
+        let mut pages = self.pending_pages.values();
+        let repeated_page = pages.find(|page| page.is_repeated_as_slow);
+        self.is_own_link_slow |=
+            repeated_page.is_some_and(|page| now >= page.started_at + SLOW_PAGE_DELAY / 2);
+        let mut may_repeat = repeated_page.is_none() && !self.is_own_link_slow;
         for page in self.pending_pages.values_mut() {
-            page.start_due_attempt(self.upstream_rank, upstreams, environment);
+            // A long transfer on a full link has pauses for retransmissions.
+            let max_idle_duration = page
+                .hedge_delay
+                .max((page.last_progress_at - page.started_at) / 2);
+            if now >= page.last_progress_at + max_idle_duration {
+                page.start_attempt(self.upstream_rank, upstreams, environment);
+            } else if now >= page.started_at + SLOW_PAGE_DELAY && std::mem::take(&mut may_repeat) {
+                page.is_repeated_as_slow = true;
+                page.start_attempt(self.upstream_rank, upstreams, environment);
+            }
         }
     }
 
     pub(super) fn apply_page(
         &mut self,
         request: HistoryRequest,
-        page: Vec<Segment>,
+        segments: Vec<Segment>,
         environment: &mut Environment,
     ) {
         let HistoryRequest { epoch, track, .. } = request;
-        let key = (epoch, track);
-        let was_pending = self
-            .pending_pages
-            .extract_if(key..=key, |_, page| page.request == request)
-            .count()
-            > 0;
-        let mut guard = environment.shared.timeline.write();
-        let Some(segments) = guard
-            .as_mut()
-            .and_then(|(_, timeline)| timeline.get_track_mut(epoch, track))
-        else {
+        let pending = self.pending_pages.get_mut(&(epoch, track));
+        let Some(page) = pending.filter(|page| page.request == request) else {
             return;
         };
-        match segments.prepend_history(page) {
-            0 => self.has_failure |= was_pending,
-            _ => self.is_scan_due = true,
+        let (added_count, is_loaded) = (environment.shared.timeline.write().as_mut())
+            .and_then(|(_, timeline)| timeline.get_track_mut(epoch, track))
+            .map_or((0, false), |track| {
+                let added_count = track.prepend_history(segments);
+                (added_count, track.get_missing_history().is_none())
+            });
+        if added_count == 0 && !is_loaded {
+            page.failure_count += 1;
+            if page.failure_count < page.asked_upstreams.len() {
+                return;
+            }
+            self.has_failure = true;
+        } else {
+            self.is_scan_due = true;
+            environment.shared.history_changes.notify_waiters();
         }
-        let is_loaded = segments.get_missing_history().is_none();
-        drop(guard);
+        self.pending_pages.remove(&(epoch, track));
+        environment.push_action(Action::CloseHistoryFetches(request));
         if is_loaded {
             environment.emit_event(Event::HistoryLoaded { epoch, track });
+        }
+    }
+
+    /// Adds the next pages of `requested_tracks`, then those of the streams in `demand`, and then others.
+    fn add_pages(&mut self, timeline: &Timeline, demand: &Demand, now: Instant) {
+        let find_request = |(epoch, track): TrackKey| {
+            let missing = timeline.get_track(epoch, track)?.get_missing_history()?;
+            Some(HistoryRequest {
+                epoch,
+                track,
+                before_msn: missing.end,
+            })
+        };
+        self.requested_tracks
+            .retain(|key| find_request(*key).is_some());
+        let selected_tracks = demand
+            .iter_streams()
+            .filter_map(|epoch| timeline.get_stream(epoch))
+            .flat_map(iter_track_keys);
+        let requested = self.requested_tracks.iter().copied().chain(selected_tracks);
+        let background = timeline.streams().flat_map(iter_track_keys);
+        let requests = requested
+            .map(|key| (key, MAX_REQUESTED_PAGES))
+            .chain(background.map(|key| (key, MAX_BACKGROUND_PAGES)))
+            .filter_map(|(key, limit)| Some((key, find_request(key)?, limit)));
+        self.is_incomplete = false;
+        for (key, request, limit) in requests {
+            self.is_incomplete = true;
+            if self.pending_pages.len() >= limit {
+                break;
+            }
+            self.pending_pages.entry(key).or_insert(PendingPage {
+                request,
+                asked_upstreams: Vec::new(),
+                failure_count: 0,
+                started_at: now,
+                hedge_delay: Duration::ZERO,
+                last_progress_at: now,
+                is_repeated_as_slow: false,
+            });
         }
     }
 }
 
 impl PendingPage {
     /// Asks the next connected upstream, in the order of ranks that begins at `first_rank`.
-    fn start_due_attempt(
+    fn start_attempt(
         &mut self,
         first_rank: usize,
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        if environment.now < self.next_attempt_at || self.asked_upstreams.len() >= MAX_ATTEMPTS {
+        if self.asked_upstreams.len() >= MAX_ATTEMPTS {
             return;
         }
         let connected = upstreams
@@ -123,30 +210,17 @@ impl PendingPage {
         if let Some((id, upstream)) = candidates.find(|(id, _)| !self.asked_upstreams.contains(id))
         {
             self.asked_upstreams.push(id);
-            let delay = MIN_HEDGE_DELAY + 2 * upstream.get_link_round_trip();
-            self.next_attempt_at = environment.now + delay * self.asked_upstreams.len() as u32;
+            // A shield may first have to load the page itself.
+            let round_trip = upstream.get_link_round_trip() + upstream.get_origin_round_trip();
+            self.hedge_delay =
+                (MIN_HEDGE_DELAY + 2 * round_trip) * self.asked_upstreams.len() as u32;
+            (self.started_at, self.last_progress_at) = (environment.now, environment.now);
             environment.push_action(Action::FetchHistory(id, self.request));
         }
     }
 }
 
-/// Returns the next pages to load. Those of the streams in `demand` come first.
-fn list_requests(timeline: &Timeline, demand: &Demand) -> Vec<HistoryRequest> {
-    let selected_streams = demand
-        .iter_streams()
-        .filter_map(|epoch| timeline.get_stream(epoch));
-    let other_streams = timeline
-        .streams()
-        .filter(|stream| !demand.contains_stream(stream.epoch));
-    let requests = selected_streams.chain(other_streams).flat_map(|stream| {
-        stream.iter_tracks().filter_map(|(track, segments)| {
-            let before_msn = segments.get_missing_history()?.end;
-            Some(HistoryRequest {
-                epoch: stream.epoch,
-                track,
-                before_msn,
-            })
-        })
-    });
-    requests.take(MAX_CONCURRENT_PAGES).collect()
+fn iter_track_keys(stream: &Stream) -> impl Iterator<Item = TrackKey> {
+    let tracks = stream.definition.track_ids();
+    tracks.map(|track| (stream.epoch, track))
 }

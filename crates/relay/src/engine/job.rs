@@ -42,6 +42,10 @@ pub(super) struct Job {
     pub(super) may_use_peers: bool,
     /// This shield has had the part before, or a failed origin fetch may have carried its bytes.
     pub(super) has_used_origin: bool,
+    /// This shield has had the part before, and its disk lacks it.
+    pub(super) is_lost: bool,
+    /// The last check found no reason for a hedge.
+    pub(super) was_progressing: bool,
     /// A redundant attempt has supplied some of the fill's bytes.
     pub(super) has_redundant_bytes: bool,
 }
@@ -55,23 +59,40 @@ pub(super) struct Attempt {
     /// The offset in the part of the attempt's next byte.
     pub(super) offset: u32,
     pub(super) checkpoint: Checkpoint,
+    /// When the attempt had started and its part was committed.
+    pub(super) transfer_start: Checkpoint,
+    /// That time, or the arrival of its last chunk.
+    pub(super) last_activity_at: Instant,
     /// It runs beside the other attempts, and neither delays their hedges nor is replaced by one.
     pub(super) is_redundant: bool,
 }
 
 /// The start of the interval over which an attempt's rate is measured.
+#[derive(Clone, Copy)]
 pub(super) struct Checkpoint {
     pub(super) instant: Instant,
     offset: u32,
     pub(super) link_byte_count: u64,
+    /// See [`Upstream::read_byte_count`].
+    pub(super) read_byte_count: u64,
+    /// See [`Upstreams::read_byte_count`].
+    pub(super) total_read_byte_count: u64,
 }
 
 impl Checkpoint {
-    pub(super) fn new(offset: u32, upstream: Option<&Upstream>, instant: Instant) -> Self {
+    pub(super) fn new(
+        offset: u32,
+        id: UpstreamId,
+        upstreams: &Upstreams,
+        instant: Instant,
+    ) -> Self {
+        let upstream = upstreams.get(id);
         Self {
             instant,
             offset,
             link_byte_count: upstream.map_or(0, |upstream| upstream.live_byte_count),
+            read_byte_count: upstream.map_or(0, |upstream| upstream.read_byte_count),
+            total_read_byte_count: upstreams.read_byte_count,
         }
     }
 }
@@ -99,6 +120,8 @@ impl Job {
             is_reading_disk: false,
             may_use_peers,
             has_used_origin: false,
+            is_lost: false,
+            was_progressing: false,
             has_redundant_bytes: false,
         }
     }
@@ -108,13 +131,15 @@ impl Job {
         if self.due_at.is_none() {
             (self.due_at, self.last_progress_at) = (Some(now), now);
             self.reset_checkpoints(upstreams, now);
+            for attempt in &mut self.attempts {
+                (attempt.transfer_start, attempt.last_activity_at) = (attempt.checkpoint, now);
+            }
         }
     }
 
     pub(super) fn reset_checkpoints(&mut self, upstreams: &Upstreams, now: Instant) {
         for attempt in &mut self.attempts {
-            attempt.checkpoint =
-                Checkpoint::new(attempt.offset, upstreams.get(attempt.upstream), now);
+            attempt.checkpoint = Checkpoint::new(attempt.offset, attempt.upstream, upstreams, now);
         }
     }
 
@@ -141,7 +166,14 @@ impl Job {
             self.received_bytes,
             self.priority,
         );
-        let checkpoint = Checkpoint::new(offset, upstreams.get(upstream), environment.now);
+        let checkpoint = Checkpoint::new(offset, upstream, upstreams, environment.now);
+        if self.is_lost
+            && upstreams
+                .get(upstream)
+                .is_some_and(|target| !target.spec.is_peer)
+        {
+            self.fill.set_waiting_for_peers(false);
+        }
         self.attempts.push(Attempt {
             serial,
             upstream,
@@ -153,6 +185,8 @@ impl Job {
             started_at: environment.now,
             offset,
             checkpoint,
+            transfer_start: checkpoint,
+            last_activity_at: environment.now,
             is_redundant: false,
         });
         self.check_at = None;
@@ -183,6 +217,25 @@ impl Job {
                 self.start_attempt(peer, upstreams, environment);
                 self.attempts[index].is_redundant = true;
             }
+        }
+    }
+
+    /// Asks one more peer for a lost part for each that has refused it, so that the search takes
+    /// few round trips.
+    pub(super) fn ask_further_peers(
+        &mut self,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        for _ in 0..self.tried_upstreams.len() {
+            let target = self.choose_upstream(upstreams, environment).filter(|id| {
+                !self.tried_upstreams.contains(id)
+                    && upstreams
+                        .get(*id)
+                        .is_some_and(|target| target.spec.is_peer && !target.is_impaired())
+            });
+            let Some(target) = target else { return };
+            self.start_attempt(target, upstreams, environment);
         }
     }
 

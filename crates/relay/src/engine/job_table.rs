@@ -53,6 +53,15 @@ impl JobTable {
             .map(|(key, _)| *key)
     }
 
+    pub(super) fn get_job(&self, key: PartKey) -> Option<&Job> {
+        self.jobs.get(&key)
+    }
+
+    pub(super) fn iter_due_jobs(&self) -> impl Iterator<Item = &Job> {
+        let jobs = self.timers.iter().filter_map(|(_, key)| self.jobs.get(key));
+        jobs.filter(|job| job.due_at.is_some())
+    }
+
     pub(super) fn insert_job(&mut self, job: Job) {
         let key = job.fill.key();
         self.timers

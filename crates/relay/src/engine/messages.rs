@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use livetier_timeline::{Epoch, PartKey, Segment};
+use livetier_timeline::{Epoch, PartKey, Segment, TrackId};
 use livetier_wire::{
     Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, LoadEntry, LoadReport,
     PartHeader, Priority, Probe, ProbeAnswer,
@@ -23,6 +23,8 @@ pub enum RelayRole {
 pub struct UpstreamSpec {
     pub name: Arc<str>,
     pub region: Arc<str>,
+    /// A change closes the connections, because they lead to a replaced machine.
+    pub address: Option<String>,
     /// Another shield, seen from a shield. Every other upstream is a *parent*.
     pub is_peer: bool,
     /// In another region.
@@ -48,10 +50,16 @@ pub enum Input {
     /// New connections replace any earlier ones.
     Connected(UpstreamId),
     Disconnected(UpstreamId),
+    /// Whether one of the upstream's connections for media has stopped delivering bytes.
+    MediaSilenceChanged(UpstreamId, bool),
+    /// The connection for live parts has read this many further bytes, those of cancelled fetches included.
+    LiveBytesRead(UpstreamId, u64),
     FeedReceived(UpstreamId, FeedMessage),
     ProbeAnswered(UpstreamId, ProbeAnswer),
     /// The page is empty if the request failed.
     HistoryReceived(HistoryRequest, Vec<Segment>),
+    /// Some bytes of a page have arrived.
+    HistoryProgressed(UpstreamId),
     ChunkReceived(AttemptId, PartHeader, Bytes),
     /// The fetch ended before its last byte. `None` is a reset or a lost connection.
     FetchFailed(AttemptId, Option<FetchError>),
@@ -64,6 +72,8 @@ pub enum Input {
     },
     /// A viewer has requested a file of the stream.
     StreamRequested(Epoch),
+    /// A downstream node waits for the history of the track.
+    HistoryRequested(Epoch, TrackId),
     ProbeRequested,
     LoadReported(LoadReport),
     CacheEvicted,
@@ -82,6 +92,8 @@ pub enum Action {
     OpenFeed(UpstreamId, Option<Cursor>),
     CloseFeed(UpstreamId),
     FetchHistory(UpstreamId, HistoryRequest),
+    /// Ends the fetches of the page from all upstreams.
+    CloseHistoryFetches(HistoryRequest),
     StartFetch(AttemptId, UpstreamId, FetchRequest),
     /// Follows every `StartFetch` once, also after the fetch has ended.
     CloseFetch(AttemptId),

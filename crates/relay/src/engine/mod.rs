@@ -6,6 +6,7 @@
 mod burst;
 mod demand;
 mod estimator;
+mod flows;
 mod follower;
 mod hedging;
 mod history;
@@ -114,6 +115,14 @@ impl Engine {
             Input::UpstreamsChanged(specs) => upstreams.replace_specs(specs, environment),
             Input::Connected(id) => upstreams.set_connected(id, true, now),
             Input::Disconnected(id) => upstreams.set_connected(id, false, now),
+            Input::MediaSilenceChanged(id, is_silent) => {
+                if let Some(upstream) = upstreams.get_mut(id) {
+                    upstream.is_media_silent = is_silent;
+                }
+            }
+            Input::LiveBytesRead(id, byte_count) => {
+                upstreams.record_read_bytes(id, byte_count, now)
+            }
             Input::FeedReceived(id, message) => {
                 let outcome = self.follower.apply_message(message, environment);
                 self.handle_feed_outcome(id, outcome);
@@ -124,6 +133,8 @@ impl Engine {
             Input::HistoryReceived(request, page) => {
                 self.history.apply_page(request, page, environment)
             }
+            Input::HistoryProgressed(id) => self.history.record_progress(id, now),
+            Input::HistoryRequested(epoch, track) => self.history.request_track((epoch, track)),
             Input::ChunkReceived(attempt, header, chunk) => {
                 transfers.handle_chunk(attempt, header, chunk, upstreams, environment)
             }
@@ -229,6 +240,7 @@ impl Engine {
                 confirmation: self.follower.direct_confirmation(),
             },
             is_warm: self.is_warm,
+            is_media_silent: self.upstreams.is_media_silent(),
             upstream_round_trip: best
                 .and_then(|(_, upstream)| upstream.min_round_trip)
                 .unwrap_or_default(),
@@ -289,7 +301,7 @@ impl Engine {
                         .remove_all_tracks(&mut self.transfers, &mut self.environment);
                 }
                 self.prefetcher.mark_all_changed(&self.environment);
-                self.history.mark_incomplete();
+                self.history.mark_incomplete(&mut self.environment);
                 self.environment
                     .emit_event(Event::TimelineReplaced { cursor });
             }

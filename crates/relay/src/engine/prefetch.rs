@@ -49,6 +49,9 @@ struct TrackState {
     is_suspended: bool,
     /// The index of the newest part when the backfill began.
     first_live_index: Option<u64>,
+    /// Parts of the live tail that were complete once. A cache that is smaller than the tail evicts
+    /// them, and they are then fetched only on request.
+    obtained_indices: BTreeSet<u64>,
     burst: BurstDetector,
 }
 
@@ -175,9 +178,12 @@ impl Prefetcher {
                 &mut self.deferred_tracks
             };
             let track = (key.epoch, key.track);
-            if self.tracks.contains_key(&track)
-                && (priority == Priority::Live || self.tracks[&track].indices.contains(&key.index))
+            if let Some(state) = self.tracks.get_mut(&track)
+                && (priority == Priority::Live || state.indices.contains(&key.index))
             {
+                state
+                    .obtained_indices
+                    .extend(is_complete.then_some(key.index));
                 tracks.insert(track);
             }
         }
@@ -290,8 +296,13 @@ impl TrackState {
         let mut cache = environment.shared.cache.lock();
         cache.set_tail_start(key, self.indices.start);
         let previous = cache.get_held_end(key);
-        let start = self.indices.start.max(previous.unwrap_or(0));
-        let first_missing = find_first_missing(&mut cache, key, track, start..end);
+        self.obtained_indices
+            .extract_if(..self.indices.start, |_| true)
+            .for_each(drop);
+        // A cold node lists its parts as soon as it holds the newest, while the backfill continues.
+        let cold_start = self.first_live_index.unwrap_or(end.saturating_sub(1));
+        let start = self.indices.start.max(previous.unwrap_or(cold_start));
+        let first_missing = self.find_first_missing(&mut cache, key, track, start..end);
         let held_end = if self.is_suspended {
             let mut arriving_keys = transfers.jobs().iter_keys(
                 build_key_range(key, previous.unwrap_or(end)..end),
@@ -306,7 +317,7 @@ impl TrackState {
         let mut missing_start = first_missing;
         if !self.is_backfilled {
             missing_start =
-                find_first_missing(&mut cache, key, track, self.indices.start..first_missing);
+                self.find_first_missing(&mut cache, key, track, self.indices.start..first_missing);
             self.is_backfilled = missing_start == first_missing && held_end.or(previous).is_some();
         }
         if let Some(end) = held_end.filter(|_| held_end > previous) {
@@ -321,6 +332,33 @@ impl TrackState {
         missing_start
     }
 
+    /// Returns the first index in `indices` whose part was not held with its committed checksum.
+    fn find_first_missing(
+        &mut self,
+        cache: &mut Cache,
+        key: TrackKey,
+        track: &Track,
+        indices: Range<u64>,
+    ) -> u64 {
+        let end = indices.end;
+        for index in indices {
+            let PartLookup::Found { part, .. } = track.find_part(index) else {
+                continue;
+            };
+            match cache.get_header(build_key(key, index)) {
+                Some(header) if header == PartHeader::from(part) => {}
+                None if self.obtained_indices.contains(&index) => {}
+                _ => {
+                    // Bytes that arrived before their record were verified against the upstream's header only.
+                    cache.remove_parts(key, index..index + 1);
+                    self.obtained_indices.remove(&index);
+                    return index;
+                }
+            }
+        }
+        end
+    }
+
     fn collect_candidates(
         &self,
         key: TrackKey,
@@ -329,7 +367,9 @@ impl TrackState {
         candidates: &mut Vec<Candidate>,
     ) {
         let newest = track.part_indices().end.saturating_sub(1);
-        candidates.extend((missing_start..self.indices.end).map(|index| Candidate {
+        let indices = (missing_start..self.indices.end)
+            .filter(|index| !self.obtained_indices.contains(index));
+        candidates.extend(indices.map(|index| Candidate {
             distance_from_newest: index.abs_diff(newest),
             key: build_key(key, index),
             // A backfill on many nodes at once must not delay the live parts of the others.
@@ -349,22 +389,6 @@ fn find_end_date_us(stream: &Stream) -> Option<i64> {
         .iter()
         .filter_map(|track| track.segments().back());
     segments.map(|segment| segment.end_date_us()).max()
-}
-
-/// Returns the first index in `indices` whose part is not held with its committed checksum.
-fn find_first_missing(cache: &mut Cache, key: TrackKey, track: &Track, indices: Range<u64>) -> u64 {
-    let end = indices.end;
-    for index in indices {
-        let PartLookup::Found { part, .. } = track.find_part(index) else {
-            continue;
-        };
-        if cache.get_header(build_key(key, index)) != Some(PartHeader::from(part)) {
-            // Bytes that arrived before their record were verified against the upstream's header only.
-            cache.remove_parts(key, index..index + 1);
-            return index;
-        }
-    }
-    end
 }
 
 /// The live tail is what a joining player loads: back to an independent part that is not the

@@ -14,6 +14,10 @@ use super::{
 /// The time before a shield asks a second origin while the first answers its probes.
 /// It is doubled below live priority.
 const SLOW_ORIGIN_DELAY: Duration = Duration::from_secs(1);
+/// The same for a live part that no peer is asked for. The part then still arrives within 1 s.
+const PEERLESS_ORIGIN_DELAY: Duration = Duration::from_millis(550);
+/// An origin that has been silent for less than this may only be busy.
+const MIN_ORIGIN_SILENCE: Duration = Duration::from_millis(320);
 /// An origin that has been silent for this long has failed, whatever the jitter of the others' answers
 /// and the load of this machine.
 const CONCLUSIVE_SILENCE: Duration = Duration::from_millis(500);
@@ -148,6 +152,17 @@ impl Job {
             && self.attempts.iter().any(is_sending)
     }
 
+    /// Returns when the silence of the origin with the open fetch will permit a second one.
+    pub(super) fn get_origin_silence_deadline(
+        &self,
+        upstreams: &Upstreams,
+        environment: &Environment,
+    ) -> Option<Instant> {
+        let (_, origin) = self.find_origin_attempt(upstreams, environment)?;
+        let deadline = origin.get_silence_start()? + MIN_ORIGIN_SILENCE;
+        (origin.health == Health::Failing && environment.now < deadline).then_some(deadline)
+    }
+
     /// A second origin fetch needs evidence that the first origin is at fault, and not this shield
     /// or its network: `other` must have answered probes throughout the wait.
     fn may_repeat_origin_fetch(
@@ -160,7 +175,14 @@ impl Job {
         let Some((due_at, answering_since)) = self.due_at.zip(other.answering_since) else {
             return false;
         };
-        let has_origin_failed = origin.health > other.health.max(Health::Unknown);
+        let last_byte_at = match attempt.priority {
+            Priority::Live => origin.last_live_byte_at,
+            Priority::Join | Priority::Rewind => origin.last_bulk_byte_at,
+        };
+        let is_only_late = origin.is_answer_late(environment.now)
+            && (!origin.is_silent_for(MIN_ORIGIN_SILENCE, environment.now)
+                || environment.now < last_byte_at + MIN_ORIGIN_SILENCE);
+        let has_origin_failed = origin.health > other.health.max(Health::Unknown) && !is_only_late;
         // A slow election restarts `answering_since` and widens the margins below, just when parts are late.
         if has_origin_failed
             && !origin.is_distant()
@@ -183,6 +205,11 @@ impl Job {
             .min();
         let (start, delay) = match attempt.priority {
             _ if has_origin_failed => (self.last_progress_at, other.get_silence_margin()),
+            _ if self.was_progressing => return false,
+            Priority::Live if peer_round_trip.is_none() => (
+                due_at,
+                SLOW_ORIGIN_DELAY.min(PEERLESS_ORIGIN_DELAY + other.get_link_round_trip()),
+            ),
             Priority::Live => (due_at, SLOW_ORIGIN_DELAY),
             _ => (self.last_progress_at, 2 * SLOW_ORIGIN_DELAY),
         };

@@ -13,6 +13,7 @@ use livetier_wire::{FetchError, PartHeader, Priority};
 
 use super::{
     Action, AttemptId, Environment,
+    flows::Flows,
     hedging::HedgePolicy,
     job::{IMPAIRED_IDLE_TIMEOUT, Job},
     job_table::JobTable,
@@ -44,6 +45,8 @@ const MAX_WAITING_REWINDS: usize = 4096;
 const MAX_REWIND_WAIT: Duration = Duration::from_millis(400);
 /// A rewind that has waited this long fails, since it could no longer start within its viewer's 1 s.
 const REWIND_WAIT_TIMEOUT: Duration = Duration::from_millis(520);
+/// The period of the checks of a slow live fetch whose connection keeps up.
+const FLOW_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -57,6 +60,8 @@ pub(super) struct Transfers {
     finished_keys: Vec<(PartKey, Priority, bool)>,
     hedge_policy: HedgePolicy,
     retry_budget: RetryBudget,
+    /// Shared by all jobs, because each check visits all of them.
+    next_flow_check_at: Option<Instant>,
 }
 
 impl Transfers {
@@ -290,7 +295,13 @@ impl Transfers {
             return self.finish_job(job, true, environment);
         }
         job.is_reading_disk = false;
+        job.is_lost = self.obtained_parts.contains_key(&key);
         if job.attempts.is_empty() {
+            // For a peer, this shield may ask neither an origin again nor another peer.
+            if job.is_lost && !job.may_use_peers {
+                return self.abort_job(job, FillError::Unavailable, environment);
+            }
+            job.fill.set_waiting_for_peers(job.is_lost);
             job.last_progress_at = environment.now;
             job.start_best_attempt(upstreams, environment);
         }
@@ -322,11 +333,17 @@ impl Transfers {
         }
         job.mark_due(upstreams, now);
         let attempt = &mut job.attempts[index];
-        if let Some(upstream) = upstreams
-            .get_mut(attempt.upstream)
-            .filter(|_| attempt.priority == Priority::Live)
-        {
-            upstream.live_byte_count += chunk.len() as u64;
+        attempt.last_activity_at = now;
+        match upstreams.get_mut(attempt.upstream) {
+            Some(upstream) if attempt.priority == Priority::Live => {
+                upstream.live_byte_count += chunk.len() as u64;
+                upstream.last_live_byte_at = now;
+                upstream.newest_served_start = upstream
+                    .newest_served_start
+                    .max(attempt.transfer_start.instant);
+            }
+            Some(upstream) => upstream.last_bulk_byte_at = now,
+            None => {}
         }
         let duplicate_count = (job.received_bytes - attempt.offset) as usize;
         attempt.offset += chunk.len() as u32;
@@ -411,10 +428,20 @@ impl Transfers {
         upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
-        let now = environment.now;
+        let (now, mut flows) = (environment.now, None);
         while let Some((_, key)) = self.jobs.get_next_timer().filter(|timer| timer.0 <= now)
-            && let Some(mut job) = self.jobs.take_job(key)
+            && let Some(job) = self.jobs.get_job(key)
         {
+            let is_progressing = job.is_progressing(upstreams, now);
+            let is_keeping_up = !is_progressing
+                && job.priority == Priority::Live
+                && flows
+                    .get_or_insert_with(|| Flows::collect_from(&self.jobs, environment))
+                    .is_keeping_up(job, upstreams, now);
+            let Some(mut job) = self.jobs.take_job(key) else {
+                return;
+            };
+            job.was_progressing = is_progressing || is_keeping_up;
             job.check_at = job.get_transit_deadline(upstreams, environment);
             if job.check_at.is_some() {
                 self.jobs.insert_job(job);
@@ -423,7 +450,15 @@ impl Transfers {
             let idle_timeout = job
                 .find_origin_attempt(upstreams, environment)
                 .map_or(FILL_IDLE_TIMEOUT, |_| ORIGIN_IDLE_TIMEOUT);
-            if job.is_progressing(upstreams, now) {
+            if is_keeping_up {
+                self.next_flow_check_at.take_if(|instant| *instant <= now);
+                job.check_at = Some(
+                    *self
+                        .next_flow_check_at
+                        .get_or_insert(now + FLOW_CHECK_INTERVAL),
+                );
+            }
+            if job.was_progressing {
                 job.last_progress_at = job.last_progress_at.max(now - IMPAIRED_IDLE_TIMEOUT);
             } else if job.due_at.is_some() && now >= job.last_progress_at + idle_timeout {
                 self.abort_job(job, FillError::Unavailable, environment);
@@ -434,6 +469,8 @@ impl Transfers {
                 || job.is_impaired(upstreams)
                 || self.retry_budget.try_acquire_retry()
             {
+                // A hedge that starts replaces this time.
+                job.check_at = job.get_origin_silence_deadline(upstreams, environment);
                 job.start_hedge(upstreams, environment);
             }
             job.reset_checkpoints(upstreams, now);
@@ -447,7 +484,8 @@ impl Transfers {
         job.has_used_origin = job.header.is_some();
         let is_gone = environment.shared.read_timeline(|_, timeline| {
             match timeline.find_part(key) {
-                None => return false,
+                // A part is requested only after this node has had its stream.
+                None => return true,
                 Some(PartLookup::Expired) => return true,
                 Some(PartLookup::Future) => {
                     return timeline
@@ -462,6 +500,10 @@ impl Transfers {
         });
         if is_gone == Some(true) {
             return self.abort_job(job, FillError::Gone, environment);
+        }
+        // Only a live part can be requested before it is committed.
+        if job.priority != Priority::Live {
+            job.mark_due(upstreams, now);
         }
         match job.header.filter(|_| environment.is_shield()) {
             Some(header) => {
@@ -483,6 +525,11 @@ impl Transfers {
         environment: &mut Environment,
     ) {
         let upstream = upstreams.get_mut(job.close_attempt(index, environment));
+        // That peer has probably lost the part too, so its refusal is no sign of an overload.
+        let is_peer_miss = job.is_lost
+            && upstream
+                .as_ref()
+                .is_some_and(|upstream| upstream.spec.is_peer);
         match (error, upstream) {
             (Some(FetchError::Gone), _) => {
                 return self.abort_job(job, FillError::Gone, environment);
@@ -503,13 +550,16 @@ impl Transfers {
             if error.is_some()
                 && job.priority != Priority::Live
                 && job.attempts.is_empty()
-                && (target.is_none() || !self.retry_budget.try_acquire_retry())
+                && (target.is_none() || !(is_peer_miss || self.retry_budget.try_acquire_retry()))
             {
                 return self.abort_job(job, FillError::Unavailable, environment);
             }
             if let Some(target) = target {
                 environment.shared.metrics.retries.inc();
                 job.start_attempt(target, upstreams, environment);
+                if is_peer_miss {
+                    job.ask_further_peers(upstreams, environment);
+                }
             }
         }
         self.store_job(job, upstreams, environment.now);

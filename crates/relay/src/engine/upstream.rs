@@ -66,8 +66,9 @@ pub(super) struct Upstream {
     /// The result of the last [`Self::update_health`].
     pub(super) health: Health,
     pub(super) answering_since: Option<Instant>,
-    /// Its transfers were slow, although its probes may succeed.
+    /// Its transfers were slow or `is_media_silent` is set, although its probes may succeed.
     pub(super) is_penalized: bool,
+    pub(super) is_media_silent: bool,
     pub(super) is_followed: bool,
     pub(super) is_reconnecting: bool,
     /// The end of its last `Retry-After`.
@@ -80,6 +81,13 @@ pub(super) struct Upstream {
     /// All live bytes received from it.
     pub(super) live_byte_count: u64,
     live_byte_count_at_connect: u64,
+    /// See [`super::Input::LiveBytesRead`].
+    pub(super) read_byte_count: u64,
+    pub(super) last_read_at: Instant,
+    pub(super) last_live_byte_at: Instant,
+    pub(super) last_bulk_byte_at: Instant,
+    /// The latest start of a live transfer of which bytes have arrived.
+    pub(super) newest_served_start: Instant,
     /// The health according to the newest answer, and since when answers have said so.
     answered_health: (Health, Instant),
     newest_answered_id: u64,
@@ -108,6 +116,7 @@ impl Upstream {
             health: Health::Disconnected,
             answering_since: None,
             is_penalized: false,
+            is_media_silent: false,
             is_followed: false,
             is_reconnecting: false,
             refuses_until: now,
@@ -117,6 +126,11 @@ impl Upstream {
             next_report_at: now,
             live_byte_count: 0,
             live_byte_count_at_connect: 0,
+            read_byte_count: 0,
+            last_read_at: now,
+            last_live_byte_at: now,
+            last_bulk_byte_at: now,
+            newest_served_start: now,
             answered_health: (Health::Disconnected, now),
             newest_answered_id: 0,
             connected_at: now,
@@ -143,6 +157,7 @@ impl Upstream {
             now,
         );
         self.pending_probes.clear();
+        self.is_media_silent = false;
         self.live_byte_count_at_connect = self.live_byte_count;
         (self.connected_at, self.min_round_trip) = (now, None);
         (self.is_followed, self.is_reconnecting) = (false, false);
@@ -278,7 +293,7 @@ impl Upstream {
         };
         self.answering_since = matches!(self.health, Health::Healthy | Health::Leaderless)
             .then(|| self.answering_since.unwrap_or(now));
-        self.is_penalized = now < self.penalized_until;
+        self.is_penalized = now < self.penalized_until || self.is_media_silent;
         previous != (self.health, self.is_penalized)
     }
 
@@ -387,7 +402,7 @@ impl Upstream {
                 .is_some_and(|start| now >= start + duration)
     }
 
-    fn get_silence_start(&self) -> Option<Instant> {
+    pub(super) fn get_silence_start(&self) -> Option<Instant> {
         Some(self.pending_probes.front()?.1.max(self.last_answer_at))
     }
 

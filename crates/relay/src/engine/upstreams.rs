@@ -45,6 +45,8 @@ pub(super) struct Upstreams {
     /// See [`Self::select_redundant_peers`].
     redundant_peers: [Option<UpstreamId>; 2],
     load_report: Option<LoadReport>,
+    /// The sum of [`Upstream::read_byte_count`].
+    pub(super) read_byte_count: u64,
 }
 
 impl Upstreams {
@@ -60,6 +62,7 @@ impl Upstreams {
             follows_all_until: now,
             redundant_peers: [None; 2],
             load_report: None,
+            read_byte_count: 0,
         }
     }
 
@@ -129,14 +132,15 @@ impl Upstreams {
         (is_needed && second.spec.is_remote && !second.is_impaired()).then_some(id)
     }
 
-    /// Returns the round trip to the best upstream. Within an edge's region it counts as zero,
-    /// because a high measurement there means a queue.
+    /// Returns the round trip to the best upstream. Within an edge's region it is the lowest
+    /// measurement, because a higher one there means a queue.
     pub(super) fn estimate_round_trip(&self, environment: &Environment) -> Duration {
         match self.iter_ranked().next() {
             Some((_, best)) if best.spec.is_remote || environment.is_shield() => {
                 best.get_link_round_trip()
             }
-            _ => Duration::ZERO,
+            Some((_, best)) => best.min_round_trip.unwrap_or_default(),
+            None => Duration::ZERO,
         }
     }
 
@@ -174,6 +178,14 @@ impl Upstreams {
     pub(super) fn set_connected(&mut self, id: UpstreamId, is_connected: bool, now: Instant) {
         if let Some(upstream) = self.get_mut(id) {
             upstream.set_connected(is_connected, now);
+        }
+    }
+
+    pub(super) fn record_read_bytes(&mut self, id: UpstreamId, byte_count: u64, now: Instant) {
+        self.read_byte_count += byte_count;
+        if let Some(upstream) = self.get_mut(id) {
+            upstream.read_byte_count += byte_count;
+            upstream.last_read_at = now;
         }
     }
 
@@ -361,6 +373,14 @@ impl Upstreams {
             .map(Upstream::get_path_state)
             .min()
             .unwrap_or_default()
+    }
+
+    pub(super) fn is_media_silent(&self) -> bool {
+        let connected = self
+            .upstreams
+            .values()
+            .filter(|upstream| upstream.is_connected());
+        connected.map(|upstream| upstream.is_media_silent).min() == Some(true)
     }
 
     pub(super) fn get_next_deadline(&self, now: Instant) -> Option<Instant> {

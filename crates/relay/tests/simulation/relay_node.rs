@@ -32,6 +32,7 @@ pub struct RelayNode {
     /// The node index of each upstream.
     servers: BTreeMap<UpstreamId, usize>,
     fetches: BTreeMap<AttemptId, Connection>,
+    live_attempts: BTreeSet<AttemptId>,
     fetched_keys: BTreeSet<PartKey>,
     timer_ms: Option<u64>,
 }
@@ -55,6 +56,7 @@ impl RelayNode {
             .map(|server| UpstreamSpec {
                 name: server.to_string().into(),
                 region: if is_remote(server) { "remote" } else { "local" }.into(),
+                address: None,
                 is_peer: is_shield && SHIELDS.contains(&server),
                 is_remote: SHIELDS.contains(&server) && is_remote(server) != is_remote(node),
             });
@@ -69,6 +71,7 @@ impl RelayNode {
             node,
             servers: BTreeMap::new(),
             fetches: BTreeMap::new(),
+            live_attempts: BTreeSet::new(),
             fetched_keys: BTreeSet::new(),
             timer_ms: None,
         }
@@ -88,12 +91,26 @@ impl RelayNode {
         fill
     }
 
-    pub fn handle_connection(&mut self, connection: Connection, is_open: bool, now: Instant) {
-        let (&upstream, _) = self
-            .servers
-            .iter()
+    pub fn handle_response(&mut self, connection: Connection, input: Input, now: Instant) {
+        if let Input::ChunkReceived(attempt, _, chunk) = &input
+            && self.live_attempts.contains(attempt)
+        {
+            let input = Input::LiveBytesRead(self.find_upstream(connection), chunk.len() as u64);
+            self.engine.handle_input(input, now);
+        }
+        self.engine.handle_input(input, now);
+    }
+
+    fn find_upstream(&self, connection: Connection) -> UpstreamId {
+        let mut servers = self.servers.iter();
+        *servers
             .find(|entry| *entry.1 == connection.server)
-            .unwrap();
+            .unwrap()
+            .0
+    }
+
+    pub fn handle_connection(&mut self, connection: Connection, is_open: bool, now: Instant) {
+        let upstream = self.find_upstream(connection);
         for (attempt, _) in self.fetches.extract_if(.., |_, used| *used == connection) {
             self.engine
                 .handle_input(Input::FetchFailed(attempt, None), now);
@@ -207,6 +224,8 @@ impl RelayNode {
                     return None;
                 }
                 self.fetches.insert(attempt, connection);
+                self.live_attempts
+                    .extend((request.priority == Priority::Live).then_some(attempt));
                 connection
             }
             Action::CloseFetch(attempt) => self.fetches.remove(&attempt)?,

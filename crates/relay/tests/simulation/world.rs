@@ -67,6 +67,9 @@ impl World {
         (0..EDGES.end).for_each(|node| network.schedule_message(0, node, Message::Start));
         for time_ms in (1..END_MS).step_by(PART_INTERVAL_MS as usize) {
             network.schedule_message(time_ms, ORIGINS.start, Message::Publish);
+            // An origin that no shield follows gets no message that would release its held fetches.
+            ORIGINS
+                .for_each(|origin| network.schedule_message(time_ms + 50, origin, Message::Timer));
             for edge in EDGES {
                 let offset_ms = network.random.random_range(0..PART_INTERVAL_MS);
                 network.schedule_message(time_ms + offset_ms, edge, Message::Rewind);
@@ -141,7 +144,9 @@ impl World {
             (Message::Request(connection, action), relay, Some(server)) => {
                 server.handle_request(connection, action, relay.as_mut(), environment)
             }
-            (Message::Response(_, input), Some(relay), _) => relay.engine.handle_input(input, now),
+            (Message::Response(connection, input), Some(relay), _) => {
+                relay.handle_response(connection, input, now)
+            }
             (Message::Delivered(permit), _, Some(server)) => server.handle_delivery(permit),
             (Message::Dial { server }, Some(_), _) => self.open_connection(node, server),
             (Message::Start, None, None)

@@ -1,6 +1,7 @@
 //! Exchanges with a shield over real HTTP/2. Tests without a disk run on Tokio's virtual clock.
 
 mod fixture;
+mod links;
 mod load;
 mod path;
 

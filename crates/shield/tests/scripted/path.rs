@@ -34,6 +34,7 @@ pub struct Path {
     spec: PathSpec,
     started_at: Mutex<Option<Instant>>,
     idle_at: Mutex<Instant>,
+    byte_count: Mutex<usize>,
     random: Mutex<Xoshiro256PlusPlus>,
 }
 
@@ -43,12 +44,18 @@ impl Path {
             spec,
             started_at: Mutex::default(),
             idle_at: Mutex::new(Instant::now()),
+            byte_count: Mutex::default(),
             random: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(1)),
         })
     }
 
     pub fn start_clock(&self) {
         *self.started_at.lock() = Some(Instant::now());
+    }
+
+    /// Returns the bytes that have passed the limit of `bytes_per_s`.
+    pub fn count_bytes(&self) -> usize {
+        *self.byte_count.lock()
     }
 
     /// Returns the client's end of a connection that reaches `server` over this path.
@@ -119,6 +126,7 @@ impl Path {
             sleep(TIMER_RESOLUTION).await;
         }
         if let Some(bytes_per_s) = bytes_per_s {
+            *self.byte_count.lock() += length;
             let start = (*self.idle_at.lock()).max(Instant::now() - TIMER_RESOLUTION);
             let end = start + Duration::from_secs_f64(length as f64 / bytes_per_s);
             *self.idle_at.lock() = end;

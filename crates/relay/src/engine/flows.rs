@@ -1,0 +1,123 @@
+//! Decides whether a connection for live parts keeps up with real time.
+//!
+//! The time that a part needs says nothing about its upstream, because parts may be large and this
+//! node's link may be slow. A hedge on that link adds duplicate or cancelled bytes, which make the
+//! next parts slower still. So a fetch is left alone while its connection carries its tracks' bitrate.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use livetier_timeline::Track;
+use livetier_wire::Priority;
+
+use super::{
+    Environment, UpstreamId,
+    job::{Attempt, Checkpoint, Job},
+    job_table::JobTable,
+    upstreams::Upstreams,
+};
+
+/// Allows for jitter, and for the bytes of an incomplete TLS record.
+const TOLERANCE: Duration = Duration::from_millis(60);
+/// A connection has stalled once it has been idle for this long, or for half of its transfer.
+/// The pings of an idle connection are further apart.
+const MAX_IDLE_DURATION: Duration = Duration::from_millis(340);
+/// On a full link, a connection is expected to get at least the total divided by this.
+const MAX_SHARE_DIVISOR: u64 = 4;
+
+/// The connections that owe bytes of committed live parts.
+pub(super) struct Flows(BTreeMap<UpstreamId, Flow>);
+
+struct Flow {
+    /// Of its oldest transfer.
+    start: Checkpoint,
+    /// The sum over its tracks.
+    media_bytes_per_s: f64,
+}
+
+impl Flows {
+    pub(super) fn collect_from(jobs: &JobTable, environment: &Environment) -> Self {
+        let (mut flows, mut tracks) = (BTreeMap::new(), BTreeSet::new());
+        for job in jobs.iter_due_jobs() {
+            let attempts = job.attempts.iter();
+            for attempt in attempts.filter(|attempt| attempt.priority == Priority::Live) {
+                let flow = flows.entry(attempt.upstream).or_insert(Flow {
+                    start: attempt.transfer_start,
+                    media_bytes_per_s: 0.0,
+                });
+                if attempt.transfer_start.instant < flow.start.instant {
+                    flow.start = attempt.transfer_start;
+                }
+                let key = job.fill.key();
+                tracks.insert((attempt.upstream, key.epoch, key.track));
+            }
+        }
+        environment.shared.read_timeline(|_, timeline| {
+            for (id, epoch, track) in tracks {
+                if let Some((flow, track)) =
+                    flows.get_mut(&id).zip(timeline.get_track(epoch, track))
+                {
+                    flow.media_bytes_per_s += compute_byte_rate(track);
+                }
+            }
+        });
+        Self(flows)
+    }
+
+    /// Whether some live attempt of `job` is being served by a connection that keeps up.
+    pub(super) fn is_keeping_up(&self, job: &Job, upstreams: &Upstreams, now: Instant) -> bool {
+        job.attempts.iter().any(|attempt| {
+            attempt.priority == Priority::Live
+                && (self.0.get(&attempt.upstream))
+                    .is_some_and(|flow| flow.is_serving(attempt, upstreams, now))
+        })
+    }
+}
+
+impl Flow {
+    fn is_serving(&self, attempt: &Attempt, upstreams: &Upstreams, now: Instant) -> bool {
+        let Some(upstream) = upstreams.get(attempt.upstream) else {
+            return false;
+        };
+        // A hedge has overtaken it, so the bottleneck is not this node's link.
+        if upstream.is_penalized
+            && upstreams
+                .iter_ranked()
+                .any(|(_, other)| !other.is_impaired())
+        {
+            return false;
+        }
+        // Responses take turns, so the upstream lacks a part that later ones have passed.
+        if upstream.newest_served_start > attempt.last_activity_at + TOLERANCE {
+            return false;
+        }
+        let elapsed = now - self.start.instant;
+        let own_bytes = upstream.read_byte_count - self.start.read_byte_count;
+        if own_bytes == 0 || now - upstream.last_read_at > MAX_IDLE_DURATION.min(elapsed / 2) {
+            return false;
+        }
+        let total_bytes = upstreams.read_byte_count - self.start.total_read_byte_count;
+        let byte_count = total_bytes.clamp(own_bytes, own_bytes * MAX_SHARE_DIVISOR);
+        let latency = TOLERANCE + upstream.min_round_trip.unwrap_or_default();
+        byte_count as f64 >= self.media_bytes_per_s * elapsed.saturating_sub(latency).as_secs_f64()
+    }
+}
+
+/// Returns the bytes per second of the newest closed segments, or else of the open one.
+fn compute_byte_rate(track: &Track) -> f64 {
+    let segments = track.segments();
+    let recent = segments.iter().rev();
+    let parts = recent
+        .filter(|segment| segment.closed || segments.len() == 1)
+        .take(2)
+        .flat_map(|segment| &segment.parts);
+    let (byte_count, duration_us) = parts.fold((0.0, 0.0), |(byte_count, duration_us), part| {
+        (
+            byte_count + f64::from(part.length),
+            duration_us + f64::from(part.duration_us),
+        )
+    });
+    byte_count * 1e6 / f64::max(duration_us, 1.0)
+}

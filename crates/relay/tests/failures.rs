@@ -1,0 +1,242 @@
+//! Silent connections, deleted streams and lost parts, over real HTTP/2 and on Tokio's virtual clock.
+
+use std::{sync::Arc, time::Duration};
+
+use livetier_relay::{
+    FillError, Priority, Relay, RelayOptions, RelayRole, Requester,
+    testing::{ProbeMode, ScriptedUpstream, build_definition, build_relay_options},
+};
+use livetier_sequencer::Command;
+use livetier_timeline::PartKey;
+use livetier_wire::FetchError;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+/// Cancelling a token silences one connection. They are in the order of dialling: control, live,
+/// bulk, and then the replacements.
+type Switches = Arc<Mutex<Vec<CancellationToken>>>;
+
+#[tokio::test(start_paused = true)]
+async fn silent_media_connection_is_replaced_by_itself() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        for index in [1, 2] {
+            let ([upstream], oldest) = create_replicas(100);
+            let (options, switches) = build_switched_options(role, &upstream, usize::MAX);
+            let relay = start_relay(options).await;
+            switches.lock()[index].cancel();
+            let newest = upstream.publish_next_part("final", "v0", "part".into());
+            let fill = relay.get_part(oldest, Priority::Rewind);
+            sleep(Duration::from_secs(2)).await;
+            assert_eq!(
+                relay.get_held_end(newest.epoch, newest.track),
+                Some(newest.index + 1)
+            );
+            assert_eq!(fill.get_result(), Some(Ok("part".into())));
+            sleep(Duration::from_secs(30)).await;
+            assert_eq!(switches.lock().len(), 4, "{role:?}, connection {index}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_silent_connection_is_replaced_before_it_is_needed() {
+    for (index, max_delay_ms) in [(1, 1500), (2, 7000)] {
+        let ([upstream], _) = create_replicas(1);
+        let (options, switches) = build_switched_options(RelayRole::Edge, &upstream, usize::MAX);
+        let _relay = start_relay(options).await;
+        sleep(Duration::from_secs(10)).await;
+        switches.lock()[index].cancel();
+        sleep(Duration::from_millis(max_delay_ms)).await;
+        assert_eq!(switches.lock().len(), 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_reports_a_media_connection_that_stays_silent() {
+    for index in [1, 2] {
+        let ([upstream], _) = create_replicas(1);
+        let (options, switches) = build_switched_options(RelayRole::Edge, &upstream, 3);
+        let relay = start_relay(options).await;
+        assert!(!relay.get_state().is_media_silent);
+        switches.lock()[index].cancel();
+        sleep(Duration::from_secs(8)).await;
+        relay.wait_for_barrier().await;
+        assert!(relay.get_state().is_media_silent);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_ends_the_queued_rewinds_of_its_stream() {
+    let ([upstream], oldest) = create_replicas(1000);
+    let upstreams = std::slice::from_ref(&upstream);
+    let relay = start_relay(build_relay_options(RelayRole::Edge, upstreams)).await;
+    let requests = Vec::from_iter((0..900).map(|index| {
+        let key = PartKey { index, ..oldest };
+        (
+            upstream.script_fetch(key),
+            relay.get_part(key, Priority::Rewind),
+        )
+    }));
+    sleep(Duration::from_millis(50)).await;
+    delete_stream(&upstream).await;
+    for (_, fill) in requests {
+        assert_eq!(fill.get_result(), Some(Err(FillError::Gone)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fill_that_starts_after_the_deletion_of_its_stream_fails_at_once() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let (upstreams, key) = create_replicas::<1>(100);
+        let relay = start_relay(build_relay_options(role, &upstreams)).await;
+        delete_stream(&upstreams[0]).await;
+        for priority in [Priority::Live, Priority::Join, Priority::Rewind] {
+            let fill = relay.get_part(key, priority);
+            sleep(Duration::from_millis(1)).await;
+            assert_eq!(fill.get_result(), Some(Err(FillError::Gone)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewind_of_a_part_that_the_timeline_lacks_times_out() {
+    let (upstreams, oldest) = create_replicas::<1>(100);
+    let relay = start_relay(build_relay_options(RelayRole::Edge, &upstreams)).await;
+    let fill = relay.get_part(
+        PartKey {
+            index: 500,
+            ..oldest
+        },
+        Priority::Rewind,
+    );
+    sleep(Duration::from_secs(4)).await;
+    assert_eq!(fill.get_result(), Some(Err(FillError::Unavailable)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn origin_that_is_300_ms_late_causes_no_second_fetch() {
+    for priority in [Priority::Live, Priority::Rewind] {
+        let (origins, key) = create_replicas::<2>(100);
+        let relay = start_relay(build_relay_options(RelayRole::Shield, &origins)).await;
+        let (script, fill) = (origins[0].script_fetch(key), relay.get_part(key, priority));
+        origins[0].set_probe_mode(ProbeMode::Hold);
+        sleep(Duration::from_millis(300)).await;
+        origins[0].set_probe_mode(ProbeMode::Answer);
+        sleep(Duration::from_millis(200)).await;
+        script.send_chunk("part".into());
+        assert_eq!(fill.wait_for_result().await.unwrap(), "part");
+        assert_eq!(origins[1].count_fetches(key), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn origin_that_sends_other_rewinds_has_not_failed_although_its_probes_are_late() {
+    let (origins, oldest) = create_replicas::<2>(100);
+    let relay = start_relay(build_relay_options(RelayRole::Shield, &origins)).await;
+    let keys = (0..7).map(|index| PartKey { index, ..oldest });
+    let requests = Vec::from_iter(keys.clone().map(|key| {
+        (
+            origins[0].script_fetch(key),
+            relay.get_part(key, Priority::Rewind),
+        )
+    }));
+    origins[0].set_probe_mode(ProbeMode::Hold);
+    for (script, fill) in requests {
+        sleep(Duration::from_millis(200)).await;
+        script.send_chunk("part".into());
+        fill.wait_for_result().await.unwrap();
+    }
+    let repeat_count: usize = keys.map(|key| origins[1].count_fetches(key)).sum();
+    assert_eq!(repeat_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_part_is_refused_to_a_peer_at_once_and_fetched_again_when_no_peer_has_it() {
+    let (upstreams, oldest) = create_replicas::<8>(100);
+    let mut options = build_relay_options(RelayRole::Shield, &upstreams);
+    for spec in &mut options.upstreams[1..] {
+        spec.is_peer = true;
+    }
+    let relay = start_relay(options).await;
+    // The refusals of 50 parts exceed the retry budget.
+    for key in (0..50).map(|index| PartKey { index, ..oldest }) {
+        let fetch_and_evict = async |requester| {
+            let fill = relay.get_part_for(key, Priority::Rewind, requester);
+            let result = timeout(Duration::from_millis(10), fill.wait_for_result()).await;
+            sleep(Duration::from_millis(1)).await;
+            relay.evict_cache();
+            (result.unwrap().err(), upstreams[0].count_fetches(key))
+        };
+        assert_eq!(fetch_and_evict(Requester::Downstream).await, (None, 1));
+        assert_eq!(
+            fetch_and_evict(Requester::Peer).await,
+            (Some(FillError::Unavailable), 1)
+        );
+        for peer in &upstreams[1..7] {
+            peer.script_refusal(key, FetchError::UNAVAILABLE);
+        }
+        assert_eq!(fetch_and_evict(Requester::Downstream).await, (None, 1));
+        for peer in &upstreams[1..] {
+            peer.script_refusal(key, FetchError::UNAVAILABLE);
+        }
+        assert_eq!(fetch_and_evict(Requester::Downstream).await, (None, 2));
+    }
+}
+
+/// Also returns the key of the oldest part.
+fn create_replicas<const COUNT: usize>(
+    part_count: usize,
+) -> ([Arc<ScriptedUpstream>; COUNT], PartKey) {
+    let (upstreams, mut keys) = ([0; COUNT].map(|_| ScriptedUpstream::new()), Vec::new());
+    for upstream in &upstreams {
+        upstream.create_stream("final", build_definition(1));
+        let publish_part = |_| upstream.publish_next_part("final", "v0", "part".into());
+        keys.extend((0..part_count).map(publish_part));
+    }
+    (upstreams, keys[0])
+}
+
+/// Returns once all upstreams are connected and probed.
+async fn start_relay(options: RelayOptions) -> Relay {
+    let (relay, _) = Relay::start(options);
+    sleep(Duration::from_secs(2)).await;
+    relay
+}
+
+async fn delete_stream(upstream: &ScriptedUpstream) {
+    let stream = "final".into();
+    upstream
+        .apply_command(Command::DeleteStream { stream })
+        .unwrap();
+    sleep(Duration::from_millis(50)).await;
+}
+
+/// Connections after the first `working_count` are silent from their start.
+fn build_switched_options(
+    role: RelayRole,
+    upstream: &Arc<ScriptedUpstream>,
+    working_count: usize,
+) -> (RelayOptions, Switches) {
+    let mut options = build_relay_options(role, std::slice::from_ref(upstream));
+    let switches = Switches::default();
+    let (connect, dialled) = (options.connector, switches.clone());
+    options.connector = Arc::new(move |name| {
+        let (connecting, switch) = (connect(name), CancellationToken::new());
+        dialled.lock().push(switch.clone());
+        if dialled.lock().len() > working_count {
+            switch.cancel();
+        }
+        Box::pin(async move {
+            let mut server = connecting.await?;
+            let (client_end, mut proxy_end) = tokio::io::duplex(1 << 16);
+            tokio::spawn(async move {
+                let copying = tokio::io::copy_bidirectional(&mut proxy_end, &mut server);
+                switch.run_until_cancelled(copying).await;
+                std::future::pending::<()>().await
+            });
+            Ok(Box::new(client_end) as _)
+        })
+    });
+    (options, switches)
+}
