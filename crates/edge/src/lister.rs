@@ -292,10 +292,9 @@ impl StreamState {
             state.listing.can_extend_without_parts(track)
                 || state.listing.needs_rebuild(track, &stream.definition)
         };
-        self.listing
-            .as_ref()
-            .is_none_or(|listing| listing.ended != stream.ended)
-            || stream.tracks.iter().zip(&self.tracks).any(is_outdated)
+        self.listing.as_ref().is_none_or(|listing| {
+            listing.ended != stream.ended || !Arc::ptr_eq(&listing.definition, &stream.definition)
+        }) || stream.tracks.iter().zip(&self.tracks).any(is_outdated)
     }
 
     fn to_update(&self, stream: &Stream, timeline: &Timeline) -> Option<StreamUpdate> {

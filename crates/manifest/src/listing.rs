@@ -7,7 +7,8 @@ use std::{
 };
 
 use livetier_timeline::{
-    Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, Track, TrackId,
+    Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, SupersededTrack, Track,
+    TrackId,
 };
 
 use crate::{Document, PlaylistVariant, Span, dash::RenderedPeriods, document::Fragment};
@@ -21,6 +22,7 @@ pub struct StreamListing {
     pub epoch: Epoch,
     pub name: Arc<str>,
     pub definition: Arc<StreamDefinition>,
+    pub(crate) superseded_tracks: Arc<[SupersededTrack]>,
     /// In the order of the definition.
     pub tracks: Vec<Arc<TrackListing>>,
     /// The stream has ended, and all its parts are listed.
@@ -81,6 +83,7 @@ impl StreamListing {
             epoch: stream.epoch,
             name: stream.name.clone(),
             definition: stream.definition.clone(),
+            superseded_tracks: stream.superseded_tracks.clone(),
             ended: !ended_tracks.contains(&false),
             ended_tracks,
             playlists: tracks.iter().map(|_| Default::default()).collect(),

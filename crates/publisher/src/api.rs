@@ -1,6 +1,7 @@
 //! The documents of the ingest API.
 
 use bytes::Bytes;
+pub use livetier_timeline::{CaptionService, Role, VideoRange};
 use serde::{Deserialize, Serialize};
 
 /// The body of `PUT /v1/streams/{stream}`.
@@ -27,6 +28,17 @@ pub struct TrackDefinition {
     pub language: Option<String>,
     pub frame_rate: Option<f64>,
     pub channels: Option<u16>,
+    /// The mean bit rate, in bits per second.
+    pub average_bandwidth: Option<u64>,
+    #[serde(default)]
+    pub roles: Vec<Role>,
+    /// Players select this audio track unless the viewer prefers another.
+    #[serde(default)]
+    pub default: bool,
+    pub video_range: Option<VideoRange>,
+    /// The closed captions that the video carries.
+    #[serde(default)]
+    pub captions: Vec<CaptionService>,
 }
 
 /// The media type of a track.

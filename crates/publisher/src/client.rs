@@ -18,7 +18,9 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    api::{ConflictReason, PartUpload, StreamDefinition, StreamLookup, StreamStatus},
+    api::{
+        ConflictReason, PartUpload, StreamDefinition, StreamLookup, StreamStatus, TrackDefinition,
+    },
     exchange::{Attempt, Reply, Request},
     hedging::{HedgeSchedule, OriginHistory},
 };
@@ -149,6 +151,25 @@ impl IngestClient {
         self.send_request(Request::new(Method::PUT, stream.into(), body.into()))
             .await
             .map(drop)
+    }
+
+    /// Adds a track or replaces its description. Segments before `from_msn` keep the previous one.
+    pub async fn put_track(
+        &self,
+        stream: &str,
+        track: &TrackDefinition,
+        from_msn: Option<u64>,
+        writer: &str,
+    ) -> Result<(), IngestError> {
+        let body = serde_json::to_vec(track).expect("a description has only string keys");
+        let request = Request::new(
+            Method::PUT,
+            format!("{stream}/tracks/{}", track.name),
+            body.into(),
+        )
+        .add_parameter("from_msn", from_msn)
+        .add_parameter("writer", Some(writer));
+        self.send_request(request).await.map(drop)
     }
 
     /// Returns `None` if the stream does not exist.

@@ -347,10 +347,7 @@ pub fn build_definition(track_count: usize) -> StreamDefinition {
         kind: TrackKind::Video,
         bandwidth: 1_000_000,
         codecs: "avc1.64001e".into(),
-        resolution: None,
-        language: None,
-        frame_rate: None,
-        channels: None,
+        ..TrackDefinition::default()
     };
     StreamDefinition {
         target_duration_s: 2,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use livetier_timeline::{
     DefinitionError, Epoch, Part, PartKey, Position, SteeringUpdate, StreamDefinition,
+    TrackDefinition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +77,14 @@ pub enum Command {
     /// An upload has found too few origins with disk space. For the next minute, segments expire
     /// as soon as their window has passed by the clock.
     ReportFullDisks,
+    /// Adds a track, or replaces its description. Earlier segments keep the previous description,
+    /// unless only measurements change and `from_msn` is `None`.
+    PutTrack {
+        stream: String,
+        description: Box<TrackDefinition>,
+        from_msn: Option<u64>,
+        writer: String,
+    },
 }
 
 impl Command {
@@ -84,6 +93,7 @@ impl Command {
         match self {
             Self::CreateStream { stream, .. }
             | Self::PutInit { stream, .. }
+            | Self::PutTrack { stream, .. }
             | Self::PutPart { stream, .. }
             | Self::Discontinuity { stream, .. }
             | Self::EndStream { stream }

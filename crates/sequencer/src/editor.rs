@@ -1,10 +1,11 @@
 //! The ingest state of one stream, and the handle through which commands change it.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use livetier_timeline::{
-    Epoch, PagedDeque, Record, Segment, Stream, Timeline, Track, TrackChange, TrackId, TrackKind,
+    Epoch, PagedDeque, Record, Segment, Stream, StreamDefinition, Timeline, Track, TrackChange,
+    TrackId, TrackKind,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,8 @@ pub(crate) struct StreamState {
     pub superseded_epochs: Vec<Epoch>,
     /// The gaps so far, less those that a real-time stream could have needed since.
     pub recent_gap_count: u64,
+    /// The definition with which the stream was created, if it has changed since.
+    pub created_definition: Option<Arc<StreamDefinition>>,
 }
 
 /// The segments between two discontinuities. All tracks begin it at one number and one date.

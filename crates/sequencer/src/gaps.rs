@@ -233,7 +233,7 @@ impl StreamEditor<'_> {
     }
 
     /// Returns the number of the first segment that no track has completed.
-    fn get_live_msn(&self) -> u64 {
+    pub fn get_live_msn(&self) -> u64 {
         self.stream()
             .tracks
             .iter()

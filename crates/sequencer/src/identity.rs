@@ -196,6 +196,7 @@ impl NameTable {
 fn create_setting(command: &Command, written_at: u64) -> Option<Setting> {
     let target = match command {
         Command::PutInit { track, writer, .. } => ["init", track, writer],
+        Command::PutTrack { description, .. } => ["track", &description.name, ""],
         Command::Steer { .. } => ["settings", "", ""],
         Command::Discontinuity { .. } => ["discontinuity", "", ""],
         Command::CreateStream { .. }

@@ -5,6 +5,7 @@
 
 mod command;
 mod dates;
+mod definitions;
 mod editor;
 mod expiry;
 mod gaps;
@@ -22,7 +23,7 @@ use editor::{Recorder, StreamEditor, StreamState};
 pub use gaps::is_in_final_gap;
 use identity::NameTable;
 pub use identity::Precondition;
-use livetier_timeline::{Epoch, Record, StreamDefinition, Timeline, validate_name};
+use livetier_timeline::{Epoch, Record, Stream, StreamDefinition, Timeline, validate_name};
 pub use parts::{MAX_MSN, get_next_position};
 pub use recovery::derive_identifier;
 use serde::{Deserialize, Serialize};
@@ -151,6 +152,14 @@ impl Sequencer {
                     .apply_update(update, providers, self.clock_ms, &mut recorder)
             }
             Command::Tick { elapsed_ms } => self.advance_clock(*elapsed_ms, records),
+            Command::PutTrack {
+                stream,
+                description,
+                from_msn,
+                writer,
+            } => self
+                .edit_stream(stream, records)?
+                .put_track(description, *from_msn, writer),
             Command::ReportFullDisks => {
                 self.full_disks_until_ms = self.clock_ms + FULL_DISKS_DURATION_MS;
                 Ok(Outcome::Applied)
@@ -178,8 +187,12 @@ impl Sequencer {
     ) -> Result<Outcome, Rejection> {
         validate_name("stream name", name)?;
         definition.validate()?;
+        let has_definition = |stream: &Stream| {
+            *stream.definition == *definition
+                || self.streams[&stream.epoch].created_definition.as_deref() == Some(definition)
+        };
         match self.timeline.find_stream(name) {
-            Some(stream) if *stream.definition == *definition => return Ok(Outcome::Unchanged),
+            Some(stream) if has_definition(stream) => return Ok(Outcome::Unchanged),
             Some(_) => return Err(Rejection::DefinitionConflict(name.into())),
             None if self.count_named_streams() >= MAX_STREAMS => {
                 return Err(Rejection::Invalid(format!(

@@ -4,14 +4,15 @@ use std::{fmt::Display, ops::RangeInclusive};
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-use crate::TrackId;
+use crate::{CaptionService, Role, TrackId, VideoRange};
 
 /// The longest name, in bytes, that [`validate_name`] accepts.
 pub const MAX_NAME_LENGTH: usize = 64;
 /// The largest number of tracks in one stream.
 pub const MAX_TRACKS: usize = 64;
 
-/// The fixed properties of a stream: the body of `PUT /v1/streams/{stream}`.
+/// The properties of a stream: the body of `PUT /v1/streams/{stream}`. Only `tracks` can change,
+/// and no track is ever removed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StreamDefinition {
@@ -32,7 +33,7 @@ pub struct StreamDefinition {
 }
 
 /// One rendition of a stream.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TrackDefinition {
     pub name: String,
@@ -50,12 +51,32 @@ pub struct TrackDefinition {
     pub frame_rate: Option<f64>,
     /// The number of audio channels.
     pub channels: Option<u16>,
+    /// The mean bit rate, in bits per second.
+    pub average_bandwidth: Option<u64>,
+    #[serde(default)]
+    pub roles: Vec<Role>,
+    /// Players select this audio track unless the viewer prefers another.
+    #[serde(default)]
+    pub default: bool,
+    pub video_range: Option<VideoRange>,
+    /// The closed captions that the video carries.
+    #[serde(default)]
+    pub captions: Vec<CaptionService>,
+}
+
+/// An earlier description of a track. It applies to the runs that begin before segment `end_msn`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SupersededTrack {
+    pub track: TrackId,
+    pub end_msn: u64,
+    pub definition: TrackDefinition,
 }
 
 /// The media type of a track.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum TrackKind {
+    #[default]
     #[serde(alias = "Video", alias = "VIDEO")]
     Video,
     #[serde(alias = "Audio", alias = "AUDIO")]
@@ -163,10 +184,31 @@ impl TrackDefinition {
         if let Some(frame_rate) = self.frame_rate {
             validate_range("frame_rate", frame_rate, 0.1..=1000.0)?;
         }
+        if let Some(bandwidth) = self.average_bandwidth {
+            validate_range("average_bandwidth", bandwidth, 1..=10_000_000_000)?;
+        }
+        validate_range("the number of roles", self.roles.len(), 0..=8)?;
+        validate_range("the number of captions", self.captions.len(), 0..=67)?;
+        self.captions
+            .iter()
+            .try_for_each(validate_caption_service)?;
         self.channels.map_or(Ok(()), |channels| {
             validate_range("channels", channels, 1..=64)
         })
     }
+}
+
+fn validate_caption_service(service: &CaptionService) -> Result<(), DefinitionError> {
+    let is_in_range = |prefix, maximum: u8| {
+        (1..=maximum).any(|number| service.instream_id == format!("{prefix}{number}"))
+    };
+    if !is_in_range("CC", 4) && !is_in_range("SERVICE", 63) {
+        return Err(DefinitionError(format!(
+            "instream_id {:?} must be CC1 to CC4 or SERVICE1 to SERVICE63",
+            service.instream_id
+        )));
+    }
+    (service.language.iter()).try_for_each(|language| validate_text("language", language, 35, "-"))
 }
 
 /// Checks the name of a stream, track or writer. `field` labels it in the error.

@@ -8,18 +8,20 @@ mod definition;
 mod identifiers;
 mod paged_deque;
 mod record;
+mod signalling;
 mod steering;
 mod timeline;
 mod track;
 pub mod version_1;
 
 pub use definition::{
-    DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, TrackDefinition, TrackKind,
-    validate_name,
+    DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, SupersededTrack,
+    TrackDefinition, TrackKind, validate_name,
 };
 pub use identifiers::{Checksum, ChecksumHasher, Epoch, InitId, PartKey, Position, TrackId};
 pub use paged_deque::PagedDeque;
 pub use record::{Part, Record, SegmentHeader, TrackChange};
+pub use signalling::{CaptionService, Role, VideoRange};
 pub use steering::{SHARE_TOTAL, SteeringPolicy, SteeringUpdate};
 pub use timeline::{ApplyError, Stream, Timeline};
 pub use track::{PartLookup, Segment, Track};

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, Epoch, InitId, PartKey, SteeringPolicy, StreamDefinition, TrackId};
+use crate::{
+    Checksum, Epoch, InitId, PartKey, SteeringPolicy, StreamDefinition, SupersededTrack, TrackId,
+};
 
 /// One committed change. The cluster's records are numbered contiguously from 1; that number is
 /// the record's *sequence*.
@@ -30,6 +32,12 @@ pub enum Record {
         change: TrackChange,
     },
     SteeringChanged(SteeringPolicy),
+    /// Replaces the definition, which may have more tracks than before, and the earlier descriptions.
+    DefinitionChanged {
+        epoch: Epoch,
+        definition: Arc<StreamDefinition>,
+        superseded_tracks: Arc<[SupersededTrack]>,
+    },
 }
 
 /// A change to one track.
@@ -91,6 +99,7 @@ impl Record {
     pub fn epoch(&self) -> Option<Epoch> {
         match self {
             Self::StreamCreated { epoch, .. }
+            | Self::DefinitionChanged { epoch, .. }
             | Self::StreamEnded { epoch }
             | Self::StreamDeleted { epoch }
             | Self::TrackChanged { epoch, .. } => Some(*epoch),

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Part, PartKey, PartLookup, Record, SteeringPolicy, StreamDefinition, Track, TrackId,
+    Epoch, Part, PartKey, PartLookup, Record, SteeringPolicy, StreamDefinition, SupersededTrack,
+    Track, TrackId,
 };
 
 /// All streams and the steering policy, as of one sequence.
@@ -26,6 +27,8 @@ pub struct Stream {
     /// In the order of the definition.
     pub tracks: Vec<Track>,
     pub ended: bool,
+    /// Oldest first.
+    pub superseded_tracks: Arc<[SupersededTrack]>,
 }
 
 /// A record that does not follow from the timeline's state. The timeline is left unchanged.
@@ -124,6 +127,7 @@ impl Timeline {
                     definition: definition.clone(),
                     tracks: vec![Track::default(); definition.tracks.len()],
                     ended: false,
+                    superseded_tracks: Arc::default(),
                 };
                 self.epochs.insert(name.clone(), *epoch);
                 self.streams.insert(*epoch, stream);
@@ -155,6 +159,21 @@ impl Timeline {
                     .apply_change(change)?;
             }
             Record::SteeringChanged(policy) => self.steering = policy.clone(),
+            Record::DefinitionChanged {
+                epoch,
+                definition,
+                superseded_tracks,
+            } => {
+                let stream = self
+                    .streams
+                    .get_mut(epoch)
+                    .ok_or(ApplyError::UnknownTarget(*epoch))?;
+                stream
+                    .tracks
+                    .resize_with(definition.tracks.len(), Track::default);
+                stream.definition = definition.clone();
+                stream.superseded_tracks = superseded_tracks.clone();
+            }
         }
         self.sequence += 1;
         Ok(())
@@ -216,6 +235,7 @@ impl Stream {
                 .map(|track| track.to_tail(duration_us))
                 .collect(),
             ended: self.ended,
+            superseded_tracks: self.superseded_tracks.clone(),
         }
     }
 }

@@ -129,6 +129,7 @@ impl From<Stream> for crate::Stream {
             definition: Arc::new(stored.definition.into()),
             tracks: stored.tracks.into_iter().map(Into::into).collect(),
             ended: stored.ended,
+            superseded_tracks: Arc::default(),
         }
     }
 }
@@ -159,6 +160,7 @@ impl From<TrackDefinition> for crate::TrackDefinition {
             language: stored.language,
             frame_rate: stored.frame_rate,
             channels: stored.channels,
+            ..Self::default()
         }
     }
 }

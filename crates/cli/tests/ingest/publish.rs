@@ -6,7 +6,7 @@ use axum::{
 };
 use bytes::Bytes;
 use livetier_cluster::{Signal, testing::wait_until};
-use livetier_publisher::PublishReport;
+use livetier_publisher::{PublishReport, api::PartUpload};
 use livetier_synthetic::{Upload, UploadEvent, compute_hash, read_upload_events, verify_payloads};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -217,6 +217,84 @@ async fn only_a_majority_of_origins_can_refuse_a_token() {
             assert_eq!(output.status.success(), is_accepted, "{output:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn running_edge_lists_a_late_track_and_each_periods_description() {
+    let fixture = Fixture::start().await;
+    run_publish(&fixture, "--stream final --demo --prefill 6 --duration 0")
+        .await
+        .unwrap();
+    let fetch_document = async |path: &str| {
+        let url = fixture.build_dvr_url("final").join(path).unwrap();
+        fixture
+            .client()
+            .get(url)
+            .send()
+            .await
+            .unwrap()
+            .text()
+            .await
+            .unwrap()
+    };
+    let mut first_manifest = String::new();
+    wait_until("the edge has a manifest", async || {
+        first_manifest = fetch_document("manifest.mpd").await;
+        first_manifest.contains("<Period")
+    })
+    .await;
+    let client = &fixture.ingest;
+    let status = client.get_stream("final").await.unwrap().unwrap();
+    let msn = client
+        .insert_discontinuity("final", 1, None, false)
+        .await
+        .unwrap();
+    let mut tracks = Vec::from_iter(
+        status
+            .definition
+            .tracks
+            .into_iter()
+            .map(|track| track.definition),
+    );
+    tracks.push_mut(tracks[0].clone()).name = "late".into();
+    tracks[0].resolution = Some("444x333".into());
+    for track in &tracks {
+        client
+            .put_track("final", track, Some(msn), "")
+            .await
+            .unwrap();
+        client
+            .put_init("final", &track.name, None, "init".into())
+            .await
+            .unwrap();
+        let upload = PartUpload {
+            stream: "final".into(),
+            track: track.name.clone(),
+            msn,
+            duration_us: 300_000,
+            last: true,
+            bytes: "part".into(),
+            ..PartUpload::default()
+        };
+        client.put_part(&upload).await.unwrap();
+    }
+    wait_until("the late track is listed", async || {
+        let playlist = fetch_document(&format!("{}/late/live.m3u8", status.original_epoch)).await;
+        playlist.contains("#EXT-X-GAP") && playlist.contains(&format!("\ns{msn}.m4s"))
+    })
+    .await;
+    assert!(fetch_document("master.m3u8").await.contains("444x333"));
+    let manifest = fetch_document("manifest.mpd").await;
+    let periods = Vec::from_iter(manifest.split("<Period").skip(1));
+    assert!(
+        first_manifest.contains(periods[0].split(" start").next().unwrap()),
+        "{manifest}"
+    );
+    assert!(!periods[0].contains(r#""444""#), "{manifest}");
+    assert!(
+        periods[periods.len() - 1].contains(r#""444""#),
+        "{manifest}"
+    );
 }
 
 #[tokio::test]

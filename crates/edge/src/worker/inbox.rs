@@ -87,6 +87,7 @@ mod tests {
             epoch,
             name: "final".into(),
             definition: build_definition(1).into(),
+            superseded_tracks: Default::default(),
             tracks: Vec::new(),
             ended: false,
         };

@@ -118,6 +118,8 @@ impl StreamView {
         let mut has_released = is_new_listing;
         self.listing = update.listing.clone();
         self.is_superseded = update.is_superseded;
+        self.tracks
+            .resize_with(self.listing.tracks.len(), TrackView::default);
         for (track, progress) in self.tracks.iter_mut().zip(&update.progress) {
             has_released |= progress.released_part_end != track.progress.released_part_end;
             if progress.last_listed != track.progress.last_listed {

@@ -204,7 +204,11 @@ fn find_run(stream: &StreamListing, id: TrackId, period_msns: Range<u64>) -> Opt
         .map(|entry| entry.duration_us)
         .chain(stream.definition.segment_duration_us)
         .max()?;
-    let definition = &stream.definition.tracks[usize::from(id)];
+    let definition = (stream.superseded_tracks.iter())
+        .find(|earlier| earlier.track == id && start.msn < earlier.end_msn)
+        .map_or(&stream.definition.tracks[usize::from(id)], |earlier| {
+            &earlier.definition
+        });
     Some(TrackRun {
         id,
         definition,

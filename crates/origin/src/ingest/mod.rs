@@ -69,6 +69,10 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
             "/v1/steering",
             get(streams::get_steering).put(streams::put_steering),
         )
+        .route(
+            "/v1/streams/{stream}/tracks/{track}",
+            put(streams::put_track),
+        )
         .route(FORCE_RECOVERY_PATH, post(recovery::force_recovery))
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)

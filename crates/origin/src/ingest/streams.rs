@@ -9,8 +9,8 @@ use axum::{
 };
 use http::{StatusCode, header::CONTENT_TYPE};
 use livetier_node::{Permission, Role};
-use livetier_sequencer::{Command, Outcome, Sequencer, get_next_position};
-use livetier_timeline::{Epoch, Stream, TrackId};
+use livetier_sequencer::{Command, Outcome, Rejection, Sequencer, get_next_position};
+use livetier_timeline::{Epoch, Stream, TrackDefinition, TrackId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -105,6 +105,36 @@ pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestRe
         })
         .await
         .map(describe_outcome)
+}
+
+pub(super) async fn put_track(mut request: IngestRequest) -> IngestResult {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct TrackQuery {
+        from_msn: Option<u64>,
+        #[serde(default)]
+        writer: String,
+    }
+    request.authorize_publisher().await?;
+    let (stream, track): (String, String) = request.parse_path().await?;
+    let TrackQuery { from_msn, writer } = request.parse_query()?;
+    let description: Box<TrackDefinition> = request.read_json().await?;
+    if description.name != track {
+        let message = format!(
+            "name is {:?}, but the path names track {track:?}",
+            description.name
+        );
+        return Err(Rejection::Invalid(message).into());
+    }
+    request
+        .commit_command(Command::PutTrack {
+            stream,
+            description,
+            from_msn,
+            writer,
+        })
+        .await
+        .map(build_creation_response)
 }
 
 pub(super) async fn insert_gaps(mut request: IngestRequest) -> IngestResult<Json<Value>> {
@@ -210,14 +240,14 @@ fn describe_stream(sequencer: &Sequencer, stream: &Stream) -> Value {
         let track = &mut description["tracks"][usize::from(id)];
         track["next_msn"] = json!(next.msn);
         track["next_part"] = json!(next.part);
-        remove_null_fields(track);
+        remove_unset_fields(track, &[Value::Null, json!(false), json!([])]);
     }
-    remove_null_fields(&mut description);
+    remove_unset_fields(&mut description, &[Value::Null]);
     description
 }
 
-fn remove_null_fields(value: &mut Value) {
+fn remove_unset_fields(value: &mut Value, unset_values: &[Value]) {
     if let Value::Object(fields) = value {
-        fields.retain(|_, field| !field.is_null());
+        fields.retain(|_, field| !unset_values.contains(field));
     }
 }

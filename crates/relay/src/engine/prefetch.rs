@@ -84,6 +84,9 @@ impl Prefetcher {
             }
             Record::StreamCreated {
                 epoch, definition, ..
+            }
+            | Record::DefinitionChanged {
+                epoch, definition, ..
             } => {
                 self.demand.record_publication(*epoch, environment);
                 self.changed_tracks

@@ -223,6 +223,7 @@ impl StreamState {
             updated_at_ms: self.updated_at_ms,
             superseded_epochs: Vec::new(),
             recent_gap_count: 0,
+            created_definition: None,
             tracks: self.tracks.into_iter().map(convert_track).collect(),
         }
     }

@@ -1,5 +1,6 @@
 //! The ingest rules, as seen through commands.
 
+mod definitions;
 mod expiry;
 mod limits;
 mod requests;

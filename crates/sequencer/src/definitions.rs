@@ -1,0 +1,139 @@
+//! Adds tracks to a stream, and corrects their descriptions.
+
+use std::sync::Arc;
+
+use livetier_timeline::{Record, StreamDefinition, SupersededTrack, TrackDefinition, TrackId};
+
+use crate::{Conflict, Outcome, Rejection, editor::StreamEditor, parts::validate_size};
+
+/// Limits the earlier descriptions within a stream's window, which every cold node loads.
+const MAX_SUPERSEDED_TRACKS: u64 = 256;
+
+impl StreamEditor<'_> {
+    pub fn put_track(
+        &mut self,
+        description: &TrackDefinition,
+        from_msn: Option<u64>,
+        writer: &str,
+    ) -> Result<Outcome, Rejection> {
+        let current = self.stream().definition.clone();
+        if current.tracks.contains(description) {
+            return Ok(Outcome::Unchanged);
+        }
+        let existing = current.find_track(&description.name);
+        self.check_not_ended(existing.unwrap_or(TrackId(0)))?;
+        self.check_lease(existing.unwrap_or(TrackId(0)), writer)?;
+        let mut definition = StreamDefinition::clone(&current);
+        match existing {
+            Some(track) => {
+                definition.tracks[usize::from(track)] = description.clone();
+                self.replace_track(definition, track, from_msn)?;
+            }
+            None => {
+                definition.tracks.push(description.clone());
+                self.add_track(definition, from_msn)?;
+            }
+        }
+        self.state.created_definition.get_or_insert(current);
+        Ok(Outcome::Applied)
+    }
+
+    /// The last track of `definition` gets a gap for each completed segment before `from_msn`.
+    fn add_track(
+        &mut self,
+        definition: StreamDefinition,
+        from_msn: Option<u64>,
+    ) -> Result<(), Rejection> {
+        definition.validate()?;
+        let next_msn = self.get_next_common_msn();
+        let first_msn = self
+            .stream()
+            .tracks
+            .iter()
+            .filter_map(|track| track.first_msn())
+            .min();
+        self.check_gap_budget(
+            self.count_missing_segments(next_msn) + (next_msn - first_msn.unwrap_or(0)),
+        )?;
+        let track = TrackId(self.state.tracks.len() as u8);
+        self.emit_definition(definition, self.list_superseded_tracks());
+        self.state.tracks.push(Default::default());
+        self.pad_track(track, self.get_live_msn().min(from_msn.unwrap_or(u64::MAX)));
+        Ok(())
+    }
+
+    fn replace_track(
+        &mut self,
+        definition: StreamDefinition,
+        track: TrackId,
+        from_msn: Option<u64>,
+    ) -> Result<(), Rejection> {
+        definition.validate()?;
+        let [old, new] = [&self.stream().definition, &definition]
+            .map(|definition| &definition.tracks[usize::from(track)]);
+        if old.kind != new.kind {
+            return Err(Rejection::Invalid(format!(
+                "the kind of track {:?} cannot change; use another track name",
+                old.name
+            )));
+        }
+        let mut superseded = self.list_superseded_tracks();
+        if let Some(end_msn) = self.get_track(track).next_segment_msn()
+            && (from_msn.is_some() || !differs_only_in_measurements(old, new))
+        {
+            if from_msn.is_some_and(|msn| msn < end_msn) {
+                return Err(self.create_rejection(track, Conflict::PositionPassed));
+            }
+            if !superseded
+                .iter()
+                .any(|other| (other.track, other.end_msn) == (track, end_msn))
+            {
+                superseded.push(SupersededTrack {
+                    track,
+                    end_msn,
+                    definition: old.clone(),
+                });
+            }
+            validate_size(
+                "the number of replaced descriptions in the stream's window",
+                superseded.len() as u64,
+                MAX_SUPERSEDED_TRACKS,
+            )?;
+        }
+        self.emit_definition(definition, superseded);
+        Ok(())
+    }
+
+    /// Returns the earlier descriptions that still apply to a retained run of segments.
+    fn list_superseded_tracks(&self) -> Vec<SupersededTrack> {
+        let is_in_use = |superseded: &&SupersededTrack| {
+            let oldest_run = self.get_track(superseded.track).period_starts().first();
+            oldest_run.is_some_and(|start| start.msn < superseded.end_msn)
+        };
+        self.stream()
+            .superseded_tracks
+            .iter()
+            .filter(is_in_use)
+            .cloned()
+            .collect()
+    }
+
+    fn emit_definition(&mut self, definition: StreamDefinition, superseded: Vec<SupersededTrack>) {
+        self.recorder.emit_record(Record::DefinitionChanged {
+            epoch: self.epoch,
+            definition: Arc::new(definition),
+            superseded_tracks: superseded.into(),
+        });
+    }
+}
+
+/// Only such a change may apply within a DASH period. dash.js stops loading a track whose language,
+/// roles, captions, codec or channels change there.
+fn differs_only_in_measurements(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    *old == TrackDefinition {
+        bandwidth: old.bandwidth,
+        average_bandwidth: old.average_bandwidth,
+        frame_rate: old.frame_rate,
+        ..new.clone()
+    }
+}
