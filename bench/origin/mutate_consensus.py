@@ -39,8 +39,8 @@ SAFETY_MUTATIONS = [
     Mutation(
         "ignore the peers' reported terms",
         "replica/recovery.rs",
-        "adopt_term(highest_term)",
-        "adopt_term(highest_term.min(1))",
+        "adopt_term(term)",
+        "adopt_term(term.min(1))",
     ),
     Mutation(
         "accept replies to an earlier process",
@@ -106,9 +106,90 @@ FAILOVER_MUTATIONS = [
         "",
     ),
     Mutation(
+        "a leader with slow links stays",
+        "replica/election.rs",
+        " || self.is_link_bottleneck()",
+        "",
+    ),
+    Mutation(
+        "repeat appended proposals",
+        "replica/replication.rs",
+        "!appended.contains(&payload[..])",
+        "true",
+    ),
+    Mutation(
         "a fixed election timeout",
         "replica/election.rs",
         " + 3 * self.get_round_trip()",
+        "",
+    ),
+]
+
+RECOVERY_MUTATIONS = [
+    Mutation(
+        "force a recovery within the old generation",
+        "generation.rs",
+        "u64::from(generation) << GENERATION_SHIFT",
+        "term.min(generation.into()).max(term)",
+    ),
+    Mutation(
+        "never replace a fenced state",
+        "replica/fencing.rs",
+        "self.is_fenced |= ",
+        "let _ = ",
+    ),
+    Mutation(
+        "never report a loss",
+        "replica/recovery.rs",
+        "minimum, self.may_lack_entries()",
+        "minimum, false",
+    ),
+    Mutation(
+        "always report a loss",
+        "replica/recovery.rs",
+        "minimum, self.may_lack_entries()",
+        "minimum, true",
+    ),
+    Mutation(
+        "keep a forced recovery pending",
+        "replica/recovery.rs",
+        "self.now < expires_at",
+        "true",
+    ),
+    Mutation(
+        "never accept a position",
+        "replica/lineage.rs",
+        "if is_complete",
+        "if false",
+    ),
+    Mutation(
+        "accept a position with an old disk",
+        "replica/lineage.rs",
+        "has_entry && ",
+        "",
+    ),
+    Mutation(
+        "take old disks for current ones",
+        "replica/lineage.rs",
+        "(!has_entry).then_some(last)",
+        "None",
+    ),
+    Mutation(
+        "accept a second process",
+        "replica/identity.rs",
+        "self.verify_process(envelope) &&",
+        "(self.verify_process(envelope) | true) &&",
+    ),
+    Mutation(
+        "accept another cluster",
+        "replica/identity.rs",
+        "!is_foreign",
+        "true",
+    ),
+    Mutation(
+        "compact past a follower",
+        "replica/mod.rs",
+        ".min(self.get_slowest_follower_index())",
         "",
     ),
 ]
@@ -121,5 +202,6 @@ if __name__ == "__main__":
         run_suites(
             Suite(SAFETY_MUTATIONS, DIRECTORY, f"{TESTS} seeded_ replica::"),
             Suite(FAILOVER_MUTATIONS, DIRECTORY, f"{TESTS} failover::"),
+            Suite(RECOVERY_MUTATIONS, DIRECTORY, f"{TESTS} recovery:: identity::"),
         )
     )

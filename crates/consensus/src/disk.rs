@@ -9,6 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rustix::fs::FallocateFlags;
 
 use crate::{
     LogId, LogWrite, Snapshot,
@@ -19,6 +20,9 @@ use crate::{
 const LOG_NAMES: FileNames = ["log.v2", "log.v1"];
 const SNAPSHOT_NAMES: FileNames = ["snapshot.v2", "snapshot.v1"];
 const COMMIT_NAME: &str = "commit.v2";
+/// When another program fills the disk, the log still has room for this much: about 20 minutes of
+/// ticks, and the deletion that frees space.
+const MIN_PREALLOCATED_BYTES: u64 = 128 << 10;
 
 /// The names of a file in the current version and in version 1. The latter is converted when it is
 /// read, and deleted once the former exists, so opening a directory needs no free space.
@@ -161,10 +165,13 @@ impl Disk {
     fn append_to_log(&self, bytes: &[u8]) -> io::Result<()> {
         let mut expected = self.log_stamp.lock();
         let path = self.path.join(LOG_NAMES[0]);
-        write_synced(&File::options().append(true).open(path)?, bytes)?;
+        let file = File::options().append(true).open(path)?;
         if let Some(stamp) = &mut *expected {
             stamp.length += bytes.len() as u64;
+            // The log works without these blocks, on a file system that is full or cannot allocate.
+            let _ = preallocate_blocks(&file, stamp.length);
         }
+        write_synced(&file, bytes)?;
         if expected.is_none() || self.read_stamp(LOG_NAMES)? != *expected {
             return Err(create_modification_error(LOG_NAMES));
         }
@@ -217,6 +224,19 @@ impl From<Metadata> for FileStamp {
             length: metadata.len(),
         }
     }
+}
+
+/// Keeps between one and two times [`MIN_PREALLOCATED_BYTES`] allocated after `length`.
+fn preallocate_blocks(file: &File, length: u64) -> io::Result<()> {
+    if file.metadata()?.blocks() * 512 < length + MIN_PREALLOCATED_BYTES {
+        rustix::fs::fallocate(
+            file,
+            FallocateFlags::KEEP_SIZE,
+            length,
+            2 * MIN_PREALLOCATED_BYTES,
+        )?;
+    }
+    Ok(())
 }
 
 fn create_modification_error([name, _]: FileNames) -> io::Error {
@@ -331,6 +351,17 @@ mod tests {
                 assert_eq!(disk.is_snapshot_lost(), name == "snapshot.v2");
             }
         }
+    }
+
+    #[test]
+    fn log_has_blocks_for_further_entries() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let disk = Disk::open(directory.path()).unwrap();
+        disk.write_log(&LogWrite::Replace(b"base".into())).unwrap();
+        disk.write_log(&LogWrite::Append(b"entry".into())).unwrap();
+        let metadata = fs::metadata(directory.path().join("log.v2")).unwrap();
+        assert!(metadata.blocks() * 512 > MIN_PREALLOCATED_BYTES);
+        assert_eq!(disk.read_log().unwrap(), b"baseentry");
     }
 
     #[test]

@@ -37,7 +37,10 @@ pub(crate) async fn update_readiness(origin: Arc<Origin>) {
     loop {
         let status = origin.log.get_status();
         origin.context.set_ready(
-            origin.repairs.is_complete() && origin.log.has_quorum() && can_write_log(&status),
+            origin.repairs.is_complete()
+                && origin.log.has_quorum()
+                && origin.log.is_writable()
+                && can_write_log(&status),
         );
         origin
             .metrics

@@ -34,6 +34,11 @@ impl Store {
         self.log_reserve_bytes.store(bytes, Ordering::Relaxed);
     }
 
+    /// Returns the argument of the latest [`Self::set_log_reserve`].
+    pub fn get_log_reserve(&self) -> u64 {
+        self.log_reserve_bytes.load(Ordering::Relaxed)
+    }
+
     /// Returns the bytes of the file system that parts always leave free.
     pub fn get_base_reserve(&self) -> io::Result<u64> {
         Ok(compute_base_reserve(&statvfs(&self.directory)?))

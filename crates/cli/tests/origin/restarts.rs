@@ -10,18 +10,33 @@ use livetier_harness::disk::copy_directory;
 use livetier_node::settings::OriginSettings;
 use livetier_origin::find_position_file;
 use livetier_wire::FetchError;
-use reqwest::StatusCode;
+use reqwest::{Method, StatusCode};
 
-use crate::fixture::{Fault, NAMES, Origins, create_part_bytes, list_peers, send_with_retries};
+use crate::fixture::{
+    Fault, NAMES, Origins, STREAM_PATH, create_part_bytes, list_peers, send_with_retries,
+};
 
 /// Starts three origins, and stores 6 parts on the two that are not `lost`.
 async fn start_with_loss(lost: &str) -> Origins {
     let origins = Origins::create(OriginSettings::default())
         .start_nodes()
         .await;
+    sync_all_logs(&origins).await;
     origins.kill_node(lost).await.unwrap();
     origins.publish_parts(&list_peers(lost), 0..6).await;
     origins
+}
+
+/// Has each origin take part in a commit, so that its disk has all earlier entries.
+async fn sync_all_logs(origins: &Origins) {
+    for name in &NAMES[1..] {
+        origins.kill_node(name).await.unwrap();
+        let path = format!("{STREAM_PATH}/tracks/v0/init?writer={name}");
+        let request = origins.build_request(NAMES[0], Method::PUT, &path);
+        let response = send_with_retries(request.body(rand::random::<u64>().to_string())).await;
+        response.error_for_status().unwrap();
+        origins.restart_node(name).await;
+    }
 }
 
 /// Kills the origin `name`, and discards what its machine would keep only in memory.
@@ -108,7 +123,7 @@ async fn origin_that_a_forced_recovery_left_out_adopts_the_new_history() {
     send_with_retries(upload).await.error_for_status().unwrap();
     origins.kill_node(absent).await.unwrap();
     origins.kill_and_wipe(wiped).await;
-    origins.start_node(stale).unwrap();
+    start_waiting_origin(&origins, stale).await;
     start_waiting_origin(&origins, wiped).await;
     force_recovery(&origins).await;
     origins.update_epoch(stale).await;
@@ -129,7 +144,7 @@ async fn forced_recovery_without_the_third_origin_counts_the_lost_parts() {
     origins.kill_node(survivor).await.unwrap();
     fs::remove_dir_all(origins.node(survivor).data_dir.join("parts")).unwrap();
     origins.kill_and_wipe(wiped).await;
-    origins.start_node(survivor).unwrap();
+    start_waiting_origin(&origins, survivor).await;
     start_waiting_origin(&origins, wiped).await;
     force_recovery(&origins).await;
     for name in [survivor, wiped] {
@@ -203,13 +218,14 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
         .await;
     origins.restart_origins(&["shield-1", "edge-1"]).await;
     let upload_part = async |origins: &Origins, position: &str, index| {
-        let path = format!("/v1/streams/test/tracks/v0/parts/{position}?duration_us=500000");
-        let request = origins.build_request(NAMES[0], reqwest::Method::PUT, &path);
+        let path = format!("{STREAM_PATH}/tracks/v0/parts/{position}?duration_us=500000");
+        let request = origins.build_request(NAMES[0], Method::PUT, &path);
         let response = send_with_retries(request.body(create_part_bytes(index))).await;
         response.error_for_status().unwrap();
     };
     origins.publish_parts(&NAMES, 0..2).await;
     upload_part(&origins, "2/0", 2).await;
+    sync_all_logs(&origins).await;
     let directory = origins.directory().join("backups");
     for name in NAMES {
         // A restarted origin is ready only when it holds every part.
@@ -221,6 +237,7 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
     }
     upload_part(&origins, "2/1", 3).await;
     upload_part(&origins, "3/0", 4).await;
+    sync_all_logs(&origins).await;
     let previous_epoch = origins.epoch;
     let lost_paths = ["p3.m4s", "s2.m4s", "p4.m4s", "live.m3u8"]
         .map(|file| format!("{previous_epoch}/v0/{file}"));
@@ -254,10 +271,12 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
         origins.start_node(name).unwrap();
     }
     if rollback == Rollback::ForcedRecovery {
-        wait_until("the loss is reported", async || {
-            origins.has_state(NAMES[1], "majority_lost").await
-        })
-        .await;
+        for name in NAMES {
+            wait_until("the loss is reported", async || {
+                origins.has_state(name, "majority_lost").await
+            })
+            .await;
+        }
         force_recovery(&origins).await;
     }
     wait_until("the edge serves a new epoch", async || {

@@ -75,3 +75,23 @@ fn empty_replica_does_not_choose_between_two_clusters() {
     cluster.run_for(3000).unwrap();
     assert!((0..3).all(|index| cluster.get_status(index).phase == Phase::AwaitingPeers));
 }
+
+#[test]
+fn process_that_resumes_after_its_replacement_commits_nothing() {
+    let mut cluster = Cluster::start_healthy();
+    let replaced = cluster.find_leader().unwrap().peers()[0];
+    let machine = &mut cluster.machines[replaced.index()];
+    let mut previous = machine.process.take().unwrap();
+    *machine = Machine::new(replaced, 2..=2);
+    cluster.start_processes();
+    cluster.run_until_healthy().unwrap();
+    let expected_index = cluster.checker.get_acknowledged_index();
+    previous.submit_proposal("entry".into(), cluster.now_ms);
+    for message in previous.replica.take_messages() {
+        cluster
+            .network
+            .send_message(replaced, message, cluster.now_ms, &mut cluster.random);
+    }
+    cluster.run_for(100).unwrap();
+    assert_eq!(cluster.checker.get_acknowledged_index(), expected_index);
+}

@@ -60,6 +60,7 @@ pub(crate) struct Driver {
     /// The entry in the commit file, and when that file was last synced.
     stored_commit: (LogId, Instant),
     leader_seen_at: Instant,
+    synchronized_at: Option<Instant>,
     /// The term and the time of this replica's latest tick.
     last_tick: (u64, Instant),
     now: Instant,
@@ -88,6 +89,7 @@ impl Driver {
             snapshot_task: JoinSet::new(),
             commit_task: JoinSet::new(),
             leader_seen_at: now,
+            synchronized_at: None,
             last_tick: (0, now),
             now,
         }
@@ -255,6 +257,13 @@ impl Driver {
             && log.read_state().cluster.is_some()
         {
             let _ = log.synchronized.set(());
+            self.synchronized_at = Some(self.now);
+        }
+        if self
+            .synchronized_at
+            .is_some_and(|time| self.now >= time + log.write_delay)
+        {
+            let _ = log.writable.set(());
         }
         self.update_readability(origin, status);
         while let Some((_, reply)) = self.reads.pop_front_if(|(id, _)| *id <= completed_id) {

@@ -33,6 +33,9 @@ const MIN_QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) const MAX_QUORUM_TIMEOUT: Duration = Duration::from_secs(15);
 /// An election is shorter than this, so it does not change readiness.
 const MAX_BARRIER_AGE: Duration = Duration::from_secs(1);
+/// After a reboot, only the caches can show that all disks were restored from backups. They get this
+/// long to reconnect before an upload can take the URI of a lost part.
+const REBOOT_WRITE_DELAY: Duration = Duration::from_secs(2);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The handle of the [`Driver`]. Its futures wait for as long as there is no quorum.
@@ -42,6 +45,9 @@ pub(crate) struct ReplicatedLog {
     status: watch::Sender<ReplicaStatus>,
     /// Set once recovery has ended and the state has been current.
     synchronized: SetOnce<()>,
+    /// Set `write_delay` after `synchronized`.
+    writable: SetOnce<()>,
+    write_delay: Duration,
     is_readable: AtomicBool,
     barrier_time: Mutex<Option<Instant>>,
     inputs: mpsc::Sender<Input>,
@@ -69,7 +75,9 @@ impl ReplicatedLog {
             state.apply_entry(id, &payload, &mut Vec::new())?;
         }
         replica.set_cluster(state.identity);
-        if let Some(position) = position_file.as_ref().and_then(PositionFile::get_position)
+        let position = position_file.as_ref().and_then(PositionFile::get_position);
+        let has_rebooted = position.is_none() && replica.get_status().term > 0;
+        if let Some(position) = position
             && !replica.prove_disk(position)
         {
             tracing::warn!(
@@ -82,6 +90,8 @@ impl ReplicatedLog {
             state: RwLock::new(state),
             status: watch::Sender::new(replica.get_status()),
             synchronized: SetOnce::new(),
+            writable: SetOnce::new(),
+            write_delay: REBOOT_WRITE_DELAY * u32::from(has_rebooted),
             is_readable: AtomicBool::new(false),
             barrier_time: Mutex::default(),
             inputs,
@@ -105,6 +115,11 @@ impl ReplicatedLog {
     /// Whether this origin has caught up since its start.
     pub fn is_synchronized(&self) -> bool {
         self.synchronized.initialized()
+    }
+
+    /// Whether [`Self::create_proposal_id`] returns at once.
+    pub fn is_writable(&self) -> bool {
+        self.writable.initialized()
     }
 
     /// Whether shields may read the state. Without a quorum, they get its committed prefix.
@@ -136,7 +151,7 @@ impl ReplicatedLog {
     }
 
     pub async fn create_proposal_id(&self) -> ProposalId {
-        self.wait_until_synchronized().await;
+        self.writable.wait().await;
         self.generate_proposal_id()
     }
 
@@ -146,8 +161,10 @@ impl ReplicatedLog {
             .await
     }
 
+    /// Commits an operation of the origin itself, even before it is writable for clients.
     pub async fn commit_operation(&self, operation: Operation) -> Result<Outcome, Rejection> {
-        let id = self.create_proposal_id().await;
+        self.wait_until_synchronized().await;
+        let id = self.generate_proposal_id();
         self.commit_proposal(Proposal { id, operation }).await
     }
 

@@ -12,6 +12,7 @@ mod process;
 mod publisher;
 mod readiness;
 mod schedule;
+mod snapshots;
 
 use std::{ops::Range, sync::Arc};
 

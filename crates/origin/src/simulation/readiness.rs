@@ -1,4 +1,4 @@
-//! Faults during which an origin hears its leader, and yet must not be ready.
+//! Faults during which an origin hears its leader, and yet must not be ready or take uploads.
 
 use std::time::Duration;
 
@@ -47,6 +47,48 @@ fn follower_that_returns_from_a_partition_is_not_ready_without_the_parts() {
         ensure!(!cluster.run_until(TIMEOUT, is_ready).await?);
         cluster.heal_faults().await?;
         ensure!(cluster.run_until(TIMEOUT, is_ready).await?);
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn caches_get_time_to_report_a_restore_only_after_a_reboot() {
+    run_in_virtual_time(0, async |mut schedule| {
+        let cluster = &mut schedule.cluster;
+        for has_rebooted in [false, true] {
+            find_ready_follower(cluster).await?;
+            for index in 0..3 {
+                cluster.kill_origin(index).await;
+                if has_rebooted {
+                    cluster.machines[index].clear_memory();
+                }
+            }
+            cluster.run_until(TIMEOUT, |_| false).await?;
+            let part_count = cluster.acknowledged.len();
+            cluster.heal_faults().await?;
+            let has_advanced = |cluster: &Cluster| cluster.acknowledged.len() > part_count;
+            ensure!(
+                cluster
+                    .run_until(Duration::from_secs(2), has_advanced)
+                    .await?
+                    != has_rebooted
+            );
+            ensure!(cluster.run_until(TIMEOUT, has_advanced).await?);
+        }
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn follower_that_cannot_write_its_log_is_not_ready() {
+    run_in_virtual_time(0, async |mut schedule| {
+        schedule.cluster.publishers.killed.cancel();
+        let index = find_ready_follower(&mut schedule.cluster).await?;
+        schedule.cluster.machines[index].disk.lock().is_sync_failing = true;
+        let is_unready = |cluster: &Cluster| !cluster.machines[index].is_ready();
+        ensure!(schedule.cluster.run_until(TIMEOUT, is_unready).await?);
         Ok(())
     })
     .unwrap();

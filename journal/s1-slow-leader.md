@@ -1,0 +1,15 @@
+# S1: a leader with slow links was never replaced
+
+**Found by** a model tester of the origins. 6 of 60 parts were acknowledged, and all origins were ready.
+
+**Cause.** Delayed heartbeats still arrive every 20 ms, and the election timeout grows with the round trip.
+
+**Fix.** Each answer to a ping has the sender's round trip to the third origin, if it could lead. A leader resigns when
+both its round trips exceed four times that, plus 100 ms and the followers' fsync time. A limit on the timeout would not
+help, as no heartbeat is missing. The first version compared 97th percentiles, and on a busy machine kept a capped
+leader in 1 of 6 runs. It now compares medians. Those runs also halved ingest with a healthy leader: three clusters
+shared one disk, whose fsync took up to 314 ms, and every part was hedged to all origins.
+
+**Cost.** A leader that is over 100 ms from two origins that are close to each other now hands over to one of them.
+
+**Test.** `leader_whose_links_slow_down_gradually_is_replaced` and `leader_keeps_its_term_when_all_links_slow_down`.
