@@ -181,6 +181,12 @@ RECOVERY_MUTATIONS = [
         "(self.verify_process(envelope) | true) &&",
     ),
     Mutation(
+        "accept an earlier lineage",
+        "replica/lineage.rs",
+        "self.lineages[peer.index()].max(lineage)",
+        "lineage",
+    ),
+    Mutation(
         "accept another cluster",
         "replica/identity.rs",
         "!is_foreign",

@@ -44,6 +44,8 @@ pub struct Envelope {
     pub(crate) cluster: Option<u64>,
     /// Identifies the sender's process.
     pub(crate) incarnation: u64,
+    /// The default while the sender is recovering and has announced none.
+    pub(crate) lineage: Lineage,
     /// The sender's term.
     pub(crate) term: u64,
     pub(crate) message: Message,
@@ -59,13 +61,10 @@ pub(crate) enum Message {
         incarnation: u64,
     },
     Ping {
-        lineage: Lineage,
         sent_at: Duration,
     },
     Pong(Pong),
-    RecoveryRequest {
-        lineage: Lineage,
-    },
+    RecoveryRequest,
     RecoveryResponse {
         incarnation: u64,
         lineages: [Lineage; 3],

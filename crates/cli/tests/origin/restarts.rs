@@ -85,6 +85,9 @@ async fn ingest_resumes_after_process_restarts_but_not_with_an_old_disk() {
     start_waiting_origin(&origins, NAMES[0]).await;
     assert_no_quorum(&origins, NAMES[1]).await;
     assert!(origins.has_state(NAMES[0], "awaiting_peers").await);
+    let connection = origins.connect_as_shield(NAMES[0]).await;
+    let result = origins.fetch_part(&connection, 0).await;
+    assert_eq!(result.err(), Some(FetchError::UNAVAILABLE));
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@
 
 use std::mem;
 
-use super::Replica;
+use super::{Replica, Role, recovery::Recovery};
 use crate::{DiskPosition, LogId, ReplicaId, position::Lineage};
 
 /// The part of a recovery that concerns positions and lineages.
@@ -27,6 +27,12 @@ pub(super) struct DiskProof {
 }
 
 impl Replica {
+    /// Numbers a new lineage from `unix_time_s` on. It then follows the lineages that the peers have
+    /// forgotten in a reboot, which would otherwise cause a needless recovery when one reappears.
+    pub fn set_start_time(&mut self, unix_time_s: u32) {
+        self.min_lineage_number = unix_time_s.into();
+    }
+
     /// Returns whether the disk reaches `position`. Call it after [`Self::set_cluster`] and before
     /// any input, with the last result of [`Self::get_disk_position`] in an earlier process.
     pub fn prove_disk(&mut self, position: DiskPosition) -> bool {
@@ -87,10 +93,12 @@ impl Replica {
         self.lineages[peer.index()] = self.lineages[peer.index()].max(lineage);
     }
 
-    /// Numbers begin again when all machines reboot, so an old position can spread a higher one.
-    pub(super) fn supersede_lineage(&mut self, reported: Lineage) {
+    /// Begins a full recovery if a peer knows a later lineage, whose process may have voted. Only
+    /// the process that both peers address can complete it.
+    pub(super) fn check_lineage(&mut self, reported: Lineage) {
         if self.is_validated() && reported > self.lineages[self.id.index()] {
-            self.lineages[self.id.index()].number = reported.number + 1;
+            self.role = Role::Idle;
+            self.recovery = Some(Recovery::default());
         }
     }
 
@@ -137,7 +145,7 @@ impl Replica {
         }
         proof.is_valid = false;
         self.lineages[self.id.index()] = Lineage {
-            number: latest.number + 1,
+            number: self.min_lineage_number.max(latest.number + 1),
             incarnation: self.incarnation,
         };
         self.request_reports();

@@ -55,6 +55,7 @@ pub struct Replica {
     /// `None` once this replica holds everything that it may have confirmed before its start.
     recovery: Option<Recovery>,
     lineages: [Lineage; 3],
+    min_lineage_number: u64,
     is_fenced: bool,
     reads: Reads,
     links: [Link; 3],
@@ -102,6 +103,8 @@ pub struct ReplicaStatus {
     /// All three disks are old, as after a restore from backups. No newer one is left to wait for,
     /// so the driver calls [`Replica::force_recovery`].
     pub are_all_disks_old: bool,
+    /// The disk lacked a confirmed entry at the start, and the replica has not caught up since.
+    pub is_disk_old: bool,
     pub election_timeout: Duration,
     /// How long a proposal can take to commit when no message is lost.
     pub proposal_timeout: Duration,
@@ -174,6 +177,7 @@ impl Replica {
             persistence: Persistence::default(),
             recovery: Some(Recovery::default()),
             lineages: Default::default(),
+            min_lineage_number: 0,
             is_fenced: false,
             reads: Reads::default(),
             links: Default::default(),
@@ -205,10 +209,7 @@ impl Replica {
         }
         self.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
         self.links.iter_mut().for_each(Link::finish_interval);
-        self.broadcast_message(&Message::Ping {
-            lineage: self.get_announced_lineages()[self.id.index()],
-            sent_at: self.now,
-        });
+        self.broadcast_message(&Message::Ping { sent_at: self.now });
         self.request_reports();
         self.request_votes();
         self.reads.schedule_retransmission();
@@ -231,16 +232,19 @@ impl Replica {
         let Envelope {
             from,
             incarnation,
+            lineage,
             term,
             message,
             ..
         } = envelope;
-        if self.is_validated() {
+        self.record_lineage(from, lineage);
+        // Otherwise another process has recovered in the sender's place, and the sender has no vote.
+        let is_latest = lineage == self.lineages[from.index()];
+        if is_latest && self.is_validated() {
             self.adopt_term(term);
         }
         match message {
-            Message::Ping { lineage, sent_at } => {
-                self.record_lineage(from, lineage);
+            Message::Ping { sent_at } => {
                 let pong = Pong {
                     incarnation,
                     sent_at,
@@ -251,11 +255,10 @@ impl Replica {
                 self.send_message(from, Message::Pong(pong));
             }
             Message::Pong(pong) if pong.incarnation == self.incarnation => {
-                self.supersede_lineage(pong.lineage);
+                self.check_lineage(pong.lineage);
                 self.links[from.index()].record_pong(pong, self.now);
             }
-            Message::RecoveryRequest { lineage } => {
-                self.record_lineage(from, lineage);
+            Message::RecoveryRequest => {
                 let response = Message::RecoveryResponse {
                     incarnation,
                     lineages: self.get_announced_lineages(),
@@ -273,6 +276,7 @@ impl Replica {
                 self.merge_lineages(from, lineages, is_complete);
                 self.handle_report(from, log);
             }
+            _ if !is_latest => {}
             Message::Proposal(payload) => self.append_proposal(payload),
             message if self.is_validated() && term == self.term => {
                 self.handle_term_message(from, message)
@@ -394,6 +398,7 @@ impl Replica {
                 - self.log.count_bytes_after(self.applied.index),
             snapshot_source,
             is_fenced: self.is_fenced,
+            is_disk_old: self.summarize_log().lost.is_some(),
             are_all_disks_old: self.are_all_disks_old(),
             election_timeout: self.get_election_timeout(),
             proposal_timeout: 2 * (HEARTBEAT_INTERVAL + self.get_round_trip() + sync_time),
@@ -452,6 +457,7 @@ impl Replica {
             to,
             cluster: self.cluster,
             incarnation: self.incarnation,
+            lineage: self.get_announced_lineages()[self.id.index()],
             term: self.term,
             message,
         };

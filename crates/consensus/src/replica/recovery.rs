@@ -84,9 +84,7 @@ impl Replica {
 
     pub(super) fn request_reports(&mut self) {
         if self.recovery.is_some() {
-            self.broadcast_message(&Message::RecoveryRequest {
-                lineage: self.get_announced_lineages()[self.id.index()],
-            });
+            self.broadcast_message(&Message::RecoveryRequest);
         }
     }
 

@@ -18,6 +18,7 @@ fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: 
         to: First,
         cluster: None,
         incarnation: PEER_INCARNATION,
+        lineage: Lineage::default(),
         term,
         message,
     });

@@ -95,3 +95,28 @@ fn process_that_resumes_after_its_replacement_commits_nothing() {
     cluster.run_for(100).unwrap();
     assert_eq!(cluster.checker.get_acknowledged_index(), expected_index);
 }
+
+/// The peer that addresses the old machine again has missed entries that the replacement confirmed.
+#[test]
+fn replaced_process_forms_no_quorum_with_a_peer_that_has_its_address() {
+    let mut cluster = Cluster::start_healthy();
+    let previous = std::mem::replace(
+        &mut cluster.machines[2],
+        Machine::new(ReplicaId::Third, 2..=2),
+    );
+    cluster.start_processes();
+    cluster.run_until_healthy().unwrap();
+    cluster.machines[1].kill_process(&mut cluster.random);
+    cluster
+        .measure_requests(&ReplicaId::Second.peers())
+        .unwrap();
+    cluster.network.cut_replica(ReplicaId::First, true, true);
+    cluster.machines[2] = previous;
+    cluster.run_for(10).unwrap();
+    cluster.start_processes();
+    cluster.submit_requests(ReplicaId::Second);
+    cluster.run_for(3000).unwrap();
+    assert_eq!(cluster.get_status(2).phase, Phase::AwaitingPeers);
+    cluster.network.is_cut = Default::default();
+    cluster.run_until_healthy().unwrap();
+}

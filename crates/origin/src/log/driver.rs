@@ -97,6 +97,7 @@ impl Driver {
 
     /// Returns only if a committed entry cannot be decoded, or the position file cannot be written.
     pub async fn run(mut self, origin: &Arc<Origin>) -> Result<()> {
+        self.replica.set_start_time(origin.host.get_unix_time_s());
         let mut timer = interval(HEARTBEAT_INTERVAL / 4);
         timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut inputs = Vec::new();
@@ -284,7 +285,8 @@ impl Driver {
         }
         let log = &origin.log;
         let has_waited = log.is_readable() || self.now - self.leader_seen_at > LEADER_TIMEOUT;
-        let is_readable = log.is_synchronized() || (has_waited && !status.has_diverged());
+        let is_readable =
+            log.is_synchronized() || (has_waited && !status.has_diverged() && !status.is_disk_old);
         if log.is_readable.swap(is_readable, Ordering::AcqRel) != is_readable {
             log.backlog.reset_to(log.get_sequence());
         }
