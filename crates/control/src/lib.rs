@@ -3,6 +3,7 @@
 mod client;
 mod dashboard;
 mod report;
+mod spools;
 
 pub use client::ControlClient;
 pub use dashboard::add_dashboard;

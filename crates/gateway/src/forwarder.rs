@@ -143,12 +143,11 @@ impl Forwarder {
     /// Returns the requests to send now. Must be called after each reply and each new part, and
     /// every [`POLL_INTERVAL_US`] while the stream has input.
     pub fn poll_requests(&mut self, spool: &mut Spool, context: ForwarderContext) -> Vec<Request> {
-        // A request of the encoder may have fetched a status that shows a deletion.
-        let epoch = spool.get_metadata().epoch.as_deref();
-        if self
-            .period
-            .as_ref()
-            .is_some_and(|period| Some(period.get_epoch()) != epoch)
+        // A request of the encoder may have fetched a status that shows a deletion or a new track.
+        if let Some(period) = &self.period
+            && !spool
+                .get_status()
+                .is_some_and(|status| period.is_same_stream(status))
         {
             self.status_state = StatusState::Required;
         }
@@ -254,9 +253,10 @@ impl Forwarder {
         let observer =
             observer.unwrap_or_else(|| WriterObserver::new(status, context.now_us, date_offset_us));
         let observer = self.observer.insert(observer);
-        let is_available =
-            observer.observe_status(status, context.now_us, context.takeover_delay_us);
-        self.status_state = StatusState::Fresh { is_available };
+        observer.observe_status(spool, status, context.now_us, context.takeover_delay_us);
+        self.status_state = StatusState::Fresh {
+            is_available: observer.is_overdue,
+        };
         observer.discard_covered_segments(spool);
         spool.clear_published_inits();
     }

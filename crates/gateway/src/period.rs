@@ -37,7 +37,7 @@ const MAX_REFUSALS: u32 = 5;
 const MISSING_FILE_TIMEOUT_US: i64 = 30_000_000;
 
 pub(crate) struct PeriodForwarder {
-    /// The status that first showed the period's writer.
+    /// The latest status that the forwarder has fetched.
     status: StreamStatus,
     period: u64,
     first_segment: i64,
@@ -101,14 +101,17 @@ impl PeriodForwarder {
         context: ForwarderContext,
     ) -> Self {
         // The part that arrived with the least delay gives the best estimate of the encoder's clock.
-        let parts = spool.list_segment_parts(first_key).map(|part| part.info());
-        let start_us = parts
-            .clone()
-            .filter(|part| part.part == 0)
-            .map(|part| part.start_us)
-            .max();
+        let parts = spool.list_queues().flatten().map(|part| part.info());
+        let offset_us = parts
+            .filter(|part| part.period == first_key.0)
+            .map(compute_arrival_offset_us)
+            .min();
+        let first_parts = spool
+            .list_segment_parts(first_key)
+            .filter(|part| part.info().part == 0);
+        let start_us = first_parts.map(|part| part.info().start_us).max();
         let start_time_us = start_us
-            .zip(parts.map(compute_arrival_offset_us).min())
+            .zip(offset_us)
             .map(|(start_us, offset_us)| start_us + offset_us);
         let end_date_us = status.end_date_us.unwrap_or(i64::MIN);
         let compute_date_us = |time_us: i64| end_date_us.max(time_us + context.date_offset_us);
@@ -126,8 +129,10 @@ impl PeriodForwarder {
         }
     }
 
-    pub fn get_epoch(&self) -> &str {
-        &self.status.original_epoch
+    /// Whether `status` has this period's epoch and tracks.
+    pub fn is_same_stream(&self, status: &StreamStatus) -> bool {
+        self.get_epoch() == status.original_epoch
+            && self.tracks.len() == status.definition.tracks.len()
     }
 
     /// Whether this period is the current one in `status`.
@@ -137,8 +142,16 @@ impl PeriodForwarder {
             == (&status.original_epoch, &status.writer, status.writer_term)
     }
 
-    /// Adopts the positions of `status`. They move back after a forced recovery.
+    /// Adopts the tracks and positions of `status`. They move back after a forced recovery.
     pub fn set_positions(&mut self, status: &StreamStatus) {
+        self.status.clone_from(status);
+        self.tracks.retain(|name, _| {
+            status
+                .definition
+                .tracks
+                .iter()
+                .any(|track| track.definition.name == *name)
+        });
         for track in &status.definition.tracks {
             let next_position = (self.convert_to_segment(track.next_msn), track.next_part);
             let progress =
@@ -275,6 +288,10 @@ impl PeriodForwarder {
     fn convert_to_msn(&self, segment: i64) -> u64 {
         self.get_first_msn()
             .saturating_add(segment.abs_diff(self.first_segment))
+    }
+
+    fn get_epoch(&self) -> &str {
+        &self.status.original_epoch
     }
 
     fn get_first_msn(&self) -> u64 {

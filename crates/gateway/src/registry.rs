@@ -4,10 +4,7 @@ use std::{
     collections::BTreeMap,
     fs::File,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
@@ -43,7 +40,7 @@ pub(crate) struct Services {
     pub buffer_permits: Arc<Semaphore>,
     /// The tasks that make received media durable.
     pub writes: TaskTracker,
-    /// The number of streams that share the spool.
+    /// The number of streams that have spooled parts or recent input.
     pub stream_count: AtomicUsize,
 }
 
@@ -113,9 +110,6 @@ impl Registry {
                 _forwarder: forwarder,
             },
         );
-        self.services
-            .stream_count
-            .store(streams.len(), Ordering::Relaxed);
         Ok(stream)
     }
 

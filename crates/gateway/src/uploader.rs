@@ -1,6 +1,9 @@
 //! The task that sends a stream's [`Forwarder`] requests to the origins.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use livetier_publisher::IngestError;
@@ -39,6 +42,7 @@ async fn send_requests(stream: &Stream, versions: &watch::Sender<MetadataVersion
     let health = &stream.services.health;
     let mut forwarder = Forwarder::new(&stream.services.context.node().name);
     let (mut monitor, mut replies, mut reply) = (Monitor::default(), FuturesUnordered::new(), None);
+    let mut was_active = false;
     loop {
         let changed = stream.changed.notified();
         let (was_standby, period_count) = (forwarder.is_standby(), forwarder.period_count);
@@ -71,6 +75,11 @@ async fn send_requests(stream: &Stream, versions: &watch::Sender<MetadataVersion
                 .extend(monitor.check_spool(spool, context.now_us));
             (report, is_active)
         };
+        match (std::mem::replace(&mut was_active, is_active), is_active) {
+            (false, true) => _ = stream.services.stream_count.fetch_add(1, Ordering::Relaxed),
+            (true, false) => _ = stream.services.stream_count.fetch_sub(1, Ordering::Relaxed),
+            _ => {}
+        }
         if report.has_progress {
             health.report_progress(&stream.name);
         }

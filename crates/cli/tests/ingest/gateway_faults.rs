@@ -7,8 +7,8 @@ use livetier_cluster::{
     Signal,
     testing::{TEST_TIMEOUT, wait_until},
 };
-use livetier_node::TokenScope;
-use livetier_publisher::api::PartUpload;
+use livetier_node::{Role, TokenScope};
+use livetier_publisher::api::{PartUpload, StreamDefinition};
 
 use crate::{
     clock::ClockControl,
@@ -29,6 +29,21 @@ fn signal_two_origins(fixture: &Fixture, signal: Signal) {
     for name in ["origin-1", "origin-2"] {
         fixture.signal_node(name, signal).unwrap();
     }
+}
+
+async fn delete_stream(fixture: &Fixture) {
+    let url = format!(
+        "{}/v1/streams/{STREAM}",
+        fixture.node("origin-1").http_url().unwrap()
+    );
+    wait_until("the stream is deleted", async || {
+        let request = fixture
+            .client()
+            .delete(&url)
+            .bearer_auth(fixture.read_token(TokenScope::Admin));
+        request.send().await.unwrap().status() != 503
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -364,18 +379,7 @@ async fn standby_takes_over_all_tracks_and_fences_the_paused_gateway() {
 async fn deleted_stream_is_created_again_only_by_a_restarted_encoder() {
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
-    let url = format!(
-        "{}/v1/streams/{STREAM}",
-        fixture.node("origin-1").http_url().unwrap()
-    );
-    wait_until("the stream is deleted", async || {
-        let request = fixture
-            .client()
-            .delete(&url)
-            .bearer_auth(fixture.read_token(TokenScope::Admin));
-        request.send().await.unwrap().status() != 503
-    })
-    .await;
+    delete_stream(&fixture).await;
     let send_segment = async |number: usize| {
         let path = format!("chunk-stream0-{:05}.m4s", number + 1);
         encoder
@@ -394,4 +398,106 @@ async fn deleted_stream_is_created_again_only_by_a_restarted_encoder() {
     encoder.send_inits().await;
     encoder.send_segments(ALL_TRACKS, 0..3).await;
     assert_timeline(&fixture.finish_stream(STREAM).await, &[0, 2, 4], &[]);
+}
+
+#[tokio::test]
+async fn end_request_waits_for_the_backlog_of_an_outage() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    signal_two_origins(&fixture, Signal::STOP);
+    // A backlog is paced by its arrival times.
+    for number in 2..12 {
+        encoder.send_segments(ALL_TRACKS, number..number + 1).await;
+        tokio::time::sleep(Duration::from_millis(700)).await;
+    }
+    signal_two_origins(&fixture, Signal::CONT);
+    wait_until("the stream ends", async || {
+        fixture.ingest.end_stream(STREAM).await.is_ok()
+    })
+    .await;
+    let expected = Vec::from_iter((0..12).map(|number| 2 * number));
+    assert_timeline(&fixture.download_stream(STREAM).await, &expected, &[]);
+}
+
+#[tokio::test]
+async fn running_gateway_uses_changed_addresses_of_the_origins() {
+    let mut fixture = Fixture::create(|_| {});
+    let (config, unused_port) = (
+        fixture.config().clone(),
+        fixture.cluster.ports.allocate_range(1).unwrap(),
+    );
+    let mut old_config = config.clone();
+    for node in old_config
+        .nodes
+        .iter_mut()
+        .filter(|node| node.role == Role::Origin)
+    {
+        node.https.as_mut().unwrap().advertise = Some(format!("127.0.0.1:{unused_port}"));
+    }
+    fixture
+        .cluster
+        .set_node_config(GATEWAY, &old_config)
+        .unwrap();
+    fixture.start_all(TEST_TIMEOUT).await.unwrap();
+    fixture.cluster.set_node_config(GATEWAY, &config).unwrap();
+    ScriptedEncoder::start(&fixture, GATEWAY).await;
+}
+
+#[tokio::test]
+async fn second_gateway_on_one_data_directory_does_not_start() {
+    let mut fixture = Fixture::create(|_| {});
+    let mut config = fixture.config().clone();
+    let standby = config
+        .nodes
+        .iter_mut()
+        .find(|node| node.name == STANDBY_GATEWAY)
+        .unwrap();
+    standby.data_dir.clone_from(&fixture.node(GATEWAY).data_dir);
+    fixture
+        .cluster
+        .set_node_config(STANDBY_GATEWAY, &config)
+        .unwrap();
+    fixture.restart_node(GATEWAY).await;
+    fixture.start_node(STANDBY_GATEWAY).unwrap();
+    fixture
+        .wait_until_ready(STANDBY_GATEWAY, TEST_TIMEOUT)
+        .await
+        .unwrap_err();
+    let log = fixture.spec(STANDBY_GATEWAY).unwrap().read_log_tail();
+    assert!(log.contains("each gateway needs its own data_dir"), "{log}");
+}
+
+#[tokio::test]
+async fn new_stream_has_neither_the_segment_duration_nor_the_dates_of_the_deleted_one() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    encoder.send_segments(ALL_TRACKS, 2..8).await;
+    let fetch_status = async || fixture.ingest.get_stream(STREAM).await.unwrap().unwrap();
+    let derived = fetch_status().await.definition;
+    let definition = StreamDefinition {
+        target_duration_s: 4,
+        part_target_s: derived.part_target_s,
+        window_s: derived.window_s,
+        segment_duration_us: Some(4_000_000),
+        tracks: Vec::from_iter(derived.tracks.into_iter().map(|track| track.definition)),
+    };
+    delete_stream(&fixture).await;
+    fixture
+        .ingest
+        .create_stream(STREAM, &definition)
+        .await
+        .unwrap();
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 0..30).await;
+    fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+
+    delete_stream(&fixture).await;
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 0..4).await;
+    let renditions = fixture.finish_stream(STREAM).await;
+    let is_in_future = renditions[0].segments[0].date_us > jiff::Timestamp::now().as_microsecond();
+    assert_eq!(
+        (renditions[0].list_start_times(), is_in_future),
+        (vec![0, 2, 4, 6], false)
+    );
 }

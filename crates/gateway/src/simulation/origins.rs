@@ -21,8 +21,8 @@ pub struct Origins {
     sequencer: Sequencer,
     tags: BTreeMap<Checksum, Tag>,
     is_deleted: bool,
-    /// The last part of a track before each discontinuity that the other gateway requested.
-    pub interrupted_tags: Vec<Tag>,
+    /// For each track at each takeover: its last part, and the highest segment of any track.
+    pub interruptions: Vec<(Tag, i64)>,
 }
 
 #[derive(Debug)]
@@ -84,17 +84,7 @@ impl Origins {
                 writer,
             } => {
                 self.check_epoch(epoch)?;
-                for track in 0..TRACKS.len() {
-                    let last = self
-                        .list_segments(track)
-                        .pop()
-                        .and_then(|mut segment| segment.tags.pop());
-                    self.interrupted_tags.extend(
-                        last.filter(|tag| {
-                            !writer.starts_with(&format!("gateway-{}.", tag.gateway))
-                        }),
-                    );
-                }
+                self.record_interruptions(writer);
                 self.apply_command(Command::Discontinuity {
                     stream,
                     request_id: Some(*request_id),
@@ -176,6 +166,22 @@ impl Origins {
                 .collect(),
         });
         segments.collect()
+    }
+
+    fn record_interruptions(&mut self, writer: &str) {
+        let find_last_tag = |track| {
+            self.list_segments(track)
+                .iter()
+                .rev()
+                .find_map(|segment| segment.tags.last().copied())
+        };
+        let tags = Vec::from_iter((0..TRACKS.len()).filter_map(find_last_tag));
+        if let Some(newest) = tags.iter().max()
+            && !writer.starts_with(&format!("gateway-{}.", newest.gateway))
+        {
+            self.interruptions
+                .extend(tags.iter().map(|tag| (*tag, newest.get_segment())));
+        }
     }
 
     fn check_epoch(&self, epoch: &str) -> Result<(), IngestError> {

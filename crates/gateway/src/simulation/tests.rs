@@ -4,9 +4,9 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     Fault::{self, *},
-    PARTS_PER_SEGMENT, SECOND_US, Simulation, TRACKS, Tag,
+    PARTS_PER_SEGMENT, SECOND_US, STEP_US, Simulation, TRACKS, Tag,
 };
-use crate::health::FailureReason;
+use crate::{health::FailureReason, segmenter::PartInfo};
 
 const VIDEO: usize = 0;
 const AUDIO: usize = 1;
@@ -107,13 +107,12 @@ impl Simulation {
     fn check_confirmed_parts(&self) -> anyhow::Result<()> {
         let published = self.list_published_tags();
         for (tag, reply) in self.gateways.iter().flat_map(|gateway| &gateway.replies) {
-            let is_interrupted = |last: &Tag| {
-                (last.gateway, last.track, last.get_segment())
-                    == (tag.gateway, tag.track, tag.get_segment())
+            let is_interrupted = |(last, segment): &(Tag, i64)| {
+                last.track == tag.track && last.index < tag.index && tag.get_segment() <= *segment
             };
             if reply.is_err()
                 || published.contains(tag)
-                || self.origins.interrupted_tags.iter().any(is_interrupted)
+                || self.origins.interruptions.iter().any(is_interrupted)
             {
                 continue;
             }
@@ -476,4 +475,44 @@ fn silent_track_and_stalled_spool_are_reported() {
         failures.dedup();
         assert_eq!(failures, expected.as_slice());
     }
+}
+
+#[test]
+fn pause_of_an_encoder_that_feeds_both_gateways_causes_no_takeover() {
+    let pauses = [(0, 14.4), (1, 14.1)].map(|(gateway, end_s)| {
+        [VIDEO, AUDIO].map(|track| (10.1..end_s, TrackDelay(gateway, track)))
+    });
+    simulate_faults(2, pauses.as_flattened()).assert_tracks("a0-29", "a0-29");
+}
+
+#[test]
+fn standby_does_not_repeat_a_short_final_segment() {
+    let mut simulation = Simulation::new(2, &[]);
+    simulation
+        .faults
+        .extend([0, 1].map(|gateway| (20 * SECOND_US + 1..i64::MAX, EncoderDown(gateway))));
+    simulation.run_until(20);
+    for gateway in 0..2 {
+        simulation.encode_parts(gateway);
+        let parts = &mut simulation.encoders[gateway].unsent_parts[AUDIO];
+        let (tag, last) = parts.back().unwrap().clone();
+        let info = PartInfo {
+            segment: last.segment + 1,
+            part: 0,
+            start_us: 20 * SECOND_US,
+            duration_us: 21_333,
+            init: Some(tag.get_init()),
+            ..last
+        };
+        parts.push_back((
+            Tag {
+                index: tag.index + 1,
+                ..tag
+            },
+            info,
+        ));
+    }
+    simulation.time_us += STEP_US;
+    simulation.finish_at(30);
+    simulation.assert_tracks("a0-9", "a0-9 a10(1)");
 }

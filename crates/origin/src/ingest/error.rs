@@ -31,6 +31,8 @@ pub(super) enum IngestError {
     NoQuorum,
     #[error("fewer than 2 origins stored the part: {0}")]
     NotStored(io::Error),
+    #[error("{0:#}")]
+    PendingSpool(anyhow::Error),
 }
 
 /// The extension through which an error response reaches the status report.
@@ -66,6 +68,7 @@ impl IngestError {
             Self::NotStored(_)
             | Self::Overloaded
             | Self::NoQuorum
+            | Self::PendingSpool(_)
             | Self::Rejected(Rejection::StaleRequest) => StatusCode::SERVICE_UNAVAILABLE,
         }
     }

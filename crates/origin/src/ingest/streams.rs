@@ -8,6 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use http::{StatusCode, header::CONTENT_TYPE};
+use livetier_control::ControlClient;
 use livetier_node::{Permission, Role};
 use livetier_sequencer::{Command, Outcome, Rejection, Sequencer, get_next_position};
 use livetier_timeline::{Epoch, Stream, TrackDefinition, TrackId};
@@ -16,6 +17,7 @@ use serde_json::{Value, json};
 
 use super::{
     IngestState,
+    error::IngestError,
     parts::deserialize_flag,
     request::{IngestRequest, IngestResult},
 };
@@ -162,10 +164,34 @@ pub(super) async fn insert_gaps(mut request: IngestRequest) -> IngestResult<Json
 pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
     let stream = request.authorize_publisher().await?;
     request.reject_query()?;
+    wait_for_gateways(&request.origin, &stream, request.parse_epoch()?).await?;
     request
         .commit_command(Command::EndStream { stream })
         .await
         .map(describe_outcome)
+}
+
+/// A gateway has confirmed its spooled media to the encoder, so the stream must not end without it.
+async fn wait_for_gateways(origin: &Origin, name: &str, epoch: Option<Epoch>) -> IngestResult<()> {
+    let config = origin.context.config();
+    if config.nodes_with_role(Role::Gateway).next().is_none() {
+        return Ok(());
+    }
+    origin.require_current_state().await?;
+    let track_count = match origin
+        .log
+        .read_state()
+        .sequencer
+        .find_incarnation(name, epoch)
+    {
+        Ok(stream) if !stream.ended => stream.tracks.len(),
+        _ => return Ok(()),
+    };
+    let client = ControlClient::new(config).map_err(IngestError::PendingSpool)?;
+    client
+        .wait_for_spools(name, track_count)
+        .await
+        .map_err(IngestError::PendingSpool)
 }
 
 pub(super) async fn delete_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {

@@ -1,0 +1,56 @@
+//! Waits for the gateways' backlog of a stream, which ending the stream would discard.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use livetier_node::{Role, status::EncoderStatus};
+use tokio::time::{Instant, sleep};
+
+use crate::client::ControlClient;
+
+/// A running encoder has up to this many parts of each track on their way to the origins.
+const MAX_LIVE_PENDING_PARTS: u64 = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Exceeds a gateway's wait for a missing track or for a takeover, at usual segment durations.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
+
+impl ControlClient {
+    /// Waits until no gateway that answers has a backlog of the stream `name`.
+    pub async fn wait_for_spools(&self, name: &str, track_count: usize) -> Result<()> {
+        let gateways = Vec::from_iter(self.config.nodes_with_role(Role::Gateway));
+        let (mut min_count, mut progressed_at) = (u64::MAX, Instant::now());
+        loop {
+            let statuses = join_all(gateways.iter().map(|node| self.fetch_status(node))).await;
+            let has_backlog = |encoder: &&EncoderStatus| {
+                // Only input since the previous poll shows that the encoder has not just stopped.
+                let is_running = min_count < u64::MAX
+                    && encoder
+                        .idle_ms
+                        .is_some_and(|idle_ms| u128::from(idle_ms) < POLL_INTERVAL.as_millis());
+                let max_count = u64::from(is_running) * MAX_LIVE_PENDING_PARTS * track_count as u64;
+                encoder.stream == name && encoder.pending_parts > max_count
+            };
+            let encoders = statuses
+                .iter()
+                .flatten()
+                .flat_map(|status| &status.encoders);
+            let part_count: u64 = encoders
+                .filter(has_backlog)
+                .map(|encoder| encoder.pending_parts)
+                .sum();
+            if part_count == 0 {
+                return Ok(());
+            }
+            if part_count < min_count {
+                (min_count, progressed_at) = (part_count, Instant::now());
+            }
+            ensure!(
+                progressed_at.elapsed() < PROGRESS_TIMEOUT,
+                "stream {name:?} has not ended, because a gateway cannot publish {part_count} spooled parts; \
+                 see livetier status, or stop that gateway to end the stream without them"
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
