@@ -12,7 +12,11 @@ const REFRESH_INTERVAL_MS = 250;
 const parameters = new URLSearchParams(location.search);
 const streamName = parameters.get("stream") ?? "demo";
 const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+/** Outlives a restart, which can then load the multivariant playlist from any pathway. */
+const pathways = new Pathways();
 let stallCount = 0;
+/** The date in milliseconds at which a restart with `dvr` continues. */
+let resumeDateMs = Number.NaN;
 
 document.body.classList.toggle("embed", isEnabled("embed"));
 showText("stream", streamName);
@@ -43,19 +47,27 @@ function startPlayback(HlsClass) {
     video.src = buildPlaylistUrl();
     return;
   }
-  const pathways = new Pathways();
   const hls = new HlsClass({
     loader: createPathwayLoader(pathways),
     maxLiveSyncPlaybackRate: 1.1,
     backBufferLength: 60,
   });
-  const timer = setInterval(() => showStatistics(hls, pathways), REFRESH_INTERVAL_MS);
+  hls.once(HlsClass.Events.LEVEL_UPDATED, (_event, { details }) => {
+    const fragment = details.fragments.findLast(
+      ({ programDateTime }) => Number(programDateTime) <= resumeDateMs,
+    );
+    if (fragment)
+      hls.startLoad(fragment.start + (resumeDateMs - Number(fragment.programDateTime)) / 1000);
+  });
+  const timer = setInterval(() => showStatistics(hls), REFRESH_INTERVAL_MS);
   hls.on(HlsClass.Events.ERROR, (_event, { fatal, details, response }) => {
     if (!fatal) return;
     showText(
       "message",
       `${describeStatus(response?.code) ?? `Playback failed: ${details}.`} Retrying…`,
     );
+    if (isEnabled("dvr") && video.currentTime > 0)
+      resumeDateMs = hls.playingDate?.getTime() ?? resumeDateMs;
     clearInterval(timer);
     hls.destroy();
     setTimeout(startPlayback, RETRY_DELAY_MS, HlsClass);
@@ -88,9 +100,8 @@ function describeStatus(status) {
 /**
  * The latency is from the date of the displayed frame to this device's clock.
  * @param {Hls} hls
- * @param {Pathways} pathways
  */
-function showStatistics(hls, pathways) {
+function showStatistics(hls) {
   const date = hls.playingDate;
   if (!date) return;
   showText("latency", `${((Date.now() - date.getTime()) / 1000).toFixed(2)} s`);

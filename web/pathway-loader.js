@@ -14,6 +14,8 @@ const PENALTY_MS = 10_000;
 const GRACE_MS = 300;
 /** Added to the expected response time before a request is hedged. */
 const HEDGE_MARGIN_MS = 120;
+/** The edges' `Retry-After`. It also applies after a failure that has none. */
+const RETRY_DELAY_MS = 1000;
 
 /** The pathways of one playback session, with their priority and health. */
 export class Pathways {
@@ -42,6 +44,8 @@ export class Pathways {
     const origins = this.#sortIds().flatMap((id) => this.#origins.get(id) ?? []);
     if (context.type === "steering-manifest") {
       url.searchParams.set("_HLS_pathway", this.getActiveId() ?? "");
+      origins.unshift(url.origin);
+    } else if (context.type === "manifest") {
       origins.unshift(url.origin);
     } else if (![...this.#origins.values()].includes(url.origin)) {
       return [url];
@@ -82,6 +86,8 @@ export class Pathways {
       this.#partTargetMs = Number(partTarget) * 1000;
       return;
     }
+    if (!playlist.includes("#EXT-X-STREAM-INF")) return;
+    this.#origins.clear();
     const variants = /^#EXT-X-STREAM-INF:.*PATHWAY-ID="([^"]+)".*\r?\n(.+)/gm;
     for (const [, id = "", uri = ""] of playlist.matchAll(variants)) {
       this.#origins.set(id, new URL(uri, playlistUrl).origin);
@@ -163,6 +169,9 @@ class PathwayLoader {
   #response;
   #hedgeTimer = 0;
   #timeoutTimer = 0;
+  #timeoutMs = 0;
+  /** Not 0 if an attempt of this round failed in a way that can be temporary. */
+  #retryDelayMs = 0;
 
   /** @param {Pathways} pathways */
   constructor(pathways) {
@@ -178,12 +187,9 @@ class PathwayLoader {
     this.context = context;
     this.#callbacks = callbacks;
     this.stats.loading.start = performance.now();
-    this.#untriedUrls = this.#pathways.listUrls(context);
-    this.#timeoutTimer = self.setTimeout(
-      () => this.#finishRequest(0)?.onTimeout(this.stats, context, null),
-      config.loadPolicy.maxLoadTimeMs,
-    );
-    this.#startAttempt(context);
+    this.#timeoutMs = config.loadPolicy.maxLoadTimeMs;
+    this.#restartTimeout(0, context);
+    this.#startRound(context);
   }
 
   abort() {
@@ -202,18 +208,42 @@ class PathwayLoader {
     return age ? Number(age) : null;
   }
 
+  /**
+   * @param {number} delayMs The time until the next attempt.
+   * @param {LoaderContext} context
+   */
+  #restartTimeout(delayMs, context) {
+    self.clearTimeout(this.#timeoutTimer);
+    this.#timeoutTimer = self.setTimeout(
+      () => this.#finishRequest(0)?.onTimeout(this.stats, context, null),
+      delayMs + this.#timeoutMs,
+    );
+  }
+
+  /**
+   * Tries each pathway once.
+   * @param {LoaderContext} context
+   */
+  #startRound(context) {
+    this.#retryDelayMs = 0;
+    this.#untriedUrls = this.#pathways.listUrls(context);
+    this.#startAttempt(context);
+  }
+
   /** @param {LoaderContext} context */
   async #startAttempt(context) {
     const url = this.#untriedUrls.shift();
     if (!url || !this.#callbacks) return;
     this.#pendingUrls.push(url);
     let status = 0;
+    let retryAfterMs = 0;
     try {
       const start = performance.now();
       const response = await this.#sendRequest(url, context);
       const first = performance.now();
       if (!response.ok) {
         status = response.status;
+        retryAfterMs = 1000 * Number(response.headers.get("retry-after")) || 0;
         throw new Error(`HTTP status ${status}`);
       }
       if (context.responseType === "arraybuffer") this.#pathways.recordResponseTime(first - start);
@@ -225,7 +255,12 @@ class PathwayLoader {
       Object.assign(this.stats.loading, { start, first, end: performance.now() });
       this.#deliverBody(body, url, context);
     } catch (error) {
-      if (this.#callbacks) this.#handleFailure(url, { code: status, text: String(error) }, context);
+      if (!this.#callbacks) return;
+      if (status === 0 || status >= 500)
+        this.#retryDelayMs = Math.max(this.#retryDelayMs, retryAfterMs, RETRY_DELAY_MS);
+      // An edge that asks for a retry is working, so the request does not time out meanwhile.
+      if (retryAfterMs) this.#restartTimeout(this.#retryDelayMs, context);
+      this.#handleFailure(url, { code: status, text: String(error) }, context);
     }
   }
 
@@ -281,7 +316,7 @@ class PathwayLoader {
    */
   #deliverBody(body, url, context) {
     for (const overtakenUrl of this.#pendingUrls.slice(0, this.#pendingUrls.indexOf(url))) {
-      this.#pathways.recordHealth(overtakenUrl, false);
+      this.#penalizePathway(overtakenUrl);
     }
     const baseUrl = this.#response?.redirected
       ? this.#response.url
@@ -310,7 +345,8 @@ class PathwayLoader {
     if (context.type === "steering-manifest") return this.#pathways.applySteering(JSON.parse(text));
     if (context.responseType === "json") return JSON.parse(text);
     if (text.startsWith("#EXTM3U")) this.#pathways.readPlaylist(text, baseUrl);
-    return text;
+    // With parts, hls.js never ends if one track's last part lies beyond the end of another track.
+    return text.endsWith("#EXT-X-ENDLIST\n") ? text.replace(/^#EXT-X-PART:.*\n/gm, "") : text;
   }
 
   /**
@@ -319,11 +355,22 @@ class PathwayLoader {
    * @param {LoaderContext} context
    */
   #handleFailure(url, error, context) {
-    this.#pathways.recordHealth(url, false);
+    this.#penalizePathway(url);
     this.#pendingUrls = this.#pendingUrls.filter((pendingUrl) => pendingUrl !== url);
     this.#startAttempt(context);
-    if (this.#pendingUrls.length === 0)
-      this.#finishRequest(0)?.onError(error, context, null, this.stats);
+    if (this.#pendingUrls.length > 0) return;
+    if (!this.#retryDelayMs)
+      return this.#finishRequest(0)?.onError(error, context, null, this.stats);
+    self.clearTimeout(this.#hedgeTimer);
+    this.#hedgeTimer = self.setTimeout(() => this.#startRound(context), this.#retryDelayMs);
+  }
+
+  /**
+   * A steering request shows nothing about its pathway, because it can be redirected to another edge.
+   * @param {URL} url
+   */
+  #penalizePathway(url) {
+    if (this.context?.type !== "steering-manifest") this.#pathways.recordHealth(url, false);
   }
 
   /**

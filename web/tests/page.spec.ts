@@ -33,3 +33,32 @@ test("the page plays the demo from the pinned or a local hls.js", async ({
   await page.goto(`${url}&steering`);
   await expect(page.locator("#pathway")).toHaveText(/^[ab]$/);
 });
+
+test("the page keeps a rewound position across a fatal error", async ({
+  cluster,
+  processes,
+  page,
+}) => {
+  cluster.startCommand(processes, "publish --stream rewound --demo --prefill 1200");
+  await cluster.waitForSegment("rewound", 601);
+  await cluster.configureEdges("hls_js_path", LIBRARY_PATH);
+  await page.goto(`${cluster.getNode("edge-1").http_url}/player?stream=rewound&dvr`);
+  const readLatencySeconds = async () =>
+    Number.parseFloat(await page.locator("#latency").innerText());
+  // hls.js undoes a seek before the start of playback.
+  await page.waitForFunction(() => document.querySelector("video")?.played.length, null, {
+    timeout: 0,
+  });
+  await page.locator("video").evaluate((video: HTMLVideoElement) => {
+    video.currentTime -= 900;
+  });
+  await expect.poll(readLatencySeconds).toBeGreaterThan(800);
+
+  await page.route(/\.m3u8/, (route) => route.fulfill({ status: 404 }));
+  await expect(page.getByRole("status")).toContainText("Retrying");
+  await page.unroute(/\.m3u8/);
+  await expect(page.getByRole("status")).toBeEmpty();
+  await page.locator("#latency").evaluate((element) => element.replaceChildren());
+  await expect.poll(readLatencySeconds).not.toBeNaN();
+  expect(await readLatencySeconds()).toBeGreaterThan(800);
+});

@@ -90,6 +90,15 @@ impl Response {
         )
     }
 
+    pub fn create_redirect(location: HeaderValue) -> Self {
+        let mut headers = create_headers("text/plain", Caching::Never);
+        headers.push((header::LOCATION, location));
+        Self::new(
+            &ResponseHead::new(StatusCode::TEMPORARY_REDIRECT, headers, None),
+            Vec::new(),
+        )
+    }
+
     /// Creates the answer to OPTIONS, which allows `Range` and the CMCD headers.
     pub fn create_preflight() -> Self {
         let headers = [

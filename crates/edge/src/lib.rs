@@ -15,6 +15,7 @@ mod monitor;
 mod player;
 mod range;
 mod refusal;
+mod round_trip;
 mod route;
 mod rules;
 mod service;

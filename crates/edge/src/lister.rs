@@ -92,10 +92,7 @@ impl Publication {
 
 impl Lister {
     pub fn new(relay: Relay, now: Instant) -> Self {
-        let confirmation = Confirmation {
-            probe_sent_at: None,
-            running_since: now,
-        };
+        let confirmation = Confirmation::new(now);
         Self {
             relay,
             cluster: None,

@@ -80,7 +80,9 @@ impl Monitor {
         self.reachability
             .record_sample(request_totals.sum(), probe_rate, now);
         self.update_health(&reports, threads, &shared.metrics, now);
-        self.relay.set_load_report(&self.health.encode());
+        let has_remote_provider = shared.environment.lock().directory.has_remote_provider;
+        self.relay
+            .set_load_report(&self.health.encode(), has_remote_provider);
         self.context
             .set_ready(self.health.availability != Availability::Down);
 
@@ -195,6 +197,7 @@ impl Monitor {
             viewer_count,
             steering_rate: traffic.steering_requests_per_s as u32,
             is_silent: self.reachability.is_silent(),
+            ports: self.context.node().into(),
         };
     }
 
@@ -205,7 +208,7 @@ impl Monitor {
                 .freshness
                 .confirmation
                 .map(|confirmation| confirmation.sent_at),
-            running_since: self.started_at,
+            ..Confirmation::new(self.started_at)
         };
         if !state.is_warm
             || state.is_media_silent

@@ -49,6 +49,10 @@ pub struct Confirmation {
     pub probe_sent_at: Option<Instant>,
     /// When this edge started, or resumed from a pause.
     pub running_since: Instant,
+    /// The time that every recent probe has taken. See [`crate::round_trip`].
+    pub round_trip: Duration,
+    /// The process is about to exit, so no further probe will be answered.
+    pub is_closing: bool,
 }
 
 /// The positions of one track on this edge.
@@ -106,6 +110,15 @@ impl Directive {
 }
 
 impl Confirmation {
+    pub fn new(running_since: Instant) -> Self {
+        Self {
+            probe_sent_at: None,
+            running_since,
+            round_trip: Duration::ZERO,
+            is_closing: false,
+        }
+    }
+
     /// The read barrier: the view is no older than any that an edge served before `arrived_at`.
     pub fn is_after(self, arrived_at: Instant) -> bool {
         self.probe_sent_at > Some(arrived_at)
@@ -117,7 +130,8 @@ impl Confirmation {
     }
 
     pub fn is_stale(self, now: Instant) -> bool {
-        !self.is_recent(STALE_TIMEOUT, now) && now > self.running_since + STALE_TIMEOUT
+        self.is_closing
+            || (!self.is_recent(STALE_TIMEOUT, now) && now > self.running_since + STALE_TIMEOUT)
     }
 
     /// Whether to stop holding a request that arrived at `arrived_at`.
@@ -161,19 +175,36 @@ impl Situation<'_> {
             Some(directive) if self.is_too_far_ahead(directive) => {
                 self.refuse_after_barrier(Refusal::TooFarAhead)
             }
-            Some(_) => self.hold(Decision::WaitForMedia, self.listing),
+            Some(_) => self.hold(Decision::WaitForMedia, self.get_hold_confirmation()),
             None if self.is_listing_fresh()
                 && (!needs_barrier || self.listing.is_after(self.arrived_at)) =>
             {
                 Decision::Serve
             }
-            None => self.hold(Decision::WaitForProbe, self.listing),
+            None => self.hold(Decision::WaitForProbe, self.get_hold_confirmation()),
         }
     }
 
+    /// A confirmation is a round trip old when it arrives. On a long path, the listing may trail
+    /// by half the usual age beyond that.
     pub fn is_listing_fresh(&self) -> bool {
-        self.listing
-            .is_recent(self.limits.max_confirmation_age, self.now)
+        let usual_age = self.limits.max_confirmation_age;
+        let max_age = (self.timeline.round_trip + usual_age / 2).clamp(usual_age, STALE_TIMEOUT);
+        self.listing.is_recent(max_age, self.now)
+    }
+
+    /// Returns the confirmation whose staleness ends the hold of a reload. While probes are
+    /// answered, a committed part may take two part targets to arrive.
+    pub fn get_hold_confirmation(&self) -> Confirmation {
+        let extension = (2 * self.limits.part_target).saturating_sub(STALE_TIMEOUT);
+        let extended_at = self
+            .listing
+            .probe_sent_at
+            .map(|sent_at| sent_at + extension);
+        Confirmation {
+            probe_sent_at: extended_at.min(self.timeline.probe_sent_at),
+            ..self.timeline
+        }
     }
 
     /// [`Decision::Serve`] means that `file` is not in the future. It may have expired.
@@ -205,6 +236,7 @@ impl Situation<'_> {
         let is_incomplete =
             matches!(file, MediaFile::Segment(msn) if msn >= self.progress.incomplete_msn);
         if is_incomplete
+            && !self.timeline.is_closing
             && self.timeline.is_stale(self.now)
             && self.now < self.arrived_at + self.limits.hold_timeout
         {
@@ -278,7 +310,7 @@ mod tests {
             [arrival_ms, probe_ms, resume_ms].map(|age_ms| now - Duration::from_millis(age_ms));
         let confirmation = Confirmation {
             probe_sent_at: Some(probe_sent_at),
-            running_since,
+            ..Confirmation::new(running_since)
         };
         let situation = Situation {
             limits: &StreamLimits::from(&build_definition(1)),
@@ -303,6 +335,66 @@ mod tests {
             decide_reload(false, 100, 1201, 9000),
             Decision::Refuse(Refusal::Stale)
         );
+    }
+
+    /// Decides about a blocking reload that arrived 2 s ago. The newest probe was sent `probe_ms`
+    /// ago, and the last one before an unlisted part `lag_ms` ago.
+    fn decide_blocking_reload(
+        part_target_s: f64,
+        msn: u64,
+        [probe_ms, lag_ms, round_trip_ms]: [u64; 3],
+    ) -> Decision {
+        let started_at = Instant::now();
+        let now = started_at + Duration::from_secs(60);
+        let [timeline, listing] = [probe_ms, lag_ms].map(|age_ms| Confirmation {
+            probe_sent_at: Some(now - Duration::from_millis(age_ms)),
+            round_trip: Duration::from_millis(round_trip_ms),
+            ..Confirmation::new(started_at)
+        });
+        let situation = Situation {
+            limits: &StreamLimits::from(&StreamDefinition {
+                part_target_s,
+                ..build_definition(1)
+            }),
+            progress: &TrackProgress {
+                incomplete_msn: 1,
+                ..TrackProgress::default()
+            },
+            has_ended: false,
+            timeline,
+            listing,
+            arrived_at: now - Duration::from_secs(2),
+            now,
+        };
+        situation.decide_playlist(Some(Directive::Segment(msn)), false)
+    }
+
+    #[test]
+    fn freshness_bound_allows_for_a_long_round_trip() {
+        assert_eq!(
+            decide_blocking_reload(0.333, 0, [900, 900, 800]),
+            Decision::Serve
+        );
+        assert_eq!(
+            decide_blocking_reload(0.333, 0, [900, 900, 160]),
+            Decision::WaitForProbe
+        );
+        assert_eq!(
+            decide_blocking_reload(0.333, 0, [1201, 1201, 5000]),
+            Decision::Refuse(Refusal::Stale)
+        );
+    }
+
+    #[test]
+    fn reload_waits_for_a_long_part_while_probes_are_answered() {
+        let refusal = Decision::Refuse(Refusal::Stale);
+        assert_eq!(
+            decide_blocking_reload(2.0, 1, [50, 1600, 0]),
+            Decision::WaitForMedia
+        );
+        assert_eq!(decide_blocking_reload(2.0, 1, [50, 4001, 0]), refusal);
+        assert_eq!(decide_blocking_reload(2.0, 1, [1600, 1600, 0]), refusal);
+        assert_eq!(decide_blocking_reload(0.333, 1, [50, 1201, 0]), refusal);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::{
     net::SocketAddr,
     num::NonZeroUsize,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -31,6 +31,8 @@ const MONITOR_INTERVAL: Duration = Duration::from_millis(50);
 /// Waiting saves writes and adds latency. See `journal/edge-release.md`.
 const MIN_BATCH_TIMEOUT: Duration = Duration::from_millis(2);
 const MAX_BATCH_TIMEOUT: Duration = Duration::from_millis(60);
+/// The time in which workers refuse their held requests. Some HTTP/2 clients read no response after GOAWAY.
+const REFUSAL_DURATION: Duration = Duration::from_millis(200);
 /// The time that open requests get after the listeners have closed.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_EVENTS_PER_PASS: usize = 1024;
@@ -57,6 +59,7 @@ impl Edge {
             environment: Mutex::new(monitor.build_environment()),
             reports: (0..config.thread_count).map(|_| Mutex::default()).collect(),
             downtime: Downtime::load(&context),
+            is_closing: false.into(),
             sessions: Sessions::default(),
             inboxes: (0..config.thread_count).map(|_| Arc::default()).collect(),
         });
@@ -113,6 +116,9 @@ impl Edge {
                     || Instant::now() >= deadline
             })
             .await?;
+            shared.is_closing.store(true, Ordering::Relaxed);
+            let deadline = Instant::now() + REFUSAL_DURATION;
+            monitor_until(&|_| Instant::now() >= deadline).await?;
             server.start_drain();
             let deadline = Instant::now() + CLOSE_TIMEOUT;
             let is_closed = || {

@@ -55,6 +55,7 @@ impl ManualEdge {
             metrics: Default::default(),
             player: Default::default(),
             downtime: Default::default(),
+            is_closing: Default::default(),
             sessions: Default::default(),
             access_log: tokio::sync::mpsc::channel(1).0,
             environment: Default::default(),

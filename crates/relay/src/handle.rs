@@ -161,12 +161,14 @@ impl Relay {
         self.channels.state.subscribe()
     }
 
-    /// Sets the load report of this edge: at most [`crate::MAX_LOAD_REPORT_BYTES`].
-    pub fn set_load_report(&self, payload: &[u8]) {
+    /// Sets the load report of this edge: at most [`crate::MAX_LOAD_REPORT_BYTES`]. With
+    /// `includes_all_regions`, the load table also has the edges of other regions.
+    pub fn set_load_report(&self, payload: &[u8], includes_all_regions: bool) {
         let report = LoadReport {
             region: self.channels.region.clone(),
             payload: payload.into(),
             requests_table: false,
+            includes_all_regions,
         };
         self.channels.send_input(Input::LoadReported(report));
     }

@@ -450,7 +450,7 @@ async fn end_cancels_held_fills_and_deletion_drops_cached_parts() {
 #[tokio::test(start_paused = true)]
 async fn load_report_returns_in_the_table() {
     let relay = start_warm_edge(&[&create_upstream(1, 0)]).await;
-    relay.set_load_report(b"busy");
+    relay.set_load_report(b"busy", false);
     let table = relay
         .watch_load_table()
         .wait_for(Option::is_some)

@@ -29,6 +29,8 @@ pub struct LoadReport {
     pub payload: Arc<[u8]>,
     /// An edge reports to every shield, and requests the table from one.
     pub requests_table: bool,
+    /// The edge also steers viewers to other regions, so its table has their edges too.
+    pub includes_all_regions: bool,
 }
 
 /// The newest report of one edge.
@@ -70,6 +72,7 @@ impl LoadRegistry {
             .get(edge)
             .map_or(now, |state| state.next_table_at);
         let is_complete = self.record_region_report(&report.region, now);
+        let includes_all_regions = report.includes_all_regions;
         let (region, is_due) = (
             report.region.clone(),
             report.requests_table && is_complete && now >= next_table_at,
@@ -90,7 +93,7 @@ impl LoadRegistry {
         let table: Vec<_> = self
             .edges
             .iter()
-            .filter(|(_, state)| state.report.region == region)
+            .filter(|(_, state)| includes_all_regions || state.report.region == region)
             .map(|(edge, state)| LoadEntry {
                 edge: edge.clone(),
                 age_ms: (now - state.received_at).as_millis() as u16,
@@ -125,7 +128,7 @@ mod tests {
     use super::*;
 
     /// Lets `edges` report every 250 ms during `period_ms`. Those from 300 on are in another region.
-    /// Returns the time and the length of each table that edge 0 gets.
+    /// Returns the time and the length of each table that edge 0 gets, and edge 1000, which asks for all regions.
     fn collect_tables(
         registry: &mut LoadRegistry,
         start: Instant,
@@ -138,7 +141,8 @@ mod tests {
                 let report = LoadReport {
                     region: if edge < 300 { "near" } else { "far" }.into(),
                     payload: [1].into(),
-                    requests_table: edge == 0,
+                    requests_table: edge == 0 || edge == 1000,
+                    includes_all_regions: edge == 1000,
                 };
                 let now = start + Duration::from_millis(elapsed_ms);
                 let table = registry.exchange_report(&edge.to_string().into(), report, now);
@@ -159,6 +163,17 @@ mod tests {
             collect_tables(registry, start, 0..1, 7000..18_250),
             [(9000, 300), (12_000, 300), (15_000, 300), (18_000, 1)]
         );
+    }
+
+    #[test]
+    fn table_has_all_regions_on_request() {
+        let tables = collect_tables(
+            &mut LoadRegistry::default(),
+            Instant::now(),
+            200..1001,
+            0..4000,
+        );
+        assert_eq!(tables, [(3000, 801)]);
     }
 
     #[test]

@@ -124,6 +124,12 @@ export class Cluster {
     await expect.poll(hasSegment).toBe(true);
   }
 
+  async endStream(stream: string) {
+    const url = `${this.getNode("origin-1").http_url}/v1/streams/${stream}/end`;
+    const headers = { authorization: `Bearer ${this.file.ingest_token}` };
+    await expect.poll(async () => (await fetch(url, { method: "POST", headers })).ok).toBe(true);
+  }
+
   buildPlaybackUrl(stream: string, file: string) {
     return `${this.getNode("edge-1").url}/live/${stream}/${file}`;
   }

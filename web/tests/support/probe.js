@@ -1,6 +1,7 @@
 // Runs in the page: starts a player library, and observes the video element independently of it.
 
 import { createPathwayLoader } from "../../pathway-loader.js";
+import { handleCancelledHints } from "../../shaka-preload-hints.js";
 
 /** @typedef {"hls.js" | "hls.js with loader" | "Shaka" | "Shaka with config" | "dash.js"} PlayerKind */
 
@@ -39,7 +40,8 @@ export class PlaybackProbe {
     setInterval(() => this.#samplePosition(), SAMPLE_INTERVAL_MS);
     if (kind === "dash.js") return this.#startDashJs(url);
     if (kind === "Shaka") return this.#startShaka(url, { streaming: { lowLatencyMode: true } });
-    if (kind === "Shaka with config") return this.#startShaka(url, shakaConfig);
+    if (kind === "Shaka with config")
+      return this.#startShaka(url, shakaConfig, handleCancelledHints);
     return this.#startHlsJs(url, kind === "hls.js" ? {} : { loader: createPathwayLoader() });
   }
 
@@ -47,6 +49,7 @@ export class PlaybackProbe {
     return {
       ...this.#state,
       ongoingStallMs: this.#getStallMs(),
+      hasEnded: this.#video.ended,
       videoHeight: this.#video.videoHeight,
       videoFrames: this.#video.getVideoPlaybackQuality().totalVideoFrames,
       audioBytes: Number(Reflect.get(this.#video, "webkitAudioDecodedByteCount")),
@@ -79,11 +82,13 @@ export class PlaybackProbe {
   /**
    * @param {string} url
    * @param {object} config
+   * @param {(player: object) => void} [extendPlayer]
    */
-  async #startShaka(url, config) {
+  async #startShaka(url, config, extendPlayer) {
     const shaka = await loadLibrary("shaka-player/dist/shaka-player.compiled.js", "shaka");
     const player = new shaka.Player();
     player.configure(config);
+    extendPlayer?.(player);
     player.addEventListener("error", (/** @type {CustomEvent} */ { detail }) => {
       const isFatal = detail.severity === shaka.util.Error.Severity.CRITICAL;
       if (isFatal) this.#state.errors.push(`Shaka error ${detail.code}: ${detail.data}`);

@@ -6,6 +6,7 @@ use http::Uri;
 use livetier_node::{Config, NodeConfig, Role};
 use livetier_timeline::SteeringPolicy;
 use livetier_wire::LoadEntry;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Availability, Health};
 
@@ -26,6 +27,8 @@ const MIN_IMBALANCED_VIEWER_COUNT: f64 = 200.0;
 #[derive(Clone, Debug, Default)]
 pub struct Directory {
     pub providers: Vec<Provider>,
+    /// A provider has no edge in this region, so the reports of other regions are needed.
+    pub has_remote_provider: bool,
     /// The silent hosts to which viewers would be sent. See [`super::Reachability`].
     probed_hosts: Vec<Host>,
     /// The steering requests per second of the whole region.
@@ -47,6 +50,7 @@ pub struct Provider {
 #[derive(Clone, Debug)]
 pub struct Host {
     pub name: String,
+    pub is_provider_address: bool,
     pub https_origin: String,
     pub http_origin: Option<String>,
     pub health: Health,
@@ -56,7 +60,7 @@ pub struct Host {
 pub struct HealthReports<'a> {
     pub local: &'a NodeConfig,
     pub local_health: Health,
-    /// The reports of the region, if a shield has supplied them recently.
+    /// The reports of the edges in the [`Directory`], if a shield has supplied them recently.
     pub table: Option<&'a [LoadEntry]>,
 }
 
@@ -69,27 +73,44 @@ impl Directory {
                 .or_default()
                 .push(edge);
         }
-        let providers = edges_by_provider.into_iter().map(|(name, mut edges)| {
-            let is_local = |edge: &&NodeConfig| edge.region == reports.local.region;
-            let mut share = policy
+        let is_local = |edge: &&NodeConfig| edge.region == reports.local.region;
+        let get_share = |name: &str| {
+            policy
                 .shares
                 .get(name)
                 .copied()
-                .unwrap_or(policy.shares.is_empty().into());
+                .unwrap_or(policy.shares.is_empty().into())
+        };
+        let has_local_share = edges_by_provider
+            .iter()
+            .any(|(name, edges)| get_share(name) > 0 && edges.iter().any(is_local));
+        let has_remote_provider = edges_by_provider
+            .values()
+            .any(|edges| !edges.iter().any(is_local));
+        // A request on the cleartext listener may then come from a cache whose viewer uses TLS.
+        let requires_tls = config
+            .edge
+            .provider_urls
+            .values()
+            .any(|url| url.starts_with("https:"));
+        let providers = edges_by_provider.into_iter().map(|(name, mut edges)| {
+            let mut share = get_share(name);
             if edges.iter().any(is_local) {
                 edges.retain(is_local);
-            } else {
+            } else if has_local_share {
                 // A provider without an edge in this region is only a standby.
                 share = 0;
             }
             let hosts: Vec<_> = edges
                 .iter()
-                .map(|edge| create_host(edge, policy, reports))
+                .map(|edge| create_host(edge, policy, reports, requires_tls))
                 .collect();
             let health = Health::merge(hosts.iter().map(|host| host.health));
             let hosts = match config.edge.provider_urls.get(name) {
                 Some(url) => vec![Host {
-                    name: name.to_owned(),
+                    // Another address has another name, so that present viewers get a clone.
+                    name: format!("{name}-{:08x}", xxh3_64(url.as_bytes()) as u32),
+                    is_provider_address: true,
                     https_origin: url.trim_end_matches('/').to_owned(),
                     http_origin: None,
                     health,
@@ -103,17 +124,19 @@ impl Directory {
                 hosts,
             }
         });
-        Self::from_providers(providers.collect())
+        Self::from_providers(providers.collect(), has_remote_provider)
     }
 
     /// Returns the polls per second that the region directs to `edge` or to its provider's address.
     pub fn get_probe_rate(&self, edge: &NodeConfig) -> f64 {
-        let names = [Some(&edge.name), edge.provider.as_ref()];
-        match self
-            .probed_hosts
+        let provider = self
+            .providers
             .iter()
-            .any(|host| names.contains(&Some(&host.name)))
-        {
+            .find(|provider| Some(&provider.name) == edge.provider.as_ref());
+        let address = provider
+            .and_then(|provider| provider.hosts.iter().find(|host| host.is_provider_address));
+        let name = address.map_or(&edge.name, |host| &host.name);
+        match self.probed_hosts.iter().any(|host| host.name == *name) {
             true => self.compute_probe_rate(),
             false => 0.0,
         }
@@ -125,7 +148,7 @@ impl Directory {
         self.probed_hosts.get(index as usize)
     }
 
-    fn from_providers(providers: Vec<Provider>) -> Self {
+    fn from_providers(providers: Vec<Provider>, has_remote_provider: bool) -> Self {
         let steering_rate = providers
             .iter()
             .map(|provider| f64::from(provider.health.steering_rate))
@@ -145,6 +168,7 @@ impl Directory {
         Self {
             probed_hosts: probed_hosts.cloned().collect(),
             providers,
+            has_remote_provider,
             steering_rate,
         }
     }
@@ -155,6 +179,10 @@ impl Directory {
 }
 
 impl Provider {
+    pub fn find_host(&self, name: &str) -> Option<&Host> {
+        self.hosts.iter().find(|host| host.name == name)
+    }
+
     /// Whether `host` has clearly more viewers and less idle time per thread than the other hosts.
     pub fn is_imbalanced_by(&self, host: &Host) -> bool {
         let (host, total) = (host.health, self.health);
@@ -178,7 +206,7 @@ impl Host {
 
 impl HealthReports<'_> {
     fn find_health(&self, edge: &NodeConfig) -> Health {
-        match self.table.filter(|_| edge.region == self.local.region) {
+        match self.table {
             _ if edge.name == self.local.name => self.local_health,
             None => Health::UNKNOWN,
             Some(table) => table
@@ -200,23 +228,47 @@ pub fn parse_hostname(origin: &str) -> String {
         .unwrap_or_default()
 }
 
-fn create_host(edge: &NodeConfig, policy: &SteeringPolicy, reports: &HealthReports) -> Host {
+fn create_host(
+    edge: &NodeConfig,
+    policy: &SteeringPolicy,
+    reports: &HealthReports,
+    requires_tls: bool,
+) -> Host {
     let mut health = reports.find_health(edge);
     if policy.drained.contains(&edge.name) {
         health.availability = health.availability.max(Availability::Draining);
     }
-    // Shaka bans a failed pathway by hostname, so edges on one machine need distinct names.
-    let replace_loopback = |origin: String| {
-        let hostname = parse_hostname(&origin);
-        if hostname == "localhost" || hostname.parse() == Ok(IpAddr::from([127, 0, 0, 1])) {
-            return origin.replacen(&hostname, &format!("{}.localhost", edge.name), 1);
-        }
-        origin
+    let format_origin = |url: Option<String>, port: Option<u16>| {
+        let uri: Uri = url?.parse().ok()?;
+        let hostname = match uri.host()? {
+            // Shaka bans a failed pathway by hostname, so edges on one machine need distinct names.
+            "localhost" | "127.0.0.1" => &format!("{}.localhost", edge.name),
+            hostname => hostname,
+        };
+        let port = port.or(uri.port_u16()).map(|port| format!(":{port}"));
+        Some(format!(
+            "{}://{hostname}{}",
+            uri.scheme()?,
+            port.unwrap_or_default()
+        ))
     };
+    let https_origin = format_origin(edge.https_url(), health.ports.https).unwrap_or_default();
+    let is_loopback = |origin: &str| {
+        let hostname = parse_hostname(origin);
+        hostname.ends_with(".localhost")
+            || hostname
+                .trim_matches(['[', ']'])
+                .parse()
+                .is_ok_and(|address: IpAddr| address.is_loopback())
+    };
+    // Only a proxy on the edge's machine reaches a loopback listener beside a public one.
+    let http_origin = format_origin(edge.http_url(), health.ports.http)
+        .filter(|origin| !requires_tls && (!is_loopback(origin) || is_loopback(&https_origin)));
     Host {
         name: edge.name.clone(),
-        https_origin: edge.https_url().map(replace_loopback).unwrap_or_default(),
-        http_origin: edge.http_url().map(replace_loopback),
+        is_provider_address: false,
+        https_origin,
+        http_origin,
         health,
     }
 }

@@ -1,6 +1,7 @@
 //! The report that each edge sends to the shields, which return the reports of the whole region.
 
 use bytes::Buf;
+use livetier_node::{Listener, NodeConfig};
 
 const FORMAT_VERSION: u8 = 1;
 /// Viewers stay on their edge, so only arrivals can fill an edge that started late. In plain
@@ -35,6 +36,39 @@ pub struct Health {
     pub steering_rate: u32,
     /// It gets no playback request, so it does not know whether viewers can reach it.
     pub is_silent: bool,
+    pub ports: Ports,
+}
+
+/// The advertised ports of a running edge. The configuration may already name those of its next start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ports {
+    pub https: Option<u16>,
+    pub http: Option<u16>,
+}
+
+impl Ports {
+    const UNKNOWN: Self = Self {
+        https: None,
+        http: None,
+    };
+}
+
+impl From<&NodeConfig> for Ports {
+    fn from(edge: &NodeConfig) -> Self {
+        let parse_port = |listener: &Option<Listener>| {
+            listener
+                .as_ref()?
+                .advertised_address()
+                .rsplit_once(':')?
+                .1
+                .parse()
+                .ok()
+        };
+        Self {
+            https: parse_port(&edge.https),
+            http: parse_port(&edge.http),
+        }
+    }
 }
 
 impl Health {
@@ -46,6 +80,7 @@ impl Health {
         capacity_percent: 100,
         steering_rate: 0,
         is_silent: false,
+        ports: Ports::UNKNOWN,
     };
     /// An edge that has stopped reporting.
     pub const MISSING: Self = Self {
@@ -76,6 +111,7 @@ impl Health {
                 .map(|health| health.steering_rate)
                 .fold(0, u32::saturating_add),
             is_silent: reports.clone().all(|health| health.is_silent),
+            ports: Ports::UNKNOWN,
             viewer_count: reports
                 .map(|health| health.viewer_count)
                 .fold(0, u32::saturating_add),
@@ -97,10 +133,12 @@ impl Health {
             self.steering_rate,
         ]
         .map(u32::to_le_bytes);
+        let ports = [self.ports.https, self.ports.http].map(|port| port.unwrap_or(0).to_le_bytes());
         [
             &[FORMAT_VERSION, self.availability as u8],
             numbers.as_flattened(),
             &[self.is_silent.into()],
+            ports.as_flattened(),
         ]
         .concat()
     }
@@ -115,6 +153,10 @@ impl Health {
             capacity_percent: fields.try_get_u32_le().ok()?,
             steering_rate: fields.try_get_u32_le().unwrap_or(0),
             is_silent: fields.try_get_u8() == Ok(1),
+            ports: Ports {
+                https: fields.try_get_u16_le().ok().filter(|&port| port != 0),
+                http: fields.try_get_u16_le().ok().filter(|&port| port != 0),
+            },
         })
     }
 }

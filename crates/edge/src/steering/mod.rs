@@ -1,16 +1,21 @@
 //! Content steering. A viewer's state travels in its steering URL, and every choice is a hash of
 //! that state, so any edge answers any viewer and all edges agree.
 
+mod choice;
 mod directory;
 mod health;
 mod reachability;
 
+use std::borrow::Cow;
+
 use livetier_manifest::{
     Delivery, Pathway, PathwayClone, Span, SteeringManifest, parse_identifier,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::directory::{Host, Provider, parse_hostname};
+use self::{
+    choice::Choice,
+    directory::{Host, parse_hostname},
+};
 pub use self::{
     directory::{Directory, HealthReports},
     health::{Availability, Health},
@@ -22,6 +27,8 @@ const TTL_S: u32 = 1;
 /// Players serialize the query again with `URLSearchParams`, which escapes all punctuation except
 /// `*`, `-`, `.` and `_`.
 const HOST_SEPARATOR: &str = "*";
+/// Marks the `RELOAD-URI` of a steering manifest.
+const RELOAD_PARAMETER: &str = "reload";
 /// The viewers per second that may move to a provider for each of its idle cores, while their
 /// present edges still serve them. A move costs up to 1.3 ms. See `journal/edge-steering.md`.
 const MOVE_RATE_PER_IDLE_CORE: f64 = 400.0;
@@ -35,65 +42,61 @@ pub struct UrlContext<'a> {
     pub span: Span,
 }
 
+impl UrlContext<'_> {
+    fn format_base_url(self, host: &Host) -> String {
+        [host.get_origin(self.is_tls), self.stream_path].concat()
+    }
+}
+
 /// One viewer's pathways, one for each provider, best first.
 #[derive(Debug)]
 pub struct Assignment<'a> {
     viewer: u64,
     choices: Vec<Choice<'a>>,
-    /// Gets the viewer's next poll instead of its standby.
-    pub probed_host: Option<&'a Host>,
-}
-
-#[derive(Debug)]
-struct Choice<'a> {
-    provider: &'a Provider,
-    /// The host in the viewer's multivariant playlist. Any other host needs a pathway clone.
-    base_host_name: &'a str,
-    host: &'a Host,
-    /// The host from which the viewer plays now, if it belongs to `provider`.
-    active_host: Option<&'a Host>,
+    /// The hosts in the viewer's multivariant playlist, as `PROVIDER.HOST` with [`HOST_SEPARATOR`].
+    listed_ids: Cow<'a, str>,
+    /// dash.js replaces both the hostname and the port by a clone's `HOST`. Shaka replaces only the
+    /// hostname, and unlike dash.js does not quote `_DASH_pathway`.
+    needs_clone_port: bool,
+    /// Shaka tries only the first two pathways for a part. It is the player whose first steering
+    /// request reports no pathway.
+    has_two_attempts: bool,
 }
 
 impl<'a> Assignment<'a> {
     /// Assigns a new viewer, identified by the random number `viewer`.
     pub fn create(directory: &'a Directory, viewer: u64) -> Self {
-        let choices = directory.providers.iter().map(|provider| {
-            let host = select_host(provider, viewer);
-            Choice {
-                provider,
-                base_host_name: &host.name,
-                host,
-                active_host: None,
-            }
-        });
-        Self::from_choices(viewer, choices.collect())
+        let choices = directory
+            .providers
+            .iter()
+            .map(|provider| Choice::create(provider, viewer));
+        let mut assignment = Self::from_choices(viewer, choices.collect());
+        assignment.listed_ids = assignment.format_delivered_ids().into();
+        assignment
     }
 
     /// Revises the assignment in the `query` of a steering request. `random_fraction`, from 0 to 1,
     /// decides whether a move that is due happens at this request or at a later one.
     pub fn revise(directory: &'a Directory, query: &'a str, random_fraction: f64) -> Option<Self> {
         let viewer = parse_identifier(find_parameter(query, "viewer")?.as_bytes())?;
-        let active_id = ["_HLS_pathway", "_DASH_pathway", "active"]
-            .iter()
-            .find_map(|name| find_parameter(query, name))?;
-        let active_id = active_id
-            .trim_start_matches("%22")
-            .trim_end_matches("%22")
-            .trim_matches('"');
-        let base_ids = find_parameter(query, "hosts")?.split(HOST_SEPARATOR);
-        let choices = directory.providers.iter().filter_map(|provider| {
-            let parse_host_name = |id: &'a str| id.strip_prefix(&provider.name)?.strip_prefix('.');
-            let base_host_name = base_ids.clone().find_map(parse_host_name)?;
-            let active_host_name = parse_host_name(active_id)
-                .or((active_id == provider.name).then_some(base_host_name));
-            Some(Choice::revise(
+        let (listed_ids, active_id) = (find_parameter(query, "hosts")?, parse_active_id(query)?);
+        let choices = directory.providers.iter().map(|provider| {
+            Choice::revise(
                 provider,
                 viewer,
-                base_host_name,
-                active_host_name,
-            ))
+                listed_ids.split(HOST_SEPARATOR),
+                active_id,
+            )
         });
-        let mut assignment = Self::from_choices(viewer, choices.collect());
+        let mut assignment = Self {
+            listed_ids: listed_ids.into(),
+            needs_clone_port: find_parameter(query, "_DASH_pathway")
+                .is_some_and(|ids| ids.starts_with(['"', '%'])),
+            has_two_attempts: find_parameter(query, "attempts") == Some("2")
+                || (find_reported_ids(query).is_none()
+                    && find_parameter(query, RELOAD_PARAMETER).is_none()),
+            ..Self::from_choices(viewer, choices.collect())
+        };
         if random_fraction >= assignment.compute_move_probability()? {
             assignment.postpone_move();
         }
@@ -102,41 +105,44 @@ impl<'a> Assignment<'a> {
 
     /// Returns the pathways of a multivariant playlist or a DASH manifest.
     pub fn to_delivery(&self, context: UrlContext) -> Delivery {
-        let pathways = self.choices.iter().map(|choice| Pathway {
-            id: choice.provider.name.clone(),
-            base_url: choice.format_base_url(context),
+        let pathways = self
+            .choices
+            .iter()
+            .map(|choice| (choice.provider.name.clone(), choice.host));
+        let spare_pathways = self
+            .iter_spare_hosts()
+            .map(|(choice, host)| (choice.format_id(host), host));
+        let pathways = pathways.chain(spare_pathways).map(|(id, host)| Pathway {
+            id,
+            base_url: context.format_base_url(host),
         });
-        let query = self.format_query(context.span, |choice| &choice.host.name);
+        let query = self.format_query(context.span, &self.format_delivered_ids());
         Delivery::Steered {
-            server_uri: self.format_server_uri(context, &query),
+            server_uri: format_server_uri(self.select_server(), context, &query),
             pathways: pathways.collect(),
         }
     }
 
     pub fn to_manifest(&self, context: UrlContext) -> SteeringManifest {
-        let clones = self
-            .choices
-            .iter()
-            .filter(|choice| choice.is_clone())
-            .map(|choice| PathwayClone {
-                base_id: choice.provider.name.clone(),
-                host: parse_hostname(choice.host.get_origin(context.is_tls)),
-                pathway: Pathway {
-                    id: choice.format_id(),
-                    base_url: choice.format_base_url(context),
-                },
-            });
+        let clones = self.choices.iter().filter(|choice| choice.is_clone());
+        let hosts = self.choices.iter().map(|choice| (choice, choice.host));
+        let priority = hosts
+            .chain(self.iter_fallback_hosts())
+            .map(|(choice, host)| choice.format_id(host));
+        let query = format!("{}&{RELOAD_PARAMETER}=true", self.to_query(context.span));
         SteeringManifest {
             ttl_s: TTL_S,
-            reload_uri: self.format_server_uri(context, &self.to_query(context.span)),
-            priority: self.choices.iter().map(Choice::format_id).collect(),
-            clones: clones.collect(),
+            reload_uri: format_server_uri(self.select_server(), context, &query),
+            priority: priority.collect(),
+            clones: clones
+                .map(|choice| self.create_clone(choice, context))
+                .collect(),
         }
     }
 
     /// Returns the query string from which [`Self::revise`] restores this assignment.
     pub fn to_query(&self, span: Span) -> String {
-        self.format_query(span, |choice| choice.base_host_name)
+        self.format_query(span, &self.listed_ids)
     }
 
     fn from_choices(viewer: u64, mut choices: Vec<Choice<'a>>) -> Self {
@@ -144,7 +150,9 @@ impl<'a> Assignment<'a> {
         Self {
             viewer,
             choices,
-            probed_host: None,
+            listed_ids: Cow::default(),
+            needs_clone_port: false,
+            has_two_attempts: false,
         }
     }
 
@@ -184,134 +192,134 @@ impl<'a> Assignment<'a> {
         first.host = first.active_host.unwrap_or(first.host);
     }
 
-    fn format_query(&self, span: Span, get_host_name: impl Fn(&Choice<'a>) -> &'a str) -> String {
-        let format_host = |choice| {
-            format!(
-                "{}.{}",
-                (choice as &Choice).provider.name,
-                get_host_name(choice)
-            )
-        };
-        let hosts: Vec<_> = self.choices.iter().map(format_host).collect();
+    fn iter_spare_hosts(&self) -> impl Iterator<Item = (&Choice<'a>, &'a Host)> {
+        self.choices.iter().filter_map(|choice| {
+            Some((choice, choice.provider.find_host(choice.spare_host_name?)?))
+        })
+    }
+
+    /// Iterates over the hosts of the viewer's playlist that accept viewers, but are not chosen.
+    fn iter_fallback_hosts(&self) -> impl Iterator<Item = (&Choice<'a>, &'a Host)> {
+        let hosts = self
+            .choices
+            .iter()
+            .flat_map(|choice| choice.iter_listed_hosts().map(move |host| (choice, host)));
+        hosts.filter(|(choice, host)| {
+            host.name != choice.host.name && host.health.availability == Availability::Accepting
+        })
+    }
+
+    /// Returns the value of `listed_ids` for the pathways of [`Self::to_delivery`].
+    fn format_delivered_ids(&self) -> String {
+        let hosts = self.choices.iter().map(|choice| (choice, choice.host));
+        let ids = hosts
+            .chain(self.iter_spare_hosts())
+            .map(|(choice, host)| format!("{}.{}", choice.provider.name, host.name));
+        Vec::from_iter(ids).join(HOST_SEPARATOR)
+    }
+
+    fn format_query(&self, span: Span, listed_ids: &str) -> String {
         let active_id = self
             .choices
             .first()
-            .map(Choice::format_id)
+            .map(|choice| choice.format_id(choice.host))
             .unwrap_or_default();
         let span = if span == Span::Dvr { "&span=dvr" } else { "" };
+        let attempts = if self.has_two_attempts {
+            "&attempts=2"
+        } else {
+            ""
+        };
         format!(
-            "viewer={:016x}&hosts={}&active={active_id}{span}",
-            self.viewer,
-            hosts.join(HOST_SEPARATOR)
+            "viewer={:016x}&hosts={listed_ids}&active={active_id}{span}{attempts}",
+            self.viewer
         )
+    }
+
+    /// A provider that the viewer's playlist lacks is cloned from the playlist's first pathway.
+    fn create_clone(&self, choice: &Choice, context: UrlContext) -> PathwayClone {
+        let base = [choice]
+            .into_iter()
+            .chain(&self.choices)
+            .find(|choice| choice.base_host_name.is_some());
+        let first_id = self.listed_ids.split('.').next().unwrap_or_default();
+        let origin = choice.host.get_origin(context.is_tls);
+        PathwayClone {
+            base_id: base.map_or(first_id, |base| &base.provider.name).to_owned(),
+            host: match origin.split('/').nth(2) {
+                Some(authority) if self.needs_clone_port => authority.to_owned(),
+                _ => parse_hostname(origin),
+            },
+            pathway: Pathway {
+                id: choice.format_id(choice.host),
+                base_url: context.format_base_url(choice.host),
+            },
+        }
     }
 
     /// The viewer polls its standby, which still answers when the active pathway is silent, and
     /// to which it then has an open connection. A provider without a share may be shut down next.
-    fn format_server_uri(&self, context: UrlContext, query: &str) -> String {
-        let is_usable = |choice: &&Choice| {
-            choice.provider.share > 0 && choice.host.health.availability == Availability::Accepting
-        };
-        let server = self
-            .choices
-            .get(1)
-            .filter(is_usable)
-            .or(self.choices.first());
-        let host = self.probed_host.or(server.map(|choice| choice.host));
-        let origin = host.map_or("", |host| host.get_origin(context.is_tls));
-        format!("{origin}{}steering.json?{query}", context.stream_path)
+    ///
+    /// The failure of the polled host freezes a stock player's priority. So a player with two
+    /// attempts polls a third host, if one is independent of the active provider.
+    fn select_server(&self) -> Option<&'a Host> {
+        let (active, others) = self.choices.split_first()?;
+        let third_hosts = self.iter_fallback_hosts().filter(|(choice, _)| {
+            self.has_two_attempts && choice.provider.name != active.provider.name
+        });
+        let mut hosts = third_hosts
+            .chain(others.iter().map(|choice| (choice, choice.host)))
+            .chain(self.iter_fallback_hosts());
+        let standby = hosts.find(|(choice, host)| {
+            choice.provider.share > 0 && host.health.availability == Availability::Accepting
+        });
+        Some(standby.map_or(active.host, |(_, host)| host))
     }
 }
 
-impl<'a> Choice<'a> {
-    /// Keeps the viewer on its active host while that host serves, and otherwise prefers the host
-    /// that needs no clone.
-    fn revise(
-        provider: &'a Provider,
-        viewer: u64,
-        base_host_name: &'a str,
-        active_host_name: Option<&str>,
-    ) -> Self {
-        let find_host = |name: &str| provider.hosts.iter().find(|host| host.name == name);
-        let best = select_host(provider, viewer);
-        let best_availability = best.health.availability;
-        let active_host = active_host_name.and_then(find_host);
-        let active = active_host
-            .filter(|host| host.health.availability <= best_availability.max(Availability::Full));
-        let base =
-            find_host(base_host_name).filter(|host| host.health.availability <= best_availability);
-        Self {
-            provider,
-            base_host_name,
-            host: active.or(base).unwrap_or(best),
-            active_host,
-        }
-    }
-
-    /// The lowest rank is the best.
-    fn compute_rank(&self, viewer: u64) -> impl Ord + use<> {
-        let is_active = self
-            .active_host
-            .is_some_and(|host| host.name == self.host.name);
-        let availability = match self.host.health.availability {
-            Availability::Full if is_active => Availability::Accepting,
-            other => other,
-        };
-
-        (
-            availability,
-            self.provider.share == 0,
-            // Not every player can follow a clone.
-            self.is_clone() && !is_active,
-            compute_score(
-                &self.provider.name,
-                self.provider.share.max(1).into(),
-                viewer,
-            ),
-        )
-    }
-
-    fn is_clone(&self) -> bool {
-        self.host.name != self.base_host_name
-    }
-
-    fn format_id(&self) -> String {
-        match self.is_clone() {
-            true => format!("{}.{}", self.provider.name, self.host.name),
-            false => self.provider.name.clone(),
-        }
-    }
-
-    fn format_base_url(&self, context: UrlContext) -> String {
-        [self.host.get_origin(context.is_tls), context.stream_path].concat()
-    }
+/// Returns the URL to which the steering request with `query` is redirected, if it becomes a probe.
+///
+/// After a failure, stock players repeat the URL that they requested, and never another. So a probed
+/// host must not become their `RELOAD-URI`. Their first request is no probe, because they repeat it
+/// only after 300 s.
+pub fn select_probe_url(
+    directory: &Directory,
+    query: &str,
+    context: UrlContext,
+    random_fraction: f64,
+) -> Option<String> {
+    find_parameter(query, RELOAD_PARAMETER)?;
+    let host = directory.select_probed_host(random_fraction)?;
+    let parameters = query
+        .split('&')
+        .filter(|parameter| !parameter.starts_with(RELOAD_PARAMETER));
+    Some(format_server_uri(
+        Some(host),
+        context,
+        &Vec::from_iter(parameters).join("&"),
+    ))
 }
 
-/// Selects one of the most available hosts, with a preference for the least utilized.
-fn select_host(provider: &Provider, viewer: u64) -> &Host {
-    let compute_rank = |host: &&Host| {
-        (
-            host.health.availability,
-            compute_score(&host.name, host.health.compute_weight(), viewer),
-        )
-    };
-    provider
-        .hosts
-        .iter()
-        .min_by_key(compute_rank)
-        .expect("a provider has at least one host")
+fn format_server_uri(host: Option<&Host>, context: UrlContext, query: &str) -> String {
+    let origin = host.map_or("", |host| host.get_origin(context.is_tls));
+    format!("{origin}{}steering.json?{query}", context.stream_path)
 }
 
-/// Weighted rendezvous hashing: a candidate has the lowest score for a fraction of the viewers
-/// that is proportional to `weight`, and a change of weight moves no more viewers than it must.
-fn compute_score(name: &str, weight: f64, viewer: u64) -> u64 {
-    // The bits of positive floating-point numbers sort like the numbers.
-    (hash_to_fraction(name, viewer).ln().abs() / weight).to_bits()
+fn find_reported_ids(query: &str) -> Option<&str> {
+    find_parameter(query, "_HLS_pathway").or_else(|| find_parameter(query, "_DASH_pathway"))
 }
 
-fn hash_to_fraction(name: &str, viewer: u64) -> f64 {
-    let hash = xxh3_64_with_seed(&viewer.to_le_bytes(), xxh3_64_with_seed(name.as_bytes(), 0));
-    hash as f64 / u64::MAX as f64
+/// Returns the pathway from which the viewer plays. dash.js reports all that it has used since its
+/// last request, and then the one that it was assigned counts.
+fn parse_active_id(query: &str) -> Option<&str> {
+    let assigned_id = find_parameter(query, "active");
+    let reported_ids = find_reported_ids(query).or(assigned_id)?;
+    let unquoted = reported_ids
+        .trim_start_matches("%22")
+        .trim_end_matches("%22")
+        .trim_matches('"');
+    let ids = unquoted.split("%2C").flat_map(|ids| ids.split(','));
+    ids.min_by_key(|&id| Some(id) != assigned_id)
 }
 
 #[cfg(test)]

@@ -1,8 +1,12 @@
 use livetier_cluster::Topology;
+use livetier_node::Config;
 use livetier_timeline::SteeringPolicy;
 use livetier_wire::LoadEntry;
 
 use super::*;
+
+mod failover;
+mod hosts;
 
 const CONTEXT: UrlContext = UrlContext {
     stream_path: "/live/final/",
@@ -13,7 +17,16 @@ const VIEWER_COUNT: u64 = 2000;
 
 /// Provider `a` has `edge-1` and `edge-3`; provider `b` has `edge-2` and `edge-4`.
 fn build_directory(shares: [u32; 2], impaired: &[(&str, Availability)]) -> Directory {
-    let config = Topology::new(1, 4).build_local_config(|| Ok(8443)).unwrap();
+    build_configured_directory(shares, impaired, |_| {})
+}
+
+fn build_configured_directory(
+    shares: [u32; 2],
+    impaired: &[(&str, Availability)],
+    configure: impl FnOnce(&mut Config),
+) -> Directory {
+    let mut config = Topology::new(1, 4).build_local_config(|| Ok(8443)).unwrap();
+    configure(&mut config);
     let create_entry = |name: &str| {
         let availability = impaired
             .iter()
@@ -172,7 +185,7 @@ fn manifest_replaces_a_failed_standby_by_a_clone_and_polls_it() {
     assert_eq!(manifest.priority, ["a", "b.edge-4"]);
     assert_eq!(
         (&*manifest.clones[0].base_id, &*manifest.clones[0].host),
-        ("b", "edge-4.localhost")
+        ("b", "edge-4.localhost:8443")
     );
     assert!(
         manifest

@@ -193,6 +193,7 @@ impl Worker {
         // An edge without a path still steers, and so sends its viewers away.
         if !is_current && kind != DocumentKind::Steering {
             if holds_while_stale(request.query)
+                && !self.tracks.confirmation.is_closing
                 && now < context.arrived_at + stream.limits.hold_timeout
             {
                 return Ok(Poll::Pending);

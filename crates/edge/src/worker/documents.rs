@@ -13,7 +13,7 @@ use crate::{
     heads::{Caching, PLAYLIST_TYPE, Response},
     refusal::Refusal,
     route::{DASH_RELOAD_PREFIX, DocumentKind, find_parameter},
-    steering::{Assignment, Directory, UrlContext},
+    steering::{Assignment, Directory, UrlContext, select_probe_url},
 };
 
 /// The path of the edge's own clock.
@@ -66,9 +66,13 @@ impl DocumentRequest<'_> {
             DocumentKind::Steering => {
                 let is_dvr = find_parameter(self.request.query, "span") == Some("dvr");
                 let span = if is_dvr { Span::Dvr } else { Span::Live };
-                let mut assignment = self.restore_assignment();
-                assignment.probed_host = self.directory.select_probed_host(rand::random());
-                let manifest = assignment.to_manifest(create_context(span));
+                let (query, context) = (self.request.query, create_context(span));
+                if let Some(url) = select_probe_url(self.directory, query, context, rand::random())
+                    && let Ok(location) = url.try_into()
+                {
+                    return Ok(Some(Response::create_redirect(location)));
+                }
+                let manifest = self.restore_assignment().to_manifest(context);
                 Some(create_text_response(
                     manifest.render_json(self.stream, span),
                     "application/json",
@@ -131,6 +135,7 @@ impl DocumentRequest<'_> {
             stream_path: context.stream_path,
             reload_url: &reload_url,
             is_reload: find_parameter(self.get_parameters(), "reload").is_some(),
+            has_seen_end: self.parse_dash_version() == Some(get_dash_version(stream)),
             clock_us: self.clock_us.unwrap_or(0),
         };
         match render_dash_manifest(stream, options) {

@@ -15,7 +15,10 @@ mod view;
 
 use std::{
     net::IpAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -47,6 +50,7 @@ use crate::{
     metrics::Metrics,
     player::PlayerFiles,
     refusal::Refusal,
+    round_trip::RoundTripEstimator,
     route::{DocumentKind, Resource, Route},
     sessions::{LingeringSessions, Membership, Sessions},
     steering::Directory,
@@ -74,6 +78,8 @@ pub struct Shared {
     pub inboxes: Vec<Arc<Inbox>>,
     pub sessions: Sessions,
     pub downtime: Downtime,
+    /// See [`crate::rules::Confirmation::is_closing`].
+    pub is_closing: AtomicBool,
 }
 
 /// The state that changes slowly. Each worker copies it on its timer.
@@ -117,6 +123,7 @@ pub struct Worker {
     preflight: Response,
     timer_fired_at: Instant,
     is_busy: bool,
+    round_trip_estimator: RoundTripEstimator,
     viewer_absence: Option<Duration>,
 }
 
@@ -154,6 +161,7 @@ impl Worker {
             preflight: Response::create_preflight(),
             timer_fired_at: now,
             is_busy: false,
+            round_trip_estimator: RoundTripEstimator::default(),
             viewer_absence: shared.downtime.get_absence(now),
             shared,
         }
@@ -270,7 +278,13 @@ impl Worker {
     fn apply_publication(&mut self, publication: &Publication, responder: &mut dyn Responder) {
         let now = responder.now();
         self.detect_pause(now);
-        self.tracks.confirmation.probe_sent_at = publication.probe_sent_at;
+        let confirmation = &mut self.tracks.confirmation;
+        if let Some(sent_at) = publication.probe_sent_at
+            && Some(sent_at) > confirmation.probe_sent_at
+        {
+            confirmation.round_trip = self.round_trip_estimator.record_answer(sent_at, now);
+        }
+        confirmation.probe_sent_at = publication.probe_sent_at;
         for stream in publication
             .deleted
             .iter()
@@ -403,6 +417,7 @@ impl Handler for Worker {
         let now = responder.now();
         self.detect_pause(now);
         self.timer_fired_at = now;
+        self.tracks.confirmation.is_closing = self.shared.is_closing.load(Ordering::Relaxed);
         self.viewer_absence = self.shared.downtime.get_absence(now);
         self.lingering_sessions
             .remove_expired(&self.shared.sessions, now);

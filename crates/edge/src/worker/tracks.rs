@@ -70,10 +70,7 @@ pub struct TrackService {
 
 impl TrackService {
     pub fn new(relay: Relay, media: MediaStore, refusals: Refusals, now: Instant) -> Self {
-        let confirmation = Confirmation {
-            probe_sent_at: None,
-            running_since: now,
-        };
+        let confirmation = Confirmation::new(now);
         Self {
             confirmation,
             media,
@@ -174,7 +171,7 @@ impl TrackService {
             for track in stream.listing.definition.track_ids() {
                 let is_stale = stream
                     .get_situation(track, self.confirmation, now, now)
-                    .listing
+                    .get_hold_confirmation()
                     .is_stale(now);
                 let view = &mut stream.tracks[usize::from(track)];
                 if is_stale {

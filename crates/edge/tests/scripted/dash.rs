@@ -9,6 +9,7 @@ test_both_versions!(
     reload_is_held_until_the_next_segment_begins,
     time_source_follows_the_media_and_not_the_wall_clock,
     stale_edge_holds_the_requests_of_a_player_without_another_pathway,
+    reload_gets_the_final_segments_before_it_turns_static,
 );
 
 /// Returns the text between the first `prefix` and the next `terminator`.
@@ -74,4 +75,18 @@ async fn stale_edge_holds_the_requests_of_a_player_without_another_pathway(versi
         check_hold(parse_location(&manifest)),
         check_hold(format!("/live/final/{segment_path}"))
     );
+}
+
+async fn reload_gets_the_final_segments_before_it_turns_static(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    let mut manifest = edge.fetch_text("/live/final/manifest.mpd").await;
+    edge.end_stream();
+    for expected_type in ["dynamic", "static"] {
+        manifest = edge.fetch_text(&parse_location(&manifest)).await;
+        assert_eq!(extract_text(&manifest, " type=\"", "\""), expected_type);
+        assert!(
+            manifest.contains("mediaPresentationDuration") && !manifest.contains("forecast"),
+            "{manifest}"
+        );
+    }
 }

@@ -51,6 +51,7 @@ impl TestEdge {
     ) -> Self {
         let cluster = TestCluster::create("", Topology::new(1, 2), |config| {
             config.edge.threads = 2.try_into().ok();
+            config.edge.drain_timeout_s = 1;
             config.edge.protected_streams = vec![format!("{PROTECTED_STREAM}*")];
         });
         let mut keys = PlaybackKeys::default();

@@ -111,14 +111,14 @@ async fn head_options_and_other_methods_are_answered(version: Version) {
 
 async fn shutdown_ends_the_edge_despite_a_held_request(version: Version) {
     let edge = TestEdge::start(version, 1).await;
-    let held = tokio::spawn(edge.build_request("p1.m4s").send());
     edge.fetch_text("live.m3u8").await;
+    let held = tokio::spawn(edge.build_request("p1.m4s").send());
+    for _ in 0..10 {
+        edge.fetch_text("live.m3u8").await;
+    }
     edge.context.shutdown_token().cancel();
     edge.task.await.unwrap().unwrap();
-    assert!(
-        held.await
-            .unwrap()
-            .and_then(|response| response.error_for_status())
-            .is_err()
-    );
+    let response = held.await.unwrap().unwrap();
+    assert_eq!(response.status(), 503);
+    assert_eq!(response.headers()["retry-after"], "1");
 }

@@ -72,7 +72,7 @@ pub enum Outcome {
     Body,
     /// A media playlist, with its receipt if it names anything.
     Playlist(Rc<MediaPlaylist>, Option<PlaylistReceipt>),
-    /// A multivariant playlist has moved to this URI.
+    /// A multivariant playlist or a steering manifest has moved to this URI.
     Redirect(Rc<str>),
     /// The server has nothing under this URL yet: 404 for a hint, or 400 for a blocking reload.
     Premature,

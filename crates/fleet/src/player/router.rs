@@ -41,6 +41,7 @@ pub struct SteeringPoller {
     pub exchange: Option<ExchangeId>,
     resource: Resource,
     ttl_us: u64,
+    is_redirected: bool,
     /// The latest manifest, if it names its own URI for the next poll. A repeat changes nothing.
     stable_document: Option<Fingerprint>,
 }
@@ -49,6 +50,7 @@ pub struct SteeringPoller {
 pub enum PollResult {
     Changed(SteeringManifest, Fingerprint),
     Unchanged,
+    Redirected(Rc<Site>, Resource),
     Failed,
 }
 
@@ -93,6 +95,7 @@ impl Router {
                 exchange: None,
                 resource,
                 ttl_us: SECOND_US,
+                is_redirected: false,
                 stable_document: None,
             });
     }
@@ -178,7 +181,16 @@ impl Router {
         let Some(poller) = &mut self.steering else {
             return;
         };
+        let was_redirected = std::mem::take(&mut poller.is_redirected);
         match result {
+            PollResult::Redirected(site, resource) => {
+                (poller.site, poller.resource, poller.stable_document) = (site, resource, None);
+                poller.is_redirected = true;
+                // Further redirects wait for the TTL, which bounds the rate of a loop.
+                if !was_redirected {
+                    return (poller.exchange, poller.deadline_us) = (None, now_us);
+                }
+            }
             PollResult::Unchanged => {}
             PollResult::Changed(manifest, document) => {
                 (poller.ttl_us, poller.stable_document) = (manifest.ttl_us, Some(document));

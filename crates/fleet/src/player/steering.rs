@@ -29,7 +29,14 @@ impl Player {
                 .map_or(PollResult::Failed, |manifest| {
                     PollResult::Changed(manifest, document)
                 }),
-            None => PollResult::Failed,
+            None => match outcome {
+                Outcome::Redirect(location) => (context.judge.create_resolver(exchange))
+                    .and_then(|mut resolver| resolver.split_uri(&location))
+                    .map_or(PollResult::Failed, |(site, resource)| {
+                        PollResult::Redirected(site, resource)
+                    }),
+                _ => PollResult::Failed,
+            },
         };
         let is_valid = !matches!(result, PollResult::Failed);
         // The polled site may be the one to move to, so its connection is released only afterwards.

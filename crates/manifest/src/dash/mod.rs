@@ -35,6 +35,9 @@ pub struct DashOptions<'a> {
     /// The player has an earlier version. The static manifest of an ended stream then keeps its
     /// timing; otherwise it starts at time 0.
     pub is_reload: bool,
+    /// That version already had the stream's end. Until then a reload stays dynamic, because dash.js
+    /// ignores the segments of a manifest that turns static.
+    pub has_seen_end: bool,
     /// The presentation time of the live edge.
     pub clock_us: i64,
 }
@@ -72,6 +75,7 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
         options,
         periods: periods.as_ref()?,
         segment_duration_us,
+        is_static: is_replay || (stream.ended && options.has_seen_end),
     };
     let mut root = String::new();
     writer.write_root(&mut root);
@@ -134,6 +138,7 @@ struct ManifestWriter<'a> {
     options: DashOptions<'a>,
     periods: &'a RenderedPeriods,
     segment_duration_us: u64,
+    is_static: bool,
 }
 
 impl ManifestWriter<'_> {
@@ -142,7 +147,7 @@ impl ManifestWriter<'_> {
             "<?xml version=\"1.0\" encoding=\"utf-8\"?>\n<MPD xmlns=\"urn:mpeg:dash:schema:mpd:2011\" \
              profiles=\"urn:mpeg:dash:profile:isoff-live:2011\" minBufferTime=\"PT1S\"",
         );
-        if self.stream.ended {
+        if self.is_static {
             text.push_str(" type=\"static\"");
         } else {
             append!(
@@ -155,18 +160,21 @@ impl ManifestWriter<'_> {
                 Seconds(self.get_latency_us() + 2 * self.segment_duration_us),
             );
         }
-        match self.stream.ended {
-            true => append!(
+        if self.stream.ended {
+            append!(
                 text,
-                " mediaPresentationDuration=\"PT{}S\">\n",
+                " mediaPresentationDuration=\"PT{}S\"",
                 Seconds(self.periods.end_us as u64)
-            ),
-            false => append!(
-                text,
-                " minimumUpdatePeriod=\"PT{}S\">\n",
-                Seconds(MIN_RELOAD_INTERVAL_US)
-            ),
+            );
         }
+        if !self.is_static {
+            append!(
+                text,
+                " minimumUpdatePeriod=\"PT{}S\"",
+                Seconds(MIN_RELOAD_INTERVAL_US)
+            );
+        }
+        text.push_str(">\n");
     }
 
     fn get_publish_time_us(&self) -> i64 {
@@ -212,7 +220,7 @@ impl ManifestWriter<'_> {
             Delivery::Steered { .. } => "",
         };
         write_pathways(text, "BaseURL", base_url, "");
-        if self.stream.ended {
+        if self.is_static {
             return;
         }
         write_pathways(

@@ -43,9 +43,12 @@ pub(super) struct TrackRun<'a> {
     pub expected_duration_us: u32,
 }
 
-/// Returns a number that grows when the audio and video tracks have begun another segment. It is
-/// the same on every edge. A reload is held until it grows.
+/// Returns a number that grows when the audio and video tracks have begun another segment, and at
+/// the end. It is the same on every edge. A reload is held until it grows.
 pub fn get_dash_version(stream: &StreamListing) -> u128 {
+    if stream.ended {
+        return u128::MAX;
+    }
     let tracks = || stream.tracks.iter().map(|track| &**track);
     let newest = tracks()
         .filter_map(TrackListing::last_position)

@@ -37,6 +37,7 @@ pub fn render_manifest(
         stream_path: "/live/final/",
         reload_url: "manifest.mpd?a&b",
         is_reload,
+        has_seen_end: true,
         clock_us: 0,
     };
     let chunks = render_dash_manifest(listing, options)?.to_chunks(Encoding::Identity);
