@@ -24,10 +24,9 @@ pub struct Choice<'a> {
 impl<'a> Choice<'a> {
     pub fn create(provider: &'a Provider, viewer: u64) -> Self {
         let host = select_host(provider.hosts.iter(), viewer).expect("a provider has a host");
-        let other_hosts = provider
-            .hosts
-            .iter()
-            .filter(|other| other.name != host.name);
+        let other_hosts = provider.hosts.iter().filter(|other| {
+            other.name != host.name && other.health.availability < Availability::Down
+        });
         Self {
             provider,
             base_host_name: Some(&host.name),

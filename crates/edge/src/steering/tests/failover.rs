@@ -104,3 +104,10 @@ fn shaka_polls_neither_of_its_first_two_pathways() {
         assert!(first_uri.starts_with(expected), "{first_uri}");
     }
 }
+
+#[test]
+fn failed_edge_is_no_spare() {
+    let directory = build_directory([50, 50], &[("edge-3", Availability::Down)]);
+    let query = Assignment::create(&directory, 1).to_query(Span::Live);
+    assert!(!query.contains("edge-3"), "{query}");
+}
