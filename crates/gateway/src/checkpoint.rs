@@ -116,9 +116,13 @@ impl Checkpoints {
         {
             return false;
         }
-        let mut segment_starts = parts.keys().rev().filter(|(.., part)| *part == 0);
-        if let Some(&oldest) = segment_starts.nth(STORED_SEGMENTS - 1) {
-            *parts = parts.split_off(&oldest);
+        let mut segment_starts = parts.iter().rev().filter(|(_, other)| other.part == 0);
+        if let Some((&oldest, _)) = segment_starts.nth(STORED_SEGMENTS - 1) {
+            // The previous run's last segment lets a late request of that run be recognized.
+            let previous =
+                segment_starts.find(|(_, other)| other.get_run_id() != part.get_run_id());
+            let previous = previous.map(|(_, other)| (other.period, other.segment));
+            parts.retain(|key, _| *key >= oldest || Some((key.0, key.1)) == previous);
         }
         (std::mem::replace(is_dirty, true) && part.part == 0) || part.last || is_new_run
     }

@@ -168,7 +168,7 @@ impl TrackInput {
         let receipt = waiting.expect("a candidate is waiting").receipt.clone();
         let mut run = self.take_advanced_run(candidate, context);
         run.record_accepted(candidate.get_id(), receipt.clone());
-        run.refused_since_us = None;
+        (run.refused_since_us, run.replaced_at_us) = (None, None);
         let announcement_age_us =
             candidate.arrival.running_us - self.announcement.arrival.running_us;
         if announcement_age_us > ANNOUNCEMENT_TIMEOUT_US && self.announcement.init == run.init {
@@ -237,10 +237,10 @@ impl TrackInput {
             };
         }
         run.interval_us = run.interval_us.max(fragment.duration_us());
-        (run.latest, run.sequence_number) = (candidate.get_id(), fragment.sequence_number);
+        (run.sequence_number, run.advanced_at_us) =
+            (fragment.sequence_number, context.now.running_us);
         (run.path_number, run.is_restored) = (request.path_number, false);
-        (run.arrival, run.advanced_at_us) = (run.arrival.max(arrival), context.now.running_us);
-        run.clock.record_arrival(fragment.end_us, arrival.wall_us);
+        run.record_arrival(candidate.get_id(), arrival);
         self.bind_request(candidate.request_id, run.id);
         run
     }
@@ -372,9 +372,11 @@ impl TrackInput {
                 > context.get_hold_us()
                 || (current.is_restored && !other.is_restored);
             let fits_current = is_forward
-                && delay_us >= -context.reorder_timeout_us
-                && !(has_outlived_current
-                    && other_delay_us.abs() + context.reorder_timeout_us < delay_us);
+                && if has_outlived_current {
+                    delay_us.abs() <= other_delay_us.abs() + context.reorder_timeout_us
+                } else {
+                    delay_us >= -context.reorder_timeout_us
+                };
             if !fits_current && (other.is_continued_by(&fragment) || !is_announced_start(other)) {
                 // A section can arrive after the first fragments of its run.
                 let has_late_init = !other.has_own_init
@@ -402,7 +404,10 @@ impl TrackInput {
         let has_lower_number = numbers.is_some_and(|(number, latest)| number < latest);
         let is_current = if current.is_continued_by(&fragment) {
             true
-        } else if is_forward && excess_us <= context.target_us {
+        } else if is_forward
+            && (excess_us <= context.target_us
+                || current.measure_delay(&fragment, waiting.arrival) >= -context.reorder_timeout_us)
+        {
             let has_restarted_counter = has_lower_number
                 || (1..current.sequence_number).contains(&fragment.sequence_number);
             match announcement {

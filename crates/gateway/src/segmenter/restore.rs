@@ -107,13 +107,16 @@ fn restore_part(
                 .current
                 .replace(Run::new(source.run_id, init, source.run_start_us, arrival));
         input.other_runs = replaced.into_iter().collect();
+        input
+            .other_runs
+            .iter_mut()
+            .for_each(|run| run.replaced_at_us = Some(source.run_id));
     }
     let run = input.current.as_mut()?;
     (run.arrival, run.path_number, run.is_restored) = (arrival, source.path_number, true);
     for &id in &source.fragments {
-        run.latest = id;
         run.record_accepted(id, Receipt::default());
-        run.clock.record_arrival(id.end_us, arrival.wall_us);
+        run.record_arrival(id, arrival);
     }
 
     let is_video = run.init.is_video();

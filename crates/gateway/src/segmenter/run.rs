@@ -14,6 +14,8 @@ pub(super) const TIMESTAMP_TOLERANCE_US: i64 = 50_000;
 /// A repetition of an older fragment is refused as late.
 const HISTORY_US: i64 = 120_000_000;
 const MAX_HISTORY_FRAGMENTS: usize = 8192;
+/// A run's clock follows only drift, so that live media after a backlog does not seem early.
+const CLOCK_SLEW_DIVISOR: i64 = 1000;
 
 /// Identifies a fragment by its bytes and by the encoder's own timestamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,7 +128,11 @@ impl Run {
     pub fn lacks_media(&self, fragment: &Fragment, time_us: i64) -> bool {
         let middle_us = fragment.start_us.midpoint(fragment.end_us);
         let first_us = match self.history.front() {
-            Some((oldest, _)) if oldest.start_us != self.first_start_us => oldest.start_us,
+            Some((oldest, _))
+                if oldest.start_us != self.first_start_us && self.replaced_at_us.is_none() =>
+            {
+                oldest.start_us
+            }
             _ => self.origin_us,
         };
         (first_us..self.clock.estimate_media_time(time_us)).contains(&middle_us)
@@ -140,6 +146,12 @@ impl Run {
     pub fn find_receipt(&self, hash: u64) -> Option<&Receipt> {
         let entry = self.history.iter().rfind(|(id, _)| id.hash == hash);
         entry.map(|(_, receipt)| receipt)
+    }
+
+    pub fn record_arrival(&mut self, id: FragmentId, arrival: Time) {
+        (self.latest, self.arrival) = (id, self.arrival.max(arrival));
+        self.clock
+            .record_arrival(id.end_us, arrival.wall_us, CLOCK_SLEW_DIVISOR);
     }
 
     pub fn record_accepted(&mut self, id: FragmentId, receipt: Receipt) {

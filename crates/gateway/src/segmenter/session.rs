@@ -12,7 +12,7 @@ const DEFAULT_SEGMENT_DURATION_US: i64 = 2_000_000;
 pub(super) const TARGET_MARGIN_US: i64 = 500_000;
 /// Covers timestamps that were rounded to milliseconds before the encoder.
 pub(super) const ROUNDING_TOLERANCE_US: i64 = 2000;
-/// The estimate of an encoder's clock offset rises by at most the elapsed time divided by this.
+/// A session's clock follows a lasting delay quickly, since a restarted track is aligned to it.
 const CLOCK_SLEW_DIVISOR: i64 = 20;
 const MAX_LATER_PERIODS: usize = 64;
 
@@ -143,7 +143,8 @@ impl Session {
 
     /// Records that a fragment that ends at the media time `end_us` arrived at `time_us`.
     pub fn record_arrival(&mut self, end_us: i64, time_us: i64) {
-        self.clock.record_arrival(end_us, time_us);
+        self.clock
+            .record_arrival(end_us, time_us, CLOCK_SLEW_DIVISOR);
         self.newest_end_us = self.newest_end_us.max(end_us);
     }
 
@@ -213,8 +214,9 @@ impl EncoderClock {
         }
     }
 
-    pub fn record_arrival(&mut self, media_time_us: i64, time_us: i64) {
-        let slew_us = (time_us - self.updated_at_us).max(0) / CLOCK_SLEW_DIVISOR;
+    /// The offset rises by at most the elapsed time divided by `slew_divisor`.
+    pub fn record_arrival(&mut self, media_time_us: i64, time_us: i64, slew_divisor: i64) {
+        let slew_us = (time_us - self.updated_at_us).max(0) / slew_divisor;
         self.offset_us = (self.offset_us + slew_us).min(time_us - media_time_us);
         self.updated_at_us = self.updated_at_us.max(time_us);
     }
