@@ -25,6 +25,10 @@ pub struct InitSection {
     pub language: Option<String>,
     /// The highest rate in bits per second that the encoder declared.
     pub bitrate: Option<u32>,
+    /// The code of ITU-T H.273, if the sample entry states one.
+    pub transfer_characteristics: Option<u8>,
+    /// Values of `urn:mpeg:dash:role:2011`.
+    pub roles: Vec<String>,
     pub(crate) default_sample_duration: u32,
     pub(crate) default_sample_size: u32,
     pub(crate) default_sample_flags: u32,
@@ -76,6 +80,8 @@ impl InitSection {
             timescale,
             language,
             bitrate: parse_bitrate(children).ok().filter(|&bitrate| bitrate > 0),
+            transfer_characteristics: find_transfer_characteristics(children),
+            roles: parse_roles(moov),
             default_sample_duration: skip_bytes(trex, 12)?.try_get_u32()?,
             default_sample_size: skip_bytes(trex, 16)?.try_get_u32()?,
             default_sample_flags: skip_bytes(trex, 20)?.try_get_u32()?,
@@ -105,4 +111,19 @@ fn parse_media_header(mdia: &[u8]) -> Result<(u32, Option<String>)> {
 fn parse_bitrate(children: &[u8]) -> Result<u32> {
     let mut rates = skip_bytes(find_box(children, "btrt")?, 4)?;
     Ok(rates.try_get_u32()?.max(rates.try_get_u32()?))
+}
+
+fn find_transfer_characteristics(children: &[u8]) -> Option<u8> {
+    match find_box(children, "colr") {
+        Ok(colr) if colr.starts_with(b"ncl") => colr.get(7).copied(),
+        _ => find_box(children, "vpcC").ok()?.get(8).copied(),
+    }
+}
+
+fn parse_roles(moov: &[u8]) -> Vec<String> {
+    let kinds = filter_boxes(find_box(moov, "trak/udta").unwrap_or_default(), "kind");
+    let values = kinds.filter_map(|kind| kind.get(4..)?.strip_prefix(b"urn:mpeg:dash:role:2011\0"));
+    values
+        .map(|value| String::from_utf8_lossy(value).trim_end_matches('\0').into())
+        .collect()
 }

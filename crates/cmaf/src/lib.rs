@@ -2,6 +2,7 @@
 //! that delivery needs from them. No I/O. Box layouts are those of ISO/IEC 14496-12.
 
 mod boxes;
+mod captions;
 mod codecs;
 mod decode_time;
 mod fragment;
@@ -9,6 +10,7 @@ mod init;
 mod samples;
 mod splitter;
 
+pub use captions::CaptionServices;
 pub use decode_time::shift_decode_time;
 pub use fragment::Fragment;
 pub use init::{InitSection, MediaFormat};

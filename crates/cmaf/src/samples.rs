@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::BufMut;
 
 use crate::{
-    CmafError, Fragment, InitSection, Result,
+    CaptionServices, CmafError, Fragment, InitSection, Result,
     boxes::{filter_boxes, find_box, find_box_offset, get_offset, iterate_boxes},
     fragment::{FragmentHeader, RunReader, SampleEntry, read_decode_time},
 };
@@ -87,6 +87,14 @@ impl<'a> SampleTable<'a> {
     /// Whether a decoder can start at the sample `index`.
     pub fn is_sync_sample(&self, index: usize) -> bool {
         self.samples[index].entry.is_sync()
+    }
+
+    /// Returns the caption services that the samples carry.
+    pub fn find_captions(&self) -> CaptionServices {
+        CaptionServices::find_in_samples(
+            &self.init.codecs,
+            self.samples.iter().map(|sample| sample.data),
+        )
     }
 
     /// Returns the duration of the samples `indices`, which must not be empty.

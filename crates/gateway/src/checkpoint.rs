@@ -100,16 +100,16 @@ impl Checkpoints {
         Ok(checkpoints)
     }
 
-    /// Adds a durable part. Returns whether the file must be written before the request ends: for a
-    /// new run, and for each segment boundary.
+    /// Adds a durable part. Returns whether the file must be written before the request ends: after a
+    /// break, and at each segment boundary.
     pub fn record_part(&mut self, part: &PartInfo) -> bool {
         let Checkpoint {
             parts, is_dirty, ..
         } = self.0.entry(part.track.clone()).or_default();
-        let is_new_run = parts
-            .values()
-            .next_back()
-            .is_none_or(|latest| latest.get_run_id() != part.get_run_id());
+        let follows_break = parts.values().next_back().is_none_or(|latest| {
+            latest.get_run_id() != part.get_run_id()
+                || latest.start_us + latest.duration_us != part.start_us
+        });
         if parts
             .insert((part.period, part.segment, part.part), part.clone())
             .is_some()
@@ -124,7 +124,7 @@ impl Checkpoints {
             let previous = previous.map(|(_, other)| (other.period, other.segment));
             parts.retain(|key, _| *key >= oldest || Some((key.0, key.1)) == previous);
         }
-        (std::mem::replace(is_dirty, true) && part.part == 0) || part.last || is_new_run
+        ((std::mem::replace(is_dirty, true) || follows_break) && part.part == 0) || part.last
     }
 
     pub fn list_parts(&self, track: &str) -> Vec<PartInfo> {

@@ -3,21 +3,24 @@
 use anyhow::{Context, ensure};
 use livetier_cmaf::InitSection;
 use livetier_publisher::{
-    api::{StreamDefinition, StreamStatus},
+    api::{StreamDefinition, StreamStatus, TrackDefinition},
     derive::{TrackSample, derive_definition},
 };
 
 use crate::{
     clock::get_time_us,
+    description::{TrackDescriber, choose_default_audio},
     segmenter::{PartInfo, SegmentDurations},
     stream::StreamState,
 };
 
-/// A definition cannot change, so it is derived only when no track has appeared for this long.
+/// Players read the list of tracks once, so it is derived when no track has appeared for this long.
 const TRACK_DISCOVERY_US: i64 = 1_000_000;
 /// After this time without input, a track's first part or first segment is no longer awaited.
 const INPUT_TIMEOUT_US: i64 = 5_000_000;
 const MAX_SAMPLED_PARTS: usize = 2000;
+/// A segment duration in microseconds, and a part target in seconds.
+const DEFAULT_DURATIONS: (i64, f64) = (2_000_000, 0.342);
 
 /// Returns the definition for the parts of `period`, or `None` if more input is needed first. Each
 /// queue must start with a part 0.
@@ -27,6 +30,7 @@ pub(crate) fn derive_from_spool(
     window_s: u32,
 ) -> Option<StreamDefinition> {
     let (mut tracks, mut longest_segment_us, now_us) = (Vec::new(), 0, get_time_us());
+    let mut has_complete_segment = false;
     for (name, updated_at_us) in state.segmenter.list_tracks() {
         let is_active = now_us - updated_at_us < INPUT_TIMEOUT_US;
         let queue = state
@@ -58,8 +62,10 @@ pub(crate) fn derive_from_spool(
             segment_us = info.duration_us + if info.part == 0 { 0 } else { segment_us };
             longest_segment_us = segment_us.max(longest_segment_us);
         }
+        let mut describer = TrackDescriber::new(name, init.clone());
         let mut sample = TrackSample::new(name, init);
         parts.for_each(|part| {
+            describer.record_part(part.info(), part.header.length);
             sample.add_fragment(
                 part.header.length,
                 part.info().duration_us,
@@ -71,8 +77,9 @@ pub(crate) fn derive_from_spool(
             first_segment
                 .map(|part| part.info().duration_us)
                 .sum::<i64>(),
-            sample,
+            (sample, describer.describe_track(&state.declarations, None)),
         ));
+        has_complete_segment |= is_complete;
     }
     tracks.sort_by_key(|(sort_key, ..)| *sort_key);
     let segment_duration_us = match *tracks.first()? {
@@ -80,8 +87,18 @@ pub(crate) fn derive_from_spool(
         ((true, ..), duration_us, _) => (duration_us + 50_000) / 100_000 * 100_000,
         (_, duration_us, _) => duration_us,
     };
-    let samples: Vec<_> = tracks.into_iter().map(|(.., sample)| sample).collect();
-    let mut definition = derive_definition(&samples, segment_duration_us, window_s);
+    let (samples, descriptions): (Vec<_>, _) = tracks.into_iter().map(|(.., track)| track).unzip();
+    // The few fragments of an aborted run must not set limits that the next run exceeds.
+    let (min_segment_us, min_part_s) = if has_complete_segment {
+        (0, 0.0)
+    } else {
+        DEFAULT_DURATIONS
+    };
+    let mut definition =
+        derive_definition(&samples, segment_duration_us.max(min_segment_us), window_s);
+    definition.part_target_s = definition.part_target_s.max(min_part_s);
+    definition.tracks = descriptions;
+    choose_default_audio(&mut definition.tracks);
     // Audio that was numbered before the first video segment ended can have a longer one.
     let required_s = ((longest_segment_us + 500_000) / 1_000_000).min(30) as u32;
     definition.target_duration_s = definition.target_duration_s.max(required_s);
@@ -117,21 +134,33 @@ pub(crate) fn check_media(
 ) -> anyhow::Result<()> {
     const REMEDY: &str = "delete the stream or use another name";
     ensure!(!status.ended, "the stream has ended; {REMEDY}");
-    let track = status
-        .definition
-        .tracks
-        .iter()
-        .find(|track| track.definition.name == name);
-    let track = track.with_context(|| {
-        format!("track {name:?} was not among the stream's first tracks; {REMEDY}")
+    let track = find_track(status, name).with_context(|| {
+        format!("the stream has no track {name:?}; only its active encoder can add one, at a key frame and with fragments that fit the part target")
     })?;
     if let Some(init) = init {
-        let (found, expected) = (&init.codecs, &track.definition.codecs);
+        let (found, expected) = (&init.codecs, &track.codecs);
         ensure!(
             found.split('.').next() == expected.split('.').next(),
             "track {name:?} has codec {found}, but the stream has {expected}; {REMEDY}"
         );
     }
+    check_duration(status, name, duration_us)
+}
+
+pub(crate) fn find_track<'a>(status: &'a StreamStatus, name: &str) -> Option<&'a TrackDefinition> {
+    let mut tracks = status
+        .definition
+        .tracks
+        .iter()
+        .map(|track| &track.definition);
+    tracks.find(|track| track.name == name)
+}
+
+pub(crate) fn check_duration(
+    status: &StreamStatus,
+    name: &str,
+    duration_us: i64,
+) -> anyhow::Result<()> {
     let target_us = status.definition.part_target_us();
     ensure!(
         duration_us <= target_us * 5 / 4,

@@ -19,7 +19,7 @@ use crate::{
     stream::{ABANDONED_US, Stream, StreamState},
 };
 
-const MAX_TRACKS: usize = 64;
+pub(crate) const MAX_TRACKS: usize = 64;
 /// How long a segment waits for an initialization section that is on another connection.
 const INIT_TIMEOUT_US: i64 = 2_000_000;
 /// The resolution of the segmenter's timeouts.
@@ -131,9 +131,19 @@ impl Stream {
         Ok(())
     }
 
-    /// Checks `track` and its section against the latest known status of the stream.
-    pub fn check_track(&self, track: &str, init: Option<&InitSection>) -> Result<(), Failure> {
-        check_media(self.state.lock().spool.get_status(), track, init, 0)
+    /// Checks the section of `track`. A track that the stream lacks can be added with its first fragment.
+    pub fn check_init(&self, track: &str, init: &InitSection) -> Result<(), Failure> {
+        let state = self.state.lock();
+        let status = state
+            .spool
+            .get_status()
+            .filter(|status| status.ended || definition::find_track(status, track).is_some());
+        check_media(status, track, Some(init), 0)
+    }
+
+    /// Checks that the stream has `track` and has not ended, by its latest known status.
+    pub fn check_track(&self, track: &str) -> Result<(), Failure> {
+        check_media(self.state.lock().spool.get_status(), track, None, 0)
     }
 
     /// Runs `update`, and queues the parts that it has finished.

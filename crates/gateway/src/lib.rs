@@ -9,7 +9,9 @@ mod acquisition;
 mod buffer;
 mod checkpoint;
 mod clock;
+mod declarations;
 mod definition;
+mod description;
 mod discard;
 mod files;
 mod forwarder;
@@ -31,6 +33,7 @@ mod simulation;
 mod spool;
 mod standby;
 mod stream;
+mod track_updates;
 mod uploader;
 
 use std::time::Duration;

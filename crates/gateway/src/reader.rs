@@ -153,7 +153,7 @@ impl MediaReader {
         self.stream.state.lock().checkpoints.mark_dirty(&track);
         self.init_write = Some(self.stream.spawn_checkpoint_write(&track));
         self.refresh_status().await;
-        self.stream.check_track(&track, Some(&init))
+        self.stream.check_init(&track, &init)
     }
 
     async fn handle_fragment(&mut self, bytes: Bytes, receipt: Receipt) -> Result<(), Failure> {
@@ -164,12 +164,15 @@ impl MediaReader {
                 .insert(self.stream.wait_for_track(&self.path).await?)
                 .clone(),
         };
-        if self.stream.check_track(&key.track, None).is_err() {
+        if self.stream.check_track(&key.track).is_err() {
             self.refresh_status().await;
+            timeout(STATUS_TIMEOUT, self.stream.add_track(&key.track, &bytes))
+                .await
+                .ok();
         }
         let admission = self
             .stream
-            .check_track(&key.track, None)
+            .check_track(&key.track)
             .and_then(|()| self.stream.check_admission(&self.stream.state.lock()));
         let verdict = match admission {
             Ok(()) => self.stream.submit_fragment(&key, bytes, receipt).await,

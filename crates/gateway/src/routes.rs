@@ -15,6 +15,7 @@ use livetier_node::{InvalidToken, Permission, build_error_response};
 use livetier_publisher::api::validate_name;
 
 use crate::{
+    declarations::{MAX_MPD_BYTES, parse_declarations},
     health::{Failure, FailureReason},
     paths,
     reader::MediaReader,
@@ -97,7 +98,11 @@ async fn receive_upload(
     validate_name("stream", stream)
         .map_err(|error| FailureReason::InvalidInput.with_message(error))?;
     match request.method {
-        Method::PUT | Method::POST if paths::is_manifest(path) => discard_manifest(body).await?,
+        Method::PUT | Method::POST if paths::is_manifest(path) => {
+            if let Some(declarations) = parse_declarations(path, &read_manifest(body).await?) {
+                registry.open_stream(stream)?.state.lock().declarations = declarations;
+            }
+        }
         Method::PUT | Method::POST => {
             let reader = MediaReader::new(registry.open_stream(stream)?, path);
             reader.receive_body(body, authorize).await?;
@@ -115,9 +120,12 @@ async fn receive_upload(
     Ok(StatusCode::OK.into_response())
 }
 
-async fn discard_manifest(body: Body) -> Result<(), Failure> {
+/// Returns the start of the manifest, up to [`MAX_MPD_BYTES`].
+async fn read_manifest(body: Body) -> Result<Vec<u8>, Failure> {
+    let mut prefix = Vec::new();
     let (mut chunks, mut total_bytes) = (body.into_data_stream(), 0);
     while let Some(Ok(chunk)) = chunks.next().await {
+        prefix.extend(chunk.iter().take(MAX_MPD_BYTES - prefix.len()));
         total_bytes += chunk.len();
         if total_bytes > MAX_MANIFEST_BYTES {
             return Err(CmafError::TooLarge {
@@ -127,5 +135,5 @@ async fn discard_manifest(body: Body) -> Result<(), Failure> {
             .into());
         }
     }
-    Ok(())
+    Ok(prefix)
 }

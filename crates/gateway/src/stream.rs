@@ -15,11 +15,13 @@ use crate::{
     buffer::BufferShare,
     checkpoint::Checkpoints,
     clock::{advance_time_to, get_time_us},
+    declarations::Declarations,
     health::{Failure, FailureReason},
     input::InitUpload,
     registry::Services,
     segmenter::Segmenter,
     spool::Spool,
+    track_updates::TrackUpdates,
 };
 
 /// A track or stream without input for this long may be forgotten to make room for another.
@@ -39,6 +41,8 @@ pub(crate) struct StreamState {
     pub segmenter: Segmenter,
     pub spool: Spool,
     pub checkpoints: Checkpoints,
+    pub declarations: Declarations,
+    pub track_updates: TrackUpdates,
     pub init_uploads: VecDeque<InitUpload>,
 }
 
@@ -63,6 +67,8 @@ impl Stream {
             segmenter,
             spool,
             checkpoints,
+            declarations: Declarations::new(),
+            track_updates: TrackUpdates::default(),
             init_uploads: VecDeque::new(),
         });
         let stream = Self {

@@ -248,6 +248,10 @@ async fn upload_batch(stream: &Stream, batch: &Batch) -> Result<(), RequestError
     };
     let uploads = uploads.map_err(RequestError::Spool)?;
     let client = stream.services.client.bind_epoch(&batch.epoch);
+    stream
+        .update_description(batch)
+        .await
+        .map_err(RequestError::Origin)?;
     if let Some(init) = batch.init.clone() {
         let request = client.put_init(
             &stream.name,

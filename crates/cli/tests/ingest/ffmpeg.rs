@@ -1,7 +1,7 @@
 //! Stock ffmpeg as the encoder.
 
 use livetier_node::TokenScope;
-use livetier_publisher::api::{StreamDefinition, TrackStatus};
+use livetier_publisher::api::{Role, StreamDefinition, TrackStatus, VideoRange};
 
 use crate::{
     fixture::{Fixture, GATEWAY},
@@ -10,7 +10,8 @@ use crate::{
 
 const H264: &str = "-c:v libx264 -preset ultrafast -tune zerolatency -sc_threshold 0 -threads 1";
 const DASH_MUXER: &str = "-f dash -streaming 1 -ldash 1 -seg_duration 2 -frag_type duration -frag_duration 0.333 \
-    -use_timeline 0 -format_options movflags=+cmaf -method PUT -ignore_io_errors 1";
+    -use_timeline 0 -format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative \
+    -method PUT -ignore_io_errors 1";
 const TRACK_MUXER: &str = "-f mp4 -frag_duration 333000 -method POST -auth_type basic \
     -movflags +cmaf+empty_moov+delay_moov+default_base_moof";
 
@@ -115,8 +116,9 @@ async fn dash_muxer_is_published_at_every_frame_rate() {
         } else {
             build_url_with_credentials(&fixture, &stream)
         };
-        let ladder =
-            "-map 0:v -b:v:0 200k -map 0:v -s:v:1 80x48 -b:v:1 100k -map 0:a -c:a aac -b:a 64k";
+        // Without the limits, a segment exceeds its declared rate, which the gateway then raises.
+        let ladder = "-map 0:v -b:v:0 200k -maxrate:v:0 200k -map 0:v -s:v:1 80x48 -b:v:1 100k -maxrate:v:1 100k \
+            -bufsize 20k -map 0:a -c:a aac -b:a 64k";
         run_ffmpeg(
             frame_rate,
             &format!("{ladder} {H264} -g {gop_frames} {DASH_MUXER} {options} {url}/manifest.mpd"),
@@ -233,4 +235,30 @@ async fn restart_continues_the_timeline_after_one_discontinuity() {
     );
     assert_eq!(renditions[0].list_discontinuities(), [5]);
     assert_aligned(&renditions);
+}
+
+#[tokio::test]
+async fn descriptions_follow_the_encoders_manifest_and_media() {
+    let fixture = Fixture::start_with_long_reorder_timeout().await;
+    let url = build_url_with_credentials(&fixture, "final");
+    let video = format!(
+        "-map 0:v -vf drawbox=c=black:t=fill:enable='lt(t,3)' {H264} -g 60 -crf 20 -color_primaries bt2020 -colorspace bt2020nc -color_trc smpte2084"
+    );
+    let audio =
+        "-map 0:a -map 0:a -c:a aac -metadata:s:a:0 role=description -metadata:s:a:1 language=deu";
+    run_ffmpeg(
+        "30",
+        &format!("{video} {audio} {DASH_MUXER} -http_opts auth_type=basic {url}/manifest.mpd"),
+    )
+    .await;
+    let definition = verify_stream(&fixture, "final").await;
+    let [video, description, main] = [0, 1, 2].map(|index| &definition.tracks[index].definition);
+    assert!(
+        video.bandwidth > 200_000 && video.video_range == Some(VideoRange::Pq),
+        "{video:?}"
+    );
+    assert_eq!(
+        (&description.roles[..], main.language.as_deref()),
+        (&[Role::Description][..], Some("deu"))
+    );
 }

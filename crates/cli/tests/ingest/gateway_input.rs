@@ -1,7 +1,8 @@
 //! Input that a gateway must refuse, and how an operator learns of it.
 
-use livetier_cluster::testing::wait_until;
-use livetier_node::TokenScope;
+use futures::{StreamExt, channel::mpsc};
+use livetier_cluster::{Signal, testing::wait_until, write_config};
+use livetier_node::{Config, TokenScope};
 
 use crate::{
     encoder::{ALL_TRACKS, STREAM, ScriptedEncoder},
@@ -14,7 +15,7 @@ async fn invalid_input_is_refused_with_its_cause_and_harms_no_stream() {
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     let part = encoder.create_parts(0, 2).remove(0);
     let long_path = "x".repeat(65);
-    let cases: [(&str, &[u8], u16, &str); 6] = [
+    let cases: [(&str, &[u8], u16, &str); 8] = [
         (
             "video.ts",
             b"\x47\x40\x11\x10\x00\x42\xf0\x25",
@@ -35,6 +36,13 @@ async fn invalid_input_is_refused_with_its_cause_and_harms_no_stream() {
             "no initialization section",
         ),
         ("init-stream0.m4s", b"\0\0\0\x08moov", 400, "0 tracks"),
+        (
+            "muxed/init.mp4",
+            b"\0\0\0\x18moov\0\0\0\x08trak\0\0\0\x08trak",
+            400,
+            "2 tracks",
+        ),
+        ("muxed/1.m4s", &part, 400, "in muxed/init.mp4"),
         (&long_path, &encoder.get_init(0), 400, "1 to 64"),
     ];
     for (path, body, expected_status, expected_message) in cases {
@@ -80,9 +88,15 @@ async fn media_that_does_not_fit_the_stream_gets_409_with_its_cause() {
         .await;
     };
     let (video_init, part) = (encoder.get_init(0), encoder.create_parts(0, 2).remove(0));
-    let unknown_track = "not among the stream's first tracks";
-    wait_for_conflict("init-stream3.m4s", &video_init, unknown_track).await;
-    wait_for_conflict("chunk-stream3-00003.m4s", &part, unknown_track).await;
+    let unknown_track = "the stream has no track";
+    let dependent_part = encoder.create_parts(0, 2).remove(1);
+    wait_for_conflict(
+        "stream3.mp4",
+        &[&video_init[..], &dependent_part].concat(),
+        unknown_track,
+    )
+    .await;
+    wait_for_conflict("chunk-stream3-00003.m4s", &dependent_part, unknown_track).await;
     fixture.wait_for_error(STREAM, unknown_track).await;
     wait_for_conflict("init-stream2.m4s", &video_init, "has codec avc1").await;
 
@@ -144,4 +158,159 @@ async fn wrong_token_shows_in_the_status_the_metrics_and_the_log() {
     })
     .await;
     assert!(!spec.read_log_tail().contains("mistyped-secret"));
+}
+
+#[tokio::test]
+async fn known_mismatch_gets_409_without_a_quorum() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    for name in ["origin-1", "origin-2"] {
+        fixture.signal_node(name, Signal::STOP).unwrap();
+    }
+    let video = [
+        encoder.get_init(0).into(),
+        encoder.create_parts(0, 0).concat(),
+    ];
+    let (status, message) = encoder.send_file("stream2.mp4", video.concat()).await;
+    assert!(
+        status == 409 && message.contains("has codec avc1"),
+        "{status} {message}"
+    );
+}
+
+#[tokio::test]
+async fn repeated_request_gets_200_only_once_its_parts_are_stored() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let signal_origins =
+        |signal| ["origin-1", "origin-2"].map(|name| fixture.signal_node(name, signal).unwrap());
+    signal_origins(Signal::STOP);
+    let directory = fixture.node(GATEWAY).data_dir.join("streams").join(STREAM);
+    let saved_directory = fixture.node(GATEWAY).data_dir.join("saved");
+    std::fs::rename(&directory, &saved_directory).unwrap();
+    // A write in progress can create the directory again.
+    while std::fs::write(&directory, "").is_err() {
+        std::fs::remove_dir_all(&directory).ok();
+    }
+    let send_segment = async || {
+        encoder
+            .send_file(
+                "chunk-stream0-00003.m4s",
+                encoder.create_parts(0, 2).concat(),
+            )
+            .await
+            .0
+    };
+    assert_eq!([send_segment().await, send_segment().await], [507, 507]);
+    std::fs::remove_file(&directory).unwrap();
+    while std::fs::rename(&saved_directory, &directory).is_err() {
+        std::fs::remove_dir_all(&directory).ok();
+    }
+    assert_eq!(send_segment().await, 200);
+    fixture.kill_node(GATEWAY).await.unwrap();
+    fixture.restart_node(GATEWAY).await;
+    signal_origins(Signal::CONT);
+    let renditions = fixture.finish_stream(STREAM).await;
+    assert!(renditions[0].segments[2].bytes == encoder.create_parts(0, 2).concat());
+}
+
+#[tokio::test]
+async fn revoked_token_ends_an_open_request() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    let (sender, receiver) = mpsc::unbounded::<Vec<u8>>();
+    let request = fixture
+        .client()
+        .post(fixture.build_cmaf_url(GATEWAY, STREAM) + "/video.mp4");
+    let request = request.bearer_auth(fixture.read_token(TokenScope::Ingest));
+    let response = tokio::spawn(
+        request
+            .body(reqwest::Body::wrap_stream(
+                receiver.map(std::io::Result::Ok),
+            ))
+            .send(),
+    );
+    sender.unbounded_send(encoder.get_init(0).into()).unwrap();
+    wait_until("the gateway has the section", async || {
+        fixture
+            .fetch_encoder_status(GATEWAY, STREAM)
+            .await
+            .idle_ms
+            .is_some()
+    })
+    .await;
+
+    let mut config = Config::load_unresolved(&fixture.config_path()).unwrap();
+    config
+        .tokens
+        .retain(|entry| entry.scope != TokenScope::Ingest);
+    write_config(&fixture.config_path(), &config).unwrap();
+    wait_until("the token is revoked", async || {
+        encoder.send_file("manifest.mpd", Vec::new()).await.0 == 401
+    })
+    .await;
+    sender
+        .unbounded_send(encoder.create_parts(0, 0).remove(0))
+        .unwrap();
+    drop(sender);
+    fixture.wait_for_error(STREAM, "video.mp4").await;
+    assert!(
+        !response
+            .await
+            .unwrap()
+            .is_ok_and(|response| response.status() != 401)
+    );
+    assert_eq!(
+        fixture
+            .fetch_encoder_status(GATEWAY, STREAM)
+            .await
+            .pending_parts,
+        0
+    );
+}
+
+#[tokio::test]
+async fn track_that_starts_after_the_stream_is_added() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder
+        .send_file("init-stream0.m4s", encoder.get_init(0).into())
+        .await;
+    encoder.send_segments(&[0], 0..2).await;
+    fixture.wait_for_position(STREAM, (1, 6)).await;
+    encoder
+        .send_file("init-stream2.m4s", encoder.get_init(2).into())
+        .await;
+    encoder.send_segments(&[2], 2..3).await;
+    encoder.send_segments(&[0], 2..3).await;
+    let renditions = fixture.finish_stream(STREAM).await;
+    let segments = &renditions[1].segments;
+    assert_eq!(
+        Vec::from_iter(segments.iter().map(|segment| segment.is_gap)),
+        [true, true, false]
+    );
+    assert!(segments[2].bytes == encoder.create_parts(2, 2).concat());
+}
+
+#[tokio::test]
+async fn identical_restart_after_a_deletion_creates_the_stream() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let url = format!(
+        "{}/v1/streams/{STREAM}",
+        fixture.node("origin-1").http_url().unwrap()
+    );
+    wait_until("the stream is deleted", async || {
+        let request = fixture
+            .client()
+            .delete(&url)
+            .bearer_auth(fixture.read_token(TokenScope::Admin));
+        request.send().await.unwrap().status() != 503
+    })
+    .await;
+    encoder
+        .send_file("init-stream0.m4s", encoder.get_init(0).into())
+        .await;
+    encoder.send_segments(&[0], 0..2).await;
+    fixture.wait_for_position(STREAM, (1, 6)).await;
 }

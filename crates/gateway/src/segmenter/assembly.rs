@@ -33,6 +33,8 @@ pub(super) struct PlacedFragment {
     pub receipt: Receipt,
     pub received_at_us: i64,
     pub follows_break: bool,
+    /// It starts a part, so that a retry of its request after a restart continues a stored part.
+    pub starts_request: bool,
     /// The index of a sample that starts a segment, although it is no regular boundary.
     pub boundary_index: Option<usize>,
 }
@@ -91,6 +93,9 @@ impl Assembler {
     }
 
     pub fn append_fragment(&mut self, timing: &mut Timing, placed: PlacedFragment) {
+        if placed.starts_request {
+            self.finish_part();
+        }
         self.key_frame_us.take_if(|_| placed.follows_break);
         for (_, time_us) in list_key_frames(&placed.fragment, &placed.init) {
             let previous_us = self.key_frame_us.replace(time_us).unwrap_or(time_us);
@@ -223,6 +228,8 @@ impl Assembler {
         cursor.advance(timing, &piece);
         info.sample_count += piece.sample_count;
         (info.last, info.received_at_us) = (cursor.last, placed.received_at_us);
+        info.source.captions |=
+            SampleTable::parse(&piece, &placed.init).map_or(0, |table| table.find_captions().0);
         info.source.ends_with_fragment = !has_remainder;
         info.source
             .fragments

@@ -20,6 +20,8 @@ use crate::{
 
 const MAX_OTHER_RUNS: usize = 3;
 const MAX_REFUSED_REQUESTS: usize = 64;
+/// A fragment that would be later than this in a replaced run is more likely from a newer one.
+const MAX_REQUEST_DELAY_US: i64 = 15_000_000;
 /// The waits of refused requests make their run's clock late by up to this much.
 const CLOCK_TOLERANCE_US: i64 = 1_000_000;
 /// A section that no new run has claimed after this time no longer announces a restart.
@@ -120,6 +122,18 @@ impl TrackInput {
             .iter()
             .chain(&self.other_runs)
             .find(|run| run.id == id)
+    }
+
+    /// Whether a run other than the current one has recently sent a section or a fragment.
+    pub fn has_unpublished_run(&self, now: Time) -> bool {
+        let refused = self
+            .other_runs
+            .iter()
+            .filter(|run| run.refused_since_us.is_some());
+        let announced_at = (self.announcement.is_pending && self.current.is_some())
+            .then_some(self.announcement.arrival);
+        let mut arrivals = refused.map(|run| run.arrival).chain(announced_at);
+        arrivals.any(|arrival| now.running_us - arrival.running_us <= ANNOUNCEMENT_TIMEOUT_US)
     }
 
     /// Returns the section that a new run in `request` would have.
@@ -469,17 +483,20 @@ impl TrackInput {
     fn find_other_run(&self, waiting: &WaitingFragment) -> Option<&Run> {
         let ranked = self.other_runs.iter().filter_map(|run| {
             let fragment = run.parse_fragment(&waiting.bytes).ok()?;
+            let delay_us = run.measure_delay(&fragment, waiting.arrival);
             let evidence = [
                 run.find_receipt(waiting.hash).is_some()
                     || run.refused_hashes.contains(&waiting.hash),
                 run.is_continued_by(&fragment),
-                run.replaced_at_us
-                    .is_some_and(|time_us| run.lacks_media(&fragment, time_us)),
+                delay_us <= MAX_REQUEST_DELAY_US
+                    && run
+                        .replaced_at_us
+                        .is_some_and(|time_us| run.lacks_media(&fragment, time_us)),
                 self.current
                     .as_ref()
                     .is_some_and(|current| run.arrival > current.arrival)
                     && run.is_before(&fragment)
-                    && run.measure_delay(&fragment, waiting.arrival) >= -CLOCK_TOLERANCE_US,
+                    && delay_us >= -CLOCK_TOLERANCE_US,
             ];
             Some((evidence.iter().position(|&holds| holds)?, run))
         });
@@ -509,7 +526,8 @@ impl TrackInput {
             .peers
             .iter()
             .all(|peer| peer.announced_at.wall_us > threshold_us);
-        repeated_us > MAX_REPEATED_SEGMENTS * context.target_us
+        current.is_stream_deleted
+            || repeated_us > MAX_REPEATED_SEGMENTS * context.target_us
             || (has_all_tracks && repeated_us >= context.get_hold_us())
     }
 

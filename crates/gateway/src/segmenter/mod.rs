@@ -76,6 +76,8 @@ pub(crate) struct PartSource {
     /// The fragments that end in this part.
     fragments: Vec<FragmentId>,
     pub ends_with_fragment: bool,
+    /// The bits of [`livetier_cmaf::CaptionServices`].
+    pub captions: u16,
 }
 
 pub(crate) struct Part {
@@ -157,7 +159,25 @@ impl Segmenter {
 
     /// Sets the durations of the stream on the origins. `None` if it does not exist there.
     pub fn set_durations(&mut self, durations: Option<SegmentDurations>) {
+        let was_defined = self
+            .timing
+            .get_durations_or_default()
+            .part_target_us
+            .is_some();
+        for run in self
+            .tracks
+            .values_mut()
+            .filter_map(|track| track.input.current.as_mut())
+        {
+            run.is_stream_deleted |= was_defined && durations.is_none();
+        }
         self.timing.set_durations(durations);
+    }
+
+    /// Whether a track other than `name` shows signs of an encoder that is not the published one.
+    pub fn has_second_encoder(&self, name: &str, now: Time) -> bool {
+        let mut others = self.tracks.iter().filter(|(other, _)| *other != name);
+        others.any(|(_, track)| track.input.has_unpublished_run(now))
     }
 
     /// Returns the tracks that have a section and have had no media.

@@ -61,7 +61,8 @@ impl TrackInput {
             .is_some_and(|current| current.is_before(&candidate.fragment));
         let has_claimant = candidates.iter().any(|other| other.owner == Owner::NewRun);
         let is_settled = has_waited(context.reorder_timeout_us)
-            && (!is_ahead || has_waited(context.get_hold_us()))
+            && ((!is_ahead && candidate.owner != Owner::UnknownRun)
+                || has_waited(context.get_hold_us()))
             && (!has_claimant || has_waited(context.reorder_timeout_us + MAX_REORDER_DELAY_US));
         let track = context.track;
         let decision = match (candidate.owner, run) {

@@ -50,6 +50,8 @@ pub(super) struct Run {
     pub refused_since_us: Option<i64>,
     /// No fragment has arrived since the gateway started, so it may have missed a restart.
     pub is_restored: bool,
+    /// The run's media is no longer published, so the same bytes cannot repeat it.
+    pub is_stream_deleted: bool,
     /// A missed restart was after this time.
     pub listened_until_us: i64,
     /// The media time at which the run began. It is before `first_start_us` if requests were lost.
@@ -83,6 +85,7 @@ impl Run {
             clock: EncoderClock::new(start_us, arrival.wall_us),
             refused_since_us: None,
             is_restored: false,
+            is_stream_deleted: false,
             listened_until_us: arrival.wall_us,
             origin_us: start_us,
             replaced_at_us: None,

@@ -168,6 +168,7 @@ impl Track {
         {
             run.clock = EncoderClock::new(candidate.fragment.end_us, arrival.wall_us);
         }
+        let starts_request = !self.input.requests[&candidate.request_id].has_waited;
         let (run, receipt) = self.input.accept_candidate(candidate, context);
         let placed = PlacedFragment {
             fragment,
@@ -185,6 +186,7 @@ impl Track {
             receipt,
             received_at_us: run.arrival.wall_us,
             follows_break: !is_continuous,
+            starts_request,
             boundary_index,
         };
         if placed.follows_break {

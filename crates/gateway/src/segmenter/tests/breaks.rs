@@ -214,3 +214,42 @@ fn run_that_ends_after_one_audio_fragment_shifts_no_later_run() {
         );
     }
 }
+
+#[test]
+fn restart_with_continuing_timestamps_costs_no_key_frame() {
+    for hole_ms in [300, 700, 1500] {
+        let first = Encoder {
+            delivery: Delivery::LongRequest,
+            ..Encoder::new(1, &TRACKS, 0..8)
+        };
+        let start_us = 8 * SECOND_US + hole_ms * MILLISECOND_US;
+        let second = Encoder {
+            content: 2,
+            started_at_us: start_us,
+            first_timestamp_us: start_us,
+            ..first.clone()
+        };
+        let output = serve_encoders(&[first, second]).check_complete();
+        assert_eq!(
+            (output.list_shifts_ms("v0"), output.count_periods()),
+            (vec![0], 2)
+        );
+    }
+}
+
+#[test]
+fn gateway_restart_keeps_the_shift_of_a_track() {
+    let gateway = Gateway {
+        downtime_us: 30_150_000..30_250_000,
+        ..Gateway::with_definition()
+    };
+    let uploads = restart_one_track("a0", 10)
+        .iter()
+        .flat_map(Encoder::list_uploads)
+        .collect();
+    let output = gateway.serve_uploads(uploads).check_complete();
+    assert_eq!(
+        (output.list_shifts_ms("a0").len(), output.count_periods()),
+        (2, 2)
+    );
+}

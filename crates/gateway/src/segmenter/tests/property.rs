@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use super::{
     MILLISECOND_US, SECOND_US,
     driver::Gateway,
-    encoder::{Delivery, Encoder, TIMESCALE, Upload},
+    encoder::{Delivery, Encoder, TIMESCALE, Upload, convert_to_us},
 };
 
 const DEFAULT_SEEDS: Range<u64> = 0..2000;
@@ -16,7 +16,8 @@ const FAULTS_US: Range<i64> = 3 * SECOND_US..34 * SECOND_US;
 /// No request that starts after this time may be refused.
 const RECOVERED_US: i64 = 50 * SECOND_US;
 const END_US: i64 = 54 * SECOND_US;
-/// Longer than all delays of a request together. Otherwise the request could arrive just when the
+const MAX_DELAY_US: i64 = 10 * SECOND_US;
+/// Longer than `MAX_DELAY_US` and the pauses together. Otherwise a request could arrive just when the
 /// next run is due to send the same timestamps, and nothing would tell the two apart.
 const RUN_DURATIONS_US: Range<i64> = 14 * SECOND_US..18 * SECOND_US;
 
@@ -147,9 +148,13 @@ impl Scenario {
                     .items
                     .truncate(self.random.random_range(1..=upload.items.len())),
                 _ => {
-                    *upload = upload.postpone_until(
-                        upload.get_start_us() + self.random.random_range(0..8 * SECOND_US),
-                    )
+                    let time_us =
+                        upload.get_start_us() + self.random.random_range(0..8 * SECOND_US);
+                    let (sample, encoders) = (upload.items[0].samples[0], &self.encoders);
+                    let encoder = &encoders[sample.content as usize - 1];
+                    let encoded_at_us = encoder.started_at_us + convert_to_us(sample.ticks)
+                        - encoder.first_timestamp_us;
+                    *upload = upload.postpone_until(time_us.min(encoded_at_us + MAX_DELAY_US));
                 }
             }
         }

@@ -1,5 +1,7 @@
 //! Late, repeated and reordered requests, second encoders, and restarts of the gateway.
 
+use livetier_cmaf::InitSection;
+
 use super::{
     MILLISECOND_US, SECOND_US,
     breaks::serve_encoders,
@@ -7,7 +9,7 @@ use super::{
     encoder::{Encoder, TIMESCALE, Upload},
     output::Output,
 };
-use crate::health::FailureReason;
+use crate::{clock::Time, health::FailureReason, segmenter::Segmenter};
 
 const TRACKS: [&str; 2] = ["v0", "a0"];
 
@@ -238,4 +240,21 @@ fn run_that_started_while_the_gateway_was_down_does_not_get_the_stored_section()
             Some(FailureReason::MissingInit)
         );
     }
+}
+
+#[test]
+fn restored_track_keeps_the_time_of_its_last_input() {
+    let output = serve_encoders(&[Encoder::new(1, &["v0"], 0..4)]);
+    let parts = Vec::from_iter(output.list_parts("v0").cloned());
+    let (init, input_us) = (
+        InitSection::parse(parts[0].init.as_ref().unwrap()).unwrap(),
+        parts.last().unwrap().received_at_us,
+    );
+    let now = Time {
+        wall_us: input_us + 3600 * SECOND_US,
+        running_us: 0,
+    };
+    let mut segmenter = Segmenter::new(0);
+    segmenter.restore_track("v0", (init, 0), &parts, now.wall_us, now);
+    assert_eq!(Vec::from_iter(segmenter.list_tracks()), [("v0", input_us)]);
 }

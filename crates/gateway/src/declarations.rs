@@ -1,0 +1,111 @@
+//! Reads the properties that an encoder states only in its own MPD.
+
+use std::collections::BTreeMap;
+
+use livetier_publisher::api::Role;
+use roxmltree::{Document, Node};
+
+use crate::{input::MAX_TRACKS, paths::derive_init_track};
+
+/// A larger manifest is ignored.
+pub(crate) const MAX_MPD_BYTES: usize = 128 << 10;
+const MAX_TEXT_BYTES: usize = 256;
+/// The limits of the origins.
+const MAX_LANGUAGE_BYTES: usize = 35;
+const MAX_ROLES: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Declaration {
+    pub language: Option<String>,
+    pub roles: Vec<Role>,
+}
+
+/// By track name.
+pub(crate) type Declarations = BTreeMap<String, Declaration>;
+
+/// Returns `None` unless the manifest at `path` is an MPD with tracks.
+pub(crate) fn parse_declarations(path: &str, bytes: &[u8]) -> Option<Declarations> {
+    let mpd = Document::parse(str::from_utf8(bytes).ok()?).ok()?;
+    let period = mpd
+        .root_element()
+        .children()
+        .rfind(|node| node.has_tag_name("Period"))?;
+    let directory = path.rsplit_once('/').map_or("", |(directory, _)| directory);
+    let nodes = period
+        .descendants()
+        .filter(|node| node.has_tag_name("Representation"));
+    let declarations = nodes
+        .take(MAX_TRACKS)
+        .filter_map(|node| read_representation(directory, node));
+    Some(Declarations::from_iter(declarations)).filter(|declarations| !declarations.is_empty())
+}
+
+/// Returns the known values of `urn:mpeg:dash:role:2011` among `names`.
+pub(crate) fn parse_roles<'a>(names: impl Iterator<Item = &'a str>) -> Vec<Role> {
+    let roles =
+        names.filter_map(|name| serde_json::from_value(name.to_ascii_lowercase().into()).ok());
+    roles.take(MAX_ROLES).collect()
+}
+
+/// A representation inherits the attributes and the children of its ancestors.
+fn read_representation(directory: &str, node: Node) -> Option<(String, Declaration)> {
+    let is_short = |text: &&str| text.len() <= MAX_TEXT_BYTES;
+    let find_attribute = |name| {
+        node.ancestors()
+            .find_map(|node| node.attribute(name))
+            .filter(is_short)
+    };
+    let list_children = || node.ancestors().flat_map(|node| node.children());
+    let template = list_children()
+        .find_map(|child| child.attribute("initialization"))
+        .filter(is_short)?;
+    let uri = template.replace("$RepresentationID$", find_attribute("id")?);
+    let language = find_attribute("lang").filter(|language| {
+        *language != "und"
+            && (1..=MAX_LANGUAGE_BYTES).contains(&language.len())
+            && language
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+    });
+    let descriptors = list_children()
+        .filter(|child| child.attribute("schemeIdUri") == Some("urn:mpeg:dash:role:2011"));
+    let declaration = Declaration {
+        language: language.map(String::from),
+        roles: parse_roles(descriptors.filter_map(|descriptor| descriptor.attribute("value"))),
+    };
+    Some((
+        derive_init_track(&format!("{directory}/{uri}")),
+        declaration,
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn representation_inherits_its_language_and_roles() {
+        let mpd = r#"<MPD xmlns="urn:mpeg:dash:schema:mpd:2011"><Period><AdaptationSet lang="spa">
+            <Role schemeIdUri="urn:mpeg:dash:role:2011" value="description"/>
+            <SegmentTemplate initialization="$RepresentationID$/init.mp4"/>
+            <Representation id="es"/><Representation id="other" lang="a&quot;b"/>
+            </AdaptationSet></Period></MPD>"#;
+        let declarations = parse_declarations("x/live.mpd", mpd.as_bytes()).unwrap();
+        assert_eq!(
+            declarations["x-es"],
+            Declaration {
+                language: Some("spa".into()),
+                roles: vec![Role::Description]
+            }
+        );
+        assert_eq!(declarations["x-other"].language, None);
+    }
+
+    #[test]
+    fn deeply_nested_manifest_is_ignored() {
+        assert_eq!(
+            parse_declarations("live.mpd", "<a>".repeat(MAX_MPD_BYTES / 3).as_bytes()),
+            None
+        );
+    }
+}
