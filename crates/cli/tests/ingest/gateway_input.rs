@@ -7,6 +7,7 @@ use livetier_node::{Config, TokenScope};
 use crate::{
     encoder::{ALL_TRACKS, STREAM, ScriptedEncoder},
     fixture::{Fixture, GATEWAY},
+    playback::split_fragments,
 };
 
 #[tokio::test]
@@ -289,7 +290,15 @@ async fn track_that_starts_after_the_stream_is_added() {
         Vec::from_iter(segments.iter().map(|segment| segment.is_gap)),
         [true, true, false]
     );
-    assert!(segments[2].bytes == encoder.create_parts(2, 2).concat());
+    // The audio's fragments exceed the video's part target, so they are cut.
+    let sent = split_fragments(&encoder.get_init(2), &encoder.create_parts(2, 2).concat());
+    let [sent_count, published_count] = [sent, segments[2].parse_fragments()].map(|fragments| {
+        fragments
+            .iter()
+            .map(|fragment| fragment.sample_count)
+            .sum::<u64>()
+    });
+    assert_eq!(published_count, sent_count);
 }
 
 #[tokio::test]
