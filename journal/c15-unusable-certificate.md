@@ -10,7 +10,11 @@
 unusable certificate does not replace a usable one, while the rest of the reload applies. The expiry metric includes the
 issuer.
 
-**Cost:** A node whose certificate names neither its advertised host nor its provider's URL is now unready.
+**Cost:** None found.
 
 **Test:** `edge_with_an_unusable_certificate_is_unready_and_gets_no_viewers`; `unusable_edge_certificate.py`,
 `expiring_intermediate_is_not_reported.py`.
+
+**Found in the first fix, by a model tester:** An edge whose certificate names only its load balancer was never ready. A
+name mismatch now gives a warning and keeps steering away, but leaves readiness alone
+(`certificate_for_shared_name_is_never_ready.py`).

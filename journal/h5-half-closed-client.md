@@ -12,3 +12,7 @@
 half-close look the same.
 
 **Test:** `half_closed_client_gets_all_its_responses`; both scripts of H5.
+
+**Found in the first fix, by a model tester:** Clients that left with a held request filled a limit of 1,024 files. A
+thread now keeps at most 64 half-closed connections
+(`closed_clients_with_held_requests_keep_a_bounded_number_of_slots`).

@@ -14,3 +14,6 @@ replaces the empty directory with the default link.
 **Cost:** None found.
 
 **Test:** `test_package_upgrade` in `scripts/test-packages`; `package_upgrade_resets_data_link.py`.
+
+**Found in the first fix, by a model tester:** A removal, or an upgrade with the media disk unmounted, still lost the
+link. `prerm` now saves it, and `postinst` restores it (`package_reinstall_resets_data_link.py`).

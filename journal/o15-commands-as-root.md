@@ -11,3 +11,6 @@
 **Cost:** None found.
 
 **Test:** `files_that_root_writes_stay_readable_for_the_nodes`; `token_command_as_root.py`.
+
+**Found in the first fix, by a model tester:** An operator who may write another user's file got EPERM. That error is
+ignored if the group or others may read the file (`revoke_fails_on_file_of_other_owner.py`).

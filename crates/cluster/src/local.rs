@@ -257,8 +257,8 @@ impl LocalCluster {
 
 /// Returns the canonical `--config` of a `livetier node` command, whose words NUL separates.
 fn find_config_path(command_line: &str, working_directory: &Path) -> Option<PathBuf> {
-    let (_, arguments) = command_line.split_once("\0node\0")?;
-    let (_, remainder) = arguments.split_once("--config")?;
+    let (_, arguments) = command_line.split_once('\0')?;
+    let (_, remainder) = arguments.strip_prefix("node\0")?.split_once("--config")?;
     let path = remainder.strip_prefix(['=', '\0'])?.split('\0').next()?;
     working_directory.join(path).canonicalize().ok()
 }
@@ -269,5 +269,21 @@ impl Drop for LocalCluster {
         for process in self.processes.get_mut().values() {
             let _ = process.send_signal(Signal::KILL);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn program_that_only_started_a_node_is_not_a_node() {
+        let find_path =
+            |command: &str| find_config_path(&command.replace(' ', "\0"), Path::new("/"));
+        assert_eq!(
+            find_path("livetier node --config dev/null"),
+            Some("/dev/null".into())
+        );
+        assert_eq!(find_path("tmux new livetier node --config dev/null"), None);
     }
 }

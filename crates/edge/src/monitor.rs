@@ -218,7 +218,9 @@ impl Monitor {
             Availability::Down
         } else if self.context.shutdown_token().is_cancelled() {
             Availability::Draining
-        } else if self.reachability.is_unreachable() {
+        } else if self.reachability.is_unreachable()
+            || self.context.tls().check_https_name().is_err()
+        {
             Availability::Unreachable
         } else if is_full {
             Availability::Full

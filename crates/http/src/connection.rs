@@ -131,6 +131,10 @@ impl Connection {
         self.writer.count_document_bytes() + self.session.count_document_bytes()
     }
 
+    pub fn is_half_closed(&self) -> bool {
+        self.input_end.is_some()
+    }
+
     /// Whether output is waiting for space in the socket.
     pub fn is_blocked(&self) -> bool {
         self.writer.is_blocked

@@ -1,5 +1,6 @@
 //! The event loop of one worker thread.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
@@ -47,6 +48,8 @@ const MAX_RETRY_DEFERRAL: Duration = Duration::from_millis(400);
 const MAX_RETRY_DEFERRAL_FOR_HANDSHAKES: Duration = Duration::from_millis(700);
 /// More than the playlists and the audio of one part interval.
 const LARGE_WRITE_BYTES: u64 = 16 * 1024;
+/// A client that has left looks like one that has closed only its sending side.
+const MAX_HALF_CLOSED_CONNECTIONS: usize = 64;
 const MAX_EVENTS_PER_TURN: usize = 1024;
 const MAX_COMMANDS_PER_TURN: usize = 1024;
 
@@ -82,6 +85,7 @@ pub fn run<H: Handler>(setup: WorkerSetup<H::Message>, handler: H) -> io::Result
         sample_time: now,
         timeout_check_time: now,
         throttle: HandshakeThrottle::default(),
+        half_closed_connections: VecDeque::new(),
         has_queued_commands: false,
         is_stopped: false,
     };
@@ -118,6 +122,8 @@ struct Worker<H: Handler> {
     sample_time: Instant,
     timeout_check_time: Instant,
     throttle: HandshakeThrottle,
+    /// The slot and the identifier of each, oldest first.
+    half_closed_connections: VecDeque<(usize, u64)>,
     has_queued_commands: bool,
     is_stopped: bool,
 }
@@ -469,6 +475,7 @@ impl<H: Handler> Worker<H> {
             self.meter
                 .record_live_delay(self.table.step_time - ready_time);
         }
+        let was_half_closed = slot.connection.is_half_closed();
         let receive_result = slot.connection.receive(&mut self.buffers);
         self.dispatch_requests(index);
         self.notify_handler(connection_id);
@@ -505,9 +512,23 @@ impl<H: Handler> Worker<H> {
         }
         self.notify_handler(connection_id);
         receive_result?;
-        self.table.slots[index]
-            .connection
-            .check_input_end(had_pipelined_input)
+        let connection = &self.table.slots[index].connection;
+        connection.check_input_end(had_pipelined_input)?;
+        if connection.is_half_closed() && !was_half_closed {
+            self.add_half_closed_connection(index, connection_id);
+        }
+        Ok(())
+    }
+
+    fn add_half_closed_connection(&mut self, index: usize, id: u64) {
+        let (connections, slots) = (&mut self.half_closed_connections, &self.table.slots);
+        connections.retain(|&(index, id)| slots.get(index).is_some_and(|slot| slot.id == id));
+        connections.push_back((index, id));
+        if connections.len() > MAX_HALF_CLOSED_CONNECTIONS
+            && let Some((oldest_index, _)) = connections.pop_front()
+        {
+            self.close_connection(oldest_index, CloseReason::Ended);
+        }
     }
 
     fn dispatch_requests(&mut self, index: usize) {

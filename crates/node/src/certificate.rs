@@ -51,15 +51,32 @@ impl HttpsCertificate {
             .min()
     }
 
-    /// Fails with the reason for which a client would refuse the certificate now.
-    pub fn check_usability(&self) -> Result<()> {
-        let (path, now) = (self.path.display(), ASN1Time::now());
+    /// Fails if the certificate names none of the node's hosts. It may still name a load balancer.
+    pub fn check_name(&self) -> Result<()> {
         if let Some(hosts) = &self.unmatched_hosts {
             bail!(
-                "the certificate in {path} does not name {}",
+                "the certificate in {} does not name {}",
+                self.path.display(),
                 hosts.join(" or ")
             );
         }
+        Ok(())
+    }
+
+    /// Fails if clients that accept `previous` would refuse this certificate.
+    pub fn check_replacement(&self, previous: &Self) -> Result<()> {
+        if previous.check_usability().is_err() {
+            return Ok(());
+        }
+        if self.path == previous.path && previous.check_name().is_ok() {
+            self.check_name()?;
+        }
+        self.check_usability()
+    }
+
+    /// Fails with the reason for which every client would refuse the certificate now.
+    pub fn check_usability(&self) -> Result<()> {
+        let (path, now) = (self.path.display(), ASN1Time::now());
         for Validity {
             not_before,
             not_after,

@@ -20,7 +20,9 @@ use prometheus_client::{
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Config, NodeConfig, status::NodeStatus, tls::NodeTls};
+use crate::{
+    Config, NodeConfig, Role, reload::NODE_ENTRY_SUBJECT, status::NodeStatus, tls::NodeTls,
+};
 
 /// The state that a role shares with the admin listener and the reloader. Clones share it.
 #[derive(Clone)]
@@ -53,8 +55,12 @@ impl NodeContext {
             .with_context(|| config_path.display().to_string())?
             .clone();
         let tls = NodeTls::load(&config, &node)?;
-        std::fs::create_dir_all(&node.data_dir)
-            .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;
+        let creation = std::fs::create_dir_all(&node.data_dir);
+        // A cache serves without its disk.
+        if matches!(node.role, Role::Origin | Role::Gateway) {
+            creation
+                .with_context(|| format!("cannot create data_dir {}", node.data_dir.display()))?;
+        }
         let (mut registry, reload_failed) = (Registry::with_prefix("livetier"), Gauge::default());
         registry.register(
             "config_reload_failed",
@@ -148,21 +154,25 @@ impl NodeContext {
 
     /// Builds the status report from all sources.
     pub fn collect_status(&self) -> NodeStatus {
+        let errors = self.0.reload_errors.lock().clone();
         let mut status = NodeStatus {
             name: self.0.node.name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             pid: std::process::id(),
             ready: self.is_ready(),
             uptime_ms: self.0.start_time.elapsed().as_millis() as u64,
-            has_reload_failed: self.0.reload_failed.get() > 0,
+            has_reload_failed: errors.keys().any(|&subject| subject != NODE_ENTRY_SUBJECT),
             access_checksum: self.config().compute_access_checksum(),
-            warnings: self.0.reload_errors.lock().values().cloned().collect(),
+            warnings: errors.into_values().collect(),
             ..NodeStatus::default()
         };
         if let Err(error) = self.0.tls.check_https_certificate() {
             status
                 .warnings
                 .push(format!("Clients cannot connect: {error}."));
+        }
+        if let Err(error) = self.0.tls.check_https_name() {
+            status.warnings.push(format!("Clients cannot use the advertised host: {error}. Set public_host or edge.provider_urls."));
         }
         for source in self.0.status_sources.lock().iter() {
             source(&mut status);

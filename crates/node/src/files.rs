@@ -41,7 +41,10 @@ pub fn replace_file(path: &Path, chunks: &[&[u8]], durability: Durability) -> io
         Ok(existing) => {
             // The owner need not be a member of a group that has no access.
             let group = (existing.mode() & 0o070 != 0).then_some(existing.gid());
-            fchown(&file, Some(existing.uid()), group)?;
+            fchown(&file, None, group)?;
+            // Only root can give a file away. One that others may read stays readable without that.
+            fchown(&file, Some(existing.uid()), None)
+                .or_else(|error| (existing.mode() & 0o044 != 0).then_some(()).ok_or(error))?;
             file.as_file().set_permissions(existing.permissions())?;
         }
         Err(error) if error.kind() == ErrorKind::NotFound => {

@@ -85,7 +85,7 @@ pub fn run_process(
 
 /// Origins and shields both use `data_dir/parts`, and each would delete the other's files.
 fn lock_part_files(node: &NodeConfig) -> Result<Option<File>> {
-    if !matches!(node.role, Role::Origin | Role::Shield) {
+    if !matches!(node.role, Role::Origin | Role::Shield) || !node.data_dir.is_dir() {
         return Ok(None);
     }
     let path = node.data_dir.display();

@@ -2,11 +2,13 @@
 
 use std::{os::unix::fs::MetadataExt, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow};
 use tokio::signal::unix::Signal;
 
 use crate::{Config, NodeConfig, NodeContext};
 
+/// A change that waits for a restart. It does not fail `status --check`, which a rolling restart uses.
+pub(crate) const NODE_ENTRY_SUBJECT: &str = "node entry";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The inode and change time of each watched file, or `None` for a missing file.
@@ -58,11 +60,13 @@ fn reload_files(context: &NodeContext) -> Result<()> {
         https_private_key: running.https_private_key.clone(),
         ..node
     };
-    ensure!(
-        static_keys == *running,
-        "the changed entry of {} needs a restart of that node",
-        running.name
-    );
+    let error = (static_keys != *running).then(|| {
+        anyhow!(
+            "the changed entry of {} needs a restart of that node",
+            running.name
+        )
+    });
+    context.record_reload(NODE_ENTRY_SUBJECT, error.as_ref());
     tracing::info!(node_count, "configuration and certificates loaded");
     Ok(())
 }

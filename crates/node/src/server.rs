@@ -252,9 +252,10 @@ impl Connection {
 impl Activity {
     /// A running handler counts as a success, because a refused request returns at once and an
     /// encoder's first upload can last for a whole segment.
-    fn eviction_order(&self) -> (bool, Instant) {
+    fn eviction_order(&self) -> (bool, bool, Instant) {
         (
             self.has_succeeded || self.request_count > 0,
+            self.request_count > 0,
             self.idle_since,
         )
     }

@@ -11,7 +11,7 @@ pub struct NodeStatus {
     pub version: String,
     pub pid: u32,
     pub ready: bool,
-    /// The node's files differ from the configuration or the certificates that it uses.
+    /// The node's files are invalid, so it uses an earlier configuration or certificate.
     pub has_reload_failed: bool,
     /// Equal on nodes that accept the same tokens and protect the same streams.
     pub access_checksum: String,

@@ -149,14 +149,25 @@ impl NodeTls {
         self.credentials.borrow().check_https_certificate()
     }
 
+    /// Fails if that certificate names none of the hosts that the configuration gives to clients.
+    pub fn check_https_name(&self) -> Result<()> {
+        self.credentials
+            .borrow()
+            .https
+            .iter()
+            .try_for_each(HttpsCertificate::check_name)
+    }
+
     /// An `https` certificate that clients would refuse does not replace one that they accept.
     /// Everything else is then applied, and the inner result has the reason.
     pub(crate) fn reload(&self, config: &Config, node: &NodeConfig) -> Result<Result<()>> {
         let (mut credentials, mut https_result) = (Credentials::load(config, node)?, Ok(()));
-        if let Err(error) = credentials.check_https_certificate()
-            && self.check_https_certificate().is_ok()
+        let previous = self.credentials.borrow().https.clone();
+        if let Some((https, previous)) = credentials.https.as_mut().zip(previous)
+            && https.key.cert != previous.key.cert
+            && let Err(error) = https.check_replacement(&previous)
         {
-            credentials.https = self.credentials.borrow().https.clone();
+            *https = previous;
             https_result = Err(error.context("the previous certificate stays in use"));
         }
         self.credentials.send_replace(credentials);

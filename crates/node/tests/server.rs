@@ -261,3 +261,23 @@ async fn a_request_behind_an_unread_response_does_not_keep_its_connection() {
     };
     timeout(TEST_TIMEOUT, wait_until_closed).await.unwrap();
 }
+
+#[tokio::test]
+async fn idle_connections_are_evicted_before_a_running_upload() {
+    let limits = ServerLimits {
+        max_connections: 4,
+        ..build_limits()
+    };
+    let (address, _) = start_server(limits, Router::new()).await;
+    let request = b"PUT /upload HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 4\r\n\r\n";
+    let mut upload = send_bytes(address, request).await;
+    assert_eq!(read_status(&mut upload).await, Some(100));
+    let mut idle_streams = Vec::new();
+    for _ in 0..8 {
+        let mut stream = send_bytes(address, REQUEST).await;
+        assert_eq!(read_status(&mut stream).await, Some(200));
+        idle_streams.push(stream);
+    }
+    upload.write_all(b"part").await.unwrap();
+    assert_eq!(read_status(&mut upload).await, Some(200));
+}

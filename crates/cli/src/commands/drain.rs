@@ -36,13 +36,18 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let access = arguments.location.load_access()?;
-    let edge = access.config.find_node(&arguments.name)?.clone();
-    let name = &edge.name;
-    ensure!(
-        edge.role == Role::Edge,
-        "{name} has role {}, and only an edge can be drained",
-        edge.role
-    );
+    let token = access.read_token(TokenScope::Admin)?;
+    let client = ControlClient::new(access.config.clone().into())?;
+    let name = &arguments.name.to_lowercase();
+    match access.config.find_node(name) {
+        Ok(NodeConfig { role, .. }) => ensure!(
+            *role == Role::Edge,
+            "{name} has role {role}, and only an edge can be drained"
+        ),
+        // A removed edge stays in the policy.
+        Err(_) if arguments.undo && is_drained(&client, name).await => {}
+        Err(error) => return Err(error),
+    }
     let mut update = SteeringUpdate::default();
     let names = if arguments.undo {
         &mut update.undrain
@@ -50,14 +55,17 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         &mut update.drain
     };
     names.insert(name.clone());
-    let token = access.read_token(TokenScope::Admin)?;
-    let client = ControlClient::new(access.config.into())?;
     client.update_steering(&update, &token).await?;
 
     let viewer_count = match arguments.wait {
-        Some(seconds) => {
-            Some(wait_until_empty(&client, &edge, Duration::from_secs(seconds.into())).await?)
-        }
+        Some(seconds) => Some(
+            wait_until_empty(
+                &client,
+                access.config.find_node(name)?,
+                Duration::from_secs(seconds.into()),
+            )
+            .await?,
+        ),
         None => None,
     };
     match viewer_count {
@@ -73,6 +81,11 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         )),
     }?;
     Ok(Outcome::from_success(viewer_count.unwrap_or(0) == 0))
+}
+
+async fn is_drained(client: &ControlClient, name: &str) -> bool {
+    let policy = client.collect_report().await.steering;
+    policy.is_some_and(|policy| policy.drained.contains(name))
 }
 
 /// Returns the number of viewers that remain.

@@ -104,6 +104,26 @@ fn replace_entry(config_path: &Path, line: &str) -> Result<String> {
         .context("HOST is empty")?;
     let _lock = lock_configuration(config_path)?;
     let mut config = Config::load_unresolved(config_path)?;
+    let list_addresses = |node: &NodeConfig| -> Vec<_> {
+        let ports = node.listeners().map(|(_, listener)| listener.bind.port());
+        ports
+            .map(|port| format!("port {port} of {}", node.admin.advertised_host()))
+            .collect()
+    };
+    let addresses = list_addresses(&replacement);
+    for node in config
+        .nodes
+        .iter()
+        .filter(|node| node.name != replacement.name)
+    {
+        for address in list_addresses(node) {
+            ensure!(
+                !addresses.contains(&address),
+                "{} already uses {address}; set another base_port",
+                node.name
+            );
+        }
+    }
     for node in config
         .nodes
         .iter_mut()

@@ -112,3 +112,31 @@ fn get_health(report: &ClusterReport, name: &str) -> Health {
 fn get_share(report: &ClusterReport) -> Option<u32> {
     report.steering.as_ref()?.shares.get("a").copied()
 }
+
+#[tokio::test]
+async fn removed_edge_can_be_undrained() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(1, 1)).await;
+    parse_output(cluster.run_command(&["drain", "edge-1", "--json"]).await);
+    let mut config = livetier_node::Config::load_unresolved(&cluster.config_path()).unwrap();
+    config.nodes.retain(|node| node.name != "edge-1");
+    livetier_cluster::write_config(&cluster.config_path(), &config).unwrap();
+    parse_output(
+        cluster
+            .run_command(&["drain", "edge-1", "--undo", "--json"])
+            .await,
+    );
+}
+
+#[tokio::test]
+async fn shield_starts_without_its_cache_volume() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(1, 1)).await;
+    cluster.kill_node("shield-1").await.unwrap();
+    let shield = cluster.node("shield-1");
+    std::fs::remove_dir_all(&shield.data_dir).unwrap();
+    std::os::unix::fs::symlink("absent/volume", &shield.data_dir).unwrap();
+    cluster.start_node("shield-1").unwrap();
+    livetier_cluster::testing::wait_until("shield-1 is ready", async || {
+        crate::fetch_status_code(cluster.client().get(shield.admin_url() + "/readyz")).await == 200
+    })
+    .await;
+}

@@ -132,3 +132,13 @@ fn shield_refuses_the_data_directory_of_another_node() {
     workspace.require_success("mkdir cluster/data/shield-1/log");
     assert_usage_error(workspace.run_script(command), "has an origin's log");
 }
+
+#[test]
+fn replace_origin_refuses_the_ports_of_another_node() {
+    let command =
+        "livetier replace-origin origin-2 127.78.0.1 --force --config cluster/livetier.toml";
+    assert_usage_error(
+        Workspace::new().run_script(command),
+        "origin-1 already uses",
+    );
+}

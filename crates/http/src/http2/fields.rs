@@ -68,7 +68,7 @@ struct Summary {
     list_size: usize,
     method: Option<Method>,
     accepts_gzip: bool,
-    declares_body: bool,
+    content_length: Option<u64>,
     is_malformed: bool,
 }
 
@@ -91,7 +91,7 @@ impl FieldBuffers {
         let summary = &self.fields.summary;
         Ok(if summary.list_size > MAX_HEAD_BYTES {
             BlockKind::TooLarge
-        } else if summary.is_malformed || (summary.declares_body && ends_stream) {
+        } else if summary.is_malformed || (summary.content_length > Some(0) && ends_stream) {
             BlockKind::Malformed
         } else if summary.seen_names & REQUIRED_NAMES == REQUIRED_NAMES {
             BlockKind::Request
@@ -100,6 +100,11 @@ impl FieldBuffers {
         } else {
             BlockKind::Malformed
         })
+    }
+
+    /// The `content-length` of the last decoded block.
+    pub fn content_length(&self) -> Option<u64> {
+        self.fields.summary.content_length
     }
 
     /// The last decoded block, which must have been a [`BlockKind::Request`].
@@ -152,7 +157,15 @@ impl RequestFields {
             Name::Cmcd => append_to_list(&mut self.cmcd_headers, value),
             Name::Range => value.clone_into(&mut self.range),
             Name::AcceptEncoding => summary.accepts_gzip |= accepts_gzip(value),
-            Name::ContentLength => summary.declares_body |= value != b"0",
+            Name::ContentLength => {
+                let digits = str::from_utf8(value)
+                    .ok()
+                    .filter(|text| !text.starts_with('+'));
+                let length = digits.and_then(|digits| digits.parse().ok());
+                summary.is_malformed |=
+                    length.is_none() || summary.content_length.or(length) != length;
+                summary.content_length = length;
+            }
             _ => {}
         }
     }

@@ -48,6 +48,8 @@ pub struct Session {
     /// Sorted by identifier.
     streams: Vec<Stream>,
     last_stream_id: u32,
+    /// The client has ended its side of every later stream.
+    last_unfinished_request_id: u32,
     expected_input: ExpectedInput,
     lifecycle: Lifecycle,
     decoder: hpack::Decoder,
@@ -65,6 +67,7 @@ struct Stream {
     id: u32,
     send_window: i32,
     is_request_complete: bool,
+    request_body: Option<Box<receive::RequestBody>>,
     is_response_sent: bool,
     exchange: Exchange,
 }
@@ -96,6 +99,7 @@ impl Default for Session {
         let mut session = Self {
             streams: Vec::new(),
             last_stream_id: 0,
+            last_unfinished_request_id: 0,
             expected_input: ExpectedInput::Preface,
             lifecycle: Lifecycle::Open,
             decoder: hpack::Decoder::default(),
@@ -219,10 +223,12 @@ impl Session {
             let Stream {
                 id,
                 ref mut exchange,
+                ref mut request_body,
                 ..
             } = self.streams[index];
             let stall_time = exchange.update_stall_time(elapsed);
-            if stall_time > limits.send_timeout {
+            let request_time = request_body.as_mut().map(|body| body.add_time(elapsed));
+            if stall_time > limits.send_timeout || request_time > Some(limits.request_timeout) {
                 self.reset_stream(id, ErrorCode::Cancel, context);
             } else if stall_time >= STALL_THRESHOLD {
                 stalled_bytes += exchange.count_sendable_bytes();

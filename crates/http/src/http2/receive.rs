@@ -1,5 +1,7 @@
 //! Handles the client's frames. Section numbers refer to RFC 9113.
 
+use std::time::Duration;
+
 use super::fields::BlockKind;
 use super::frame::{self, ErrorCode, Header, flag, kind, setting};
 use super::{
@@ -13,6 +15,21 @@ use crate::session::{MAX_HEAD_BYTES, SessionContext};
 pub struct PartialHeaders {
     start: HeadersStart,
     block: Vec<u8>,
+}
+
+/// The rest of a request body of declared length. The response waits for it, because a request
+/// whose body has another length is malformed (section 8.1.1).
+pub struct RequestBody {
+    missing_bytes: u64,
+    elapsed: Duration,
+}
+
+impl RequestBody {
+    /// Adds `elapsed` to the time spent waiting for the body, and returns the sum.
+    pub fn add_time(&mut self, elapsed: Duration) -> Duration {
+        self.elapsed += elapsed;
+        self.elapsed
+    }
 }
 
 /// The fields of a HEADERS frame other than its header block.
@@ -179,6 +196,19 @@ impl Session {
             return self.handle_trailers(start, block_kind, context);
         }
         self.last_stream_id = id;
+        let mut request_body = None;
+        if !start.ends_stream {
+            self.last_unfinished_request_id = id;
+            // A body beyond the stream's window never arrives, so its response does not wait.
+            request_body = (context.field_buffers.content_length())
+                .filter(|&length| length <= frame::DEFAULT_WINDOW as u64)
+                .map(|missing_bytes| {
+                    Box::new(RequestBody {
+                        missing_bytes,
+                        elapsed: Duration::ZERO,
+                    })
+                });
+        }
         if self.is_closing() || self.streams.len() >= MAX_CONCURRENT_STREAMS {
             return self.fail_stream(id, ErrorCode::RefusedStream, context);
         }
@@ -200,6 +230,7 @@ impl Session {
             id,
             send_window: self.initial_stream_window,
             is_request_complete: start.ends_stream,
+            request_body,
             is_response_sent: false,
             exchange,
         });
@@ -223,10 +254,7 @@ impl Session {
                 self.fail_stream(start.stream, ErrorCode::StreamClosed, context)
             }
             Some(_) if !is_valid => self.fail_stream(start.stream, ErrorCode::Protocol, context),
-            Some(stream) => {
-                stream.is_request_complete = true;
-                Ok(())
-            }
+            Some(_) => self.count_body_bytes(start.stream, 0, true, context),
         }
     }
 
@@ -239,7 +267,7 @@ impl Session {
         context: &mut SessionContext,
     ) -> FrameResult {
         self.require_opened(header.stream)?;
-        header.strip_padding(payload)?;
+        let length = header.strip_padding(payload)?.len() as u64;
         if !payload.is_empty() {
             self.queue_frame(
                 kind::WINDOW_UPDATE,
@@ -248,23 +276,53 @@ impl Session {
                 &(payload.len() as u32).to_be_bytes(),
             );
         }
-        match self
-            .find_stream(header.stream)
-            .map(|index| &mut self.streams[index])
-        {
-            Some(stream) if stream.is_request_complete => {
-                return self.fail_stream(header.stream, ErrorCode::StreamClosed, context);
+        self.count_body_bytes(
+            header.stream,
+            length,
+            header.has_flag(flag::END_STREAM),
+            context,
+        )
+    }
+
+    fn count_body_bytes(
+        &mut self,
+        id: u32,
+        length: u64,
+        ends_stream: bool,
+        context: &mut SessionContext,
+    ) -> FrameResult {
+        match self.find_stream(id).map(|index| &mut self.streams[index]) {
+            // Section 5.1: the frame may have crossed our reset.
+            None if id <= self.last_unfinished_request_id => {}
+            Some(stream) if !stream.is_request_complete => {
+                stream.is_request_complete = ends_stream;
+                if let Some(body) = &mut stream.request_body {
+                    match body.missing_bytes.checked_sub(length) {
+                        Some(0) if ends_stream => stream.request_body = None,
+                        Some(missing_bytes) if !ends_stream => body.missing_bytes = missing_bytes,
+                        _ => self.fail_stream(id, ErrorCode::Protocol, context)?,
+                    }
+                }
             }
-            Some(stream) => stream.is_request_complete = header.has_flag(flag::END_STREAM),
-            None => {}
+            _ => return self.fail_stream(id, ErrorCode::StreamClosed, context),
+        }
+        if ends_stream {
+            self.record_request_end(id);
         }
         Ok(())
+    }
+
+    fn record_request_end(&mut self, id: u32) {
+        if id == self.last_unfinished_request_id {
+            self.last_unfinished_request_id -= 1;
+        }
     }
 
     fn handle_reset(&mut self, header: Header, context: &mut SessionContext) -> FrameResult {
         require(header.length == 4, ErrorCode::FrameSize)?;
         self.require_opened(header.stream)?;
         self.remove_stream(header.stream, context);
+        self.record_request_end(header.stream);
         self.spend_credit(RESET_COST)
     }
 

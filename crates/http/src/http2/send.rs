@@ -25,7 +25,10 @@ impl Session {
             let mut has_larger_body = false;
             for index in 0..self.streams.len() {
                 let stream = &self.streams[index];
-                if stream.exchange.phase() == Phase::Held || stream.is_response_sent {
+                if stream.exchange.phase() == Phase::Held
+                    || stream.is_response_sent
+                    || stream.request_body.is_some()
+                {
                     continue;
                 }
                 if stream.exchange.count_sendable_bytes() > max_body_bytes {

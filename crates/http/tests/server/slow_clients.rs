@@ -67,3 +67,16 @@ async fn assert_half_closed_exchange(
     stream.read_to_end(&mut responses).await.unwrap();
     assert!(responses.ends_with(&PATTERN[..9_000_000]));
 }
+
+#[tokio::test]
+async fn closed_clients_with_held_requests_keep_a_bounded_number_of_slots() {
+    let server = TestServer::start_with(|config| config.thread_count = 1);
+    for _ in 0..100 {
+        let mut socket = connect_tcp(&server, false).await;
+        socket
+            .write_all(b"GET /held HTTP/1.1\r\nHost: a\r\n\r\n")
+            .await
+            .unwrap();
+    }
+    wait_for_counter(&server.counters.cancelled_requests, 100 - 64).await;
+}

@@ -3,6 +3,7 @@
 mod compression;
 mod floods;
 mod protocol;
+mod request_bodies;
 
 use bytes::Bytes;
 
