@@ -130,6 +130,16 @@ impl<T> Admission<T> {
         self.requests.remove(&id);
     }
 
+    /// Refuses a request before its deadline. Returns `None` if it does not wait.
+    pub fn expire_request(&mut self, id: PermitId) -> Option<T> {
+        let request = self.dequeue_request(id)?;
+        let (key, _) = self.requests.remove(&id)?;
+        if let Some(queue) = self.queues.get_mut(&key) {
+            queue.is_overloaded = true;
+        }
+        Some(request)
+    }
+
     /// Changes the cost of an admitted request.
     pub fn set_cost(&mut self, id: PermitId, cost: u64) {
         let Some(((_, caller), current_cost)) = self.requests.get_mut(&id) else {
@@ -149,15 +159,9 @@ impl<T> Admission<T> {
         if let Some(request) = self.refused.pop_front() {
             return Some((request, Decision::Refuse));
         }
-        let expired_id = self.queues.values_mut().find_map(|queue| {
-            let id = queue.get_first_id().filter(|id| now >= id.deadline)?;
-            queue.is_overloaded = true;
-            Some(id)
-        });
-        if let Some(id) = expired_id {
-            let request = self.dequeue_request(id)?;
-            self.requests.remove(&id);
-            return Some((request, Decision::Refuse));
+        let mut first_ids = self.queues.values().filter_map(Queue::get_first_id);
+        if let Some(id) = first_ids.find(|id| now >= id.deadline) {
+            return Some((self.expire_request(id)?, Decision::Refuse));
         }
         if self.admitted_cost >= self.window {
             return None;

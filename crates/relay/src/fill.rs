@@ -5,6 +5,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker},
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -47,6 +48,8 @@ pub enum FillError {
 struct Inner {
     header: Option<PartHeader>,
     is_waiting_for_peers: bool,
+    /// When the last reader with a timeout gives up waiting for the first byte.
+    start_deadline: Option<Instant>,
     state: State,
     wakers: Slab<Option<Waker>>,
 }
@@ -99,6 +102,15 @@ impl Fill {
         self.inner.lock().is_waiting_for_peers = is_waiting;
     }
 
+    pub(crate) fn get_start_deadline(&self) -> Option<Instant> {
+        self.inner.lock().start_deadline
+    }
+
+    pub(crate) fn extend_start_deadline(&self, deadline: Instant) {
+        let mut inner = self.inner.lock();
+        inner.start_deadline = inner.start_deadline.max(Some(deadline));
+    }
+
     /// Creates a reader at byte 0.
     pub fn create_reader(self: &Arc<Self>) -> FillReader {
         FillReader {
@@ -128,6 +140,7 @@ impl Fill {
         let inner = Mutex::new(Inner {
             header: None,
             is_waiting_for_peers: false,
+            start_deadline: None,
             state,
             wakers: Slab::new(),
         });

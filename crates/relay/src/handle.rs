@@ -3,6 +3,7 @@
 use std::{
     ops::Deref,
     sync::{Arc, atomic::Ordering},
+    time::Instant,
 };
 
 use livetier_node::NodeContext;
@@ -86,7 +87,32 @@ impl Relay {
         priority: Priority,
         requester: Requester,
     ) -> Arc<Fill> {
+        self.request_part(key, priority, requester, None)
+    }
+
+    /// Like [`Self::get_part`]. Below live priority, a shield that cannot start the part by
+    /// `start_deadline` refuses it before then.
+    pub fn get_part_by(
+        &self,
+        key: PartKey,
+        priority: Priority,
+        start_deadline: Instant,
+    ) -> Arc<Fill> {
+        let start_deadline = (priority != Priority::Live).then_some(start_deadline);
+        self.request_part(key, priority, Requester::Downstream, start_deadline)
+    }
+
+    fn request_part(
+        &self,
+        key: PartKey,
+        priority: Priority,
+        requester: Requester,
+        start_deadline: Option<Instant>,
+    ) -> Arc<Fill> {
         let (fill, demand) = self.shared.open_fill(key, priority, requester);
+        if let Some(deadline) = start_deadline {
+            fill.extend_start_deadline(deadline);
+        }
         if let Some(input) = demand {
             self.channels.send_input(input);
         }

@@ -166,3 +166,63 @@ fn fill_status(relay: &Relay, status: &mut NodeStatus) {
         used_bytes: relay.metrics.cache_bytes.get() as u64,
     });
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+    use crate::{
+        Shared,
+        engine::{Action, Engine},
+    };
+
+    /// Returns the upstreams of a shield whose last origin listens on `last_origin_port`.
+    fn list_shield_upstreams(last_origin_port: u16) -> Vec<UpstreamSpec> {
+        let mut text =
+            String::from("version = 1\nca_certificate = 'ca.pem'\nsecrets_dir = 'secrets'\n");
+        let nodes = [
+            ("origin", 1100),
+            ("origin", 1200),
+            ("origin", last_origin_port),
+            ("shield", 1400),
+        ];
+        for (index, (role, port)) in nodes.into_iter().enumerate() {
+            text += &format!(
+                "[[nodes]]\nname = 'n{index}'\nrole = '{role}'\nregion = 'r'\ndata_dir = 'n{index}'\n"
+            );
+            let listeners = ["admin", "internal", "https", "replication"];
+            for (name, port) in
+                listeners
+                    .iter()
+                    .zip(port..)
+                    .take(if role == "origin" { 4 } else { 2 })
+            {
+                text += &format!("{name} = {{ bind = '127.0.0.1:{port}' }}\n");
+            }
+        }
+        let config = Config::parse(&text).unwrap();
+        list_upstreams(&config, &config.nodes[3])
+    }
+
+    #[test]
+    fn changed_address_replaces_only_that_upstream() {
+        let now = Instant::now();
+        let mut engine = Engine::new(Arc::new(Shared::new(RelayRole::Shield, 0)), now);
+        let mut apply_config = |last_origin_port| {
+            let specs = list_shield_upstreams(last_origin_port);
+            engine.handle_input(Input::UpstreamsChanged(specs), now);
+            Vec::from_iter(std::iter::from_fn(|| engine.poll_action()))
+        };
+        assert_eq!(apply_config(1300).len(), 3);
+        assert!(apply_config(1300).is_empty());
+        let actions = apply_config(1500);
+        assert!(
+            matches!(
+                actions[..],
+                [Action::RemoveUpstream(_), Action::AddUpstream(..)]
+            ),
+            "{actions:?}"
+        );
+    }
+}

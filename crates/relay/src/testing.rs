@@ -18,8 +18,8 @@ use livetier_timeline::{
     TrackKind,
 };
 use livetier_wire::{
-    Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody,
-    ProbeError, Server, Source, Tier, wait_for_record,
+    Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest,
+    HistoryRequest, PartBody, ProbeError, Server, Source, Tier, wait_for_record,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -40,6 +40,7 @@ pub struct ScriptedUpstream {
     scripts: Mutex<HashMap<PartKey, VecDeque<Result<ScriptedChunks, FetchError>>>>,
     fetches: Mutex<Vec<FetchRequest>>,
     probe_mode: watch::Sender<ProbeMode>,
+    is_history_held: watch::Sender<bool>,
     /// Cancelled while the upstream is stopped.
     running: Mutex<CancellationToken>,
 }
@@ -81,6 +82,7 @@ impl ScriptedUpstream {
             scripts: Mutex::default(),
             fetches: Mutex::default(),
             probe_mode: watch::Sender::new(ProbeMode::Answer),
+            is_history_held: watch::Sender::new(false),
             running: Mutex::default(),
         })
     }
@@ -212,6 +214,11 @@ impl ScriptedUpstream {
         self.probe_mode.send_replace(mode);
     }
 
+    /// While set, requests for history get no answer.
+    pub fn set_history_held(&self, is_held: bool) {
+        self.is_history_held.send_replace(is_held);
+    }
+
     /// Closes all connections. While not running, the upstream also refuses new ones.
     pub fn set_running(&self, is_running: bool) {
         let mut running = self.running.lock();
@@ -259,6 +266,11 @@ impl Source for ScriptedUpstream {
                 sequence: self.sequencer.read().timeline().sequence(),
             }),
         }
+    }
+
+    async fn load_history(&self, _: HistoryRequest) {
+        let mut is_held = self.is_history_held.subscribe();
+        let _ = is_held.wait_for(|is_held| !is_held).await;
     }
 
     async fn fetch_part(&self, _: &Caller, request: FetchRequest) -> Result<PartBody, FetchError> {

@@ -7,8 +7,8 @@ use livetier_relay::{
     testing::{ProbeMode, ScriptedUpstream, build_definition, build_relay_options},
 };
 use livetier_sequencer::Command;
-use livetier_timeline::PartKey;
-use livetier_wire::FetchError;
+use livetier_timeline::{PartKey, PartLookup};
+use livetier_wire::{FetchError, Source};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -182,6 +182,42 @@ async fn lost_part_is_refused_to_a_peer_at_once_and_fetched_again_when_no_peer_h
         }
         assert_eq!(fetch_and_evict(Requester::Downstream).await, (None, 2));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_of_the_same_cluster_keeps_the_loaded_history() {
+    let (upstreams, oldest) = create_replicas::<1>(600);
+    let relay = start_relay(build_relay_options(RelayRole::Edge, &upstreams)).await;
+    let [upstream] = upstreams;
+    let newest = upstream.publish_next_part("final", "v0", "part".into());
+    let sequence = upstream.read_timeline(|_, timeline| timeline.sequence());
+    upstream.backlog().reset_to(sequence.unwrap());
+    sleep(Duration::from_millis(1)).await;
+    assert!(has_record(&relay, newest));
+    assert!(has_record(&relay, oldest));
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_is_not_requested_from_silent_upstreams() {
+    let (upstreams, oldest) = create_replicas::<7>(600);
+    for upstream in &upstreams {
+        upstream.set_history_held(true);
+    }
+    let relay = start_relay(build_relay_options(RelayRole::Edge, &upstreams)).await;
+    for upstream in &upstreams[1..] {
+        upstream.set_probe_mode(ProbeMode::Hold);
+    }
+    sleep(Duration::from_secs(3)).await;
+    upstreams[0].set_history_held(false);
+    sleep(Duration::from_millis(500)).await;
+    assert!(has_record(&relay, oldest));
+}
+
+fn has_record(relay: &Relay, key: PartKey) -> bool {
+    let is_found = relay.read_timeline(|_, timeline| {
+        matches!(timeline.find_part(key), Some(PartLookup::Found { .. }))
+    });
+    is_found == Some(true)
 }
 
 /// Also returns the key of the oldest part.

@@ -47,6 +47,8 @@ pub struct DiskCache {
     live_read_capacity: Arc<Semaphore>,
     last_write_error: Mutex<Option<String>>,
     last_read_at: Mutex<Option<Instant>>,
+    /// Cleared when a read succeeds.
+    last_read_error: Mutex<Option<(io::ErrorKind, String)>>,
     reads: Counter,
     errors: Counter,
     stored_bytes: Gauge,
@@ -71,6 +73,7 @@ impl DiskCache {
             live_read_capacity: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             last_write_error: Mutex::default(),
             last_read_at: Mutex::default(),
+            last_read_error: Mutex::default(),
             reads: Counter::default(),
             errors: Counter::default(),
             stored_bytes: Gauge::default(),
@@ -90,6 +93,20 @@ impl DiskCache {
     /// The cause of the newest write's failure, if it failed.
     pub fn get_write_error(&self) -> Option<String> {
         self.last_write_error.lock().clone()
+    }
+
+    /// The cause of the newest read's failure, if it failed.
+    pub fn get_read_error(&self) -> Option<String> {
+        self.last_read_error.lock().clone().map(|(_, cause)| cause)
+    }
+
+    /// Whether a read has timed out, and none has ended since.
+    fn is_hung(&self) -> bool {
+        matches!(
+            *self.last_read_error.lock(),
+            Some((io::ErrorKind::TimedOut, _))
+        ) && self.read_capacity.available_permits() + self.live_read_capacity.available_permits()
+            < 2 * MAX_CONCURRENT_READS
     }
 
     pub(crate) fn attach_to_node(self: &Arc<Self>, context: &NodeContext) {
@@ -114,6 +131,11 @@ impl DiskCache {
                 cache
                     .get_write_error()
                     .map(|error| format!("Parts are not written to disk: {error}.")),
+            );
+            status.warnings.extend(
+                cache
+                    .get_read_error()
+                    .map(|error| format!("Parts cannot be read from disk: {error}.")),
             );
         });
     }
@@ -201,6 +223,7 @@ impl DiskCache {
                 .get()
                 .map_or(Ok(None), |store| store.get(checksum));
             *self.last_read_at.lock() = Some(Instant::now());
+            *self.last_read_error.lock() = None;
             result
         })
         .await?
@@ -215,7 +238,7 @@ impl PartDisk for DiskCache {
     ) -> BoxFuture<'static, Option<Bytes>> {
         Box::pin(async move {
             let unwritten_part = self.get_unwritten_part(checksum);
-            if unwritten_part.is_some() || !self.contains(checksum) {
+            if unwritten_part.is_some() || !self.contains(checksum) || self.is_hung() {
                 return unwritten_part;
             }
             let result = timeout(
@@ -238,6 +261,7 @@ impl PartDisk for DiskCache {
                 .unwrap_or_else(|error| {
                     self.errors.inc();
                     tracing::warn!(%checksum, %error, "cannot read a part");
+                    *self.last_read_error.lock() = Some((error.kind(), error.to_string()));
                     None
                 })
         })

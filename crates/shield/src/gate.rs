@@ -27,19 +27,24 @@ impl Gate {
         self.0.lock().is_refusing(caller, priority, read_clock())
     }
 
-    /// Returns `None` if the request is refused.
-    pub(crate) async fn acquire_permit(self: &Arc<Self>, demand: Demand) -> Option<Permit> {
+    /// Returns `None` if the request is refused, as it is if it still waits when `expiry` completes.
+    pub(crate) async fn acquire_permit(
+        self: &Arc<Self>,
+        demand: Demand,
+        expiry: impl Future<Output = ()>,
+    ) -> Option<Permit> {
         let ((sender, mut decision), deadline) = (oneshot::channel(), demand.deadline);
         let permit = Permit {
             gate: self.clone(),
             id: self.update_admission(|queue, now| queue.submit_request(sender, demand, now)),
         };
-        loop {
-            match timeout_at(deadline.into(), &mut decision).await {
-                Ok(decision) => return decision.ok().and(Some(permit)),
-                Err(_) => self.update_admission(|_, _| {}),
-            }
+        tokio::select! {
+            biased;
+            result = &mut decision => return result.ok().and(Some(permit)),
+            _ = timeout_at(deadline.into(), expiry) => {}
         }
+        self.update_admission(|admission, _| drop(admission.expire_request(permit.id)));
+        decision.await.ok().and(Some(permit))
     }
 
     fn update_admission<R>(

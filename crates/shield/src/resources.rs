@@ -1,15 +1,24 @@
 //! The resources for which a request below live priority waits, and how long it occupies each.
 
 use std::{
-    sync::Arc,
+    collections::{HashMap, HashSet},
+    future::pending,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
 use livetier_relay::{Fill, admission::Demand, read_clock};
-use livetier_wire::{Caller, ConnectionMap, FetchError, FlushGuard, Priority};
+use livetier_timeline::PartKey;
+use livetier_wire::{Caller, ConnectionMap, FetchError, FetchRequest, FlushGuard, Priority};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{sleep, sleep_until, timeout},
+};
 
 use crate::{
     disk::MAX_CONCURRENT_READS,
@@ -37,6 +46,12 @@ const LATENESS_FACTOR: u32 = 2;
 const MAX_TIMEOUT_REDUCTION: Duration = Duration::from_millis(300);
 /// The bytes of one connection's responses that its socket has not accepted yet.
 pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
+/// An answer waits behind about this much: the window, and the buffers of HTTP/2 and the socket.
+const CONNECTION_BACKLOG_BYTES: u64 = 3 * CONNECTION_WINDOW_BYTES;
+/// The most by which a refusal precedes its caller's deadline, in order to pass that backlog.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(400);
+/// A caller's deadline leaves at least this for each queue, so that a free resource admits the request.
+const MIN_CALLER_DELAY: Duration = Duration::from_millis(50);
 /// The bytes per thread, over all connections, that wait to be encrypted and written. Each task on
 /// the way of a live part waits behind about this much.
 const WRITE_WINDOW_BYTES_PER_THREAD: u64 = 128 << 10;
@@ -61,7 +76,7 @@ pub(crate) struct Resources {
     pacing: Arc<Gate>,
     writing: Arc<Gate>,
     /// By [`Caller::connection_id`]. A gate without requests has no state, and is dropped.
-    connections: ConnectionMap<Gate>,
+    connections: ConnectionMap<ConnectionQueue>,
     sheds_until: Mutex<Instant>,
     /// The largest recent reduction of the timeouts, and its expiry.
     timeout_reduction: Mutex<(Duration, Instant)>,
@@ -69,13 +84,42 @@ pub(crate) struct Resources {
     pub(crate) shed_requests: Counter,
 }
 
+/// The queue in front of one connection.
+struct ConnectionQueue {
+    gate: Arc<Gate>,
+    /// The total cost of the parts that have passed `gate`.
+    admitted_bytes: AtomicU64,
+    /// The parts of a segment share one decision, because its viewer needs all of them. Queued one
+    /// by one, the last parts of a large segment would time out behind the first.
+    segments: Mutex<HashMap<PartKey, Weak<SegmentPermit>>>,
+}
+
+#[derive(Default)]
+struct SegmentPermit {
+    decision: OnceCell<Result<Permit, FetchError>>,
+    /// It covers each part once.
+    part_indices: Mutex<HashSet<u64>>,
+}
+
+/// The size of a requested part and of its segment.
+#[derive(Clone, Copy)]
+pub(crate) struct PartExtent {
+    pub(crate) length: u32,
+    /// The key of the segment's first part.
+    pub(crate) segment_key: PartKey,
+    pub(crate) segment_length: u64,
+}
+
 /// One request on its way through the queues.
 pub(crate) struct Ticket<'a> {
     resources: &'a Resources,
-    connection: Arc<Gate>,
+    connection: Arc<ConnectionQueue>,
     caller: Arc<str>,
     priority: Priority,
-    length: u32,
+    part_index: u64,
+    extent: PartExtent,
+    /// See [`FetchRequest::timeout_ms`].
+    caller_deadline: Option<Instant>,
     /// Estimated: see [`LATENESS_FACTOR`].
     arrived_at: Instant,
 }
@@ -104,31 +148,45 @@ impl Resources {
         priority: Priority,
     ) -> Result<(), FetchError> {
         match self.connections.get(caller.connection_id) {
-            Some(gate) if gate.is_refusing(&caller.name, priority) => Err(self.record_refusal()),
+            Some(queue) if queue.gate.is_refusing(&caller.name, priority) => {
+                Err(self.record_refusal())
+            }
             _ => Ok(()),
         }
     }
 
-    /// Begins a request for `length` bytes.
+    /// Begins `request`.
     pub(crate) fn create_ticket(
         &self,
         caller: &Caller,
-        priority: Priority,
-        length: u32,
+        request: FetchRequest,
+        extent: PartExtent,
     ) -> Result<Ticket<'_>, FetchError> {
+        let (priority, arrived_at) = (
+            request.priority,
+            read_clock() - self.get_timeout_reduction(),
+        );
         // Requests that arrived together have all passed `check_connection` before the first was queued.
         self.check_connection(caller, priority)?;
-        let connection = self
-            .connections
-            .get_or_create(caller.connection_id, || Gate::new(CONNECTION_WINDOW_BYTES));
-        self.queued_bytes.inc_by(length.into());
+        let connection = self.connections.get_or_create(caller.connection_id, || {
+            Arc::new(ConnectionQueue {
+                gate: Gate::new(CONNECTION_WINDOW_BYTES),
+                admitted_bytes: AtomicU64::new(0),
+                segments: Mutex::default(),
+            })
+        });
+        self.queued_bytes.inc_by(extent.length.into());
         Ok(Ticket {
             resources: self,
             connection,
             caller: caller.name.clone(),
             priority,
-            length,
-            arrived_at: read_clock() - self.get_timeout_reduction(),
+            part_index: request.key.index,
+            extent,
+            caller_deadline: request
+                .timeout_ms
+                .map(|ms| arrived_at + Duration::from_millis(ms.into())),
+            arrived_at,
         })
     }
 
@@ -156,6 +214,26 @@ impl Resources {
         *self.sheds_until.lock() = read_clock() + SHEDDING_DURATION;
         self.shed_requests.inc();
         FetchError::UNAVAILABLE
+    }
+}
+
+impl ConnectionQueue {
+    fn get_segment_permit(&self, segment_key: PartKey, part_index: u64) -> Arc<SegmentPermit> {
+        let mut segments = self.segments.lock();
+        if let Some(permit) = segments.get(&segment_key).and_then(Weak::upgrade)
+            && permit.part_indices.lock().insert(part_index)
+        {
+            return permit;
+        }
+        if segments.len() == segments.capacity() {
+            segments.retain(|_, permit| permit.strong_count() > 0);
+            let segment_count = segments.len();
+            segments.reserve(segment_count);
+        }
+        let permit = Arc::<SegmentPermit>::default();
+        permit.part_indices.lock().insert(part_index);
+        segments.insert(segment_key, Arc::downgrade(&permit));
+        permit
     }
 }
 
@@ -187,7 +265,10 @@ impl Ticket<'_> {
         is_miss: impl FnOnce() -> bool,
         start_fill: impl FnOnce() -> Arc<Fill>,
     ) -> Result<Arc<Fill>, FetchError> {
-        let (resources, cost) = (self.resources, u64::from(self.length) + FRAMING_BYTES);
+        let (resources, cost) = (
+            self.resources,
+            u64::from(self.extent.length) + FRAMING_BYTES,
+        );
         let max_delay = match resources.is_shedding() {
             true => SHEDDING_FETCH_DELAY,
             false => MAX_FETCH_DELAY,
@@ -197,7 +278,11 @@ impl Ticket<'_> {
             .acquire_permit(&resources.upstream, initial_cost, max_delay)
             .await?;
         let pacing_permit = self
-            .acquire_permit(&resources.pacing, compute_cost(self.length), max_delay)
+            .acquire_permit(
+                &resources.pacing,
+                compute_cost(self.extent.length),
+                max_delay,
+            )
             .await?;
         let (is_miss, fill) = (is_miss(), start_fill());
         if is_miss {
@@ -217,7 +302,7 @@ impl Ticket<'_> {
     pub(crate) async fn wait_for_expiry(&self) {
         sleep_until((self.arrived_at + SHEDDING_START_TIMEOUT).into()).await;
         if !self.resources.is_shedding() {
-            std::future::pending().await
+            pending().await
         }
     }
 
@@ -228,13 +313,57 @@ impl Ticket<'_> {
         if self.resources.is_shedding() {
             max_delay = max_delay.min(SHEDDING_START_TIMEOUT);
         }
-        let acquire_permit = |gate| self.acquire_permit(gate, compute_cost(length), max_delay);
-        let connection_permit = acquire_permit(&self.connection).await?;
-        let mut writing_permit = Some(acquire_permit(&self.resources.writing).await?);
+        let connection_permit = self.acquire_segment_permit(max_delay).await?;
+        self.connection
+            .admitted_bytes
+            .fetch_add(compute_cost(length), Ordering::Relaxed);
+        let writing = self.acquire_permit(&self.resources.writing, compute_cost(length), max_delay);
+        let (mut writing_permit, connection) = (Some(writing.await?), self.connection.clone());
         Ok(Box::new(move || {
-            let _held_until_flush = &connection_permit;
+            let _held_until_flush = (&connection_permit, &connection);
             drop(writing_permit.take());
         }))
+    }
+
+    async fn acquire_segment_permit(
+        &self,
+        max_delay: Duration,
+    ) -> Result<Arc<SegmentPermit>, FetchError> {
+        // A segment of any size leaves room for another, such as its audio.
+        let cost =
+            (self.extent.segment_length + REQUEST_COST_BYTES).min(CONNECTION_WINDOW_BYTES / 2);
+        let (gate, mut is_first) = (&self.connection.gate, false);
+        let permit = self
+            .connection
+            .get_segment_permit(self.extent.segment_key, self.part_index);
+        let decision = permit.decision.get_or_init(|| {
+            is_first = true;
+            self.acquire_permit_until(gate, cost, max_delay, self.wait_for_backlog_expiry())
+        });
+        match decision.await {
+            Ok(_) => Ok(permit.clone()),
+            Err(error) if is_first => Err(*error),
+            Err(_) => Err(self.resources.record_refusal()),
+        }
+    }
+
+    /// Returns when a later answer would miss the caller's deadline behind the connection's backlog,
+    /// at the rate that the connection has had since this call.
+    async fn wait_for_backlog_expiry(&self) {
+        let Some(deadline) = self.caller_deadline else {
+            return pending().await;
+        };
+        let count_bytes = || self.connection.admitted_bytes.load(Ordering::Relaxed);
+        let (start, start_bytes) = (read_clock(), count_bytes());
+        sleep_until((deadline - MAX_BACKLOG_DELAY - MIN_CALLER_DELAY).into()).await;
+        loop {
+            sleep(MIN_CALLER_DELAY).await;
+            let (now, sent_bytes) = (read_clock(), count_bytes() - start_bytes);
+            let factor = CONNECTION_BACKLOG_BYTES as f64 / sent_bytes.max(1) as f64;
+            if now + (now - start).mul_f64(factor) >= deadline {
+                return;
+            }
+        }
     }
 
     async fn acquire_permit(
@@ -243,7 +372,22 @@ impl Ticket<'_> {
         cost: u64,
         max_delay: Duration,
     ) -> Result<Permit, FetchError> {
-        let deadline = self.arrived_at + max_delay;
+        self.acquire_permit_until(gate, cost, max_delay, pending())
+            .await
+    }
+
+    async fn acquire_permit_until(
+        &self,
+        gate: &Arc<Gate>,
+        cost: u64,
+        max_delay: Duration,
+        expiry: impl Future<Output = ()>,
+    ) -> Result<Permit, FetchError> {
+        let mut deadline = self.arrived_at + max_delay;
+        if let Some(caller_deadline) = self.caller_deadline {
+            deadline = deadline
+                .min((caller_deadline - MIN_CALLER_DELAY).max(read_clock() + MIN_CALLER_DELAY));
+        }
         let due_at = deadline.max(read_clock());
         let demand = Demand {
             caller: self.caller.clone(),
@@ -251,7 +395,7 @@ impl Ticket<'_> {
             cost,
             deadline,
         };
-        let permit = gate.acquire_permit(demand).await;
+        let permit = gate.acquire_permit(demand, expiry).await;
         permit.ok_or_else(|| {
             self.resources.record_lateness(read_clock() - due_at);
             self.resources.record_refusal()
@@ -261,7 +405,9 @@ impl Ticket<'_> {
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
-        self.resources.queued_bytes.dec_by(self.length.into());
+        self.resources
+            .queued_bytes
+            .dec_by(self.extent.length.into());
     }
 }
 
@@ -271,6 +417,7 @@ fn compute_cost(length: u32) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use livetier_timeline::{Epoch, TrackId};
     use livetier_wire::CallerRole;
 
     use super::*;
@@ -279,8 +426,24 @@ mod tests {
     async fn late_refusal_shortens_the_next_waits_but_a_free_resource_still_admits() {
         let (resources, gate) = (Resources::new(), Gate::new(1));
         let caller = Caller::new("edge-1", CallerRole::Edge);
+        let key = PartKey {
+            epoch: Epoch(1),
+            track: TrackId(0),
+            index: 0,
+        };
+        let request = FetchRequest {
+            key,
+            offset: 0,
+            priority: Priority::Rewind,
+            timeout_ms: None,
+        };
+        let extent = PartExtent {
+            length: 1,
+            segment_key: key,
+            segment_length: 1,
+        };
         let acquire_permit = async || {
-            let ticket = resources.create_ticket(&caller, Priority::Rewind, 1)?;
+            let ticket = resources.create_ticket(&caller, request, extent)?;
             ticket.acquire_permit(&gate, 1, SHEDDING_FETCH_DELAY).await
         };
         let permit = acquire_permit().await.unwrap();

@@ -11,7 +11,7 @@ use livetier_node::NodeContext;
 use livetier_relay::{
     Confirmation, Fill, FillError, Freshness, PathState, Relay, RelayState, Requester, read_clock,
 };
-use livetier_timeline::{Part, PartKey, Timeline};
+use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 use livetier_wire::{
     Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest,
     HistoryRequest, PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
@@ -24,7 +24,7 @@ use tokio::{
 
 use crate::{
     DiskCache,
-    resources::{CONNECTION_WINDOW_BYTES, Resources, Ticket},
+    resources::{CONNECTION_WINDOW_BYTES, PartExtent, Resources, Ticket},
 };
 
 /// A request that has not started this long after its arrival gets 503, unless its part is known
@@ -124,6 +124,29 @@ impl Shield {
         }
     }
 
+    fn find_extent(&self, key: PartKey) -> PartExtent {
+        let extent = self.relay.read_timeline(|_, timeline| {
+            let track = timeline.get_track(key.epoch, key.track)?;
+            let PartLookup::Found { position, part } = track.find_part(key.index) else {
+                return None;
+            };
+            let segment = track.get_segment(position.msn)?;
+            Some(PartExtent {
+                length: part.length,
+                segment_key: PartKey {
+                    index: segment.part_indices().start,
+                    ..key
+                },
+                segment_length: segment.length(),
+            })
+        });
+        extent.flatten().unwrap_or(PartExtent {
+            length: ASSUMED_PART_BYTES,
+            segment_key: key,
+            segment_length: ASSUMED_PART_BYTES.into(),
+        })
+    }
+
     fn is_on_disk(&self, part: Option<Part>) -> bool {
         part.zip(self.disk.as_ref())
             .is_some_and(|(part, disk)| disk.contains(part.checksum))
@@ -193,11 +216,10 @@ impl Shield {
         {
             return Err(FetchError::UNAVAILABLE);
         }
-        let length = part.map_or(ASSUMED_PART_BYTES, |part| part.length);
         let ticket = (request.priority != Priority::Live)
             .then(|| {
                 self.resources
-                    .create_ticket(caller, request.priority, length)
+                    .create_ticket(caller, request, self.find_extent(request.key))
             })
             .transpose()?;
         let fill = self

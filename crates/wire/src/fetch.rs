@@ -30,6 +30,8 @@ pub struct FetchRequest {
     /// The number of leading bytes that the requester already has.
     pub offset: u32,
     pub priority: Priority,
+    /// The requester needs the first byte or a refusal to be sent within this time.
+    pub timeout_ms: Option<u32>,
 }
 
 /// The length and the checksum of a whole part.
@@ -80,6 +82,7 @@ impl FetchRequest {
         struct Query {
             offset: u32,
             priority: Priority,
+            timeout_ms: Option<u32>,
         }
 
         let mut fields = uri.path().strip_prefix("/v1/parts/")?.splitn(3, '/');
@@ -88,11 +91,16 @@ impl FetchRequest {
             track: TrackId(fields.next()?.parse().ok()?),
             index: fields.next()?.parse().ok()?,
         };
-        let Query { offset, priority } = serde_urlencoded::from_str(uri.query()?).ok()?;
+        let Query {
+            offset,
+            priority,
+            timeout_ms,
+        } = serde_urlencoded::from_str(uri.query()?).ok()?;
         Some(Self {
             key,
             offset,
             priority,
+            timeout_ms,
         })
     }
 }
@@ -104,12 +112,14 @@ impl fmt::Display for FetchRequest {
             key,
             offset,
             priority,
+            timeout_ms,
         } = self;
         let priority = priority.as_str();
         write!(
             formatter,
             "/v1/parts/{key}?offset={offset}&priority={priority}"
-        )
+        )?;
+        timeout_ms.map_or(Ok(()), |ms| write!(formatter, "&timeout_ms={ms}"))
     }
 }
 
@@ -152,11 +162,11 @@ mod tests {
 
         #[test]
         fn request_round_trips_through_its_uri(
-            epoch: u64, track: u8, index: u64, offset: u32,
+            epoch: u64, track: u8, index: u64, offset: u32, timeout_ms: Option<u32>,
             priority in select(vec![Priority::Live, Priority::Join, Priority::Rewind]),
         ) {
             let key = PartKey { epoch: Epoch(epoch), track: TrackId(track), index };
-            let request = FetchRequest { key, offset, priority };
+            let request = FetchRequest { key, offset, priority, timeout_ms };
             let uri = request.to_string().parse().unwrap();
             prop_assert_eq!(FetchRequest::parse_uri(&uri), Some(request));
         }

@@ -93,6 +93,7 @@ pub async fn fetch_key(
         key,
         offset: 0,
         priority,
+        timeout_ms: None,
     });
     let response = tokio::time::timeout(TEST_TIMEOUT, fetch)
         .await

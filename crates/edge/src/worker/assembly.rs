@@ -12,7 +12,7 @@ use bytes::Bytes;
 use livetier_http::{Chunk, RequestId, Responder, ResponseHead};
 use livetier_relay::{Fill, FillError, FillReader};
 
-use super::refusals::Refusals;
+use super::{refusals::Refusals, tracks::TrackRequest};
 use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal};
 
 /// How long a thread keeps its references to a complete file.
@@ -51,6 +51,8 @@ pub struct Assembly {
 struct Reader {
     id: RequestId,
     arrived_at: Instant,
+    /// See [`TrackRequest::get_due_time`].
+    due_at: Instant,
     range: Option<ByteRange>,
     /// The bytes that are still to be sent. Absent until the head is sent.
     unsent: Option<Range<u64>>,
@@ -118,11 +120,11 @@ impl Assembly {
     #[inline]
     pub fn add_reader(
         &mut self,
-        id: RequestId,
+        request: &TrackRequest,
         range: Option<ByteRange>,
-        arrived_at: Instant,
         responder: &mut dyn Responder,
     ) {
+        let id = request.id;
         if self.is_bulk {
             responder.defer_body(id);
         }
@@ -132,7 +134,8 @@ impl Assembly {
         }
         let mut reader = Reader {
             id,
-            arrived_at,
+            arrived_at: request.arrived_at,
+            due_at: request.get_due_time(),
             range,
             unsent: None,
         };
@@ -207,13 +210,14 @@ impl Assembly {
             };
             self.abort_readers(refusal, refusals, responder);
         }
-        let (start_timeout, refusal) = match self.is_live || self.fills.is_empty() {
-            true => (self.hold_timeout, Refusal::HoldTimeout),
-            false => (start_timeout, Refusal::UpstreamUnavailable),
-        };
+        let has_start_timeout = !self.is_live && !self.fills.is_empty();
         self.readers.retain(|reader| {
-            if reader.unsent.is_none() && now >= reader.arrived_at + start_timeout {
-                refusals.send(refusal, reader.id, responder);
+            if reader.unsent.is_none() {
+                if has_start_timeout && now >= reader.due_at + start_timeout {
+                    refusals.send(Refusal::UpstreamUnavailable, reader.id, responder);
+                } else if now >= reader.arrived_at + self.hold_timeout {
+                    refusals.send(Refusal::HoldTimeout, reader.id, responder);
+                }
             }
             responder.is_open(reader.id)
         });

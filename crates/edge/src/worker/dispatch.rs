@@ -308,6 +308,7 @@ fn parse_track_request(
         track,
         target,
         may_request_probe: !(is_periodic_reload && context.is_thread_busy),
+        held_ms: 0,
         was_paced: false,
         is_refusable_reload: is_plain_reload
             && context.arrived_at < context.first_reload_at + REFUSABLE_RELOAD_DURATION,

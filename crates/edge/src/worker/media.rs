@@ -135,11 +135,12 @@ impl MediaStore {
             return Err(MediaError::Paced);
         }
         if let Some(assembly) = self.assemblies.get_mut(&key) {
-            assembly.add_reader(request.id, range, request.arrived_at, responder);
+            assembly.add_reader(request, range, responder);
             return Ok(());
         }
-        let assembly = self.create_assembly(stream, key, responder.now())?;
-        assembly.add_reader(request.id, range, request.arrived_at, responder);
+        let start_deadline = request.get_due_time() + self.get_start_timeout();
+        let assembly = self.create_assembly(stream, key, start_deadline, responder.now())?;
+        assembly.add_reader(request, range, responder);
         self.handle_progress(key, responder);
         Ok(())
     }
@@ -176,7 +177,13 @@ impl MediaStore {
             if let (Ok(layout), Some(assembly)) =
                 (self.read_layout(stream, key), self.assemblies.get_mut(&key))
             {
-                apply_layout(assembly, layout, key, &self.relay);
+                apply_layout(
+                    assembly,
+                    layout,
+                    key,
+                    responder.now() + MEDIA_START_TIMEOUT,
+                    &self.relay,
+                );
                 self.growing
                     .extend(assembly.length().is_none().then_some(key));
                 self.handle_progress(key, responder);
@@ -187,11 +194,7 @@ impl MediaStore {
     /// Drops the files that are no longer in use, and fails the readers that can wait no longer.
     pub fn handle_timeouts(&mut self, is_stale: bool, now: Instant, responder: &mut dyn Responder) {
         self.overloaded_until.take_if(|until| now >= *until);
-        let start_timeout = if self.overloaded_until.is_some() {
-            OVERLOAD_START_TIMEOUT
-        } else {
-            MEDIA_START_TIMEOUT
-        };
+        let start_timeout = self.get_start_timeout();
         self.assemblies.retain(|_, assembly| {
             assembly.handle_timeouts(is_stale, start_timeout, now, &self.refusals, responder)
         });
@@ -201,10 +204,18 @@ impl MediaStore {
         self.rewind_miss_bytes = self.rewind_misses.values().sum();
     }
 
+    fn get_start_timeout(&self) -> Duration {
+        match self.overloaded_until {
+            Some(_) => OVERLOAD_START_TIMEOUT,
+            None => MEDIA_START_TIMEOUT,
+        }
+    }
+
     fn create_assembly(
         &mut self,
         stream: &StreamView,
         key: MediaKey,
+        start_deadline: Instant,
         now: Instant,
     ) -> Result<&mut Assembly, MediaError> {
         let layout = self.read_layout(stream, key)?;
@@ -233,7 +244,7 @@ impl MediaStore {
             key,
         }));
         let mut assembly = Assembly::new(headers, waker, stream.limits.hold_timeout, now);
-        apply_layout(&mut assembly, layout, key, &self.relay);
+        apply_layout(&mut assembly, layout, key, start_deadline, &self.relay);
         match assembly.length() {
             Some(length) => self.table_growth_bytes += length,
             None if self.growing.contains(&key) => {}
@@ -358,7 +369,13 @@ fn find_layout(
     })
 }
 
-fn apply_layout(assembly: &mut Assembly, layout: Layout, key: MediaKey, relay: &Relay) {
+fn apply_layout(
+    assembly: &mut Assembly,
+    layout: Layout,
+    key: MediaKey,
+    start_deadline: Instant,
+    relay: &Relay,
+) {
     match layout {
         Layout::Inline(bytes) => assembly.set_bytes(bytes),
         Layout::Parts {
@@ -366,7 +383,8 @@ fn apply_layout(assembly: &mut Assembly, layout: Layout, key: MediaKey, relay: &
             length,
             priority,
         } => {
-            let open_fill = |index| relay.get_part(key.to_part_key(index), priority);
+            let open_fill =
+                |index| relay.get_part_by(key.to_part_key(index), priority, start_deadline);
             let fills = indices.skip(assembly.part_count()).map(open_fill);
             assembly.append_parts(fills, length);
             assembly.is_live = priority == Priority::Live;

@@ -34,6 +34,8 @@ pub struct TrackRequest {
     pub target: Target,
     /// Otherwise it waits for a periodic probe, if it needs one.
     pub may_request_probe: bool,
+    /// How long it was held until its media existed.
+    pub held_ms: u32,
     /// A rewind is delayed by the [`Pacer`] at most once.
     pub was_paced: bool,
     /// A plain reload on a new connection. The [`Pacer`] delays other reloads, but never refuses them.
@@ -68,6 +70,13 @@ pub struct TrackService {
     pacer: Pacer<(Epoch, TrackRequest)>,
 }
 
+impl TrackRequest {
+    /// Returns since when the requested media exists for this request. Its start timeout begins then.
+    pub fn get_due_time(&self) -> Instant {
+        self.arrived_at + Duration::from_millis(self.held_ms.into())
+    }
+}
+
 impl TrackService {
     pub fn new(relay: Relay, media: MediaStore, refusals: Refusals, now: Instant) -> Self {
         let confirmation = Confirmation::new(now);
@@ -94,7 +103,7 @@ impl TrackService {
             Decision::WaitForProbe => self.hold_for_probe(stream, request, responder),
             Decision::WaitForFetchSlot => self
                 .rewind_queue
-                .insert_request((stream.listing.epoch, request), request.arrived_at),
+                .insert_request((stream.listing.epoch, request), request.get_due_time()),
             Decision::Serve | Decision::Refuse(_) | Decision::WaitForTimer => {}
         }
     }
@@ -117,7 +126,8 @@ impl TrackService {
             {
                 responder.prefetch_requests(&batch.each_ref().map(|request| request.id));
             }
-            self.handle_request(stream, request, now, responder);
+            let held_ms = (now - request.arrived_at).as_millis() as u32;
+            self.handle_request(stream, TrackRequest { held_ms, ..request }, now, responder);
         }
     }
 
@@ -289,12 +299,14 @@ impl TrackService {
                 Err(MediaError::Gone) => Decision::Refuse(Refusal::NotFound),
                 Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
                 Err(MediaError::Busy)
-                    if now < arrived_at + REWIND_QUEUE_TIMEOUT
+                    if now < request.get_due_time() + REWIND_QUEUE_TIMEOUT
                         && self.rewind_queue.count_requests() < MAX_REWIND_QUEUE_LENGTH =>
                 {
                     Decision::WaitForFetchSlot
                 }
-                Err(MediaError::NotLoaded) if now < arrived_at + MEDIA_START_TIMEOUT => {
+                Err(MediaError::NotLoaded)
+                    if now < request.get_due_time() + MEDIA_START_TIMEOUT =>
+                {
                     Decision::WaitForProbe
                 }
                 Err(MediaError::Busy | MediaError::NotLoaded | MediaError::Paced) => {

@@ -133,7 +133,7 @@ impl Follower {
     fn apply_tail(
         &mut self,
         cluster: ClusterId,
-        timeline: Timeline,
+        mut timeline: Timeline,
         environment: &Environment,
     ) -> FeedOutcome {
         let cursor = Cursor {
@@ -149,6 +149,13 @@ impl Follower {
         if !is_accepted {
             return FeedOutcome::Ignored;
         }
+        environment
+            .shared
+            .read_timeline(|previous_cluster, previous| {
+                if previous_cluster == cluster && !self.needs_tail {
+                    copy_history(previous, &mut timeline);
+                }
+            });
         let previous = self.cursor.replace(cursor);
         self.needs_tail = false;
         // Under the lock, so that no feed combines the new cluster with the old records.
@@ -205,6 +212,19 @@ impl Follower {
         FeedOutcome::Applied {
             last_sequence: cursor.sequence,
             records,
+        }
+    }
+}
+
+/// Closed segments never change, so those of `previous` that adjoin `tail` need not be loaded again.
+fn copy_history(previous: &Timeline, tail: &mut Timeline) {
+    for stream in previous.streams() {
+        for (id, loaded) in stream.iter_tracks() {
+            if let Some(track) = tail.get_track_mut(stream.epoch, id)
+                && let Some(missing) = track.get_missing_history()
+            {
+                track.prepend_history(loaded.get_history(missing.end, usize::MAX));
+            }
         }
     }
 }

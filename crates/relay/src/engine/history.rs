@@ -193,7 +193,7 @@ impl HistoryLoader {
 }
 
 impl PendingPage {
-    /// Asks the next connected upstream, in the order of ranks that begins at `first_rank`.
+    /// Asks the next working upstream, in the order of ranks that begins at `first_rank`.
     fn start_attempt(
         &mut self,
         first_rank: usize,
@@ -203,10 +203,16 @@ impl PendingPage {
         if self.asked_upstreams.len() >= MAX_ATTEMPTS {
             return;
         }
-        let connected = upstreams
+        let best_health = upstreams
             .iter_ranked()
-            .filter(|(_, upstream)| upstream.is_connected());
-        let mut candidates = connected.cycle().skip(first_rank).take(MAX_ATTEMPTS);
+            .map(|(_, upstream)| upstream.health)
+            .min();
+        // Only an answer shows that an upstream works: a silent one is still connected.
+        let working = upstreams.iter_ranked().filter(|(_, upstream)| {
+            upstream.is_connected()
+                && (upstream.answering_since.is_some() || Some(upstream.health) == best_health)
+        });
+        let mut candidates = working.cycle().skip(first_rank).take(MAX_ATTEMPTS);
         if let Some((id, upstream)) = candidates.find(|(id, _)| !self.asked_upstreams.contains(id))
         {
             self.asked_upstreams.push(id);

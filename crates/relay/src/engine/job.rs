@@ -198,8 +198,28 @@ impl Job {
                 key,
                 offset,
                 priority,
+                timeout_ms: self.compute_timeout_ms(upstream, upstreams, environment.now),
             },
         ));
+    }
+
+    /// Returns the time that `upstream` has to answer. A reader that is still there after its
+    /// deadline has begun its response, and has no timeout.
+    fn compute_timeout_ms(
+        &self,
+        upstream: UpstreamId,
+        upstreams: &Upstreams,
+        now: Instant,
+    ) -> Option<u32> {
+        let deadline = self
+            .fill
+            .get_start_deadline()
+            .filter(|_| self.received_bytes == 0)?;
+        let round_trip = upstreams.get(upstream)?.min_round_trip.unwrap_or_default();
+        let timeout = deadline
+            .checked_duration_since(now)?
+            .saturating_sub(round_trip);
+        timeout.as_millis().try_into().ok()
     }
 
     /// Also holds a prefetch at an edge's standby, or at a shield's redundant peers.

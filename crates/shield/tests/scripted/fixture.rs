@@ -98,6 +98,7 @@ pub async fn fetch_part(
             key,
             offset: 0,
             priority,
+            timeout_ms: None,
         })
         .await
         .unwrap()

@@ -5,14 +5,20 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use livetier_relay::{
     Event, Relay, RelayOptions, RelayRole,
-    testing::{ScriptedUpstream, build_definition, build_relay_options, wait_until},
+    testing::{
+        ScriptedUpstream, build_definition, build_relay_options, connect_in_memory, wait_until,
+    },
 };
+use livetier_shield::Shield;
 use livetier_timeline::{PartKey, StreamDefinition};
-use livetier_wire::Source;
+use livetier_wire::{CallerRole, HistoryRequest, Server, Source};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::path::{Path, PathSpec};
+use crate::{
+    fixture::open_connection,
+    path::{Path, PathSpec},
+};
 
 /// The bytes per second of each track. The ladder has 8 Mbit/s.
 const TRACK_RATES: [u64; 3] = [150_000, 300_000, 550_000];
@@ -119,6 +125,35 @@ async fn history_leaves_a_slow_upstream() {
     let paths = [&slow_path, &Path::new(PathSpec::default())];
     let duration = Ladder::with_history().measure_history_load(&paths).await;
     assert!(duration < Duration::from_secs(3), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn requested_history_is_loaded_before_that_of_other_streams() {
+    let ladder = Ladder::new(1, 333, 1000);
+    let publish_stream = |index| {
+        let (origin, name) = (&ladder.upstreams[0], format!("stream-{index}"));
+        origin.create_stream(&name, build_definition(1));
+        (0..240)
+            .map(|_| origin.publish_next_part(&name, "v0", "part".into()))
+            .max()
+    };
+    let key = (0..200).filter_map(publish_stream).max().unwrap();
+    let path = Path::new(PathSpec {
+        round_trip_ms: 160,
+        ..PathSpec::default()
+    });
+    let shield = Follower::start(ladder.build_options(RelayRole::Shield, &[&path])).await;
+    let server = Server::new(Shield::new(shield.relay, None, None), Default::default());
+    let transport = connect_in_memory(&server, CallerRole::Edge, Default::default());
+    let (connection, start) = (open_connection(transport).await, Instant::now());
+    let request = HistoryRequest {
+        epoch: key.epoch,
+        track: key.track,
+        before_msn: 10,
+    };
+    let page = connection.fetch_history(request, || {}).await.unwrap();
+    assert_eq!(page.len(), 10);
+    assert!(start.elapsed() < Duration::from_millis(200));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,6 +4,7 @@ mod fixture;
 mod links;
 mod load;
 mod path;
+mod rewinds;
 
 use std::time::Duration;
 
@@ -189,12 +190,13 @@ async fn saturated_connection_sheds_rewinds_in_time_and_delays_no_other() {
     let requests =
         join_all((0..50).map(|_| fetch_part(&connection, fixture.key, Priority::Rewind)));
     let results = timeout(PROMISED_DELAY, requests).await.unwrap();
+    // A connection serves two large segments at a time.
     assert_eq!(
         results
             .iter()
             .filter(|result| matches!(result, Err(FetchError::UNAVAILABLE)))
             .count(),
-        49
+        48
     );
     for priority in [Priority::Live, Priority::Rewind] {
         let body = timeout(Duration::from_millis(10), async {
@@ -267,6 +269,7 @@ async fn evicted_part_is_read_from_disk_until_its_file_is_corrupted() {
             }
         }
         assert_eq!(fetch_and_evict(&fixture).await, expected_fetch_count);
+        assert_eq!(disk.get_read_error().is_some(), step == "corrupt file");
         wait_for_writes(&disk, step).await;
     }
 }

@@ -1,0 +1,21 @@
+# J5: an edge gave up while its shield still queued the fetch
+
+**Found by:** A model's scenario runs with a strict checker.
+
+**How it showed:** At the start of an overload, an edge refused rewinds after 0.87 s, before any shield had shed one.
+With a temporary checker that excuses a 503 only after a shield's refusal to that edge, one light run of
+`shield-overload-three-edges` had 12 violations of P3a.
+
+**Cause:** The edge waits 850 ms from the viewer's request. The shield waited 800 ms from the fetch's arrival, a hedge
+restarted that time, and its answer then queued behind the connection's backlog.
+
+**Fix:** Each fetch carries the time that remains. The shield ends its waits before then, and the wait for the
+connection earlier by the time that the backlog needs at the rate seen during that wait.
+
+**Failed attempts and rejected options:** A fixed margin was rejected, because it would shed bursts on fast links that
+are served in time.
+
+**Cost:** On a saturated connection a shield sheds up to 400 ms earlier. One light run of `shield-overload` shed 26
+fetches, against none before. The edge's own queues can still refuse a rewind before any shield does.
+
+**Test:** `overloaded_shield_refuses_before_the_edge_times_out`, and both scenarios with that checker.
