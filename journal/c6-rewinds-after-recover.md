@@ -4,8 +4,8 @@
 
 **Cause.** A new cluster identifier ended all fills as if their streams had been deleted.
 
-**Fix.** They end with a retryable error. A recovery after a mere reboot [keeps the
-identifier](o20-recover-reuses-uris.md), and a process restart needs none.
+**Fix.** They end with a retryable error. Intact parts [keep their URIs](o20-recover-reuses-uris.md), and a process
+restart needs no recovery.
 
 **Cost.** None.
 

@@ -10,7 +10,8 @@ safe](consensus.md). A waiting origin served nothing.
 that reaches that position needs one peer. A position can be outdated too, if the origin has run on another machine
 since. So each full recovery begins a numbered lineage, which both peers store, and a position counts only when a peer
 confirms its lineage. After a reboot the origin still waits, but serves what it has committed; `commit.v2` tells it
-which entries those are. The design comes from an earlier tree that never landed.
+which entries those are. At first a disk behind its position did so too, and a model tester got a deleted stream from
+it. The design comes from an earlier tree that never landed.
 
 | Option | Verdict |
 |---|---|

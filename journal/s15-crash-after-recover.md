@@ -4,7 +4,7 @@
 
 **Cause.** A task renewed the cluster identifier with a separate proposal, and died with the process.
 
-**Fix.** The loss is a property of the term (an odd generation), so it is durable with the recovery's first entry, and
+**Fix.** The loss is a property of the term (its generation), so it is durable with the recovery's first entry, and
 every replay renews the identifier there. `recover` returns after a read, which needs that entry on two disks.
 
 **Cost.** None.

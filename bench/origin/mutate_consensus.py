@@ -140,15 +140,9 @@ RECOVERY_MUTATIONS = [
     ),
     Mutation(
         "never report a loss",
-        "replica/recovery.rs",
-        "minimum, self.may_lack_entries()",
-        "minimum, false",
-    ),
-    Mutation(
-        "always report a loss",
-        "replica/recovery.rs",
-        "minimum, self.may_lack_entries()",
-        "minimum, true",
+        "generation.rs",
+        "get_generation(term) != get_generation(previous_term)",
+        "false",
     ),
     Mutation(
         "keep a forced recovery pending",

@@ -123,11 +123,8 @@ pub(crate) struct LogSummary {
     /// 0 only on a replica that has no state at all.
     pub term: u64,
     pub last: LogId,
-    pub applied: LogId,
     /// The last entry that an earlier process had synced, if the disk has lost it since.
     pub lost: Option<LogId>,
-    /// The log is known to have every entry that its replica has confirmed.
-    pub is_current: bool,
 }
 
 /// Entries from the leader. Without entries it is a heartbeat.

@@ -5,8 +5,8 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use livetier_timeline::{Part, Timeline};
 use livetier_wire::{
-    Backlog, Caller, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody, Priority,
-    ProbeError, Source, Tier, wait_for_record,
+    AppliedPrefix, Backlog, Caller, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody,
+    Priority, ProbeError, Source, Tier, wait_for_record,
 };
 use tokio::{
     runtime::Handle,
@@ -124,16 +124,16 @@ impl Source for OriginSource {
         .ok_or(ProbeError::NoLeader)
     }
 
-    fn report_lost_records(&self, applied: Cursor) -> Result<(), ProbeError> {
+    fn report_lost_records(&self, applied: AppliedPrefix) -> Result<(), ProbeError> {
         tracing::warn!(
-            sequence = applied.sequence,
+            sequence = applied.cursor.sequence,
             "a cache has records that the origins have lost, so each live stream gets a new epoch"
         );
         let origin = self.origin.clone();
         self.main_runtime.spawn(async move {
             let renewal = origin
                 .log
-                .commit_operation(Operation::RenewTimeline(applied.cluster));
+                .commit_operation(Operation::RenewTimeline(applied.cursor.cluster));
             origin.log.run_with_quorum_timeout(renewal).await
         });
         Err(ProbeError::LostRecords)

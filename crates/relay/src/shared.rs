@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use livetier_timeline::{Epoch, PartKey, Timeline, TrackId};
-use livetier_wire::{Backlog, ClusterId, Cursor, Priority};
+use livetier_timeline::{Epoch, PartKey, PartLookup, Timeline, TrackId};
+use livetier_wire::{AppliedPrefix, Backlog, ClusterId, Cursor, Priority};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -21,7 +21,9 @@ use crate::{
 pub struct Shared {
     pub(crate) role: RelayRole,
     pub(crate) timeline: RwLock<Option<(ClusterId, Timeline)>>,
-    downstream_cursor: Mutex<Option<Cursor>>,
+    /// The last part that a record has added. It is written under the lock of `timeline`.
+    pub(crate) newest_key: Mutex<Option<PartKey>>,
+    lost_prefix: Mutex<Option<AppliedPrefix>>,
     pub(crate) backlog: Backlog,
     pub(crate) cache: Mutex<Cache>,
     pub(crate) metrics: Metrics,
@@ -45,7 +47,8 @@ impl Shared {
         Self {
             role,
             timeline: RwLock::default(),
-            downstream_cursor: Mutex::default(),
+            newest_key: Mutex::default(),
+            lost_prefix: Mutex::default(),
             backlog: Backlog::default(),
             cache: Mutex::new(Cache::new(cache_bytes, metrics.clone())),
             metrics,
@@ -63,18 +66,25 @@ impl Shared {
     }
 
     /// Has this node's probes tell the origins of `applied`, which a caller has and they lack.
-    pub fn report_lost_records(&self, applied: Cursor) {
-        *self.downstream_cursor.lock() = Some(applied);
+    pub fn report_lost_records(&self, applied: AppliedPrefix) {
+        *self.lost_prefix.lock() = Some(applied);
     }
 
     /// Returns the value of [`livetier_wire::Probe::applied`].
-    pub(crate) fn get_applied_cursor(&self) -> Option<Cursor> {
-        let downstream = *self.downstream_cursor.lock();
+    pub(crate) fn get_applied_prefix(&self) -> Option<AppliedPrefix> {
+        let lost_prefix = *self.lost_prefix.lock();
         self.read_timeline(|cluster, timeline| {
+            let find_checksum = |key| match timeline.find_part(key)? {
+                PartLookup::Found { part, .. } => Some((key, part.checksum)),
+                _ => None,
+            };
             let sequence = timeline.sequence();
-            downstream
-                .filter(|cursor| cursor.cluster == cluster && cursor.sequence > sequence)
-                .unwrap_or(Cursor { cluster, sequence })
+            lost_prefix
+                .filter(|prefix| prefix.cursor.cluster == cluster)
+                .unwrap_or(AppliedPrefix {
+                    cursor: Cursor { cluster, sequence },
+                    newest_part: self.newest_key.lock().and_then(find_checksum),
+                })
         })
     }
 

@@ -13,7 +13,7 @@ use livetier_relay::{
 };
 use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 use livetier_wire::{
-    Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest,
+    AppliedPrefix, Backlog, Caller, CallerRole, ClusterId, Commit, FetchError, FetchRequest,
     HistoryRequest, PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -300,7 +300,7 @@ impl Source for Shield {
         commit
     }
 
-    fn report_lost_records(&self, applied: Cursor) -> Result<(), ProbeError> {
+    fn report_lost_records(&self, applied: AppliedPrefix) -> Result<(), ProbeError> {
         self.relay.report_lost_records(applied);
         Err(ProbeError::LostRecords)
     }

@@ -24,7 +24,8 @@ pub use connection_map::ConnectionMap;
 pub use fetch::{FetchError, FetchRequest, FlushGuard, PartBody, PartHeader, Priority};
 pub use load::{LoadEntry, LoadReport, MAX_LOAD_REPORT_BYTES};
 pub use message::{
-    ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer, ProbeError,
+    AppliedPrefix, ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer,
+    ProbeError,
 };
 pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};

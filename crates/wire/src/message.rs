@@ -1,6 +1,6 @@
 //! The messages of feeds, probes and history requests.
 
-use livetier_timeline::{Epoch, Record, Timeline, TrackId};
+use livetier_timeline::{Checksum, Epoch, PartKey, PartLookup, Record, Timeline, TrackId};
 use serde::{Deserialize, Serialize};
 
 use crate::{LoadEntry, LoadReport};
@@ -16,6 +16,26 @@ pub struct Cursor {
     pub cluster: ClusterId,
     /// The sequence of the last record of the prefix.
     pub sequence: u64,
+}
+
+/// The records that a cache has applied.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AppliedPrefix {
+    pub cursor: Cursor,
+    /// Tells the prefix from one of the same length that was committed after a restore.
+    pub newest_part: Option<(PartKey, Checksum)>,
+}
+
+impl AppliedPrefix {
+    /// Whether `timeline`, which has every record up to `committed`, lacks some of these records.
+    pub(crate) fn has_lost_records(&self, committed: Cursor, timeline: &Timeline) -> bool {
+        let is_lost = |(key, checksum)| match timeline.find_part(key) {
+            Some(PartLookup::Found { part, .. }) => part.checksum != checksum,
+            lookup => lookup == Some(PartLookup::Future),
+        };
+        committed.cluster == self.cursor.cluster
+            && (committed.sequence < self.cursor.sequence || self.newest_part.is_some_and(is_lost))
+    }
 }
 
 /// The result of a probe: a prefix with every record that was committed before the probe arrived.
@@ -54,8 +74,8 @@ pub struct Probe {
     pub id: u64,
     /// A viewer waits for the answer, so a shield does not defer it to its next periodic probe.
     pub urgent: bool,
-    /// The longest prefix that the caller, or a node behind it, is known to have applied.
-    pub applied: Option<Cursor>,
+    /// What the caller, or a node behind it, has applied.
+    pub applied: Option<AppliedPrefix>,
     pub load: Option<LoadReport>,
 }
 

@@ -151,8 +151,9 @@ impl<S: Source> Session<S> {
             .probe_commit(&self.caller, probe.urgent)
             .await;
         if let (Ok(committed), Some(applied)) = (commit, probe.applied)
-            && committed.cluster == applied.cluster
-            && committed.sequence < applied.sequence
+            && self.server.source.read_timeline(|cluster, timeline| {
+                cluster == committed.cluster && applied.has_lost_records(committed, timeline)
+            }) == Some(true)
         {
             commit = self.server.source.report_lost_records(applied).and(commit);
         }

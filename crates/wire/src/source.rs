@@ -11,7 +11,7 @@ use std::{
 use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 
 use crate::{
-    Backlog, ClusterId, Commit, Cursor, FetchError, FetchRequest, HistoryRequest, PartBody,
+    AppliedPrefix, Backlog, ClusterId, Commit, FetchError, FetchRequest, HistoryRequest, PartBody,
     Priority, ProbeError,
 };
 
@@ -31,9 +31,9 @@ pub trait Source: Send + Sync + 'static {
     /// with a linearizable read behind a [`crate::Batcher`], and ignore both parameters.
     fn probe_commit(&self, caller: &Caller, urgent: bool) -> impl Future<Output = Commit> + Send;
 
-    /// Reports that a caller had `applied` more than a later probe found committed. An error
+    /// Reports that a caller had `applied` records that a later probe did not find. An error
     /// replaces that probe's answer.
-    fn report_lost_records(&self, _applied: Cursor) -> Result<(), ProbeError> {
+    fn report_lost_records(&self, _applied: AppliedPrefix) -> Result<(), ProbeError> {
         Ok(())
     }
 

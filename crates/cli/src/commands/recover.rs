@@ -25,7 +25,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const RISKS: &str = "\
 The cluster continues from the origins that answer now. The risks:
 - Parts that were acknowledged while only the lost disks held them are lost.
-- If any may be lost, each live stream continues under new URIs, and its players must load it again.
+- Each live stream continues under new URIs, and its players must load it again.
 - An origin that does not answer now discards the lost records when it returns.";
 
 /// Resume after the loss of two origins, or after a reboot of one while another is lost

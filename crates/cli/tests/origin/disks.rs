@@ -337,3 +337,20 @@ async fn origin_is_not_ready_while_it_lacks_parts() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hung_local_read_is_answered_by_a_peer() {
+    let origins = Origins::start_with_fault_controls().await;
+    origins.publish_parts(&NAMES, 0..1).await;
+    // The first restart completes the copy, and the second empties the cache in memory.
+    for _ in 0..2 {
+        origins.kill_node(NAMES[0]).await.unwrap();
+        origins.restart_node(NAMES[0]).await;
+    }
+    let fault = DiskFault {
+        read_delay_us: u32::MAX,
+        ..DiskFault::default()
+    };
+    origins.set_disk_fault(&NAMES[..1], Some(fault));
+    origins.assert_parts_served(&NAMES[..1], 0..1).await;
+}

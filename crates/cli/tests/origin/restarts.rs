@@ -13,7 +13,8 @@ use livetier_wire::FetchError;
 use reqwest::{Method, StatusCode};
 
 use crate::fixture::{
-    Fault, NAMES, Origins, STREAM_PATH, create_part_bytes, list_peers, send_with_retries,
+    Fault, NAMES, Origins, STREAM_PATH, create_definition, create_part_bytes, list_peers,
+    send_with_retries,
 };
 
 /// Starts three origins, and stores 6 parts on the two that are not `lost`.
@@ -205,6 +206,8 @@ enum Rollback {
     Restore,
     RestoreWithReboot,
     RestoreWithRebootAndNewShield,
+    /// The origins have more records than the edge by the time that it reaches them.
+    RestoreWithRebootAndLateShield,
 }
 
 /// Returns the first status other than 503 that the edge gives for `path`, and the body.
@@ -264,13 +267,26 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
     }
     let restarted_caches: &[&str] = match rollback {
         Rollback::Restore => &["shield-1", "edge-1"],
-        Rollback::RestoreWithRebootAndNewShield => &["shield-1"],
+        Rollback::RestoreWithRebootAndNewShield | Rollback::RestoreWithRebootAndLateShield => {
+            &["shield-1"]
+        }
         _ => &[],
     };
     for name in restarted_caches {
         origins.kill_node(name).await.unwrap();
     }
-    for name in NAMES.iter().chain(restarted_caches) {
+    for name in NAMES {
+        origins.start_node(name).unwrap();
+    }
+    if rollback == Rollback::RestoreWithRebootAndLateShield {
+        for index in 0..20 {
+            let request =
+                origins.build_request(NAMES[0], Method::PUT, &format!("/v1/streams/other-{index}"));
+            let response = send_with_retries(request.json(&create_definition(7200))).await;
+            response.error_for_status().unwrap();
+        }
+    }
+    for name in restarted_caches {
         origins.start_node(name).unwrap();
     }
     if rollback == Rollback::ForcedRecovery {
@@ -331,4 +347,9 @@ async fn restore_that_only_the_caches_can_detect_reuses_no_uri() {
 #[tokio::test]
 async fn restore_that_only_an_edge_can_detect_reuses_no_uri() {
     assert_no_uri_is_reused(Rollback::RestoreWithRebootAndNewShield).await;
+}
+
+#[tokio::test]
+async fn restore_is_detected_after_the_origins_have_passed_the_lost_sequence() {
+    assert_no_uri_is_reused(Rollback::RestoreWithRebootAndLateShield).await;
 }

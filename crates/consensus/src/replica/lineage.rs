@@ -17,9 +17,7 @@ pub(super) struct DiskProof {
     position: Option<DiskPosition>,
     /// The last entry of `position`, if the disk lacked it at the start.
     pub lost_entry: Option<LogId>,
-    /// The disk reaches `position`, which covers all that its process confirmed.
-    pub is_disk_current: bool,
-    /// `is_disk_current` is set, and no new lineage has been announced.
+    /// The disk reaches `position`, and no new lineage has been announced.
     is_valid: bool,
     /// The latest lineage of this replica that each peer has reported.
     reported_lineages: [Option<Lineage>; 3],
@@ -47,7 +45,6 @@ impl Replica {
         proof.position = Some(position);
         proof.lost_entry = (!has_entry).then_some(last);
         proof.is_valid = is_reached && position.lineages[self.id.index()] != Lineage::default();
-        proof.is_disk_current = proof.is_valid;
         if proof.is_valid {
             self.lineages = position.lineages;
         }

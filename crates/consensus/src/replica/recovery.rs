@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::{Phase, Replica, lineage::DiskProof};
 use crate::{
-    LogId, ReplicaId, follows_data_loss,
+    LogId, ReplicaId,
     generation::{begin_generation, get_generation},
     message::{LogSummary, Message},
 };
@@ -76,9 +76,7 @@ impl Replica {
         LogSummary {
             term: self.term,
             last: self.log.last(),
-            applied: self.applied,
             lost: recovery.and_then(|recovery| recovery.proof.lost_entry),
-            is_current: recovery.is_none_or(|recovery| recovery.proof.is_disk_current),
         }
     }
 
@@ -107,7 +105,7 @@ impl Replica {
             Some((minimum, expires_at))
                 if self.now < expires_at && self.get_newest_entry().index > 0 =>
             {
-                begin_generation(highest_term, minimum, self.may_lack_entries())
+                begin_generation(highest_term, minimum)
             }
             _ => return,
         };
@@ -145,21 +143,6 @@ impl Replica {
         );
         let is_missing = |lost: LogId| lost > newest && get_generation(lost.term) >= generation;
         newest.index > 0 && (log.term == 0 || log.lost.is_some_and(is_missing))
-    }
-
-    /// Whether a forced recovery must assume a loss. It need not if one log is current and the other
-    /// ends where that one does, which is what a reboot beside a lost peer leaves.
-    fn may_lack_entries(&self) -> bool {
-        let is_level = |current: LogSummary, other: LogSummary| {
-            current.is_current
-                && other.term > 0
-                && other.lost.is_none()
-                && (current.applied..=current.last).contains(&other.last)
-        };
-        let own = self.summarize_log();
-        let mut reports = self.iter_reports();
-        !reports.any(|report| is_level(report, own) || is_level(own, report))
-            || follows_data_loss(self.get_newest_entry().term, self.get_highest_term())
     }
 
     fn get_newest_entry(&self) -> LogId {

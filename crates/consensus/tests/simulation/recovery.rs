@@ -185,11 +185,13 @@ fn restore_all_disks(cluster: &mut Cluster, backups: [Files; 3]) {
 }
 
 #[test]
-fn forced_recovery_after_a_mere_reboot_reports_no_loss() {
+fn forced_recovery_with_a_copy_of_the_survivor_reports_a_loss() {
     for restarts_survivor in [false, true] {
         let mut cluster = Cluster::start_healthy();
         cluster.machines[2].cut_power(&mut cluster.random);
         cluster.measure_requests(&ReplicaId::Third.peers()).unwrap();
+        cluster.machines[0].cut_power(&mut cluster.random);
+        cluster.machines[0].files = cluster.machines[1].files.clone();
         restart_replica(&mut cluster, 0, false);
         if restarts_survivor {
             cluster.machines[1].kill_process(&mut cluster.random);
@@ -197,7 +199,7 @@ fn forced_recovery_after_a_mere_reboot_reports_no_loss() {
         }
         (0..2).for_each(|index| force_recovery(&mut cluster, index));
         cluster.measure_requests(&ReplicaId::Third.peers()).unwrap();
-        assert!(!has_reported_loss(&cluster));
+        assert!(has_reported_loss(&cluster));
         assert!((0..2).all(|index| cluster.get_status(index).is_excluded[2]));
         cluster.start_processes();
         cluster.run_until_healthy().unwrap();

@@ -197,6 +197,9 @@ impl Follower {
             .iter()
             .try_for_each(|record| timeline.apply_record(record));
         cursor.sequence = timeline.sequence();
+        if let Some((key, _)) = records.iter().rev().find_map(Record::as_part) {
+            *environment.shared.newest_key.lock() = Some(key);
+        }
         drop(guard);
         if let Err(error) = result {
             tracing::error!(%error, sequence = cursor.sequence + 1, "a record does not apply; requesting a tail");

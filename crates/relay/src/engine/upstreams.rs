@@ -455,7 +455,7 @@ impl Upstreams {
             Probe {
                 id: self.probe_count,
                 urgent,
-                applied: environment.shared.get_applied_cursor(),
+                applied: environment.shared.get_applied_prefix(),
                 load,
             },
         ));

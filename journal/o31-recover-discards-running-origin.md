@@ -1,4 +1,4 @@
-# `recover` discarded the parts of an intact origin that was only cut off
+# O31: `recover` discarded the parts of an intact origin that was only cut off
 
 **Found by** a model tester of the operator's tools. 11 or 12 acknowledged parts were lost with one lost disk, even
 after the command had reported a failure.

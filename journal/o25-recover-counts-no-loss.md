@@ -1,4 +1,4 @@
-# After `recover` with two origins, lost parts were not counted
+# O25: after `recover` with two origins, lost parts were not counted
 
 **Found by** a model tester of the operator's tools. `lost_parts` stayed 0, and neither origin became ready.
 

@@ -1,4 +1,4 @@
-# An origin that could not write its log stayed ready
+# S23: an origin that could not write its log stayed ready
 
 **Found by** a model tester of the origins. Stopping another origin then stopped ingest.
 
