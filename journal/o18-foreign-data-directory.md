@@ -9,7 +9,10 @@ it, and a mismatch is dropped and shown in the status. Such an origin serves no 
 origin whose peers disagree joins neither. The identifier that caches use would not do, because it changes at a
 recovery, and origins learn that at different times.
 
-**Cost.** A directory of format version 1 has no identity, so a foreign one is still not detected.
+At first a directory of format version 1 had no identity, and a model tester made a foreign one lead. Its identity is now
+the caches' identifier at the end of its log, which the upgrade keeps.
+
+**Cost.** A directory of version 1 from before a forced recovery also counts as foreign, and must be emptied.
 
 **Test.** `disk_of_another_cluster_takes_no_part`, `empty_replica_does_not_choose_between_two_clusters` and
 `data_directory_of_another_cluster_is_refused`.

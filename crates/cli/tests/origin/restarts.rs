@@ -1,6 +1,6 @@
 //! Overlapping losses and restarts of origins, forced recovery, and restores from backups.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use livetier_cluster::{
     Topology,
@@ -181,12 +181,22 @@ async fn recovery_does_not_discard_an_origin_that_runs() {
 async fn data_directory_of_another_cluster_is_refused() {
     let (origins, other) = tokio::join!(start_with_loss(NAMES[0]), start_with_loss(NAMES[2]));
     other.kill_node(NAMES[0]).await.unwrap();
+    assert_directory_is_refused(origins, &other.node(NAMES[0]).data_dir).await;
+}
+
+#[tokio::test]
+async fn data_directory_of_another_cluster_in_version_1_is_refused() {
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/stored_formats/0.1.0/origin-1"
+    );
+    assert_directory_is_refused(start_with_loss(NAMES[0]).await, path.as_ref()).await;
+}
+
+/// The first origin must be stopped.
+async fn assert_directory_is_refused(origins: Origins, directory: &Path) {
     origins.wipe_data(NAMES[0]).unwrap();
-    copy_directory(
-        &other.node(NAMES[0]).data_dir,
-        &origins.node(NAMES[0]).data_dir,
-    )
-    .unwrap();
+    copy_directory(directory, &origins.node(NAMES[0]).data_dir).unwrap();
     origins.start_node(NAMES[0]).unwrap();
     wait_until("the status names the cause", async || {
         let status = origins.fetch_status(NAMES[0]).await;

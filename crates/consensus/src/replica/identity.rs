@@ -44,9 +44,9 @@ impl PeerIdentity {
 }
 
 impl Replica {
-    /// Reports the identity of the cluster, as the applied entries state it.
+    /// Reports the identity of the cluster, if the log states it.
     pub fn set_cluster(&mut self, cluster: Option<u64>) {
-        self.cluster = cluster;
+        self.cluster = cluster.or(self.cluster);
     }
 
     /// Returns whether `envelope` comes from the process that is the peer in this cluster.

@@ -20,8 +20,9 @@ use recovery::Recovery;
 use replication::{Following, Leadership};
 
 use crate::{
-    Envelope, LogId, LogWrite, ReplicaId,
+    Entry, Envelope, LogId, LogWrite, ReplicaId,
     format::decode_log,
+    generation::get_generation,
     links::Link,
     log::Log,
     message::{Message, Pong},
@@ -122,6 +123,13 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// Whether a peer's snapshot up to `last` may be stored. A fenced replica needs one that has
+    /// every entry that the recovery kept.
+    pub fn accepts_snapshot(&self, last: LogId) -> bool {
+        last > self.applied
+            && !(self.is_fenced && get_generation(last.term) < get_generation(self.term))
+    }
+
     /// Whether neither peer answers.
     pub fn is_alone(&self) -> bool {
         self.is_reachable.iter().filter(|&&is_up| is_up).count() == 1
@@ -332,6 +340,11 @@ impl Replica {
             index,
         };
         Some((self.applied, entry.payload.clone()))
+    }
+
+    /// Iterates over the entries that [`Self::take_committed`] has not supplied, committed or not.
+    pub fn iter_unapplied(&self) -> impl Iterator<Item = &Entry> {
+        (self.applied.index + 1..).map_while(|index| self.log.get_entry(index))
     }
 
     /// Reports that a snapshot up to `last`, made here or by a peer, is on stable storage. Up to

@@ -102,8 +102,8 @@ impl Replica {
 
     /// Submits `payloads` again, except those that the current leader has appended already.
     pub fn repeat_proposals(&mut self, mut payloads: Vec<Bytes>) {
-        let appended: BTreeSet<_> = (self.applied.index + 1..)
-            .map_while(|index| self.log.get_entry(index))
+        let appended: BTreeSet<_> = self
+            .iter_unapplied()
             .filter(|entry| entry.term == self.term)
             .map(|entry| &entry.payload[..])
             .collect();

@@ -171,7 +171,7 @@ impl Cluster {
             .process
             .as_ref()?
             .build_snapshot();
-        if source == id || snapshot.last > status.applied || status.is_fenced {
+        if source == id || status.accepts_snapshot(snapshot.last) {
             let transfer_ms = if source == id { 0 } else { self.transfer_ms };
             let due_ms = self.now_ms + transfer_ms + self.random.random_range(1..60);
             let process = self.machines[id.index()].process.as_mut()?;

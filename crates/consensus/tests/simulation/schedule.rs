@@ -270,7 +270,7 @@ fn assert_defect_is_detected(defect: Defect) {
 /// `LIVETIER_SIMULATION_SEEDS=START..END` selects other seeds.
 #[test]
 fn seeded_fault_schedules_lose_nothing_and_recover() {
-    let seeds = std::env::var("LIVETIER_SIMULATION_SEEDS").unwrap_or("0..1000".into());
+    let seeds = std::env::var("LIVETIER_SIMULATION_SEEDS").unwrap_or("0..2000".into());
     let (start, end) = seeds
         .split_once("..")
         .expect("the seeds have the form START..END");

@@ -74,7 +74,7 @@ impl ReplicatedLog {
         while let Some((id, payload)) = replica.take_committed() {
             state.apply_entry(id, &payload, &mut Vec::new())?;
         }
-        replica.set_cluster(state.identity);
+        replica.set_cluster(state.predict_identity(replica.iter_unapplied()));
         let position = position_file.as_ref().and_then(PositionFile::get_position);
         let has_rebooted = position.is_none() && replica.get_status().term > 0;
         if let Some(position) = position

@@ -35,7 +35,7 @@ pub(super) async fn store_snapshot(
     status: ReplicaStatus,
 ) -> Option<StoredSnapshot> {
     let result = match status.snapshot_source {
-        Some(source) => store_peer_snapshot(&origin, disk, source, status.is_fenced).await,
+        Some(source) => store_peer_snapshot(&origin, disk, source, status).await,
         None => {
             origin
                 .run_blocking(move |origin| store_local_snapshot(origin, &disk))
@@ -63,21 +63,22 @@ async fn store_peer_snapshot(
     origin: &Arc<Origin>,
     disk: Arc<Disk>,
     source: ReplicaId,
-    is_fenced: bool,
+    status: ReplicaStatus,
 ) -> Result<StoredSnapshot> {
     let encoded = origin.peers.get_peer(source).fetch_snapshot().await?;
     let store = move |origin: &Origin| {
         let snapshot = Snapshot::decode(&encoded).context("the peer's snapshot is corrupt")?;
         let state = ReplicatedState::from_snapshot(&snapshot)?;
+        let applied = origin.log.read_state().applied;
         ensure!(
-            is_fenced || snapshot.last > origin.log.read_state().applied,
+            ReplicaStatus { applied, ..status }.accepts_snapshot(snapshot.last),
             "the peer's snapshot is not ahead of the local state"
         );
         write_snapshot(origin, &disk, &snapshot)?;
         Ok(StoredSnapshot {
             last: snapshot.last,
             fetched_state: Some(state),
-            ends_fencing: is_fenced,
+            ends_fencing: status.is_fenced,
         })
     };
     origin.run_blocking(store).await

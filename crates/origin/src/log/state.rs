@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use livetier_consensus::{LogId, Snapshot, follows_data_loss};
+use livetier_consensus::{Entry, LogId, Snapshot, follows_data_loss};
 use livetier_sequencer::{Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier};
 use livetier_timeline::Record;
 use livetier_wire::ClusterId;
@@ -47,7 +47,7 @@ pub(crate) enum Operation {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicatedState {
     pub applied: LogId,
-    /// The nonce of the first proposal of this format version. It never changes.
+    /// The first value of `cluster` in this format version. It never changes.
     pub identity: Option<u64>,
     /// The nonce of the first proposal. It changes whenever committed records may have been lost.
     pub cluster: Option<ClusterId>,
@@ -128,8 +128,19 @@ impl ReplicatedState {
         }
     }
 
+    /// Returns `identity`, or the one that an upgrade after the `unapplied` entries will set.
+    pub fn predict_identity<'a>(&self, unapplied: impl Iterator<Item = &'a Entry>) -> Option<u64> {
+        let mut stored = self.version_1.clone().unwrap_or_default();
+        let payloads = unapplied.filter_map(|entry| entry.payload.strip_prefix(&[1]));
+        for proposal in payloads.flat_map(postcard::from_bytes) {
+            stored.replay_proposal(proposal);
+        }
+        self.identity.or(stored.cluster)
+    }
+
     fn finish_upgrade(&mut self) {
         if let Some(stored) = self.version_1.take() {
+            self.identity = stored.cluster;
             self.cluster = stored.cluster.map(ClusterId);
             self.sequencer = stored.sequencer.into();
             self.clock_ms = stored.clock_ms;
