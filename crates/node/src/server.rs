@@ -15,11 +15,12 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
 };
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
     task::JoinSet,
-    time::{Instant, sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, sync::CancellationToken};
@@ -33,6 +34,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Some HTTP/2 clients read nothing after GOAWAY, so the response that causes it must precede it.
 const RESPONSE_FLUSH_DELAY: Duration = Duration::from_millis(20);
+/// How often a listener with extensions checks that no connection is waiting to be accepted.
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
@@ -90,18 +93,33 @@ pub fn build_error_response(status: StatusCode, message: impl Display) -> Respon
 impl HttpServer {
     /// Serves `router` until `shutdown` is cancelled, then gives open requests 3 s to finish.
     pub async fn serve(self, router: Router, shutdown: CancellationToken) {
-        self.serve_with_extensions(router, Extensions::new, shutdown)
+        self.accept_connections(router, None::<fn() -> fn() -> Extensions>, shutdown)
             .await;
     }
 
-    /// Like [`Self::serve`]. It calls `create_extensions` when it accepts a connection, and adds the
-    /// result to each request of that connection.
-    pub async fn serve_with_extensions(
+    /// Like [`Self::serve`], with extensions that each request of one connection gets.
+    ///
+    /// They come from the result of a call of `prepare` that preceded the connection's opening. The
+    /// time of the accept would not do, because the kernel opens connections for a paused process.
+    pub async fn serve_with_extensions<F: Fn() -> Extensions>(
         self,
         router: Router,
-        create_extensions: impl Fn() -> Extensions,
+        prepare: impl Fn() -> F,
         shutdown: CancellationToken,
     ) {
+        self.accept_connections(router, Some(prepare), shutdown)
+            .await;
+    }
+
+    async fn accept_connections<F: Fn() -> Extensions>(
+        self,
+        router: Router,
+        prepare: Option<impl Fn() -> F>,
+        shutdown: CancellationToken,
+    ) {
+        let mut create_extensions = prepare.as_ref().map(|prepare| prepare());
+        let mut backlog_checks = interval(BACKLOG_CHECK_INTERVAL);
+        backlog_checks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut tasks = JoinSet::new();
         let mut connections = HashMap::new();
         loop {
@@ -109,6 +127,13 @@ impl HttpServer {
                 () = shutdown.cancelled() => break,
                 Some(finished) = tasks.join_next_with_id() => {
                     connections.remove(&finished.map_or_else(|error| error.id(), |(id, _)| id));
+                    continue;
+                }
+                _ = backlog_checks.tick(), if prepare.is_some() => {
+                    let prepared = prepare.as_ref().map(|prepare| prepare());
+                    if is_backlog_empty(&self.listener) {
+                        create_extensions = prepared;
+                    }
                     continue;
                 }
                 accepted = self.listener.accept() => accepted,
@@ -131,7 +156,10 @@ impl HttpServer {
             });
             let connection = Connection {
                 peer,
-                extensions: create_extensions(),
+                extensions: create_extensions
+                    .as_ref()
+                    .map(|create| create())
+                    .unwrap_or_default(),
                 router: router.clone(),
                 limits: self.limits,
                 activity: activity.clone(),
@@ -268,6 +296,14 @@ impl Drop for RequestGuard {
             activity.idle_since = Instant::now();
         });
     }
+}
+
+/// Asks the kernel, because the runtime's view of the listener is out of date after a pause.
+fn is_backlog_empty(listener: &TcpListener) -> bool {
+    poll(
+        &mut [PollFd::new(listener, PollFlags::IN)],
+        Some(&Timespec::default()),
+    ) == Ok(0)
 }
 
 fn evict_connection(

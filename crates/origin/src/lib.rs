@@ -177,7 +177,6 @@ fn start_servers(origin: &Arc<Origin>) -> Result<JoinSet<()>> {
     );
 
     let router = ingest::build_router(origin.clone());
-    let stalls = ingest::StallMonitor::start(origin.clone());
     let public_tls = Arc::new(context.tls().build_public_config()?);
     for (listener, tls) in [(&node.https, Some(public_tls)), (&node.http, None)] {
         if let Some(listener) = listener {
@@ -189,13 +188,9 @@ fn start_servers(origin: &Arc<Origin>) -> Result<JoinSet<()>> {
                     ..ServerLimits::default()
                 },
             };
-            let stalls = stalls.clone();
-            let create_extensions = move || stalls.create_connection_extensions();
-            servers.spawn(server.serve_with_extensions(
-                router.clone(),
-                create_extensions,
-                shutdown.clone(),
-            ));
+            let origin = origin.clone();
+            let prepare = move || ingest::prepare_connections(&origin);
+            servers.spawn(server.serve_with_extensions(router.clone(), prepare, shutdown.clone()));
         }
     }
     Ok(servers)

@@ -23,6 +23,9 @@ pub struct Precondition {
     pub revision: u64,
     /// The only incarnation of the stream on which the request may take effect.
     pub epoch: Option<Epoch>,
+    /// `revision` comes from an origin that may lag behind the sender's previous request. One later
+    /// change is harmless, because a harmful copy follows both its repetition and another change.
+    pub tolerates_one_change: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +33,8 @@ pub(crate) struct NameTable {
     revision: u64,
     /// The revision of the latest forced recovery.
     generation_start: u64,
+    /// The revision of the latest creation, end or deletion that left its name unchanged.
+    ineffective_at: u64,
     /// The steering policy has the empty name.
     entries: BTreeMap<String, NameEntry>,
 }
@@ -38,6 +43,8 @@ pub(crate) struct NameTable {
 struct NameEntry {
     /// The revision of the latest creation or deletion.
     changed_at: u64,
+    /// At least the revision of the creation, end or deletion before that, even one without effect.
+    previously_requested_at: u64,
     /// The latest deleted incarnation.
     deletion: Option<Tombstone>,
     /// Least recently written first.
@@ -50,6 +57,7 @@ struct Setting {
     target: Checksum,
     command: Checksum,
     written_at: u64,
+    previously_written_at: u64,
 }
 
 impl Sequencer {
@@ -101,10 +109,11 @@ impl Sequencer {
             }
             let newer_write = setting
                 .and_then(|setting| self.names.find_setting(name, setting.target))
-                .filter(|latest| latest.written_at > precondition.revision)
-                .map(|latest| latest.command);
-            if newer_write.is_some() {
-                let is_repeated = newer_write == setting.map(|setting| setting.command);
+                .filter(|latest| latest.written_at > precondition.revision);
+            let is_repeated = newer_write.is_some_and(|latest| {
+                setting.is_some_and(|setting| setting.command == latest.command)
+            });
+            if let Some(latest) = newer_write {
                 match command {
                     Command::Discontinuity {
                         request_id: Some(_),
@@ -115,14 +124,27 @@ impl Sequencer {
                     }
                     Command::Steer { .. } if is_repeated => return Ok(Outcome::Unchanged),
                     _ if is_repeated => {}
+                    _ if precondition.tolerates_one_change
+                        && latest.previously_written_at <= precondition.revision => {}
                     _ => return Err(Rejection::StaleRequest),
                 }
             }
             self.names.revision += 1;
-            let outcome = self.apply_command(command, records)?;
+            let result = self.apply_command(command, records);
+            let is_name_unchanged = match command {
+                Command::CreateStream { .. } | Command::DeleteStream { .. } => {
+                    result != Ok(Outcome::Applied)
+                }
+                Command::EndStream { .. } => true,
+                _ => false,
+            };
+            if is_name_unchanged {
+                self.names.ineffective_at = self.names.revision;
+            }
+            let outcome = result?;
             // A request that confirms the current value also overrides the older ones in flight.
             if let Some(setting) = setting
-                && newer_write != Some(setting.command)
+                && !is_repeated
             {
                 self.names.record_setting(name, setting);
             }
@@ -131,7 +153,15 @@ impl Sequencer {
     }
 
     fn has_name_changed(&self, name: &str, command: &Command, precondition: Precondition) -> bool {
-        let Precondition { revision, epoch } = precondition;
+        let Precondition {
+            revision,
+            epoch,
+            tolerates_one_change,
+        } = precondition;
+        let has_changed = |entry: &NameEntry| match tolerates_one_change {
+            true => entry.previously_requested_at > revision,
+            false => entry.changed_at > revision,
+        };
         let is_ambiguous = |entry: &NameEntry| match command {
             Command::CreateStream { .. } => self.timeline.find_stream(name).is_none(),
             _ if self.timeline.find_stream(name).is_none() => false,
@@ -141,7 +171,7 @@ impl Sequencer {
         };
         let entry = self.names.entries.get(name).filter(|_| epoch.is_none());
         revision < self.names.generation_start
-            || entry.is_some_and(|entry| entry.changed_at > revision && is_ambiguous(entry))
+            || entry.is_some_and(|entry| has_changed(entry) && is_ambiguous(entry))
     }
 
     /// Whether a part has followed the latest discontinuity.
@@ -167,16 +197,20 @@ impl NameTable {
                 self.entries.remove(&oldest.clone());
             }
         }
-        self.entries.entry(name.into()).or_default().changed_at = self.revision;
+        self.record_change(name);
     }
 
     pub fn record_deletion(&mut self, name: &str, tombstone: Tombstone) {
-        let entry = NameEntry {
-            changed_at: self.revision,
-            deletion: Some(tombstone),
-            settings: VecDeque::new(),
-        };
-        self.entries.insert(name.into(), entry);
+        let entry = self.record_change(name);
+        entry.deletion = Some(tombstone);
+        entry.settings = VecDeque::new();
+    }
+
+    fn record_change(&mut self, name: &str) -> &mut NameEntry {
+        let entry = self.entries.entry(name.into()).or_default();
+        entry.previously_requested_at = entry.changed_at.max(self.ineffective_at);
+        entry.changed_at = self.revision;
+        entry
     }
 
     fn find_setting(&self, name: &str, target: Checksum) -> Option<&Setting> {
@@ -184,7 +218,9 @@ impl NameTable {
         settings.find(|setting| setting.target == target)
     }
 
-    fn record_setting(&mut self, name: &str, setting: Setting) {
+    fn record_setting(&mut self, name: &str, mut setting: Setting) {
+        let previous = self.find_setting(name, setting.target);
+        setting.previously_written_at = previous.map_or(0, |previous| previous.written_at);
         let settings = &mut self.entries.entry(name.into()).or_default().settings;
         settings.retain(|other| other.target != setting.target);
         settings.push_back(setting);
@@ -212,6 +248,7 @@ fn create_setting(command: &Command, written_at: u64) -> Option<Setting> {
         target: compute_checksum(&target),
         command: compute_checksum(command),
         written_at,
+        previously_written_at: 0,
     })
 }
 

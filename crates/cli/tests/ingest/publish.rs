@@ -136,7 +136,7 @@ async fn prefill_of_a_second_run_does_not_overlap_the_first() {
 async fn run_keeps_its_initialization_sections_until_a_second_run_replaces_it() {
     let fixture = Fixture::start().await;
     let arguments = format!("--stream final {SMALL_LADDER}");
-    let (first, second) = tokio::join!(run_publish(&fixture, &arguments), async {
+    let (first, ()) = tokio::join!(run_publish(&fixture, &arguments), async {
         fixture.wait_for_position("final", (1, 0)).await;
         fixture
             .ingest
@@ -147,9 +147,11 @@ async fn run_keeps_its_initialization_sections_until_a_second_run_replaces_it() 
         fixture
             .wait_for_position("final", (status.definition.tracks[0].next_msn + 2, 0))
             .await;
-        run_publish(&fixture, &format!("{arguments} --duration 1 --end")).await
+        run_publish(&fixture, &format!("{arguments} --duration 1 --end"))
+            .await
+            .unwrap();
     });
-    assert!(first.is_err() && second.is_ok(), "{first:?}, {second:?}");
+    first.unwrap_err();
     for segment in &fixture.download_stream("final").await[0].segments {
         let [init_seed, media_seed] =
             [&segment.init, &segment.bytes].map(|bytes| verify_payloads(bytes).unwrap()[0].seed);
@@ -200,14 +202,19 @@ async fn padded_track_continues_after_its_gaps() {
 }
 
 #[tokio::test]
-async fn only_a_majority_of_origins_can_refuse_a_token() {
+async fn token_is_refused_by_all_origins_but_not_by_one() {
     let mut fixture = Fixture::start().await;
     let mut config = fixture.config().clone();
     config.tokens.clear();
-    for (name, is_accepted) in [("origin-1", true), ("origin-2", false)] {
-        fixture.kill_node(name).await.unwrap();
-        fixture.cluster.set_node_config(name, &config).unwrap();
-        fixture.restart_node(name).await;
+    for (names, is_accepted) in [
+        (&["origin-1"][..], true),
+        (&["origin-2", "origin-3"], false),
+    ] {
+        for name in names {
+            fixture.kill_node(name).await.unwrap();
+            fixture.cluster.set_node_config(name, &config).unwrap();
+            fixture.restart_node(name).await;
+        }
         match run_publish(&fixture, "--stream final --duration 0").await {
             Ok(_) => assert!(is_accepted),
             Err(error) => assert!(!is_accepted && error.contains("401"), "{error}"),

@@ -16,8 +16,6 @@ use crate::fixture::{NAMES, Origins, STREAM_PATH, create_definition, send_with_r
 
 /// The origin that receives the delayed copies.
 const SLOW: &str = NAMES[2];
-/// How long the client waits for a reply before it repeats a request.
-const CLIENT_TIMEOUT: Duration = Duration::from_millis(500);
 const INIT: &str = "/tracks/v0/init";
 const REQUESTS: [(&str, &str); 5] = [
     ("DELETE", ""),
@@ -46,7 +44,6 @@ async fn commit_request(request: RequestBuilder) -> StatusCode {
 }
 
 async fn recreate_stream(origins: &Origins) {
-    sleep(CLIENT_TIMEOUT).await;
     commit_request(build_request(origins, Method::DELETE, "")).await;
     commit_request(build_request(origins, Method::PUT, "").json(&create_definition(60))).await;
     commit_request(build_request(origins, Method::PUT, INIT).body("new")).await;

@@ -24,7 +24,7 @@ use http::{Method, StatusCode, Uri, Version};
 use livetier_node::{CloseConnection, build_error_response};
 pub use recovery::FORCE_RECOVERY_PATH;
 use request::REVISION_HEADER;
-pub(crate) use revisions::StallMonitor;
+pub(crate) use revisions::prepare_connections;
 use revisions::{ConnectionHistory, Observation};
 
 use crate::Origin;

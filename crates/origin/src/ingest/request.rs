@@ -23,7 +23,7 @@ use crate::{
 
 pub(super) const REVISION_HEADER: HeaderName = HeaderName::from_static("livetier-revision");
 const EPOCH_HEADER: HeaderName = HeaderName::from_static("livetier-epoch");
-/// A request this young has not timed out and been repeated, so a lagging origin does not refuse it.
+/// A request this young has not been abandoned: see [`Precondition::tolerates_one_change`].
 const MAX_FRESH_AGE: Duration = Duration::from_millis(100);
 /// A proxy that has held a connection delivers its end within this time of its request.
 const CLOSE_DETECTION_DELAY: Duration = Duration::from_millis(10);
@@ -176,6 +176,7 @@ impl IngestRequest {
         let precondition = Precondition {
             revision: revision.unwrap_or(self.sent_after.revision),
             epoch: self.parse_epoch()?,
+            tolerates_one_change: false,
         };
         Ok(Proposer {
             history: self.history.clone(),
@@ -240,11 +241,14 @@ impl Proposer {
             let operation = Operation::Batch(precondition, commands.clone());
             let commit = log.commit_proposal(Proposal { id, operation });
             let result = self.origin.require_quorum(commit).await?;
-            precondition.revision = Observation::from_origin(&self.origin).revision;
             let is_fresh = |sent_after: Observation| sent_after.time.elapsed() < MAX_FRESH_AGE;
-            if result != Err(Rejection::StaleRequest) || !self.sent_after.is_some_and(is_fresh) {
+            if result != Err(Rejection::StaleRequest)
+                || precondition.tolerates_one_change
+                || !self.sent_after.is_some_and(is_fresh)
+            {
                 return Ok(result);
             }
+            precondition.tolerates_one_change = true;
             id.nonce = log.generate_proposal_id().nonce;
         }
     }

@@ -3,18 +3,14 @@
 //! A client can state one in a header. Otherwise its connection tells: a request was sent after the
 //! connection was opened, and after the replies that its sender had received.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc};
 
 use http::{Extensions, Method, Version};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::Origin;
 
-/// A longer gap between two observations means that the process was paused.
-const MAX_OBSERVATION_GAP: Duration = Duration::from_millis(300);
-/// The time within which all connections that have waited during a pause are accepted.
-const BACKLOG_DURATION: Duration = Duration::from_millis(250);
 const MAX_OWN_WRITES: usize = 1024;
 
 /// The local revision at one time.
@@ -22,18 +18,6 @@ const MAX_OWN_WRITES: usize = 1024;
 pub(super) struct Observation {
     pub revision: u64,
     pub time: Instant,
-}
-
-/// The kernel accepts connections for a paused process, so they may be as old as the pause.
-pub(crate) struct StallMonitor {
-    origin: Arc<Origin>,
-    state: Mutex<StallState>,
-}
-
-struct StallState {
-    latest: Observation,
-    before_stall: Observation,
-    backlog_ends_at: Instant,
 }
 
 /// What the client of one connection has been told.
@@ -57,53 +41,13 @@ impl Observation {
     }
 }
 
-impl StallMonitor {
-    /// Observes `origin` until the result is dropped.
-    pub fn start(origin: Arc<Origin>) -> Arc<Self> {
-        let latest = Observation::from_origin(&origin);
-        let state = Mutex::new(StallState {
-            latest,
-            before_stall: latest,
-            backlog_ends_at: latest.time,
-        });
-        let monitor = Arc::new(Self { origin, state });
-        let weak = Arc::downgrade(&monitor);
-        tokio::spawn(async move {
-            while let Some(monitor) = weak.upgrade() {
-                monitor.observe_revision();
-                drop(monitor);
-                sleep(MAX_OBSERVATION_GAP / 6).await;
-            }
-        });
-        monitor
-    }
-
-    /// Returns the extensions of a connection that has just been accepted.
-    pub fn create_connection_extensions(&self) -> Extensions {
+/// Returns a function that creates the extensions of a connection that is opened after this call.
+pub(crate) fn prepare_connections(origin: &Origin) -> impl Fn() -> Extensions + use<> {
+    let observation = Observation::from_origin(origin);
+    move || {
         let mut extensions = Extensions::new();
-        extensions.insert(ConnectionHistory::new(self.observe_revision()));
+        extensions.insert(ConnectionHistory::new(observation));
         extensions
-    }
-
-    /// Returns an observation from before any connection that is accepted now was opened.
-    fn observe_revision(&self) -> Observation {
-        let mut state = self.state.lock();
-        let current = Observation::from_origin(&self.origin);
-        let (previous, time) = (
-            std::mem::replace(&mut state.latest, current),
-            Instant::now(),
-        );
-        if time - previous.time > MAX_OBSERVATION_GAP {
-            if previous.time >= state.backlog_ends_at {
-                state.before_stall = previous;
-            }
-            state.backlog_ends_at = time + BACKLOG_DURATION;
-        }
-        if time < state.backlog_ends_at {
-            state.before_stall
-        } else {
-            state.latest
-        }
     }
 }
 

@@ -11,7 +11,11 @@ fn apply_request(
     command: Command,
 ) -> Result<Outcome, Rejection> {
     sequencer.apply_request(
-        Precondition { revision, epoch },
+        Precondition {
+            revision,
+            epoch,
+            tolerates_one_change: false,
+        },
         &[command],
         &mut Vec::new(),
     )
@@ -88,4 +92,35 @@ fn superseded_epoch_expires_without_its_successor() {
     fixture.publish_segments(&[0, 1], 0..20);
     assert_eq!(fixture.follower.streams().len(), 1);
     assert!(!fixture.stream().ended);
+}
+
+#[test]
+fn lagging_origin_may_miss_a_creation_but_not_the_repetition_before_it() {
+    let fixture = Fixture::new();
+    let creation = Command::CreateStream {
+        stream: STREAM.into(),
+        definition: (*fixture.stream().definition).clone(),
+        epoch: Epoch(7),
+    };
+    let deletion = [Command::DeleteStream {
+        stream: STREAM.into(),
+    }];
+    for (mut sequencer, is_repeated, expected) in [
+        (Sequencer::default(), false, Ok(Outcome::Applied)),
+        (Sequencer::default(), true, Err(Rejection::StaleRequest)),
+        (fixture.sequencer, true, Err(Rejection::StaleRequest)),
+    ] {
+        if is_repeated {
+            let _ = apply_request(&mut sequencer, 0, None, deletion[0].clone());
+        }
+        apply_request(&mut sequencer, 1, None, creation.clone()).unwrap();
+        let precondition = Precondition {
+            tolerates_one_change: true,
+            ..Precondition::default()
+        };
+        assert_eq!(
+            sequencer.apply_request(precondition, &deletion, &mut Vec::new()),
+            expected
+        );
+    }
 }
