@@ -1,0 +1,36 @@
+# C1: a delayed copy of a request reached a later stream
+
+**Found by** an audit by a model. It let a request time out at one origin, repeated it at another, and created the
+stream again. The first copy then deleted the new stream with its acknowledged parts in 8 of 9 trials. Other copies
+ended it, or gave it old media or an old initialization section.
+
+**Cause.** The log applied each proposal once, but two copies of a request are two proposals, and a command named only
+the stream.
+
+| Option | Result |
+|---|---|
+| Require a header with the epoch | Exact, but every existing client would stop working |
+| Bind a request to the epoch at its arrival | Misses a copy that a partition held between client and origin |
+| Drop requests whose connection has closed | A hedging client keeps its connection open |
+| Refuse a doubtful request with 409 | A client with an idle connection would fail for good |
+| Refuse it with 503 (chosen) | Clients already repeat after 503, and a copy has nobody to repeat it |
+
+**Fix.** The sequencer counts requests, and calls that the revision. Each request gets a revision that was reached
+before it was sent: from a header, from the last reply on its HTTP/1.1 connection, or from the connection's opening. It
+is refused if its target has changed since. On HTTP/2 a reply proves nothing about the requests behind it, so only the
+connection's own effective writes count. A request that confirms the current value also overrides older ones in flight.
+
+**Failed attempt.** The first version dated a connection by its accept, unless the origin's timer had stalled for 300
+ms, and accepted any request younger than 100 ms, for the sake of lagging followers. A model reviewer broke it with a
+pause of 200 ms, in 12 of 20 trials. Now a connection is dated by the last time at which the kernel reported an empty
+accept queue. A young request may miss one change of its target, never two, and a harmful copy always follows two: its
+repetition and the later change.
+
+**Remaining.** A client without the headers is unprotected against a delay before its connection opens, as in a proxy,
+unless it has closed that connection. The origin cannot tell such a copy from a new request.
+
+**Cost.** One 503 on each idle connection of a client that reuses a name. Without the revision header, a connection's
+first command waits 10 ms for a close. Each ingest listener polls its accept queue every 5 ms. Log entries have [format
+version 2](format-versions.md).
+
+**Tests.** `crates/cli/tests/origin/identity.rs` and `crates/sequencer/tests/commands/requests.rs`.
