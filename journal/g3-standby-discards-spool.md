@@ -17,14 +17,18 @@ repeated a segment. The standby now applies the end date once more after it has 
 A run of 20,000 seeds found a wrong guess: slow commits also give a steady delay, which was taken for a clock error
 and cost up to three segments. The offset is now measured only while polls are fast, and only from 1 s up.
 
+If the active encoder restarted inside an outage, its gateway crossed the hole at once, and the standby discarded that
+time. The active gateway now pauses there for as long as a takeover needs
+(`standby_fills_a_hole_in_the_backlog_of_the_active_gateway`).
+
 Rejected: publishing the segment that the takeover interrupted. It would lose nothing and shorten the pause, but
 viewers would see up to a segment twice. Also rejected: keeping all tracks within one segment of each other, so that
 a takeover cannot pad a trailing track. One slow rendition would then stall all viewers.
 
 Still open, and excused by the simulation's checker: a takeover loses the rest of the interrupted segment, and what
-a trailing track had spooled. A hole inside the active gateway's backlog is not filled from the standby.
+a trailing track had spooled.
 
-**Cost.** A standby keeps its spool through an outage.
+**Cost.** A standby keeps its spool through an outage. A hole in a backlog pauses it for up to 3.7 s.
 
 **Tests.** `simulation::tests::standby_publishes_what_the_active_gateway_did_not_whatever_its_clock_says`,
 `simulation::tests::gateway_that_was_cut_off_continues_where_its_dead_replacement_stopped`.

@@ -8,7 +8,14 @@
 use livetier_publisher::api::StreamStatus;
 use livetier_synthetic::compute_hash;
 
-use crate::{definition, discard::DiscardReason, part::SegmentKey, spool::Spool};
+use crate::{
+    definition,
+    discard::DiscardReason,
+    forwarder::ForwarderContext,
+    part::SegmentKey,
+    spool::{Spool, compute_arrival_offset_us},
+    standby::IDLE_RESOLUTION_US,
+};
 
 /// A period waits for a track without parts for one segment and this long.
 const TRACK_WAIT_MARGIN_US: i64 = 1_000_000;
@@ -78,6 +85,49 @@ pub(crate) fn plan_period(spool: &Spool, status: &StreamStatus, now_us: i64) -> 
         spool.list_parts(name).next().is_some() || now_us - waiting_since_us >= timeout_us
     });
     spool.find_oldest_segment().filter(|_| is_ready)
+}
+
+/// Returns the time at which the encoder began segment `key`, by this gateway's clock. The part
+/// that arrived with the least delay gives the best estimate.
+pub(crate) fn estimate_start_time_us(spool: &Spool, key: SegmentKey) -> Option<i64> {
+    let parts = spool.list_queues().flatten().map(|part| part.info());
+    let offset_us = parts
+        .filter(|part| part.period == key.0)
+        .map(compute_arrival_offset_us)
+        .min()?;
+    let first_parts = spool
+        .list_segment_parts(key)
+        .filter(|part| part.info().part == 0);
+    Some(first_parts.map(|part| part.info().start_us).max()? + offset_us)
+}
+
+/// Whether a period at `key` must still wait, because it follows a hole inside a backlog. A standby
+/// may have that time, and takes over only if the stream pauses, as it would have without the backlog.
+pub(crate) fn must_wait_for_standby(
+    spool: &Spool,
+    status: &StreamStatus,
+    key: SegmentKey,
+    context: ForwarderContext,
+) -> bool {
+    let Some((start_time_us, end_date_us)) =
+        estimate_start_time_us(spool, key).zip(status.end_date_us)
+    else {
+        return false;
+    };
+    let (idle_us, target_us) = (
+        status.idle_ms as i64 * 1000,
+        definition::get_durations(status).target_us,
+    );
+    let committed_at_us = context.now_us - idle_us - IDLE_RESOLUTION_US;
+    let is_backlog = spool
+        .list_heads()
+        .any(|part| part.info().received_at_us < committed_at_us);
+    let hole_us = start_time_us + context.date_offset_us - end_date_us;
+    let takeover_us = target_us + context.takeover_delay_us + IDLE_RESOLUTION_US;
+    context.has_other_gateways
+        && is_backlog
+        && hole_us > target_us
+        && idle_us < takeover_us.min(hole_us)
 }
 
 /// The hash keeps truncated node names distinct.

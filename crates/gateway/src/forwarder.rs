@@ -13,7 +13,9 @@ use livetier_publisher::{
 use livetier_synthetic::compute_hash;
 
 use crate::{
-    acquisition::{discard_unusable_segments, format_writer, parse_writer, plan_period},
+    acquisition::{
+        discard_unusable_segments, format_writer, must_wait_for_standby, parse_writer, plan_period,
+    },
     discard::DiscardReason,
     period::PeriodForwarder,
     spool::{Spool, SpooledPart},
@@ -31,6 +33,7 @@ pub(crate) struct ForwarderContext {
     /// The wall clock minus `now_us`.
     pub date_offset_us: i64,
     pub takeover_delay_us: i64,
+    pub has_other_gateways: bool,
 }
 
 /// Each one must be answered with one call of [`Forwarder::handle_reply`].
@@ -290,6 +293,9 @@ impl Forwarder {
             return (spool.count_parts() > 0).then_some(Request::CreateStream);
         };
         let first_key = plan_period(spool, &status, context.now_us)?;
+        if must_wait_for_standby(spool, &status, first_key, context) {
+            return None;
+        }
         let reason = if self.is_standby() {
             DiscardReason::Covered
         } else {

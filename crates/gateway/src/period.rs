@@ -13,6 +13,7 @@ use livetier_publisher::{
 use livetier_synthetic::compute_hash;
 
 use crate::{
+    acquisition::estimate_start_time_us,
     definition,
     discard::DiscardReason,
     forwarder::{Batch, ForwarderContext, POLL_INTERVAL_US, Request, RequestError},
@@ -20,7 +21,7 @@ use crate::{
     pacing::{BatchSizer, Pacer},
     part::SegmentKey,
     segmenter::PartInfo,
-    spool::{Spool, SpooledPart, compute_arrival_offset_us},
+    spool::{Spool, SpooledPart},
 };
 
 /// A larger body is among the first that an origin refuses when it is short of memory.
@@ -100,19 +101,7 @@ impl PeriodForwarder {
         first_key: SegmentKey,
         context: ForwarderContext,
     ) -> Self {
-        // The part that arrived with the least delay gives the best estimate of the encoder's clock.
-        let parts = spool.list_queues().flatten().map(|part| part.info());
-        let offset_us = parts
-            .filter(|part| part.period == first_key.0)
-            .map(compute_arrival_offset_us)
-            .min();
-        let first_parts = spool
-            .list_segment_parts(first_key)
-            .filter(|part| part.info().part == 0);
-        let start_us = first_parts.map(|part| part.info().start_us).max();
-        let start_time_us = start_us
-            .zip(offset_us)
-            .map(|(start_us, offset_us)| start_us + offset_us);
+        let start_time_us = estimate_start_time_us(spool, first_key);
         let end_date_us = status.end_date_us.unwrap_or(i64::MIN);
         let compute_date_us = |time_us: i64| end_date_us.max(time_us + context.date_offset_us);
         Self {

@@ -18,7 +18,7 @@ use crate::{
 /// The error of a comparison between this gateway's media and the other writer's.
 const OVERLAP_TOLERANCE_US: i64 = 200_000;
 /// The origins' clock advances in ticks, so `idle_ms` can exceed the true time by this much.
-const IDLE_RESOLUTION_US: i64 = 1_000_000;
+pub(crate) const IDLE_RESOLUTION_US: i64 = 1_000_000;
 /// A writer whose delay changes by less than this within a target duration has no backlog.
 const STEADY_DELAY_TOLERANCE_US: i64 = 250_000;
 /// With slower polls, the origins may delay the writer too, which would look like a clock error.

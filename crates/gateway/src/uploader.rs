@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use livetier_node::Role;
 use livetier_publisher::IngestError;
 use tokio::sync::watch;
 
@@ -144,11 +145,12 @@ async fn store_metadata(stream: &Stream, versions: &watch::Sender<MetadataVersio
 }
 
 fn read_context(stream: &Stream) -> ForwarderContext {
+    let config = stream.services.context.config();
     ForwarderContext {
         now_us: get_time_us(),
+        has_other_gateways: config.nodes_with_role(Role::Gateway).count() > 1,
         date_offset_us: convert_to_date_us(0),
-        takeover_delay_us: i64::from(stream.services.context.config().gateway.takeover_delay_ms)
-            * 1000,
+        takeover_delay_us: i64::from(config.gateway.takeover_delay_ms) * 1000,
     }
 }
 

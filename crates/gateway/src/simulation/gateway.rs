@@ -123,6 +123,7 @@ impl Gateway {
             now_us: now_us + self.clock_offset_us,
             date_offset_us: 0,
             takeover_delay_us: 700_000,
+            has_other_gateways: true,
         };
         for mut exchange in std::mem::take(&mut process.exchanges) {
             if exchange.due_at_us <= now_us && exchange.reply.is_none() {

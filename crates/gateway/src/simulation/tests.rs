@@ -139,6 +139,22 @@ impl Simulation {
         self.check_timeline().unwrap();
     }
 
+    /// Asserts that either gateway has published each of the first `count` segments.
+    #[track_caller]
+    fn assert_segment_count(&self, count: i64) {
+        self.check_timeline().unwrap();
+        let segments = BTreeSet::from_iter(
+            self.list_published_tags()
+                .iter()
+                .map(|tag| tag.get_segment()),
+        );
+        assert!(
+            segments.into_iter().eq(0..count),
+            "{}",
+            self.format_track(VIDEO)
+        );
+    }
+
     fn list_refused_segments(&self, reason: FailureReason) -> Vec<i64> {
         let replies = self.gateways[0]
             .replies
@@ -318,14 +334,7 @@ fn standby_publishes_what_the_active_gateway_did_not_whatever_its_clock_says() {
             Simulation::new(2, &[(10.0..34.0, Outage), (14.1..END_S, EncoderDown(0))]);
         simulation.gateways[1].clock_offset_us = clock_offset_s * SECOND_US;
         simulation.finish_at(60);
-        simulation.check_timeline().unwrap();
-        let segments = BTreeSet::from_iter(
-            simulation
-                .list_published_tags()
-                .iter()
-                .map(|tag| tag.get_segment()),
-        );
-        assert_eq!(segments, BTreeSet::from_iter(0..30), "{clock_offset_s}");
+        simulation.assert_segment_count(30);
     }
 }
 
@@ -515,4 +524,17 @@ fn standby_does_not_repeat_a_short_final_segment() {
     simulation.time_us += STEP_US;
     simulation.finish_at(30);
     simulation.assert_tracks("a0-9", "a0-9 a10(1)");
+}
+
+#[test]
+fn standby_fills_a_hole_in_the_backlog_of_the_active_gateway() {
+    for seed in 0..20 {
+        let faults = [(10.0..40.0, Outage), (24.1..33.0, EncoderDown(0))];
+        let mut simulation = Simulation {
+            rng: StdRng::seed_from_u64(seed),
+            ..Simulation::new(2, &faults)
+        };
+        simulation.finish_at(60);
+        simulation.assert_segment_count(30);
+    }
 }
