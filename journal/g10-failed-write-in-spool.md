@@ -13,3 +13,6 @@ again. So the disk never has a hole before a confirmed part.
 **Cost.** A track's writes are sequential.
 
 **Tests.** `spool::tests::part_is_confirmed_only_with_the_earlier_parts_whose_write_failed`.
+
+The first version walked and locked every unwritten predecessor for each part, which is quadratic in a burst. A track's
+parts now share one lock, and its holder writes them all.

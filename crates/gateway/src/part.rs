@@ -35,6 +35,7 @@ pub(crate) struct SpooledPart {
     pub is_loaded: bool,
     payload: Mutex<Payload>,
     removed: CancellationToken,
+    /// Shared by the parts of one track.
     write_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -64,14 +65,22 @@ pub(crate) enum Payload {
 }
 
 impl SpooledPart {
-    pub fn new(header: PartHeader, path: PathBuf, payload: Payload) -> Arc<Self> {
+    /// `previous` is any earlier part of the same track.
+    pub fn new(
+        header: PartHeader,
+        path: PathBuf,
+        payload: Payload,
+        previous: Option<&Arc<Self>>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             header,
             path,
             is_loaded: matches!(payload, Payload::Disk),
             payload: Mutex::new(payload),
             removed: CancellationToken::new(),
-            write_lock: Arc::default(),
+            write_lock: previous
+                .map(|part| part.write_lock.clone())
+                .unwrap_or_default(),
         })
     }
 
@@ -89,20 +98,23 @@ impl SpooledPart {
         tokio::time::timeout(PERSIST_DELAY, self.removed.cancelled())
             .await
             .ok();
-        for part in self.list_unwritten_parts() {
-            let guard = part.write_lock.clone().lock_owned().await;
-            let write = files::run_blocking(move || {
-                let _guard = guard;
-                part.write_file()
-            });
-            if let Err(error) = write.await {
-                let message = format!("cannot write to the spool: {error}");
-                return self
-                    .get_result()
-                    .unwrap_or(Err(FailureReason::Storage.with_message(message)));
-            }
+        // One write serves all earlier parts, so that a backlog costs each part a constant time.
+        let guard = self
+            .removed
+            .run_until_cancelled(self.write_lock.clone().lock_owned())
+            .await;
+        if let Some(result) = self.get_result() {
+            return result;
         }
-        self.get_result().expect("the part is written or removed")
+        let part = self.clone();
+        let write = files::run_blocking(move || {
+            let _guard = guard;
+            part.write_files()
+        });
+        let result = write.await.map_err(|error| {
+            FailureReason::Storage.with_message(format!("cannot write to the spool: {error}"))
+        });
+        self.get_result().unwrap_or(result)
     }
 
     /// Returns the result of the part's request, or `None` while the part is only in memory.
@@ -127,8 +139,8 @@ impl SpooledPart {
             .map_or_else(|| files::read_payload(&self.path).map(Bytes::from), Ok)
     }
 
-    /// Returns the track's parts up to this one that are only in memory, oldest first.
-    pub fn list_unwritten_parts(self: &Arc<Self>) -> Vec<Arc<Self>> {
+    /// Moves the track's parts up to this one from memory to disk, oldest first.
+    pub fn write_files(self: &Arc<Self>) -> io::Result<()> {
         let (mut parts, mut next) = (Vec::new(), Some(self.clone()));
         while let Some(part) = next.take() {
             if let Payload::Memory { predecessor, .. } = &*part.payload.lock() {
@@ -136,12 +148,10 @@ impl SpooledPart {
                 parts.push(part.clone());
             }
         }
-        parts.reverse();
-        parts
+        parts.iter().rev().try_for_each(|part| part.write_file())
     }
 
-    /// Moves the part from memory to disk. The track's earlier parts must have been written.
-    pub fn write_file(&self) -> io::Result<()> {
+    fn write_file(&self) -> io::Result<()> {
         let Some(bytes) = self.get_buffered_bytes() else {
             return Ok(());
         };

@@ -98,7 +98,8 @@ impl Spool {
         };
         for (path, header) in files::load_files(directory, "part", read_header)? {
             spool.restore_binding(&header);
-            let part = SpooledPart::new(header, path, Payload::Disk);
+            let previous = spool.get_newest_part(&header.info.track);
+            let part = SpooledPart::new(header, path, Payload::Disk, previous);
             spool.record_newest_part(&part);
             spool.enqueue_part(part);
         }
@@ -122,7 +123,13 @@ impl Spool {
             .map_or(Weak::new(), Arc::downgrade);
         let header = self.create_header(info, bytes.len());
         let path = self.directory.join(format!("{:020}.part", header.sequence));
-        let part = SpooledPart::new(header, path, Payload::Memory { bytes, predecessor });
+        let previous = self.get_newest_part(&header.info.track);
+        let part = SpooledPart::new(
+            header,
+            path,
+            Payload::Memory { bytes, predecessor },
+            previous,
+        );
         self.record_newest_part(&part);
         match refusal {
             Some(reason) => self.discard_part(&part, &reason),

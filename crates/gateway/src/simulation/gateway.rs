@@ -151,10 +151,7 @@ impl Gateway {
             context.now_us - part.info().received_at_us >= 100_000
         };
         for (tag, part) in process.unanswered_parts.extract_if(.., is_due) {
-            part.list_unwritten_parts()
-                .iter()
-                .try_for_each(|part| part.write_file())
-                .ok();
+            part.write_files().ok();
             let result = part
                 .get_result()
                 .map(|result| result.map_err(|failure| failure.reason));
