@@ -178,7 +178,7 @@ RECOVERY_MUTATIONS = [
         "accept an earlier lineage",
         "replica/lineage.rs",
         "self.lineages[peer.index()].max(lineage)",
-        "lineage",
+        "if lineage.number > 0 { lineage } else { return }",
     ),
     Mutation(
         "accept another cluster",
