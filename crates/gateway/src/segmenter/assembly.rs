@@ -250,7 +250,7 @@ impl Assembler {
 }
 
 fn is_too_short(part: &PartInfo, part_target_us: Option<i64>) -> bool {
-    !part.independent
+    (!part.independent || part.duration_us < MIN_FRAGMENT_US)
         && part_target_us
             .is_some_and(|target_us| 100 * part.duration_us < MIN_PART_PERCENT * target_us)
 }

@@ -246,3 +246,15 @@ fn marked_segments_with_several_key_frames_stay_whole() {
         assert_eq!(output.list_segments("a0"), output.list_segments("v0"));
     }
 }
+
+#[test]
+fn short_remainder_of_an_audio_fragment_is_no_part_of_its_own() {
+    let encoder = Encoder {
+        fragment_us: 360_000,
+        ..Encoder::new(1, &["a0"], 0..2)
+    };
+    let output = Gateway::with_definition()
+        .serve_uploads(encoder.list_uploads())
+        .check_complete();
+    assert_part_durations(&output, "a0");
+}
