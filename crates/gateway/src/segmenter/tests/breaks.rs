@@ -172,11 +172,13 @@ fn wrapped_32_bit_decode_time_continues_the_period() {
         has_32_bit_times: true,
         ..audio.clone()
     };
-    let output = serve_encoders(&[audio, video]).check_complete();
-    assert_eq!(
-        (output.list_shifts_ms("v0"), output.count_periods()),
-        (vec![0], 1)
-    );
+    for encoders in [vec![audio, video.clone()], vec![video]] {
+        let output = serve_encoders(&encoders).check_complete();
+        assert_eq!(
+            (output.list_shifts_ms("v0"), output.count_periods()),
+            (vec![0], 1)
+        );
+    }
 }
 
 #[test]
