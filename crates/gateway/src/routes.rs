@@ -20,6 +20,7 @@ use crate::{
     paths,
     reader::MediaReader,
     registry::Registry,
+    stream::MAX_OPEN_REQUESTS,
 };
 
 const MAX_MANIFEST_BYTES: usize = 16 << 20;
@@ -104,7 +105,12 @@ async fn receive_upload(
             }
         }
         Method::PUT | Method::POST => {
-            let reader = MediaReader::new(registry.open_stream(stream)?, path);
+            let stream = registry.open_stream(stream)?;
+            let _permit = stream.request_permits.try_acquire().map_err(|_| {
+                FailureReason::Overloaded
+                    .with_message(format!("the stream has {MAX_OPEN_REQUESTS} open requests"))
+            })?;
+            let reader = MediaReader::new(stream.clone(), path);
             reader.receive_body(body, authorize).await?;
         }
         // The encoder deletes segments that leave its own window. Ours expire on the origins.

@@ -9,7 +9,7 @@ use std::{
 use livetier_node::status::EncoderStatus;
 use livetier_publisher::{IngestError, api::StreamStatus};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{
     buffer::BufferShare,
@@ -24,6 +24,8 @@ use crate::{
     track_updates::TrackUpdates,
 };
 
+/// A quarter of the server's connections, so that one stream's backlog leaves some for the others.
+pub(crate) const MAX_OPEN_REQUESTS: usize = 512;
 /// A track or stream without input for this long may be forgotten to make room for another.
 pub(crate) const ABANDONED_US: i64 = 600_000_000;
 
@@ -35,6 +37,8 @@ pub(crate) struct Stream {
     /// Wakes all waiters after each initialization section and fragment.
     pub changed: Notify,
     pub buffer: BufferShare,
+    /// One permit for each open media request.
+    pub request_permits: Semaphore,
 }
 
 pub(crate) struct StreamState {
@@ -74,6 +78,7 @@ impl Stream {
         let stream = Self {
             name: name.into(),
             directory,
+            request_permits: Semaphore::new(MAX_OPEN_REQUESTS),
             buffer: BufferShare::new(services.buffer_permits.clone()),
             services,
             state,

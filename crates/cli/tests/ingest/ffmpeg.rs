@@ -242,7 +242,7 @@ async fn descriptions_follow_the_encoders_manifest_and_media() {
     let fixture = Fixture::start_with_long_reorder_timeout().await;
     let url = build_url_with_credentials(&fixture, "final");
     let video = format!(
-        "-map 0:v -vf drawbox=c=black:t=fill:enable='lt(t,3)' {H264} -g 60 -crf 20 -color_primaries bt2020 -colorspace bt2020nc -color_trc smpte2084"
+        "-map 0:v -vf drawbox=c=black:t=fill:enable='lt(t,6)' {H264} -g 60 -crf 20 -color_primaries bt2020 -colorspace bt2020nc -color_trc smpte2084"
     );
     let audio =
         "-map 0:a -map 0:a -c:a aac -metadata:s:a:0 role=description -metadata:s:a:1 language=deu";

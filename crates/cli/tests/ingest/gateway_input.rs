@@ -1,7 +1,11 @@
 //! Input that a gateway must refuse, and how an operator learns of it.
 
 use futures::{StreamExt, channel::mpsc};
-use livetier_cluster::{Signal, testing::wait_until, write_config};
+use livetier_cluster::{
+    Signal,
+    testing::{TEST_TIMEOUT, wait_until},
+    write_config,
+};
 use livetier_node::{Config, TokenScope};
 
 use crate::{
@@ -286,13 +290,14 @@ async fn track_that_starts_after_the_stream_is_added() {
     encoder.send_segments(&[0], 2..3).await;
     let renditions = fixture.finish_stream(STREAM).await;
     let segments = &renditions[1].segments;
-    assert_eq!(
-        Vec::from_iter(segments.iter().map(|segment| segment.is_gap)),
-        [true, true, false]
-    );
+    assert!(segments[0].is_gap && segments[1].is_gap);
+    let published = segments[2..]
+        .iter()
+        .flat_map(|segment| segment.parse_fragments())
+        .collect();
     // The audio's fragments exceed the video's part target, so they are cut.
     let sent = split_fragments(&encoder.get_init(2), &encoder.create_parts(2, 2).concat());
-    let [sent_count, published_count] = [sent, segments[2].parse_fragments()].map(|fragments| {
+    let [sent_count, published_count] = [sent, published].map(|fragments| {
         fragments
             .iter()
             .map(|fragment| fragment.sample_count)
@@ -322,4 +327,29 @@ async fn identical_restart_after_a_deletion_creates_the_stream() {
         .await;
     encoder.send_segments(&[0], 0..2).await;
     fixture.wait_for_position(STREAM, (1, 6)).await;
+}
+
+#[tokio::test]
+async fn stream_with_too_many_open_requests_gets_503() {
+    let fixture = Fixture::start().await;
+    let (url, token) = (
+        fixture.build_cmaf_url(GATEWAY, "other"),
+        fixture.read_token(TokenScope::Ingest),
+    );
+    let mut requests = tokio::task::JoinSet::new();
+    for number in 0..513 {
+        let body =
+            reqwest::Body::wrap_stream(futures::stream::pending::<std::io::Result<Vec<u8>>>());
+        requests.spawn(
+            fixture
+                .client()
+                .put(format!("{url}/{number}.m4s"))
+                .bearer_auth(&token)
+                .timeout(TEST_TIMEOUT)
+                .body(body)
+                .send(),
+        );
+    }
+    fixture.wait_for_error("other", "512 open requests").await;
+    ScriptedEncoder::start(&fixture, GATEWAY).await;
 }

@@ -143,8 +143,15 @@ impl TrackInput {
     }
 
     /// Attributes each waiting fragment, and refuses those that cannot be parsed.
-    pub fn list_candidates(&mut self, context: &Context) -> Vec<Candidate> {
-        let results = Vec::from_iter(self.requests.iter().filter_map(|(&id, request)| {
+    pub fn list_candidates(
+        &mut self,
+        only_request: Option<RequestId>,
+        context: &Context,
+    ) -> Vec<Candidate> {
+        let requests = self
+            .requests
+            .range(only_request.map_or(0..=RequestId::MAX, |id| id..=id));
+        let results = Vec::from_iter(requests.filter_map(|(&id, request)| {
             Some((
                 id,
                 self.create_candidate(id, request.waiting.as_ref()?, context),

@@ -275,7 +275,13 @@ impl Segmenter {
             arrival: environment.now,
             receipt,
         });
-        self.resolve_fragments(&key.track, environment);
+        // The other requests have no say in a fragment that follows one of the current run.
+        let input = &self.tracks[&key.track].input;
+        let is_bound = input
+            .current
+            .as_ref()
+            .is_some_and(|run| input.requests[&key.id].run_id == Some(run.id));
+        self.resolve_fragments(&key.track, is_bound.then_some(key.id), environment);
     }
 
     /// Records that the request's next fragment was refused without being submitted.
@@ -283,8 +289,14 @@ impl Segmenter {
         self.get_request(key).previous_hash = None;
     }
 
-    /// Gives a verdict to each waiting fragment of the track `name` that need not wait any longer.
-    fn resolve_fragments(&mut self, name: &str, environment: Environment) {
+    /// Gives a verdict to each waiting fragment of the track `name` that need not wait any longer,
+    /// or only to that of `only_request`.
+    fn resolve_fragments(
+        &mut self,
+        name: &str,
+        only_request: Option<RequestId>,
+        environment: Environment,
+    ) {
         let others = self.tracks.iter().filter(|(other, _)| *other != name);
         let context = Context {
             track: name,
@@ -301,8 +313,10 @@ impl Segmenter {
             check_media: &|init, duration_us| (environment.check_media)(name, init, duration_us),
         };
         if let Some(track) = self.tracks.get_mut(name) {
-            track.resolved_at_us = environment.now.running_us;
-            while track.resolve_fragment(&mut self.timing, &context) {}
+            if only_request.is_none() {
+                track.resolved_at_us = environment.now.running_us;
+            }
+            while track.resolve_fragment(&mut self.timing, only_request, &context) {}
         }
         let placements = self.tracks.values().filter_map(|track| track.placement);
         self.timing
@@ -320,7 +334,7 @@ impl Segmenter {
         if environment.now.running_us - self.tracks[&key.track].resolved_at_us
             >= MIN_RESOLVE_INTERVAL_US
         {
-            self.resolve_fragments(&key.track, environment);
+            self.resolve_fragments(&key.track, None, environment);
         }
         self.get_request(key).verdict.take()
     }
@@ -336,8 +350,15 @@ impl Segmenter {
 
     pub fn close_request(&mut self, key: &RequestKey) {
         self.flush_request(key);
-        if let Some(track) = self.tracks.get_mut(&key.track) {
-            track.input.requests.remove(&key.id);
+        if let Some(track) = self.tracks.get_mut(&key.track)
+            && track
+                .input
+                .requests
+                .remove(&key.id)
+                .is_some_and(|request| request.previous_hash.is_some())
+        {
+            // The next request of a backlog can continue at once.
+            track.resolved_at_us = -MIN_RESOLVE_INTERVAL_US;
         }
     }
 

@@ -1,7 +1,7 @@
 //! Takes a track's waiting fragments through attribution, ordering, placement and assembly.
 
 use super::{
-    Context, PartSource,
+    Context, PartSource, RequestId,
     assembly::{Assembler, PlacedFragment},
     attribution::{Announcement, Candidate, TrackInput},
     ordering::{Continuity, Decision, describe_fragment},
@@ -58,9 +58,15 @@ impl Track {
     }
 
     /// Gives a verdict to one waiting fragment. Returns `false` if all of them have to wait.
-    pub fn resolve_fragment(&mut self, timing: &mut Timing, context: &Context) -> bool {
-        let candidates = self.input.list_candidates(context);
-        let break_since_us = self.break_since_us.take().unwrap_or(context.now.running_us);
+    pub fn resolve_fragment(
+        &mut self,
+        timing: &mut Timing,
+        only_request: Option<RequestId>,
+        context: &Context,
+    ) -> bool {
+        let candidates = self.input.list_candidates(only_request, context);
+        let break_since_us = self.break_since_us.unwrap_or(context.now.running_us);
+        self.break_since_us.take_if(|_| only_request.is_none());
         for candidate in &candidates {
             let result = match self.input.decide_candidate(candidate, &candidates, context) {
                 Decision::Wait => Ok(false),
