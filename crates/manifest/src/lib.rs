@@ -20,6 +20,7 @@ mod listing;
 mod media_playlist;
 mod multivariant;
 mod paths;
+mod renditions;
 mod steering;
 
 pub use dash::{DashOptions, get_dash_version, render_dash_manifest};

@@ -8,7 +8,7 @@ use std::{
 
 use livetier_timeline::{
     Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, SupersededTrack, Track,
-    TrackId,
+    TrackId, TrackKind,
 };
 
 use crate::{Document, PlaylistVariant, Span, dash::RenderedPeriods, document::Fragment};
@@ -95,6 +95,17 @@ impl StreamListing {
     /// Whether the playlists of `track` have `EXT-X-ENDLIST`.
     pub fn has_track_ended(&self, track: TrackId) -> bool {
         self.ended_tracks[usize::from(track)]
+    }
+
+    /// Whether the stream has recent segments, and each starts with an independent part.
+    pub(crate) fn has_independent_segments(&self) -> bool {
+        let tracks = self.definition.tracks.iter().zip(&self.tracks);
+        let flags = tracks.flat_map(|(track, listing)| {
+            let msns = listing.find_window(self.definition.live_window_us());
+            let first_parts = msns.filter_map(|msn| listing.get_recent_segment(msn)?.parts.first());
+            first_parts.map(|part| part.independent || track.kind == TrackKind::Audio)
+        });
+        flags.min() == Some(true)
     }
 
     /// Whether a track lacks retained segments that precede its listed ones.

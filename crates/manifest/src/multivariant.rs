@@ -1,8 +1,15 @@
 //! HLS multivariant playlists.
 
-use livetier_timeline::{TrackDefinition, TrackKind};
+use livetier_timeline::{CaptionService, TrackDefinition, TrackId, TrackKind, VideoRange};
 
-use crate::{Delivery, Span, StreamListing, TrackFile};
+use crate::{
+    Delivery, Span, StreamListing, TrackFile,
+    renditions::{
+        Group, Rendition, find_groups, get_characteristics, has_same_content, iter_tracks,
+    },
+};
+
+const CAPTION_GROUP_ID: &str = "captions";
 
 /// Renders the playlist that lists the renditions of `stream`, once for each pathway.
 pub fn render_multivariant_playlist(
@@ -11,15 +18,13 @@ pub fn render_multivariant_playlist(
     delivery: &Delivery,
 ) -> String {
     let mut text = String::from("#EXTM3U\n#EXT-X-VERSION:9\n");
+    if stream.has_independent_segments() {
+        text.push_str("#EXT-X-INDEPENDENT-SEGMENTS\n");
+    }
+    let writer = VariantWriter::new(stream, span);
     match delivery {
         Delivery::Direct { base_url } => {
-            VariantWriter {
-                stream,
-                span,
-                base_url,
-                pathway_id: None,
-            }
-            .write_all(&mut text);
+            writer.write_pathway(&mut text, PathwayRef { id: None, base_url })
         }
         Delivery::Steered {
             server_uri,
@@ -31,24 +36,17 @@ pub fn render_multivariant_playlist(
             }
             text.push('\n');
             for pathway in pathways {
-                let (base_url, pathway_id) = (&*pathway.base_url, Some(&*pathway.id));
-                VariantWriter {
-                    stream,
-                    span,
-                    base_url,
-                    pathway_id,
-                }
-                .write_all(&mut text);
+                writer.write_pathway(
+                    &mut text,
+                    PathwayRef {
+                        id: Some(&pathway.id),
+                        base_url: &pathway.base_url,
+                    },
+                );
             }
         }
     }
     text
-}
-
-/// Whether `track` is a variant stream, rather than a rendition in the audio group.
-pub(crate) fn is_variant(stream: &StreamListing, track: &TrackDefinition) -> bool {
-    let is_video = |track: &TrackDefinition| track.kind == TrackKind::Video;
-    is_video(track) || !stream.definition.tracks.iter().any(is_video)
 }
 
 /// Returns the URI of a media playlist. `base_url` is the stream's directory, or empty.
@@ -66,104 +64,249 @@ pub(crate) fn format_playlist_uri(
     )
 }
 
+#[derive(Clone, Copy)]
+struct PathwayRef<'a> {
+    id: Option<&'a str>,
+    base_url: &'a str,
+}
+
+impl PathwayRef<'_> {
+    fn format_group_id(self, group_id: &str) -> String {
+        self.id
+            .map_or_else(|| group_id.into(), |id| format!("{group_id}-{id}"))
+    }
+}
+
 struct VariantWriter<'a> {
     stream: &'a StreamListing,
     span: Span,
-    base_url: &'a str,
-    pathway_id: Option<&'a str>,
+    audio_groups: Vec<Group<'a>>,
+    captions: Vec<&'a CaptionService>,
 }
 
-impl VariantWriter<'_> {
-    fn write_all(&self, text: &mut String) {
-        let tracks = self.stream.definition.tracks.iter();
-        let (variants, renditions): (Vec<_>, Vec<_>) =
-            tracks.partition(|track| is_variant(self.stream, track));
-        for (index, rendition) in renditions.iter().enumerate() {
-            self.write_rendition(text, rendition, &renditions[..index]);
+impl<'a> VariantWriter<'a> {
+    fn new(stream: &'a StreamListing, span: Span) -> Self {
+        let definition = &*stream.definition;
+        let mut captions: Vec<_> = iter_tracks(definition, TrackKind::Video)
+            .flat_map(|(_, track)| &track.captions)
+            .collect();
+        captions.sort_by_key(|caption| &caption.instream_id);
+        captions.dedup_by_key(|caption| &caption.instream_id);
+        let mut audio_groups = find_groups(definition);
+        // Without video, encodings of one content are only variants.
+        let is_same_audio = |track: &TrackDefinition| {
+            track.kind == TrackKind::Audio && has_same_content(track, &definition.tracks[0])
+        };
+        if definition.tracks.iter().all(is_same_audio) {
+            audio_groups.clear();
         }
-        for variant in variants {
-            self.write_variant(text, variant, &renditions);
+        Self {
+            stream,
+            span,
+            audio_groups,
+            captions,
+        }
+    }
+
+    fn write_pathway(&self, text: &mut String, pathway: PathwayRef) {
+        for group in self.audio_groups.iter() {
+            for rendition in &group.renditions {
+                self.write_rendition(text, rendition, &group.id, pathway);
+            }
+        }
+        for (index, caption) in self.captions.iter().enumerate() {
+            append!(
+                text,
+                "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"{}\",NAME=\"{id}\",DEFAULT=NO,\
+                 AUTOSELECT={},LANGUAGE=\"{}\",INSTREAM-ID=\"{id}\"\n",
+                pathway.format_group_id(CAPTION_GROUP_ID),
+                format_flag(
+                    self.captions[..index]
+                        .iter()
+                        .all(|other| other.language != caption.language)
+                ),
+                caption.language.as_deref().unwrap_or("und"),
+                id = caption.instream_id,
+            );
+        }
+        for index in 0..self.audio_groups.len().max(1) {
+            let group = self.audio_groups.get(index);
+            for id in self.list_variants(group) {
+                self.write_variant(text, id, group, pathway);
+            }
+        }
+    }
+
+    /// Returns the video tracks, or else the audio tracks that stand for `group`.
+    fn list_variants(&self, group: Option<&Group>) -> Vec<TrackId> {
+        let definition = &self.stream.definition;
+        let video_ids = Vec::from_iter(iter_tracks(definition, TrackKind::Video).map(|(id, _)| id));
+        match group {
+            _ if !video_ids.is_empty() => video_ids,
+            Some(group) => vec![group.renditions[0].id],
+            None => definition.track_ids().collect(),
         }
     }
 
     fn write_rendition(
         &self,
         text: &mut String,
-        track: &TrackDefinition,
-        earlier: &[&TrackDefinition],
+        rendition: &Rendition,
+        group_id: &str,
+        pathway: PathwayRef,
     ) {
-        let format_flag = |flag| if flag { "YES" } else { "NO" };
+        let track = rendition.track;
         append!(
             text,
             "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{}\",NAME=\"{}\",DEFAULT={},AUTOSELECT={}",
-            self.format_group_id(),
-            track.name,
-            format_flag(earlier.is_empty()),
-            // Renditions that are selected automatically must differ in language.
-            format_flag(earlier.iter().all(|other| other.language != track.language)),
+            pathway.format_group_id(group_id),
+            rendition.name,
+            format_flag(rendition.is_default),
+            format_flag(rendition.is_autoselected),
         );
         if let Some(language) = &track.language {
             append!(text, ",LANGUAGE=\"{language}\"");
         }
+        if let Some(characteristics) = get_characteristics(track) {
+            append!(text, ",CHARACTERISTICS=\"{characteristics}\"");
+        }
         if let Some(channels) = track.channels {
             append!(text, ",CHANNELS=\"{channels}\"");
         }
-        if self.pathway_id.is_some() {
+        if pathway.id.is_some() {
             append!(text, ",STABLE-RENDITION-ID=\"{}\"", track.name);
         }
-        append!(text, ",URI=\"{}\"\n", self.format_uri(track));
+        append!(
+            text,
+            ",URI=\"{}\"\n",
+            format_playlist_uri(pathway.base_url, self.stream, track, self.span)
+        );
     }
 
     fn write_variant(
         &self,
         text: &mut String,
-        track: &TrackDefinition,
-        renditions: &[&TrackDefinition],
+        id: TrackId,
+        group: Option<&Group>,
+        pathway: PathwayRef,
     ) {
-        let audio_bandwidth = renditions.iter().map(|audio| audio.bandwidth).max();
+        let members = group.map_or(&[][..], |group| &group.renditions);
+        // A player loads one track of each of these lists at a time.
+        let mut alternatives: Vec<Vec<_>> = Vec::new();
+        if members.iter().all(|member| member.id != id) {
+            alternatives.push(self.iter_descriptions(id).collect());
+        }
+        alternatives.push(
+            members
+                .iter()
+                .flat_map(|member| self.iter_descriptions(member.id))
+                .collect(),
+        );
+        let sum_maxima = |get_rate: fn(&&TrackDefinition) -> u64| -> u64 {
+            alternatives
+                .iter()
+                .filter_map(|tracks| tracks.iter().map(get_rate).max())
+                .sum()
+        };
         let mut codecs = Vec::new();
-        let members = std::iter::once(&track).chain(renditions);
-        for codec in members
-            .flat_map(|member| member.codecs.split(','))
+        for codec in alternatives
+            .iter()
+            .flatten()
+            .flat_map(|track| track.codecs.split(','))
             .map(str::trim)
         {
             if !codecs.contains(&codec) {
                 codecs.push(codec);
             }
         }
-        let bandwidth = track.bandwidth + audio_bandwidth.unwrap_or(0);
+        let average = sum_maxima(|track| track.average_bandwidth.unwrap_or(track.bandwidth));
         append!(
             text,
-            "#EXT-X-STREAM-INF:BANDWIDTH={bandwidth},CODECS=\"{}\"",
+            "#EXT-X-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={average},CODECS=\"{}\"",
+            sum_maxima(|track| track.bandwidth).max(average),
             codecs.join(",")
         );
-        if let Some((width, height)) = track.parse_resolution() {
-            append!(text, ",RESOLUTION={width}x{height}");
+        let track = alternatives[0][0];
+        self.write_video_attributes(text, &alternatives[0]);
+        if let Some(group) = group {
+            append!(text, ",AUDIO=\"{}\"", pathway.format_group_id(&group.id));
         }
-        if let Some(frame_rate) = track.frame_rate {
-            append!(text, ",FRAME-RATE={frame_rate:.3}");
+        match self.captions.is_empty() {
+            // Without this attribute, Shaka fetches three old segments on every join to look for captions.
+            true => text.push_str(",CLOSED-CAPTIONS=NONE"),
+            false => append!(
+                text,
+                ",CLOSED-CAPTIONS=\"{}\"",
+                pathway.format_group_id(CAPTION_GROUP_ID)
+            ),
         }
-        if !renditions.is_empty() {
-            append!(text, ",AUDIO=\"{}\"", self.format_group_id());
-        }
-        // Without this attribute, Shaka fetches three old segments on every join to look for captions.
-        text.push_str(",CLOSED-CAPTIONS=NONE");
-        if let Some(id) = self.pathway_id {
+        if let Some(id) = pathway.id {
             append!(
                 text,
                 ",PATHWAY-ID=\"{id}\",STABLE-VARIANT-ID=\"{}\"",
                 track.name
             );
         }
-        append!(text, "\n{}\n", self.format_uri(track));
+        append!(
+            text,
+            "\n{}\n",
+            format_playlist_uri(pathway.base_url, self.stream, track, self.span)
+        );
     }
 
-    fn format_group_id(&self) -> String {
-        self.pathway_id
-            .map_or_else(|| "audio".into(), |id| format!("audio-{id}"))
+    /// `descriptions` starts with the track's current one.
+    fn write_video_attributes(&self, text: &mut String, descriptions: &[&TrackDefinition]) {
+        let track = descriptions[0];
+        if let Some((width, height)) = track.parse_resolution() {
+            append!(text, ",RESOLUTION={width}x{height}");
+        }
+        if let Some(frame_rate) = descriptions
+            .iter()
+            .filter_map(|track| track.frame_rate)
+            .reduce(f64::max)
+        {
+            append!(text, ",FRAME-RATE={frame_rate:.3}");
+        }
+        let get_range = |track: &TrackDefinition| track.video_range.unwrap_or_default();
+        if self
+            .stream
+            .definition
+            .tracks
+            .iter()
+            .any(|track| get_range(track) != VideoRange::Sdr)
+        {
+            text.push_str(match get_range(track) {
+                VideoRange::Sdr => ",VIDEO-RANGE=SDR",
+                VideoRange::Hlg => ",VIDEO-RANGE=HLG",
+                VideoRange::Pq => ",VIDEO-RANGE=PQ",
+            });
+        }
     }
 
-    fn format_uri(&self, track: &TrackDefinition) -> String {
-        format_playlist_uri(self.base_url, self.stream, track, self.span)
+    /// Iterates over the current description of a track and the earlier ones of its listed segments.
+    fn iter_descriptions(
+        &self,
+        id: TrackId,
+    ) -> impl Iterator<Item = &'a TrackDefinition> + use<'a> {
+        let first_msn = match self.span {
+            Span::Live => {
+                self.stream.tracks[usize::from(id)]
+                    .find_window(self.stream.definition.live_window_us())
+                    .start
+            }
+            // This does not depend on how much history the edge has loaded.
+            Span::Dvr => 0,
+        };
+        let earlier = self
+            .stream
+            .superseded_tracks
+            .iter()
+            .filter(move |earlier| earlier.track == id && earlier.end_msn > first_msn);
+        std::iter::once(&self.stream.definition.tracks[usize::from(id)])
+            .chain(earlier.map(|earlier| &earlier.definition))
     }
+}
+
+fn format_flag(flag: bool) -> &'static str {
+    if flag { "YES" } else { "NO" }
 }

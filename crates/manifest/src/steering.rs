@@ -1,11 +1,9 @@
 //! Pathways and the content steering manifest, which HLS and DASH share.
 
+use livetier_timeline::TrackKind;
 use serde_json::{Value, json};
 
-use crate::{
-    Span, StreamListing,
-    multivariant::{format_playlist_uri, is_variant},
-};
+use crate::{Span, StreamListing, multivariant::format_playlist_uri};
 
 /// Where a multivariant playlist or a DASH manifest sends the player.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,14 +68,16 @@ impl SteeringManifest {
 /// `HOST` cannot change a port, so each playlist's URI is also given in full.
 fn render_clone(clone: &PathwayClone, stream: &StreamListing, span: Span) -> Value {
     let mut replacement = json!({"HOST": clone.host});
-    for track in &stream.definition.tracks {
-        let key = if is_variant(stream, track) {
-            "PER-VARIANT-URIS"
-        } else {
-            "PER-RENDITION-URIS"
-        };
-        replacement[key][&track.name] =
-            format_playlist_uri(&clone.pathway.base_url, stream, track, span).into();
+    let tracks = &stream.definition.tracks;
+    let has_video = tracks.iter().any(|track| track.kind == TrackKind::Video);
+    for track in tracks {
+        let uri = format_playlist_uri(&clone.pathway.base_url, stream, track, span);
+        if track.kind == TrackKind::Audio {
+            replacement["PER-RENDITION-URIS"][&track.name] = uri.as_str().into();
+        }
+        if track.kind == TrackKind::Video || !has_video {
+            replacement["PER-VARIANT-URIS"][&track.name] = uri.into();
+        }
     }
     json!({"BASE-ID": clone.base_id, "ID": clone.pathway.id, "URI-REPLACEMENT": replacement})
 }

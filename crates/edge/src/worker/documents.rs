@@ -58,7 +58,7 @@ impl DocumentRequest<'_> {
                 let delivery =
                     self.select_delivery(self.assign_pathways().as_ref(), create_context(span));
                 let text = render_multivariant_playlist(self.stream, span, &delivery);
-                Some(create_text_response(text, PLAYLIST_TYPE))
+                Some(self.encode_document(&text.into(), PLAYLIST_TYPE))
             }
             DocumentKind::Dash => (self.render_dash(create_context(Span::Dvr))?)
                 .map(|document| self.encode_document(&document, "application/dash+xml")),

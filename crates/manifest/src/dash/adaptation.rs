@@ -1,13 +1,13 @@
 //! The adaptation sets and representations of a period.
 
-use livetier_timeline::{TrackDefinition, TrackKind};
+use livetier_timeline::{Role, TrackDefinition, TrackKind, VideoRange};
 
 use super::{
     forecast::Recovery,
     periods::{Period, TrackRun},
     template::write_segment_template,
 };
-use crate::StreamListing;
+use crate::{StreamListing, renditions::find_default_track};
 
 pub(super) fn write_adaptation_sets(
     text: &mut String,
@@ -25,8 +25,13 @@ pub(super) fn write_adaptation_sets(
             None => sets.push(vec![run]),
         }
     }
+    let default_id = find_default_track(period.tracks.iter().map(|run| (run.id, run.definition)));
     for set in sets {
-        write_set_start(text, set[0]);
+        write_set_start(
+            text,
+            set[0],
+            set.iter().any(|run| Some(run.id) == default_id),
+        );
         for run in set {
             write_representation_start(text, run.definition);
             write_segment_template(text, stream, period, run, recovery);
@@ -36,7 +41,8 @@ pub(super) fn write_adaptation_sets(
     }
 }
 
-fn write_set_start(text: &mut String, run: &TrackRun) {
+/// The schema fixes the order of the elements.
+fn write_set_start(text: &mut String, run: &TrackRun, is_default: bool) {
     let kind = match run.definition.kind {
         TrackKind::Video => "video",
         TrackKind::Audio => "audio",
@@ -50,7 +56,72 @@ fn write_set_start(text: &mut String, run: &TrackRun) {
     if let Some(language) = &run.definition.language {
         append!(text, " lang=\"{language}\"");
     }
+    if is_default {
+        text.push_str(" selectionPriority=\"2\"");
+    }
     text.push_str(">\n");
+    write_video_range(text, run.definition);
+    write_accessibility(text, run.definition);
+    let roles = &run.definition.roles;
+    let implied_role = (is_default && roles.is_empty()).then_some(Role::Main);
+    for role in roles.iter().chain(&implied_role) {
+        let name = serde_json::json!(role);
+        write_descriptor(
+            text,
+            "Role",
+            "urn:mpeg:dash:role:2011",
+            name.as_str().unwrap_or_default(),
+        );
+    }
+}
+
+/// The values are those of ITU-T H.273 for BT.2100.
+fn write_video_range(text: &mut String, track: &TrackDefinition) {
+    let transfer = match track.video_range.unwrap_or_default() {
+        VideoRange::Sdr => return,
+        VideoRange::Pq => "16",
+        VideoRange::Hlg => "18",
+    };
+    write_descriptor(
+        text,
+        "SupplementalProperty",
+        "urn:mpeg:mpegB:cicp:TransferCharacteristics",
+        transfer,
+    );
+}
+
+fn write_accessibility(text: &mut String, track: &TrackDefinition) {
+    let (mut channels, mut services) = (Vec::new(), Vec::new());
+    for caption in &track.captions {
+        let language = caption.language.as_deref().unwrap_or("und");
+        match caption.instream_id.strip_prefix("SERVICE") {
+            Some(number) => services.push(format!("{number}=lang:{language}")),
+            None => channels.push(format!("{}={language}", caption.instream_id)),
+        }
+    }
+    for (scheme, values) in [
+        ("urn:scte:dash:cc:cea-608:2015", channels),
+        ("urn:scte:dash:cc:cea-708:2015", services),
+    ] {
+        if !values.is_empty() {
+            write_descriptor(text, "Accessibility", scheme, &values.join(";"));
+        }
+    }
+    if track.roles.contains(&Role::Description) {
+        write_descriptor(
+            text,
+            "Accessibility",
+            "urn:tva:metadata:cs:AudioPurposeCS:2007",
+            "1",
+        );
+    }
+}
+
+fn write_descriptor(text: &mut String, element: &str, scheme: &str, value: &str) {
+    append!(
+        text,
+        "   <{element} schemeIdUri=\"{scheme}\" value=\"{value}\"/>\n"
+    );
 }
 
 fn write_representation_start(text: &mut String, track: &TrackDefinition) {
@@ -81,5 +152,8 @@ fn write_representation_start(text: &mut String, track: &TrackDefinition) {
 fn can_switch(first: &TrackDefinition, second: &TrackDefinition) -> bool {
     first.kind == second.kind
         && first.language == second.language
+        && first.roles == second.roles
+        && first.channels == second.channels
+        && first.video_range.unwrap_or_default() == second.video_range.unwrap_or_default()
         && first.codecs.split('.').next() == second.codecs.split('.').next()
 }

@@ -23,6 +23,15 @@ pub struct Fixture {
 impl Fixture {
     /// A track whose name starts with `a` is audio.
     pub fn new(track_names: &[&str], window_s: u32) -> Self {
+        Self::with_track_fields(track_names, window_s, &[])
+    }
+
+    /// Like [`Self::new`], with further fields for the definitions of the first tracks.
+    pub fn with_track_fields(
+        track_names: &[&str],
+        window_s: u32,
+        track_fields: &[serde_json::Value],
+    ) -> Self {
         let define_track = |name: &&str| match name.starts_with('a') {
             true => {
                 json!({"name": name, "kind": "audio", "bandwidth": 128, "codecs": "mp4a.40.2", "language": "en"})
@@ -31,7 +40,13 @@ impl Fixture {
                 json!({"name": name, "kind": "video", "bandwidth": 1000, "codecs": "avc1.64001e", "resolution": "640X360"})
             }
         };
-        let tracks: Vec<_> = track_names.iter().map(define_track).collect();
+        let mut tracks: Vec<_> = track_names.iter().map(define_track).collect();
+        for (track, fields) in tracks.iter_mut().zip(track_fields) {
+            track
+                .as_object_mut()
+                .unwrap()
+                .extend(fields.as_object().unwrap().clone());
+        }
         let definition = json!({
             "target_duration_s": 2, "part_target_s": 1, "segment_duration_us": 2_000_000,
             "window_s": window_s, "tracks": tracks,

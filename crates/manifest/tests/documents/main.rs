@@ -2,6 +2,7 @@
 
 mod dash;
 mod dash_parser;
+mod descriptions;
 mod fixture;
 mod media_playlist;
 mod multivariant;

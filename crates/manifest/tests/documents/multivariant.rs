@@ -20,13 +20,13 @@ fn audio_is_a_group_beside_video_and_a_variant_without_it() {
         render_lines(&["a0", "v0"], &direct),
         [
             r#"#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="a0",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="en",URI="0000000000000001/a0/live.m3u8""#,
-            r#"#EXT-X-STREAM-INF:BANDWIDTH=1128,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,AUDIO="audio",CLOSED-CAPTIONS=NONE"#,
+            r#"#EXT-X-STREAM-INF:BANDWIDTH=1128,AVERAGE-BANDWIDTH=1128,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,AUDIO="audio",CLOSED-CAPTIONS=NONE"#,
             "0000000000000001/v0/live.m3u8",
         ]
     );
     assert_eq!(
         render_lines(&["a0"], &direct)[0],
-        r#"#EXT-X-STREAM-INF:BANDWIDTH=128,CODECS="mp4a.40.2",CLOSED-CAPTIONS=NONE"#
+        r#"#EXT-X-STREAM-INF:BANDWIDTH=128,AVERAGE-BANDWIDTH=128,CODECS="mp4a.40.2",CLOSED-CAPTIONS=NONE"#
     );
     assert!(!render_lines(&["v0"], &direct).concat().contains("AUDIO"));
 }
