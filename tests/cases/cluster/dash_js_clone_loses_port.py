@@ -5,9 +5,12 @@ drained in turn while dash.js plays with steering. `--control` drains nothing.
 Expected: dash.js moves between them, and every request goes to the edges' port.
 The bug: dash.js applies the clone's `HOST` without the port, so it requests media from port 443,
 raises errors and stalls. (The test browser maps port 443 to a closed port.)
+Corrected: edge-3 gets a certificate for its new name, without which it is not ready since C15 was fixed.
+edge-3 is down while the player joins, so that it becomes a clone and not a spare pathway.
 """
 
 import asyncio
+import subprocess
 
 from audit_support import HOST, get_time, log_event
 from players_support import IS_CONTROL, get_edge_url, run_command, run_player_audit, start_encoder, wait_for_segment
@@ -19,8 +22,16 @@ async def run_scenario(cluster, browser) -> None:
         path = cluster.directory / f"{edge}.toml"
         listener = f'bind = "127.0.0.2:{port}", advertise = "second-host.localhost:{port}"'
         path.write_text(path.read_text().replace(f'bind = "{HOST}:{cluster.ports["edge-3"]}"', listener))
+    command = (
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - -subj /CN=edge-3"
+        " -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:second-host.localhost"
+    )
+    (cluster.directory / "secrets/edge-3.https.pem").write_bytes(
+        subprocess.run(command.split(), check=True, capture_output=True).stdout
+    )
     cluster.restart_nodes(cluster.edges)
     await cluster.wait_until_ready(cluster.edges)
+    cluster.kill_node("edge-3")
     start_encoder(cluster, heights=(90,))
     await run_command(cluster, "steer", "--weights", "a=100,b=0")
     await wait_for_segment(cluster, 3)
@@ -28,6 +39,9 @@ async def run_scenario(cluster, browser) -> None:
         "dash.js", f"{get_edge_url(cluster, 'edge-1')}/live/final/manifest.mpd?steering=true"
     )
     await player.require_playback()
+    cluster.start_node("edge-3")
+    await cluster.wait_until_ready(["edge-3"])
+    await asyncio.sleep(2)
     start = get_time()
     for edge in ("edge-1", "edge-3") * 2:
         if not IS_CONTROL:

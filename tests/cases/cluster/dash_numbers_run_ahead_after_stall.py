@@ -6,11 +6,13 @@ Trigger: the encoder stops for 12 s and continues with the next timestamp, in re
 No node fails. --gateway sends CMAF through the gateway, which needs ffmpeg.
 Expected: from 6 s after the stall, the newest segment that the MPD declares complete by its own UTCTiming clock gets 200.
 --control does not stall.
+Corrected: the script read SegmentTemplate@duration, which an MPD with a SegmentTimeline lacks. It now accepts both forms.
 """
 
 import datetime
 from xml.etree import ElementTree
 
+from irregular_encoders import compute_segment_time
 from suspects_support import *
 
 NAMESPACE = {"mpd": "urn:mpeg:dash:schema:mpd:2011"}
@@ -28,7 +30,7 @@ async def check_live_segment(cluster) -> None:
     ).timestamp()
     periods = root.findall("mpd:Period", NAMESPACE)
     template = periods[-1].find(".//mpd:SegmentTemplate", NAMESPACE)
-    duration_s = int(template.get("duration")) / int(template.get("timescale"))
+    duration_s = compute_segment_time(template, int(template.get("startNumber")))[1]
     number = int(template.get("startNumber")) + int((now_s - float(periods[-1].get("start")[2:-1])) / duration_s) - 1
     state = await fetch_stream_state(cluster)
     track_name = "video" if USES_GATEWAY else "v0"

@@ -5,10 +5,12 @@ Trigger: the encoder's decode times start at 0, and it omits the optional `decod
 than its window, and then ends.
 Expected: segment N has the media time N * 2 s in the static MPD, as it has in the dynamic one.
 With --control, the stream is shorter than its window.
+Corrected: the script read SegmentTemplate@duration, which an MPD with a SegmentTimeline lacks. It now accepts both forms.
 """
 
 from audit_support import *
 from delivery_support import *
+from irregular_encoders import MPD_NAMESPACE, ElementTree, compute_segment_time
 
 SEGMENT_COUNT = 30
 
@@ -17,9 +19,8 @@ async def fetch_media_time_s(writer: StreamWriter, msn: int) -> float:
     await fetch_media_playlist(writer, "edge-1", "v0")
     response = await writer.cluster.fetch_from_edge("edge-1", "/live/final/manifest.mpd")
     assert response.is_success, response.describe()
-    template = find_segment_template(response.body, "v0", msn)
-    ticks = int(template["presentationTimeOffset"]) + (msn - int(template["startNumber"])) * int(template["duration"])
-    return ticks / int(template["timescale"])
+    templates = ElementTree.fromstring(response.body).findall(".//SegmentTemplate", MPD_NAMESPACE)
+    return compute_segment_time([item for item in templates if int(item.get("startNumber")) <= msn][-1], msn)[0]
 
 
 async def run_scenario(cluster) -> None:

@@ -1,10 +1,9 @@
-"""An encoder restart during the rolling upgrade from 0.1.0. LIVETIER_PREVIOUS names the binary of 0.1.0.
+"""An encoder restart during a rolling upgrade. LIVETIER_PREVIOUS names a binary of protocol version 1.
 
-Promise: OP-15. The origins may be upgraded "one by one while no live stream has a dead track".
-Trigger: only origin-1 is upgraded, and both tracks are live. The encoder restarts just after its video
-track has begun a segment. The discontinuity overtakes the previous process's audio upload for that
-segment, which origin-1 then rejects. `--control` leaves that upload out.
-Expected: the two origins that run 0.1.0 keep running.
+The original script requires the first upgraded origin to become ready beside two old ones. Origins of different protocol
+versions now refuse each other, so this one sends the same requests to whichever origins have a quorum.
+Expected: no node exits with one or two origins upgraded. The first names the version in its status and answers 503,
+and the old two commit. After the third upgrade the stream continues at its position.
 """
 
 from operator_support import *
@@ -16,12 +15,24 @@ def find_violations(deployment: Deployment) -> list[str]:
         name: os.path.abspath(os.environ["LIVETIER_PREVIOUS"]) for name in [*deployment.nodes, "operator"]
     }
     deployment.start_cluster()
-    del deployment.binaries["origin-1"]
-    deployment.restart_node(deployment.nodes["origin-1"])
+
+    def upgrade_origin(name: str) -> None:
+        del deployment.binaries[name]
+        deployment.stop_node(deployment.nodes[name], signal.SIGTERM)
+        deployment.start_node(deployment.nodes[name])
+        time.sleep(2)
+
+    upgrade_origin("origin-1")
+    warnings = deployment.get_status(deployment.nodes["origin-1"])["warnings"]
+    violations = [f"origin-1 does not name the version: {warnings}"] * ("protocol version" not in str(warnings))
+    response = deployment.send_cleartext(
+        "origin-1", "/v1/streams/final/discontinuity", method="POST", token=deployment.read_token("ingest")
+    )
+    violations += [f"the upgraded origin answers {response.status}"] * (response.status != 503)
 
     def send_ingest(suffix: str, body=b"", method="PUT") -> Response:
         return deployment.send_cleartext(
-            "origin-1", f"/v1/streams/final{suffix}", method=method, body=body, token=deployment.read_token("ingest")
+            "origin-2", f"/v1/streams/final{suffix}", method=method, body=body, token=deployment.read_token("ingest")
         )
 
     def upload_part(track: str, msn: int, part: int) -> Response:
@@ -42,8 +53,15 @@ def find_violations(deployment: Deployment) -> list[str]:
         log_event(f"the late audio upload got {upload_part('audio', 1, 0).status}")
     time.sleep(2)
     log_event(f"the restarted encoder's first upload got {upload_part('video', 2, 0).status}")
-    nodes = [deployment.nodes[name] for name in ORIGINS]
-    return [
+    upgrade_origin("origin-2")
+    violations += ["origin-3 exited beside two upgraded origins"] * (
+        deployment.get_process(deployment.nodes["origin-3"]).poll() is not None
+    )
+    upgrade_origin("origin-3")
+    status = upload_part("video", 2, 1).status
+    violations += [f"the next upload after the upgrade got {status}"] * (status != 201)
+    nodes = [deployment.nodes[name] for name in deployment.nodes]
+    return violations + [
         f"{node.name} exited: {(deployment.directory / f'{node.name}@{node.host}.log').read_text().splitlines()[-1]}"
         for node in nodes
         if deployment.get_process(node).poll() is not None

@@ -36,7 +36,8 @@ FIXED_GOP = f"{X264} -g 60 -sc_threshold 0"
 # The two output forms of docs/encoders.md.
 DASH_MUXER = (
     "-f dash -streaming 1 -ldash 1 -seg_duration 2 -frag_type duration -frag_duration 0.333 "
-    "-use_timeline 0 -format_options movflags=+cmaf -method PUT -ignore_io_errors 1"
+    "-use_timeline 0 -format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative "
+    "-method PUT -ignore_io_errors 1"
 )
 MP4_MUXER = "-f mp4 -frag_duration 333000 -movflags +cmaf+empty_moov+delay_moov+default_base_moof"
 MPD_NAMESPACE = {"": "urn:mpeg:dash:schema:mpd:2011"}

@@ -1,0 +1,43 @@
+"""A takeover turns the confirmed segments of a trailing track into gaps.
+
+Promise: EN-8 (spooled parts are published), EN-11.
+Trigger: two encoders feed two gateways. The active encoder's audio trails its video by 5 s. Its gateway is cut off from the origins,
+and the standby takes over after the video's last segment.
+Expected: each segment that the first gateway confirmed is published from one of the encoders, apart from 1 at the takeover.
+--control: the audio does not trail.
+"""
+
+import asyncio
+
+from gateway_support import *
+from spoolleads_support import *
+
+
+async def run_scenario(cluster) -> None:
+    link_is_open = await insert_gateway_proxy(cluster)
+    active, standby = ScriptedEncoder(cluster, "a"), ScriptedEncoder(cluster, "b", gateway="gateway-2")
+
+    async def send_track(track: str) -> None:
+        await asyncio.sleep(5 * (track == "audio" and not IS_CONTROL))
+        await active.send_segments(range(3, 14), is_omitted=lambda name, _: name != track)
+
+    await active.send_inits()
+    await active.send_segments(range(3))
+    await standby.send_inits()
+    uploads = asyncio.gather(*map(send_track, active.tracks), standby.send_segments(range(3, 14)))
+    await asyncio.sleep(12.5)
+    link_is_open.clear()
+    await asyncio.sleep(8)
+    link_is_open.set()
+    await uploads
+    await cluster.wait_until_drained()
+    for track in active.tracks:
+        published = {segment for _, segment, _ in await read_tags(cluster, track)}
+        if len(lost := [segment for segment in active.list_confirmed(track) if segment not in published]) > 1:
+            cluster.add_violation(
+                "lost", f"track {track}: segments {lost} got 200 from gateway-1 and were published by neither gateway"
+            )
+
+
+if __name__ == "__main__":
+    run_case(run_scenario, gateway_count=2)
