@@ -5,10 +5,13 @@ history before the earlier media. Another model tester got the same from a gatew
 
 **Cause.** The sequencer took any stated date.
 
-**Fix.** A period's date is raised to the end of the stream's media. A refusal was rejected, because a gateway has
-already confirmed that media. `publish` also limits `--prefill` to the time since that end, or its live dates would lie
-in the future.
+**Fix.** `publish` limits `--prefill` to the time since the end of the stream's media, and never states an earlier date.
+For any client, the sequencer raises a period's start to that end, so DASH periods stay in order.
 
-**Cost.** A date that is wrongly in the future cannot be corrected without deleting the stream.
+**Failed attempt.** The first version raised the date in HLS too. The black-box audit showed that this broke the API, in
+which `date` sets the program date. Each segment now has the difference, which only HLS playlists apply.
 
-**Tests.** `stated_date_never_precedes_earlier_media`, `prefill_of_a_second_run_does_not_overlap_the_first`.
+**Cost.** 8 bytes of memory for each segment. After such a date, HLS and DASH show different times.
+
+**Tests.** `period_never_precedes_earlier_media_but_keeps_its_stated_date`,
+`prefill_of_a_second_run_does_not_overlap_the_first`.

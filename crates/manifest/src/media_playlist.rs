@@ -198,7 +198,8 @@ impl SegmentWriter<'_> {
             append!(text, "#EXT-X-MAP:URI=\"{}\"\n", MediaFile::Init(init));
         }
         if !is_date_implied {
-            append!(text, "#EXT-X-PROGRAM-DATE-TIME:{}\n", Date(header.date_us));
+            let date_us = header.date_us + header.program_date_offset_us;
+            append!(text, "#EXT-X-PROGRAM-DATE-TIME:{}\n", Date(date_us));
         }
         if header.msn >= self.first_msn_with_parts {
             self.write_parts(text, header.msn);

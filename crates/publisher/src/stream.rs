@@ -51,6 +51,8 @@ pub(crate) struct StreamPublisher {
 struct Period {
     first_msn: u64,
     date_us: u64,
+    /// How far the earlier media of the stream was ahead of the clock. Stated dates include it.
+    date_lead_us: u64,
     /// The date of the run's first live media. `None` while history is written.
     live_start_us: Option<u64>,
 }
@@ -207,6 +209,7 @@ impl StreamPublisher {
         let period = Period {
             first_msn,
             date_us,
+            date_lead_us: end_date_us.saturating_sub(now_us),
             live_start_us: None,
         };
         Ok((definition, period))
@@ -434,7 +437,7 @@ impl StreamPublisher {
             independent: header.independent,
             last: header.last,
             writer: Some(self.writer.clone()),
-            date_us: (cursor.ordinal == 0).then_some(period.date_us as i64),
+            date_us: (cursor.ordinal == 0).then_some((period.date_us + period.date_lead_us) as i64),
             decode_time_us: layout.decode_time_us,
             bytes: self.source.create_bytes(
                 header,

@@ -23,9 +23,11 @@ impl StreamEditor<'_> {
         };
         // A period never precedes earlier media, whatever the writer's or the origin's clock says.
         let end_date_us = self.state.get_end_date(self.stream()).unwrap_or(i64::MIN);
+        let date_us = end_date_us.max(upload.date_us.unwrap_or(upload.received_at_us));
         *self.state.period.insert(Period {
             first_msn: upload.position.msn,
-            date_us: end_date_us.max(upload.date_us.unwrap_or(upload.received_at_us)),
+            date_us,
+            program_date_offset_us: upload.date_us.map_or(0, |stated_us| stated_us - date_us),
             discontinuity_sequence,
         })
     }

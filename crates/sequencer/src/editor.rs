@@ -51,6 +51,7 @@ pub(crate) struct StreamState {
 pub(crate) struct Period {
     pub first_msn: u64,
     pub date_us: i64,
+    pub program_date_offset_us: i64,
     pub discontinuity_sequence: u64,
 }
 

@@ -196,6 +196,7 @@ impl StreamEditor<'_> {
         let mut header = start.map(|(_, header)| header).unwrap_or(SegmentHeader {
             msn,
             date_us: previous.map_or(period.date_us, Segment::end_date_us),
+            program_date_offset_us: period.program_date_offset_us,
             discontinuity_sequence: period.discontinuity_sequence,
             init: None,
             decode_time_us: None,

@@ -144,6 +144,7 @@ impl StreamEditor<'_> {
         Ok(SegmentHeader {
             msn,
             date_us: self.assign_date(track, upload, period),
+            program_date_offset_us: period.program_date_offset_us,
             discontinuity_sequence: period.discontinuity_sequence,
             init: Some(init),
             decode_time_us: upload.decode_time_us,

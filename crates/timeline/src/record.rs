@@ -84,8 +84,11 @@ pub struct Part {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentHeader {
     pub msn: u64,
-    /// The program date of the first sample, in microseconds since the Unix epoch.
+    /// The date of the first sample, in microseconds since the Unix epoch. No period starts before
+    /// the end of the previous one.
     pub date_us: i64,
+    /// What HLS playlists add to `date_us`. It is negative if the writer stated an earlier date.
+    pub program_date_offset_us: i64,
     /// The number of discontinuities before this segment's media. It is equal in all tracks.
     pub discontinuity_sequence: u64,
     /// Absent only for a gap in a track that has not had a part yet.

@@ -255,6 +255,7 @@ mod tests {
         let header = SegmentHeader {
             msn: 100 + index / 2,
             date_us: 0,
+            program_date_offset_us: 0,
             discontinuity_sequence: 0,
             init: None,
             decode_time_us: None,

@@ -202,6 +202,7 @@ impl From<SegmentHeader> for crate::SegmentHeader {
         Self {
             msn: stored.msn,
             date_us: stored.date_us,
+            program_date_offset_us: 0,
             discontinuity_sequence: stored.discontinuity_sequence,
             init: stored.init,
             decode_time_us: stored.decode_time_us,

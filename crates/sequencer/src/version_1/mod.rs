@@ -210,6 +210,7 @@ impl StreamState {
             period: self.period.map(|period| editor::Period {
                 first_msn: period.first_msn,
                 date_us: period.date_us,
+                program_date_offset_us: 0,
                 discontinuity_sequence: period.discontinuity_sequence,
             }),
             discontinuity_pending: self.discontinuity_pending,

@@ -85,7 +85,7 @@ fn renditions_share_dates_after_a_pause_of_any_length() {
 }
 
 #[test]
-fn stated_date_never_precedes_earlier_media() {
+fn period_never_precedes_earlier_media_but_keeps_its_stated_date() {
     for (date_us, expected_us) in [(1_000_000, 4_000_005), (9_000_000, 9_000_000)] {
         let mut fixture = Fixture::new();
         fixture.publish_segments(&[0, 1], 0..2);
@@ -95,7 +95,9 @@ fn stated_date_never_precedes_earlier_media() {
             ..create_upload(2, 0)
         };
         fixture.put_upload(0, upload).unwrap();
-        assert_eq!(get_date(&fixture, 0, 2), expected_us);
+        let header = fixture.stream().tracks[0].get_segment(2).unwrap().header;
+        assert_eq!(header.date_us, expected_us);
+        assert_eq!(header.date_us + header.program_date_offset_us, date_us);
     }
 }
 
