@@ -1,9 +1,11 @@
 """What a conformance case works with: expectations, and a stream that it publishes step by step."""
 
+import asyncio
 import itertools
 import json
 import random
 import traceback
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -13,6 +15,9 @@ from .cluster import Cluster, retry_request
 from .playlist import MediaPlaylist, decode_text, find_syntax_errors, parse_media_playlist, parse_multivariant
 
 Key = tuple[str, int, int]
+
+MAX_STALE_ATTEMPTS = 5
+STALE_RETRY_DELAY_S = 0.3
 
 _stream_numbers = itertools.count()
 
@@ -84,10 +89,15 @@ class Stream:
     async def send_ingest(
         self, method: str, suffix: str = "", body: Body = None, headers: Headers | None = None
     ) -> Response:
-        """Sends a request for this stream to a random origin."""
+        """Sends a request for this stream to a random origin, and again if that takes it for a delayed copy."""
         headers = {"authorization": f"Bearer {self.case.cluster.ingest_token}"} | (headers or {})
         origin = self.case.generator.choice(self.origins)
-        return await origin.send_request(method, f"/v1/streams/{self.name}{suffix}", headers, body)
+        for _ in range(MAX_STALE_ATTEMPTS):
+            response = await origin.send_request(method, f"/v1/streams/{self.name}{suffix}", headers, body)
+            if b'"stale_request"' not in response.body or isinstance(body, AsyncIterator):
+                break
+            await asyncio.sleep(STALE_RETRY_DELAY_S)
+        return response
 
     async def put_definition(self, **changes: object) -> Response:
         return await self.send_ingest("PUT", "", json.dumps(self.definition | changes).encode())
