@@ -32,6 +32,10 @@ viewer's first request.
 | Answer with the rewind playlist | `EXT-X-MEDIA-SEQUENCE` would fall below the viewer's previous value. |
 | Put the join position into the playlist's URL | Every plain reload would grow with the session, and no cache could share it. |
 
+A model tester of the fix found two faults in its first version. The outage counted only on a new connection, so viewers
+behind Varnish still skipped. And a restarted edge listed its history only when all of it was loaded, which held new
+viewers for 2 s. Each page is now listed with the next part (`cold_edge_lists_each_page_of_history_as_it_arrives`).
+
 ## Cost
 
 A returning viewer's playlist is rendered for that request. For 10 s after an outage of over 24 s, new viewers get the

@@ -10,7 +10,7 @@ The time source was the edge's wall clock.
 ## Fix
 
 It is the end of the newest part plus the monotonic time since that was listed. An edge that starts during an encoder's
-outage does not know how long it has lasted, so that time is limited to 1.5 s on all edges.
+outage does not know how long it has lasted, so that time is limited to 1.5 s for new players.
 
 The source is a path, since an absolute URL named the back end behind a proxy (M4). dash.js resolves a path against the
 page on its first attempt, so a `direct` source follows it.

@@ -13,6 +13,8 @@ range.
 There is one group for each audio codec, and the manifests render those fields. Multivariant playlists have
 `AVERAGE-BANDWIDTH`, `EXT-X-INDEPENDENT-SEGMENTS` and gzip, as Apple's rules require. `ContentSteering` comes last.
 
+The gaps before a late track's first part now follow its `EXT-X-MAP`, which every fMP4 segment needs.
+
 ## Cost
 
 A multivariant playlist is compressed for each request.

@@ -11,6 +11,10 @@ old period's.
 
 The timeline of `m2-dash-timeline.md`, in which a period with a successor has a duration.
 
+A model tester of the fix found that dash.js then froze for twice the outage. It had read the time source while that
+stood still, so the new period lay in its future. The time source of a reloaded manifest now runs on
+(`time_source_of_a_reloaded_manifest_runs_on_during_an_outage`).
+
 ## Cost
 
 That of the timeline.

@@ -41,6 +41,8 @@ pub struct TrackListing {
     msns: Option<Range<u64>>,
     part_end: u64,
     pub(crate) is_missing_history: bool,
+    /// The end of the history that was missing when this listing was built.
+    missing_end_msn: Option<u64>,
     pub(crate) history: Arc<History>,
     /// The segments after `history`; they cover at least the short playlist.
     tail: VecDeque<Arc<Segment>>,
@@ -173,7 +175,8 @@ impl TrackListing {
         let Some(last) = self.tail.back() else {
             return false;
         };
-        (self.is_missing_history && track.get_missing_history().is_none())
+        (self.is_missing_history
+            && track.get_missing_history().map(|msns| msns.end) != self.missing_end_msn)
             || track.get_segment(last.header.msn).is_none()
             || track.first_listed_msn() > Some(self.find_window(definition.window_us()).start)
     }
@@ -188,6 +191,7 @@ impl TrackListing {
                     .filter(|_| has_expired)
                     .map(|msn| msn..msn),
                 is_missing_history: track.get_missing_history().is_some(),
+                missing_end_msn: track.get_missing_history().map(|msns| msns.end),
                 ..Self::default()
             };
         }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use livetier_timeline::{StreamDefinition, TrackId};
+use livetier_timeline::{InitId, SegmentHeader, StreamDefinition, TrackId};
 
 use crate::{
     Date, Document, MediaFile, StreamListing, TrackFile, TrackListing,
@@ -168,7 +168,7 @@ impl SegmentWriter<'_> {
     fn write_skip(&self, text: &mut String, next_msn: u64) {
         let count = next_msn - self.first_msn;
         append!(text, "#EXT-X-SKIP:SKIPPED-SEGMENTS={count}\n");
-        let find_init = |msn| self.listing.get_entry(msn)?.header.init;
+        let find_init = |msn| self.find_init(self.listing.get_entry(msn)?.header);
         if let Some(init) =
             find_init(next_msn).filter(|&init| find_init(next_msn - 1) == Some(init))
         {
@@ -192,8 +192,8 @@ impl SegmentWriter<'_> {
         for _ in previous.unwrap_or(header).discontinuity_sequence..header.discontinuity_sequence {
             text.push_str("#EXT-X-DISCONTINUITY\n");
         }
-        if let Some(init) = header.init
-            && previous.and_then(|previous| previous.init) != header.init
+        if let Some(init) = self.find_init(header)
+            && previous.and_then(|previous| self.find_init(previous)) != Some(init)
         {
             append!(text, "#EXT-X-MAP:URI=\"{}\"\n", MediaFile::Init(init));
         }
@@ -215,6 +215,16 @@ impl SegmentWriter<'_> {
                 MediaFile::Segment(header.msn)
             );
         }
+    }
+
+    /// The gaps before a track's first part take that part's initialization section.
+    fn find_init(&self, header: SegmentHeader) -> Option<InitId> {
+        header.init.or_else(|| {
+            self.listing
+                .period_starts
+                .iter()
+                .find_map(|start| start.init)
+        })
     }
 
     fn write_parts(&self, text: &mut String, msn: u64) {

@@ -11,7 +11,7 @@ use livetier_manifest::{Encoding, MediaFile, PlaylistVariant, TrackFile};
 
 use super::{
     Worker,
-    documents::DocumentRequest,
+    documents::{DocumentRequest, is_dash_reload},
     resume::PlaybackPositions,
     tracks::{Target, TrackRequest, push_waiter},
     view::StreamView,
@@ -202,7 +202,7 @@ impl Worker {
         }
         let document = DocumentRequest {
             stream: &stream.listing,
-            clock_us: stream.read_stream_clock_us(now),
+            clock_us: stream.read_stream_clock_us(is_dash_reload(request), now),
             hold_duration: now - context.arrived_at,
             directory: &self.environment.directory,
             request,

@@ -89,20 +89,12 @@ impl DocumentRequest<'_> {
         Response::from_document(document, content_type, encoding, Caching::Never)
     }
 
-    /// Returns the parameters in the path of a steered DASH reload, or else the query.
-    fn get_parameters(&self) -> &str {
-        let file_name = self.request.path.rsplit('/').next().unwrap_or_default();
-        file_name
-            .strip_prefix(DASH_RELOAD_PREFIX)
-            .unwrap_or(self.request.query)
-    }
-
     fn assign_pathways(&self) -> Option<Assignment<'_>> {
-        is_steered(self.get_parameters()).then(|| self.restore_assignment())
+        is_steered(get_parameters(self.request)).then(|| self.restore_assignment())
     }
 
     fn restore_assignment(&self) -> Assignment<'_> {
-        Assignment::revise(self.directory, self.get_parameters(), rand::random())
+        Assignment::revise(self.directory, get_parameters(self.request), rand::random())
             .unwrap_or_else(|| Assignment::create(self.directory, rand::random()))
     }
 
@@ -134,7 +126,7 @@ impl DocumentRequest<'_> {
             delivery: &self.select_delivery(assignment.as_ref(), context),
             stream_path: context.stream_path,
             reload_url: &reload_url,
-            is_reload: find_parameter(self.get_parameters(), "reload").is_some(),
+            is_reload: is_dash_reload(self.request),
             has_seen_end: self.parse_dash_version() == Some(get_dash_version(stream)),
             clock_us: self.clock_us.unwrap_or(0),
         };
@@ -146,7 +138,8 @@ impl DocumentRequest<'_> {
 
     /// Returns the version of this stream's manifest that the player has.
     fn parse_dash_version(&self) -> Option<u128> {
-        let (epoch, version) = find_parameter(self.get_parameters(), "reload")?.split_once('-')?;
+        let (epoch, version) =
+            find_parameter(get_parameters(self.request), "reload")?.split_once('-')?;
         let is_same_stream = parse_identifier(epoch.as_bytes())? == self.stream.epoch.0;
         version.parse().ok().filter(|_| is_same_stream)
     }
@@ -170,6 +163,19 @@ impl DocumentRequest<'_> {
         !self.stream.ended
             && (player_version > version || (is_waiting && self.hold_duration < timeout))
     }
+}
+
+/// Returns the parameters in the path of a steered DASH reload, or else the query.
+fn get_parameters<'a>(request: &Request<'a>) -> &'a str {
+    let file_name = request.path.rsplit('/').next().unwrap_or_default();
+    file_name
+        .strip_prefix(DASH_RELOAD_PREFIX)
+        .unwrap_or(request.query)
+}
+
+/// Whether `request` comes from a DASH player that already has a manifest.
+pub fn is_dash_reload(request: &Request) -> bool {
+    find_parameter(get_parameters(request), "reload").is_some()
 }
 
 /// Whether the `query` of a multivariant playlist or a DASH manifest asks for content steering.

@@ -74,19 +74,21 @@ impl PlaybackPosition {
     ) -> Option<ResumePoint> {
         let (listing, now) = (&stream.listing, context.arrived_at);
         let view = &stream.tracks[usize::from(track)];
-        let point = match self.point {
-            Some((epoch, point)) if epoch == listing.epoch => Some(point),
-            _ => {
-                let restart_msn = context.viewer_absence.and_then(|absence| {
-                    listing.tracks[usize::from(track)]
-                        .estimate_earlier_msn(absence.as_micros() as u64)
-                });
-                let msns = restart_msn
-                    .into_iter()
-                    .chain(view.outage_position.get_msn(now));
-                msns.min().map(create_point)
-            }
-        };
+        let restart_msn = context.viewer_absence.and_then(|absence| {
+            listing.tracks[usize::from(track)].estimate_earlier_msn(absence.as_micros() as u64)
+        });
+        let outage_msns = restart_msn
+            .into_iter()
+            .chain(view.outage_position.get_msn(now));
+        // A cache's connection has many viewers, so its own position does not replace an outage's.
+        let own_point = self.point.filter(|(epoch, _)| *epoch == listing.epoch);
+        let points = outage_msns
+            .map(create_point)
+            .chain(own_point.map(|(_, point)| point));
+        let point = points.reduce(|first, second| ResumePoint {
+            download_msn: first.download_msn.min(second.download_msn),
+            incomplete_msn: first.incomplete_msn.min(second.incomplete_msn),
+        });
         let live_point = create_point(view.progress.incomplete_msn);
         let situation = stream.get_situation(track, confirmation, now, now);
         if view.progress.last_listed.is_some()

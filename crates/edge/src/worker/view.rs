@@ -144,9 +144,10 @@ impl StreamView {
     }
 
     /// Returns the DASH presentation time of the live edge. It follows the media and the monotonic
-    /// clock, so edges agree on it whatever their wall clocks say. It stops soon after the media does,
-    /// because an edge that loads the stream during an outage cannot know how long that has lasted.
-    pub fn read_stream_clock_us(&self, now: Instant) -> Option<i64> {
+    /// clock, so edges agree on it whatever their wall clocks say. For a new player it stops soon
+    /// after the media does, so that playback starts in media that exists. For one that `is_playing` it
+    /// runs on, because the period after an encoder's outage starts that much later.
+    pub fn read_stream_clock_us(&self, is_playing: bool, now: Instant) -> Option<i64> {
         let max_age_us =
             MIN_CLOCK_EXTRAPOLATION_US.max(2 * self.listing.definition.part_target_us()) as i64;
         let times_us =
@@ -154,9 +155,14 @@ impl StreamView {
                 let age = now - view.listed_at?;
                 Some((track.presentation_end_us()?, age.as_micros() as i64))
             });
-        times_us
-            .max()
-            .map(|(end_us, age_us)| end_us + age_us.min(max_age_us))
+        times_us.max().map(|(end_us, age_us)| {
+            end_us
+                + if is_playing {
+                    age_us
+                } else {
+                    age_us.min(max_age_us)
+                }
+        })
     }
 
     pub fn find_track(&self, name: &[u8]) -> Option<TrackId> {

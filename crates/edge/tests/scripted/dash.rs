@@ -10,6 +10,7 @@ test_both_versions!(
     time_source_follows_the_media_and_not_the_wall_clock,
     stale_edge_holds_the_requests_of_a_player_without_another_pathway,
     reload_gets_the_final_segments_before_it_turns_static,
+    time_source_of_a_reloaded_manifest_runs_on_during_an_outage,
 );
 
 /// Returns the text between the first `prefix` and the next `terminator`.
@@ -89,4 +90,15 @@ async fn reload_gets_the_final_segments_before_it_turns_static(version: Version)
             "{manifest}"
         );
     }
+}
+
+async fn time_source_of_a_reloaded_manifest_runs_on_during_an_outage(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    let manifest = edge
+        .fetch_text("/live/final/manifest.mpd?reload=true")
+        .await;
+    let time_url = extract_text(extract_text(&manifest, "<UTCTiming", ">"), "value=\"", "\"");
+    let earlier = edge.fetch_text(time_url).await;
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    assert!(edge.fetch_text(time_url).await > earlier);
 }

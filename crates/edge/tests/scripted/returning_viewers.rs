@@ -83,9 +83,16 @@ async fn plain_reload_on_a_new_connection_continues_where_an_outage_began(versio
     edge.upstream.set_running(true);
     edge.client = create_client(&edge.context);
     let expected: Vec<u64> = (7..50).collect();
+    let started_at = std::time::Instant::now();
     assert_eq!(
         parse_segment_numbers(&edge.fetch_text("live.m3u8").await),
         expected
+    );
+    // Behind a cache, the next viewer uses the same connection. The outage counts for 10 s.
+    let numbers = parse_segment_numbers(&edge.fetch_text("live.m3u8").await);
+    assert!(
+        numbers == expected || started_at.elapsed().as_secs() >= 5,
+        "{numbers:?}"
     );
 }
 

@@ -244,8 +244,13 @@ impl ManifestWriter<'_> {
     fn render_trailer(&self) -> String {
         // A path is right behind any proxy. dash.js resolves it against the page on its first
         // attempt, and then takes the second source.
+        let query = if self.options.is_reload {
+            "?reload=true"
+        } else {
+            ""
+        };
         let mut text = format!(
-            " <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:http-xsdate:2014\" value=\"{}time\"/>\n \
+            " <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:http-xsdate:2014\" value=\"{}time{query}\"/>\n \
              <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:direct:2014\" value=\"{}\"/>\n",
             XmlText(self.options.stream_path),
             Date(self.options.clock_us),

@@ -68,6 +68,33 @@ fn every_segment_after_a_discontinuity_has_a_date() {
 }
 
 #[test]
+fn initialization_section_precedes_the_gaps_of_a_late_track() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["a0"], 5);
+    fixture.publish_segments(&["v0", "a0"], 1);
+    let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+    assert!(
+        playlist.find("#EXT-X-MAP").unwrap() < playlist.find("#EXT-X-GAP").unwrap(),
+        "{playlist}"
+    );
+}
+
+#[test]
+fn cold_edge_lists_each_page_of_history_as_it_arrives() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 400);
+    let (stream, mut cold) = (fixture.stream(), fixture.sequencer.timeline().to_tail());
+    let track = cold.get_track_mut(stream.epoch, TrackId(0)).unwrap();
+    let mut listing = livetier_manifest::TrackListing::default();
+    listing.extend(track, 400, &stream.definition);
+    let end_msn = track.get_missing_history().unwrap().end;
+    track.prepend_history(stream.tracks[0].get_history(end_msn, 64));
+    assert!(listing.needs_rebuild(track, &stream.definition));
+    listing.extend(track, 400, &stream.definition);
+    assert!(!listing.needs_rebuild(track, &stream.definition));
+}
+
+#[test]
 fn end_list_appears_only_when_every_part_is_listed() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     assert_eq!(
