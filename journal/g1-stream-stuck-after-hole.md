@@ -23,3 +23,7 @@ g3-standby-discards-spool.md describes.
 `simulation::tests::stream_continues_after_a_recovery_that_loses_parts`,
 `simulation::tests::silent_track_and_stalled_spool_are_reported`,
 `simulation::tests::confirmed_media_is_published_once_and_in_order_under_random_faults`.
+
+A wrong guess: that a reported problem fails `status --check`. A run of the real command showed exit status 0, so the
+status now has `is_degraded` (`gateway_faults::status_check_fails_while_a_track_is_silent`). Other encoder errors do not
+fail the check, because a client without a token can cause them.

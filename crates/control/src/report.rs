@@ -87,9 +87,14 @@ impl ClusterReport {
         }
     }
 
-    /// Whether every node is ready or deliberately drained, and all use the same configuration.
+    /// Whether every node is ready or deliberately drained, all use the same configuration, and no
+    /// stream is degraded.
     pub fn is_healthy(&self) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let has_degraded_stream = statuses
+            .clone()
+            .flat_map(|status| &status.encoders)
+            .any(|encoder| encoder.is_degraded);
         let checksums: BTreeSet<_> = statuses
             .clone()
             .map(|status| &status.access_checksum)
@@ -99,6 +104,7 @@ impl ClusterReport {
             .all(|node| matches!(node.health, Health::Ready | Health::Drained))
             && statuses.into_iter().all(|status| !status.has_reload_failed)
             && checksums.len() <= 1
+            && !has_degraded_stream
     }
 }
 

@@ -15,6 +15,8 @@ const MAX_SEGMENT_US: i64 = 30_000_000;
 #[derive(Default)]
 pub(crate) struct Monitor {
     next_check_at_us: i64,
+    /// The latest check has found a fault.
+    pub is_degraded: bool,
     /// The time since which the spool has had parts, and none was published.
     stalled_since_us: Option<i64>,
     /// The time since which some track has had input without a long interruption.
@@ -33,7 +35,9 @@ impl Monitor {
         }
         self.next_check_at_us = now_us + CHECK_INTERVAL_US;
         let silence = self.check_silence(spool, now_us);
-        self.check_progress(spool, now_us).or(silence)
+        let failure = self.check_progress(spool, now_us).or(silence);
+        self.is_degraded = failure.is_some();
+        failure
     }
 
     fn check_progress(&mut self, spool: &Spool, now_us: i64) -> Option<Failure> {

@@ -44,6 +44,8 @@ pub(crate) struct Stream {
 pub(crate) struct StreamState {
     pub segmenter: Segmenter,
     pub spool: Spool,
+    /// The spool does not advance, or a track is silent.
+    pub is_degraded: bool,
     pub checkpoints: Checkpoints,
     pub declarations: Declarations,
     pub track_updates: TrackUpdates,
@@ -70,6 +72,7 @@ impl Stream {
         let state = Mutex::new(StreamState {
             segmenter,
             spool,
+            is_degraded: false,
             checkpoints,
             declarations: Declarations::new(),
             track_updates: TrackUpdates::default(),
@@ -140,6 +143,7 @@ impl Stream {
         status.idle_ms = state
             .get_idle_us()
             .map(|idle_us| idle_us.max(0) as u64 / 1000);
+        status.is_degraded = state.is_degraded;
         status.pending_parts = state.spool.count_parts() as u64;
     }
 }

@@ -74,6 +74,7 @@ async fn send_requests(stream: &Stream, versions: &watch::Sender<MetadataVersion
             report
                 .failures
                 .extend(monitor.check_spool(spool, context.now_us));
+            state.is_degraded = is_active && monitor.is_degraded;
             (report, is_active)
         };
         match (std::mem::replace(&mut was_active, is_active), is_active) {

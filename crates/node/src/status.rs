@@ -89,4 +89,6 @@ pub struct EncoderStatus {
     pub rejected_requests: u64,
     /// The cause of the latest rejection, until the encoder recovers.
     pub last_error: Option<String>,
+    /// A gateway's spool does not advance, or one track is silent while others continue.
+    pub is_degraded: bool,
 }

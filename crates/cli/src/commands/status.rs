@@ -20,7 +20,7 @@ const HEADER: [&str; 10] = [
 pub struct Arguments {
     #[command(flatten)]
     location: ClusterLocation,
-    /// Exit with status 1 unless every node is ready or drained
+    /// Exit with status 1 unless every node is ready or drained, and no stream is stuck or has a silent track
     #[arg(long)]
     check: bool,
     /// Print the result as JSON

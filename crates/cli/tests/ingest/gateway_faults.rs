@@ -501,3 +501,25 @@ async fn new_stream_has_neither_the_segment_duration_nor_the_dates_of_the_delete
         (vec![0, 2, 4, 6], false)
     );
 }
+
+#[tokio::test]
+async fn status_check_fails_while_a_track_is_silent() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let mut number = 2;
+    let run_check = async || fixture.run_command(&["status", "--check"]).await;
+    wait_until("the check fails and names the track", async || {
+        encoder.send_segments(&[0, 1], number..number + 1).await;
+        number += 1;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let output = run_check().await;
+        !output.status.success()
+            && String::from_utf8_lossy(&output.stdout).contains(r#"track "stream2""#)
+    })
+    .await;
+    // A stopped encoder is no fault.
+    wait_until("the check succeeds", async || {
+        run_check().await.status.success()
+    })
+    .await;
+}
