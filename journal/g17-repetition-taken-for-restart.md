@@ -7,8 +7,7 @@ Found by a model tester of the gateway.
 **Cause.** The history held 128 fragments, and a repeated first segment after a repeated section always counted as a
 restart.
 
-**Fix.** The history holds 2 minutes. Known bytes are a restart only at the start of the run, and only if all tracks
-have sent their sections again or the encoder goes back by more than three segments.
+**Fix.** The history holds 2 minutes. Known bytes are a restart only at the start of the run, and only if another track has sent its section again or the encoder goes back by more than three segments.
 
 **Cost.** Memory for up to 8,192 hashes for each run.
 

@@ -9,6 +9,14 @@ fragment could show a restart.
 
 **Fix.** A section stays pending for 5 s, and any fragment that a run could have reached since then can claim it.
 
-**Cost.** A restart after a single segment, with identical bytes, counts as a repetition.
+A model reviewer broke the first fix four times with ffmpeg's deterministic sources, because equal bytes outweighed
+all other evidence: two overlapping encoders, a restart with one rendition fewer, a run whose start was refused, and a
+restart after 2 s in which only the audio was equal. Now a refused encoder's clock goes before equal bytes, one other
+track's section or restart is enough, and a pending section can be claimed where the previous run ended.
 
-**Tests.** `requests::restart_with_identical_bytes_begins_one_period`.
+**Cost.** A restart after a single segment, with identical bytes in all tracks, counts as a repetition.
+
+**Tests.** `requests::restart_with_identical_bytes_begins_one_period`,
+`requests::restart_with_identical_bytes_and_fewer_tracks_is_published_whole`,
+`requests::track_with_identical_bytes_restarts_with_the_others`,
+`requests::run_whose_start_was_refused_does_not_continue_the_previous_run`.

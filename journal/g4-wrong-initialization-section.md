@@ -15,6 +15,11 @@ The first version refused any track that had been silent for longer than its run
 `spool_and_init_sections_survive_a_crash_without_quorum` caught. The file's modification time now records until when the
 gateway was listening.
 
+A model reviewer then showed that an encoder which stalls while the gateway is down looks like such a new run. Its
+backlog now counts as the stored run's if a waiting request is on time for that run
+(`requests::encoder_that_stalled_while_the_gateway_was_down_continues_with_its_backlog`). An encoder with one
+connection cannot show that, and gets 412 until it has caught up.
+
 **Cost.** A changed section in its own request delays the next segment by at least 2.5 s. docs/encoders.md lists the
 cases in which the requests hold no evidence.
 

@@ -57,6 +57,9 @@ pub(crate) fn derive_from_spool(
         }
         let init = InitSection::parse(first.init.as_ref()?).ok()?;
         let sort_key = (!init.is_video(), name.len(), name);
+        let has_second_segment = parts
+            .clone()
+            .any(|part| part.info().segment > first.segment);
         let mut segment_us = 0;
         for info in parts.clone().map(|part| part.info()) {
             segment_us = info.duration_us + if info.part == 0 { 0 } else { segment_us };
@@ -79,7 +82,7 @@ pub(crate) fn derive_from_spool(
                 .sum::<i64>(),
             (sample, describer.describe_track(&state.declarations, None)),
         ));
-        has_complete_segment |= is_complete;
+        has_complete_segment |= has_second_segment;
     }
     tracks.sort_by_key(|(sort_key, ..)| *sort_key);
     let segment_duration_us = match *tracks.first()? {

@@ -353,3 +353,17 @@ async fn stream_with_too_many_open_requests_gets_503() {
     fixture.wait_for_error("other", "512 open requests").await;
     ScriptedEncoder::start(&fixture, GATEWAY).await;
 }
+
+#[tokio::test]
+async fn run_that_ends_in_its_first_segment_does_not_set_the_segment_duration() {
+    let fixture = Fixture::start().await;
+    let mut encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder.send_inits().await;
+    encoder.send_parts(ALL_TRACKS, 100, 2).await;
+    encoder.files.swap(0, 1);
+    encoder.send_inits().await;
+    encoder.send_segments(ALL_TRACKS, 0..2).await;
+    fixture.wait_for_position(STREAM, (2, 6)).await;
+    let status = fixture.ingest.get_stream(STREAM).await.unwrap().unwrap();
+    assert_eq!(status.definition.segment_duration_us, Some(2_000_000));
+}

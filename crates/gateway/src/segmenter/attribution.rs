@@ -372,7 +372,19 @@ impl TrackInput {
                 fragment.start_us - run.origin_us <= age_us + fragment.duration_us() / 2
             })
         };
+        // The run has been refused from its start, and has now reached the timestamps of `current`.
+        let follows_silence = announcement.is_some_and(|announcement| {
+            current.arrival < announcement.arrival
+                && waiting.arrival.running_us - announcement.arrival.running_us
+                    > context.get_hold_us()
+        });
+        if follows_silence && is_announced_start(current) && current.is_before(&fragment) {
+            return Ok(Owner::NewRun);
+        }
         if current.find_receipt(waiting.hash).is_some() {
+            if let Some(second) = self.find_second_encoder(&fragment, waiting, context) {
+                return Ok(Owner::OtherRun(second.id));
+            }
             let is_restart = is_announced_start(current)
                 && self.excludes_reconnection(current, &fragment, context);
             return Ok(if is_restart {
@@ -436,7 +448,8 @@ impl TrackInput {
                 None => {
                     !(self.may_have_missed_restart(current)
                         && (has_lower_number
-                            || fits_missed_restart(current, &fragment, waiting, context)))
+                            || (fits_missed_restart(current, &fragment, waiting, context)
+                                && !self.has_caught_up(current, context))))
                 }
             }
         } else if announcement.is_some() {
@@ -510,6 +523,23 @@ impl TrackInput {
         ranked.min_by_key(|(rank, _)| *rank).map(|(_, run)| run)
     }
 
+    /// Returns the refused encoder that is due to send `fragment`. It may have the same content as the
+    /// current one, so equal bytes prove nothing.
+    fn find_second_encoder(
+        &self,
+        fragment: &Fragment,
+        waiting: &WaitingFragment,
+        context: &Context,
+    ) -> Option<&Run> {
+        self.other_runs.iter().find(|run| {
+            run.has_own_init
+                && run.replaced_at_us.is_none()
+                && run.is_before(fragment)
+                && (-CLOCK_TOLERANCE_US..context.get_hold_us())
+                    .contains(&run.measure_delay(fragment, waiting.arrival))
+        })
+    }
+
     /// Returns the other run that could have reached the time of `fragment` by now.
     fn find_nearby_run(
         &self,
@@ -525,17 +555,41 @@ impl TrackInput {
     }
 
     /// An encoder that restarts on the same content repeats its section and its first bytes, and so
-    /// does one that reconnects early in its run. The first restarts all tracks.
+    /// does one that reconnects early in its run. The first restarts other tracks too, or
+    /// has no other live track.
     fn excludes_reconnection(&self, current: &Run, fragment: &Fragment, context: &Context) -> bool {
         let repeated_us = -current.measure_hole(fragment);
         let threshold_us = current.id.midpoint(self.announcement.arrival.wall_us);
-        let has_all_tracks = context
-            .peers
+        let silent_before_us = self.announcement.arrival.running_us - context.get_hold_us();
+        let peers = &context.peers;
+        let is_whole_encoder = peers
             .iter()
-            .all(|peer| peer.announced_at.wall_us > threshold_us);
+            .any(|peer| peer.announced_at.wall_us > threshold_us)
+            || peers
+                .iter()
+                .all(|peer| peer.advanced_at_us < silent_before_us);
         current.is_stream_deleted
             || repeated_us > MAX_REPEATED_SEGMENTS * context.target_us
-            || (has_all_tracks && repeated_us >= context.get_hold_us())
+            || peers
+                .iter()
+                .any(|peer| peer.restarted_at_us > Some(threshold_us))
+            || (is_whole_encoder && repeated_us >= context.get_hold_us())
+    }
+
+    /// Whether one of the newest requests is on time for `run`, so that the others are its backlog.
+    fn has_caught_up(&self, run: &Run, context: &Context) -> bool {
+        const NEWEST_REQUEST_COUNT: usize = 8;
+        let newest = self
+            .requests
+            .values()
+            .rev()
+            .filter_map(|request| request.waiting.as_ref());
+        newest.take(NEWEST_REQUEST_COUNT).any(|waiting| {
+            run.parse_fragment(&waiting.bytes).is_ok_and(|fragment| {
+                run.is_before(&fragment)
+                    && run.measure_delay(&fragment, waiting.arrival).abs() <= context.get_hold_us()
+            })
+        })
     }
 
     pub fn may_have_missed_restart(&self, current: &Run) -> bool {

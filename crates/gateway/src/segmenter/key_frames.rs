@@ -44,7 +44,9 @@ impl Session {
         if !vote.tracks.iter().any(|track| track == context.track) {
             vote.tracks.push(context.track.into());
         }
-        let mut renditions = context.peers.iter().filter(|peer| peer.is_video);
+        let mut renditions = context.peers.iter().filter(|peer| {
+            peer.is_video && now_us - peer.advanced_at_us <= 2 * context.get_hold_us()
+        });
         if vote.tracks.len() > renditions.clone().count() {
             vote.starts_segment.get_or_insert(true);
         } else if now_us >= vote.deadline_us

@@ -60,9 +60,17 @@ impl TrackInput {
             .as_ref()
             .is_some_and(|current| current.is_before(&candidate.fragment));
         let has_claimant = candidates.iter().any(|other| other.owner == Owner::NewRun);
+        // Another track may still show that known bytes are those of a restart.
+        let may_be_restart =
+            self.announcement.is_pending && context.peers.iter().any(|peer| peer.has_pending_init);
+        // A wait for each request would keep an encoder with one connection from catching up.
+        let continues_refusals =
+            run.is_some_and(|run| !run.has_own_init && run.is_continued_by(&candidate.fragment));
+        let is_doubtful = (is_ahead && !continues_refusals)
+            || may_be_restart
+            || candidate.owner == Owner::UnknownRun;
         let is_settled = has_waited(context.reorder_timeout_us)
-            && ((!is_ahead && candidate.owner != Owner::UnknownRun)
-                || has_waited(context.get_hold_us()))
+            && (!is_doubtful || has_waited(context.get_hold_us()))
             && (!has_claimant || has_waited(context.reorder_timeout_us + MAX_REORDER_DELAY_US));
         let track = context.track;
         let decision = match (candidate.owner, run) {

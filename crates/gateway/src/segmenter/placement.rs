@@ -38,6 +38,8 @@ pub(super) struct Peer {
     /// The running time at which its latest fragment was accepted.
     pub advanced_at_us: i64,
     pub announced_at: Time,
+    /// When its current run replaced another.
+    pub restarted_at_us: Option<i64>,
     pub has_pending_init: bool,
     /// A fragment waits for its placement.
     pub is_at_break: bool,
@@ -141,13 +143,21 @@ impl Break<'_> {
                 && same_clock_us.contains(&start_us))
     }
 
-    /// Whether `peer` was silent when the fragment arrived, or is about to break too.
+    /// Whether `peer` is silent, or is about to break too.
     fn has_stopped(&self, peer: &Peer, context: &Context) -> bool {
         let arrived_at_us = self.candidate.arrival.running_us;
-        peer.is_at_break
-            || (peer.has_pending_init
-                && arrived_at_us - peer.announced_at.running_us <= ANNOUNCEMENT_TIMEOUT_US)
-            || arrived_at_us - peer.advanced_at_us > context.get_hold_us()
+        let is_breaking = |peer: &Peer| {
+            peer.is_at_break
+                || (peer.has_pending_init
+                    && arrived_at_us - peer.announced_at.running_us <= ANNOUNCEMENT_TIMEOUT_US)
+        };
+        // A track that breaks alone may silence the others by blocking its encoder.
+        let time_us = if context.peers.iter().any(is_breaking) {
+            context.now.running_us
+        } else {
+            arrived_at_us
+        };
+        is_breaking(peer) || time_us - peer.advanced_at_us > context.get_hold_us()
     }
 
     /// Returns the shift of a track that had the same break earlier, which keeps their lip sync.

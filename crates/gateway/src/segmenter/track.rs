@@ -51,6 +51,12 @@ impl Track {
             is_video: run.init.is_video(),
             advanced_at_us: run.advanced_at_us,
             announced_at: self.input.announcement.arrival,
+            restarted_at_us: self
+                .input
+                .other_runs
+                .iter()
+                .filter_map(|other| other.replaced_at_us)
+                .max(),
             has_pending_init: self.input.announcement.is_pending
                 || self.input.announcement.init != run.init,
             is_at_break: self.break_since_us.is_some(),

@@ -258,3 +258,22 @@ fn short_remainder_of_an_audio_fragment_is_no_part_of_its_own() {
         .check_complete();
     assert_part_durations(&output, "a0");
 }
+
+#[test]
+fn silent_rendition_has_no_vote_on_an_extra_key_frame() {
+    let encoder = Encoder {
+        extra_key_frames: vec![225],
+        ..Encoder::new(1, &["v0"], 0..11)
+    };
+    let uploads = [
+        encoder.list_uploads(),
+        Encoder::new(1, &["v1"], 0..2).list_uploads(),
+    ];
+    let output = Gateway::with_definition()
+        .serve_uploads(uploads.concat())
+        .check_complete();
+    assert_eq!(
+        list_boundaries_ms(&output, "v0"),
+        [0, 2000, 4000, 6000, 7500, 9500]
+    );
+}

@@ -258,3 +258,85 @@ fn restored_track_keeps_the_time_of_its_last_input() {
     segmenter.restore_track("v0", (init, 0), &parts, now.wall_us, now);
     assert_eq!(Vec::from_iter(segmenter.list_tracks()), [("v0", input_us)]);
 }
+
+/// Checks that the last period of `track` is a new run with at least `min_duration_s` of `encoder`.
+fn assert_last_period(output: &Output, encoder: &Encoder, track: &str, min_duration_s: i64) {
+    let parts = output.list_parts(track);
+    let last = parts.clone().last().unwrap();
+    let first = parts
+        .clone()
+        .find(|part| part.period == last.period)
+        .unwrap();
+    assert!(
+        first.start_us <= encoder.duration_us - min_duration_s * SECOND_US,
+        "{track}: {}",
+        first.start_us
+    );
+    assert_ne!(
+        first.get_run_id(),
+        parts.clone().next().unwrap().get_run_id(),
+        "{track}"
+    );
+    assert_eq!(output.list_shifts_ms(track), [0]);
+}
+
+#[test]
+fn restart_with_identical_bytes_and_fewer_tracks_is_published_whole() {
+    let second = Encoder::new(1, &TRACKS, 6..20);
+    let output = serve_encoders(&[Encoder::new(1, &["v0", "v1", "a0"], 0..5), second.clone()]);
+    TRACKS
+        .iter()
+        .for_each(|track| assert_last_period(&output, &second, track, 14));
+}
+
+#[test]
+fn track_with_identical_bytes_restarts_with_the_others() {
+    for (first_s, second_s, min_duration_s) in [(0..2, 3..20, 17), (0..14, 8..38, 22)] {
+        let (video, audio) = (
+            Encoder::new(2, &["v0"], second_s.clone()),
+            Encoder::new(1, &["a0"], second_s),
+        );
+        let output = serve_encoders(&[Encoder::new(1, &TRACKS, first_s), video.clone(), audio]);
+        TRACKS
+            .iter()
+            .for_each(|track| assert_last_period(&output, &video, track, min_duration_s));
+    }
+}
+
+#[test]
+fn run_whose_start_was_refused_does_not_continue_the_previous_run() {
+    let gateway = Gateway {
+        full_spool_us: 7 * SECOND_US..13_100_000,
+        ..Gateway::with_definition()
+    };
+    let second = Encoder::new(2, &TRACKS, 7..27);
+    let output = gateway.serve_uploads(
+        [
+            Encoder::new(1, &TRACKS, 0..6).list_uploads(),
+            second.list_uploads(),
+        ]
+        .concat(),
+    );
+    TRACKS
+        .iter()
+        .for_each(|track| assert_last_period(&output, &second, track, 13));
+}
+
+#[test]
+fn encoder_that_stalled_while_the_gateway_was_down_continues_with_its_backlog() {
+    let gateway = Gateway {
+        downtime_us: 6_500_000..25 * SECOND_US,
+        ..Gateway::with_definition()
+    };
+    let mut uploads = Encoder::new(1, &TRACKS, 0..40).list_uploads();
+    for upload in uploads.iter_mut().filter(|upload| upload.number > Some(4)) {
+        *upload = upload.postpone_until(25 * SECOND_US + upload.get_start_us() / 20);
+    }
+    let output = gateway.serve_uploads(uploads).check_samples();
+    assert!(
+        output
+            .list_refusals()
+            .iter()
+            .all(|&(_, number, _)| number == 4)
+    );
+}
