@@ -3,6 +3,7 @@
 mod fixture;
 mod links;
 mod load;
+mod overload;
 mod path;
 mod rewinds;
 
