@@ -18,7 +18,8 @@ gateway was listening.
 A model reviewer then showed that an encoder which stalls while the gateway is down looks like such a new run. Its
 backlog now counts as the stored run's if a waiting request is on time for that run
 (`requests::encoder_that_stalled_while_the_gateway_was_down_continues_with_its_backlog`). An encoder with one
-connection cannot show that, and gets 412 until it has caught up.
+connection cannot show that, so an unchanged `availabilityStartTime` in its MPD counts too. Without either, it gets 412
+until it has caught up.
 
 **Cost.** A changed section in its own request delays the next segment by at least 2.5 s. docs/encoders.md lists the
 cases in which the requests hold no evidence.

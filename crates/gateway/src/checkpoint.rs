@@ -36,6 +36,7 @@ enum StoredTrack {
         track: String,
         announced_at_us: i64,
         parts: Vec<PartInfo>,
+        encoder_start_time: Option<String>,
     },
 }
 
@@ -48,6 +49,8 @@ struct Checkpoint {
     parts: BTreeMap<(u64, i64, u32), PartInfo>,
     /// The file is out of date.
     is_dirty: bool,
+    /// That of the file from which the track was restored.
+    encoder_start_time: Option<String>,
     write_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -67,7 +70,11 @@ impl Checkpoints {
                     track,
                     announced_at_us,
                     parts,
-                } => (track, announced_at_us, parts),
+                    encoder_start_time,
+                } => {
+                    checkpoints.get_checkpoint(&track).encoder_start_time = encoder_start_time;
+                    (track, announced_at_us, parts)
+                }
             };
             advance_time_to(
                 parts
@@ -149,6 +156,17 @@ impl Checkpoints {
 }
 
 impl Stream {
+    /// If `start_time` is the one that a track was stored with, its encoder has not restarted.
+    pub fn record_encoder_start_time(&self, start_time: Option<String>) {
+        let state = &mut *self.state.lock();
+        for (track, checkpoint) in &state.checkpoints.0 {
+            if start_time.is_some() && checkpoint.encoder_start_time == start_time {
+                state.segmenter.confirm_run(track, get_time());
+            }
+        }
+        state.encoder_start_time = start_time;
+    }
+
     /// Keeps renewing the modification time of the file of each track that has fallen silent. It tells
     /// the next process from when on an encoder could have restarted unnoticed.
     pub async fn renew_checkpoints(stream: Weak<Self>) {
@@ -208,6 +226,7 @@ impl Stream {
                     track,
                     announced_at_us,
                     parts,
+                    encoder_start_time: state.encoder_start_time.clone(),
                 },
                 init.bytes.clone(),
             )

@@ -40,6 +40,21 @@ pub(crate) fn parse_declarations(path: &str, bytes: &[u8]) -> Option<Declaration
     Some(Declarations::from_iter(declarations)).filter(|declarations| !declarations.is_empty())
 }
 
+/// Returns the `availabilityStartTime` of an MPD if it is the time of the encoder's own start, and
+/// so identifies its run.
+pub(crate) fn parse_start_time(bytes: &[u8]) -> Option<String> {
+    let mpd = Document::parse(str::from_utf8(bytes).ok()?).ok()?;
+    let text = mpd.root_element().attribute("availabilityStartTime")?;
+    // A fixed value, such as the Unix epoch, has no fraction of a second.
+    let has_fraction = text
+        .split_once('.')?
+        .1
+        .bytes()
+        .take_while(u8::is_ascii_digit)
+        .any(|digit| digit != b'0');
+    (has_fraction && text.len() <= MAX_TEXT_BYTES).then(|| text.into())
+}
+
 /// Returns the known values of `urn:mpeg:dash:role:2011` among `names`.
 pub(crate) fn parse_roles<'a>(names: impl Iterator<Item = &'a str>) -> Vec<Role> {
     let roles =

@@ -15,7 +15,7 @@ use livetier_node::{InvalidToken, Permission, build_error_response};
 use livetier_publisher::api::validate_name;
 
 use crate::{
-    declarations::{MAX_MPD_BYTES, parse_declarations},
+    declarations::{MAX_MPD_BYTES, parse_declarations, parse_start_time},
     health::{Failure, FailureReason},
     paths,
     reader::MediaReader,
@@ -100,8 +100,11 @@ async fn receive_upload(
         .map_err(|error| FailureReason::InvalidInput.with_message(error))?;
     match request.method {
         Method::PUT | Method::POST if paths::is_manifest(path) => {
-            if let Some(declarations) = parse_declarations(path, &read_manifest(body).await?) {
-                registry.open_stream(stream)?.state.lock().declarations = declarations;
+            let bytes = read_manifest(body).await?;
+            if let Some(declarations) = parse_declarations(path, &bytes) {
+                let stream = registry.open_stream(stream)?;
+                stream.record_encoder_start_time(parse_start_time(&bytes));
+                stream.state.lock().declarations = declarations;
             }
         }
         Method::PUT | Method::POST => {

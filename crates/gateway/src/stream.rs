@@ -48,6 +48,8 @@ pub(crate) struct StreamState {
     pub is_degraded: bool,
     pub checkpoints: Checkpoints,
     pub declarations: Declarations,
+    /// From the encoder's latest MPD.
+    pub encoder_start_time: Option<String>,
     pub track_updates: TrackUpdates,
     pub init_uploads: VecDeque<InitUpload>,
 }
@@ -75,6 +77,7 @@ impl Stream {
             is_degraded: false,
             checkpoints,
             declarations: Declarations::new(),
+            encoder_start_time: None,
             track_updates: TrackUpdates::default(),
             init_uploads: VecDeque::new(),
         });

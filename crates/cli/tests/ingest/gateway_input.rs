@@ -367,3 +367,21 @@ async fn run_that_ends_in_its_first_segment_does_not_set_the_segment_duration() 
     let status = fixture.ingest.get_stream(STREAM).await.unwrap().unwrap();
     assert_eq!(status.definition.segment_duration_us, Some(2_000_000));
 }
+
+#[tokio::test]
+async fn unchanged_start_time_in_the_manifest_shows_that_a_late_encoder_has_not_restarted() {
+    const MPD: &str = r#"<MPD availabilityStartTime="2027-01-09T08:00:00.123Z"><Period>
+        <Representation id="0"><SegmentTemplate initialization="init-stream0.m4s"/></Representation>
+        </Period></MPD>"#;
+    let fixture = Fixture::start().await;
+    ScriptedEncoder::new(&fixture, GATEWAY)
+        .send_file("manifest.mpd", MPD.into())
+        .await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    fixture.kill_node(GATEWAY).await.unwrap();
+    // A new run could reach segment 3 in this time.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    fixture.restart_node(GATEWAY).await;
+    encoder.send_file("manifest.mpd", MPD.into()).await;
+    encoder.send_segments(ALL_TRACKS, 3..4).await;
+}

@@ -37,6 +37,17 @@ impl Segmenter {
         tracks.map(|(name, _)| name.clone()).collect()
     }
 
+    /// Records that the encoder of `track` has not restarted until `now`.
+    pub fn confirm_run(&mut self, track: &str, now: Time) {
+        if let Some(run) = self
+            .tracks
+            .get_mut(track)
+            .and_then(|track| track.input.current.as_mut())
+        {
+            run.listened_until_us = now.wall_us;
+        }
+    }
+
     /// Restores a track from the result of [`Self::get_stored_init`] and from its latest `parts`,
     /// in order. A repeated request then has no effect, and one that was cut off gets the same
     /// positions again, which the origins recognize. The previous process would have received
