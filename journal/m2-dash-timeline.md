@@ -34,6 +34,12 @@ own: dash.js drops prefixes, and Shaka, which would never correct them, compares
   expired runs.
 - The first version predicted segments only in steered manifests, which left any other dash.js no way to survive a
   failed reload.
+- Predictions alone did not carry dash.js through a loss of the quorum for 6 s, which it had survived before. It used
+  up its 16 attempts in 2.4 s, and then loads that track again only after a seek. The seek to the live edge had to go
+  (`r24-dash-after-stall.md`), so a stale edge now holds the requests of a player that has no other pathway.
+- GStreamer 1.22 played the constant duration, and shows no frame of the timeline. Its log shows that it counts
+  `Period@start` twice when it seeks in a timeline, and then waits for segment 899741379. An absolute or `direct` time
+  source made no difference. An `availabilityStartTime` at the first period's start was not tried.
 
 ## Cost
 
@@ -44,6 +50,3 @@ player asks for, in time proportional to the window. dash.js no longer jumps to 
 
 `crates/manifest/tests/documents/dash.rs`, whose property test compares the manifest with the timeline after random
 gaps, restarts and expiry.
-- Predictions alone did not carry dash.js through a loss of the quorum for 6 s, which it had survived before. It used
-  up its 16 attempts in 2.4 s, and then loads that track again only after a seek. The seek to the live edge had to go
-  (`r24-dash-after-stall.md`), so a stale edge now holds the requests of a player that has no other pathway.

@@ -8,12 +8,16 @@ It computed numbers from the clock, and a reloaded manifest never became static.
 
 ## Fix
 
-The first reload after the end is dynamic, with the final segments and the duration. The next is static.
+The first reload after the end is dynamic, with the final segments. The next is static.
 
 ## Other attempts
 
 With only the dynamic manifest, dash.js did not end. With only the static one, it ended, but went on requesting
 predicted segments.
+
+The dynamic manifest first had the duration too. A model tester of the fix found that a dash.js that had already stalled
+then repeated the last half second for ever. Without the duration it ends. If the end comes over 6 s after the last
+part, it can still report an error for a predicted segment.
 
 ## Cost
 

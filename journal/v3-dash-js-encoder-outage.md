@@ -11,9 +11,15 @@ old period's.
 
 The timeline of `m2-dash-timeline.md`, in which a period with a successor has a duration.
 
-A model tester of the fix found that dash.js then froze for twice the outage. It had read the time source while that
-stood still, so the new period lay in its future. The time source of a reloaded manifest now runs on
-(`time_source_of_a_reloaded_manifest_runs_on_during_an_outage`).
+A model tester of the fix found that dash.js then froze for twice the outage. That is still open.
+`GapController._jumpGap` waits in real time through a hole between periods.
+
+- The first guess was the time source, which stood still during the outage. That of a reloaded manifest now runs on
+  (`time_source_of_a_reloaded_manifest_runs_on_during_an_outage`), but an outage of 20 s still froze dash.js for 44 s.
+- A low maximum latency makes it seek across the hole, but freezes it for good after a stall (`r24-dash-after-stall.md`).
+- Withholding the new period from one reload, tried inside the player, cut the freeze to 21.5 s. Withholding it from two
+  froze the player for good, so the result depends on timing, and it was not built.
+- Periods without holes need each period's track time in the timeline. That was not tried.
 
 ## Cost
 

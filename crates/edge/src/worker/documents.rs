@@ -144,7 +144,7 @@ impl DocumentRequest<'_> {
         version.parse().ok().filter(|_| is_same_stream)
     }
 
-    /// A first request waits for the history and for every track, and a reload for a newer manifest.
+    /// A first request waits for every track, and a reload for a newer manifest.
     /// After the longest duration of a segment, both get the manifest as it is, unless that is older
     /// than the player's.
     fn should_hold_dash(&self) -> bool {
@@ -153,12 +153,11 @@ impl DocumentRequest<'_> {
             self.parse_dash_version(),
             Some(get_dash_version(self.stream)),
         );
-        let is_incomplete = self.stream.is_missing_history()
-            || self
-                .stream
-                .tracks
-                .iter()
-                .any(|track| track.last_position().is_none());
+        let is_incomplete = self
+            .stream
+            .tracks
+            .iter()
+            .any(|track| track.last_position().is_none());
         let is_waiting = player_version == version || (player_version.is_none() && is_incomplete);
         !self.stream.ended
             && (player_version > version || (is_waiting && self.hold_duration < timeout))

@@ -86,7 +86,8 @@ async fn reload_gets_the_final_segments_before_it_turns_static(version: Version)
         manifest = edge.fetch_text(&parse_location(&manifest)).await;
         assert_eq!(extract_text(&manifest, " type=\"", "\""), expected_type);
         assert!(
-            manifest.contains("mediaPresentationDuration") && !manifest.contains("forecast"),
+            manifest.contains("mediaPresentationDuration") == (expected_type == "static")
+                && !manifest.contains("forecast"),
             "{manifest}"
         );
     }

@@ -39,11 +39,10 @@ impl Judge {
         let kind = match (exchange.get_head(), exchange.ending) {
             (Some(head), _) if !exchange.is_successful() => {
                 return match (&head.location, head.status, exchange.request.class) {
-                    (
-                        Some(location),
-                        300..400,
-                        RequestClass::Multivariant | RequestClass::Steering,
-                    ) => Outcome::Redirect(location.clone()),
+                    (Some(location), 300..400, RequestClass::Multivariant)
+                    | (Some(location), 307, RequestClass::Steering) => {
+                        Outcome::Redirect(location.clone())
+                    }
                     _ => self.judge_status(exchange, head.status, head.retry_after_s),
                 };
             }

@@ -51,10 +51,10 @@ pub(crate) struct RenderedPeriods {
 }
 
 /// Renders the manifest. Returns `None` if the stream has no `segment_duration_us` or no media yet,
-/// or if it has ended, so that the manifest is never reloaded, and the history is still loading.
+/// or while the history is still loading.
 pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) -> Option<Document> {
     let segment_duration_us = stream.definition.segment_duration_us?.into();
-    if stream.ended && stream.is_missing_history() {
+    if stream.is_missing_history() {
         return None;
     }
     let is_replay = stream.ended && !options.is_reload;
@@ -160,14 +160,14 @@ impl ManifestWriter<'_> {
                 Seconds(self.get_latency_us() + 2 * self.segment_duration_us),
             );
         }
-        if self.stream.ended {
+        // With a duration in a dynamic manifest, a stalled dash.js seeks to the end and back for ever.
+        if self.is_static {
             append!(
                 text,
                 " mediaPresentationDuration=\"PT{}S\"",
                 Seconds(self.periods.end_us as u64)
             );
-        }
-        if !self.is_static {
+        } else {
             append!(
                 text,
                 " minimumUpdatePeriod=\"PT{}S\"",

@@ -57,7 +57,7 @@ pub fn get_dash_version(stream: &StreamListing) -> u128 {
     let is_trailing = |track: &TrackListing| {
         track
             .last_position()
-            .is_some_and(|last| last.msn + 1 == newest.msn && has_media(track, last.msn))
+            .is_some_and(|last| last.msn < newest.msn && has_media(track, last.msn))
     };
     let progress = match tracks().any(is_trailing) {
         // A track that trails by over two parts delays the others no further.

@@ -223,22 +223,32 @@ fn steered_manifest_has_a_location_for_each_pathway_in_the_order_of_the_schema()
 }
 
 #[test]
-fn cold_edge_renders_the_newest_segments_of_a_live_stream_but_no_partial_replay() {
-    let mut fixture = Fixture::new(&["v0"], 7200);
-    fixture.publish_parts("v0", 10);
-    fixture.insert_discontinuity();
-    fixture.publish_parts("v0", 100);
-    fixture.extend_listing(0);
+fn cold_edge_renders_the_whole_window_or_nothing() {
     let parse_from_tail = |fixture: &Fixture| {
         let tail = fixture.sequencer.timeline().to_tail();
         parse_periods(&fixture.create_listing(tail.streams().next()?), false)
     };
-    assert_eq!(
-        summarize_periods(&parse_from_tail(&fixture).unwrap()),
-        ["1-105@10 v0:136+19"]
-    );
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 10);
+    let expected = list_periods(&mut fixture, false);
+    assert_eq!(parse_from_tail(&fixture), Some(expected));
+    fixture.insert_discontinuity();
+    fixture.publish_parts("v0", 100);
+    fixture.extend_listing(0);
+    assert_eq!(parse_from_tail(&fixture), None);
     fixture.end_stream();
     assert_eq!(parse_from_tail(&fixture), None);
+}
+
+#[test]
+fn version_does_not_fall_while_a_track_catches_up() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_parts("v0", 5);
+    let versions = [2; 3].map(|part_count| {
+        fixture.publish_parts("a0", part_count);
+        livetier_manifest::get_dash_version(&fixture.extend_listing(0))
+    });
+    assert!(versions.is_sorted(), "{versions:?}");
 }
 
 proptest! {
