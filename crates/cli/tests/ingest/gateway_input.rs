@@ -379,8 +379,8 @@ async fn unchanged_start_time_in_the_manifest_shows_that_a_late_encoder_has_not_
         .await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     fixture.kill_node(GATEWAY).await.unwrap();
-    // A new run could reach segment 3 in this time.
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    // After this time, segment 3 is late for the stored run, and a new run could have reached it.
+    tokio::time::sleep(std::time::Duration::from_secs(9)).await;
     fixture.restart_node(GATEWAY).await;
     encoder.send_file("manifest.mpd", MPD.into()).await;
     encoder.send_segments(ALL_TRACKS, 3..4).await;
