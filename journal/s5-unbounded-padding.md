@@ -13,7 +13,11 @@ would fill the memory just the same.
 Initialization sections had the same fault: their total could exceed the 1 GiB of a message to a cold node. It is now
 limited to 128 MiB, and each stream can always have 128 KiB, so that one publisher cannot lock the others out.
 
-**Cost.** History of more than 65,536 missing segments must be written to all tracks together. Entries of [format
+**Failed attempt.** With a flat budget, the script passed once, and then measured 1.56 s against its limit of 1.5 s on two
+shared cores, because each gap looked at all 64 tracks. Padding now selects its reference tracks once, and beyond 16 tracks
+the budget shrinks, to 16,384 at 64. That still allows one full batch for each track in turn.
+
+**Cost.** History beyond the budget must be written to all tracks together. Entries of [format
 version 1](format-versions.md) still replay without the limit.
 
 **Tests.** `crates/sequencer/tests/commands/limits.rs`.

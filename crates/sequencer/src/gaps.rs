@@ -12,6 +12,8 @@ const MIN_SILENCE_MS: u64 = 6000;
 const MAX_DISCONTINUITY_REQUESTS: usize = 1024;
 /// The gaps that a stream may cause faster than real time. It bounds the work of one command.
 const GAP_BUDGET: u64 = 65_536;
+/// Each gap may consult every track, so the product of the two counts is limited as well.
+const MAX_GAP_LOOKUPS: u64 = 1 << 20;
 /// Each track earns one gap in this time, which is the shortest `segment_duration_us`.
 const GAP_INTERVAL_MS: u64 = 100;
 
@@ -127,7 +129,8 @@ impl StreamEditor<'_> {
 
     /// Checks that one later command may add `gap_count` gaps.
     pub fn check_gap_budget(&self, gap_count: u64) -> Result<(), Rejection> {
-        let remaining_count = GAP_BUDGET.saturating_sub(self.state.recent_gap_count);
+        let budget = GAP_BUDGET.min(MAX_GAP_LOOKUPS / self.state.tracks.len() as u64);
+        let remaining_count = budget.saturating_sub(self.state.recent_gap_count);
         if gap_count <= remaining_count {
             return Ok(());
         }
@@ -154,12 +157,30 @@ impl StreamEditor<'_> {
 
     /// Appends gaps to `track` until its next segment is `next_msn`.
     pub fn pad_track(&mut self, track: TrackId, next_msn: u64) {
-        for msn in self.get_next_segment_msn(track)..next_msn {
-            let change = self.create_gap(track, msn);
+        let first_msn = self.get_next_segment_msn(track);
+        if first_msn >= next_msn {
+            return;
+        }
+        let references = self.list_reference_tracks(first_msn);
+        for msn in first_msn..next_msn {
+            let change = self.create_gap(track, msn, &references);
             self.emit_change(track, change);
             self.record_segment_time(track);
             self.state.recent_gap_count += 1;
         }
+    }
+
+    /// Returns the tracks that have media from `first_msn` on. Those that have only gaps there
+    /// repeat each other, so only the longest of each kind follows them.
+    fn list_reference_tracks(&self, first_msn: u64) -> Vec<TrackId> {
+        let (padded, mut references): (Vec<_>, Vec<_>) = (self.stream().definition.track_ids())
+            .filter(|&track| self.get_track(track).next_segment_msn() > Some(first_msn))
+            .partition(|&track| is_in_final_gap(self.get_track(track), first_msn));
+        for kind in [TrackKind::Video, TrackKind::Audio] {
+            let tracks = padded.iter().filter(|&&track| self.get_kind(track) == kind);
+            references.extend(tracks.max_by_key(|&&track| self.get_next_segment_msn(track)));
+        }
+        references
     }
 
     /// Returns `u64::MAX` before the stream's first part, when no track lacks a segment.
@@ -171,7 +192,7 @@ impl StreamEditor<'_> {
 
     /// A gap starts and ends with another track's segment, so that one number keeps meaning one
     /// media time in all renditions. Only a closed segment has its final end.
-    fn create_gap(&self, track: TrackId, msn: u64) -> TrackChange {
+    fn create_gap(&self, track: TrackId, msn: u64, references: &[TrackId]) -> TrackChange {
         let period = self
             .state
             .period
@@ -179,10 +200,15 @@ impl StreamEditor<'_> {
         let (stream, kind) = (self.stream(), self.get_kind(track));
         let definition = &stream.definition;
         // A segment of the same kind ranks highest, and then one with media.
-        let references =
-            (definition.tracks.iter().zip(&stream.tracks)).filter_map(|(other, track)| {
-                let segment = track.get_segment(msn)?;
-                Some(((other.kind == kind, !segment.is_gap()), segment))
+        let references = references
+            .iter()
+            .map(|&other| usize::from(other))
+            .filter_map(|index| {
+                let segment = stream.tracks[index].get_segment(msn)?;
+                Some((
+                    (definition.tracks[index].kind == kind, !segment.is_gap()),
+                    segment,
+                ))
             });
         let (mut start, mut end) = (None, None);
         for (rank, segment) in references {

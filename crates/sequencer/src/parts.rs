@@ -135,7 +135,8 @@ impl StreamEditor<'_> {
     ) -> Result<SegmentHeader, Rejection> {
         let msn = upload.position.msn;
         if msn >= self.get_next_common_msn() {
-            self.check_gap_budget(self.count_missing_segments(msn))?;
+            // The count includes the segment that `upload` opens.
+            self.check_gap_budget(self.count_missing_segments(msn + 1).saturating_sub(1))?;
         }
         let init = self.select_init(track, &upload.writer)?;
         self.pad_track(track, msn);

@@ -39,7 +39,7 @@ fn history_of_one_track_causes_a_bounded_number_of_gaps() {
             }
         }
         assert!(
-            (60_000..70_000).contains(&records.len()),
+            (256 * 63..17_000).contains(&records.len()),
             "{} records",
             records.len()
         );
