@@ -10,6 +10,10 @@ help, as no heartbeat is missing. The first version compared 97th percentiles, a
 leader in 1 of 6 runs. It now compares medians. Those runs also halved ingest with a healthy leader: three clusters
 shared one disk, whose fsync took up to 314 ms, and every part was hedged to all origins.
 
+**Not settled.** On three cores with 4 to 11% steal time, the script with a rate cap got 50 to 55 of 60 parts in six runs,
+and needs 54. The released build got 28. Without any cap this build got 51, so the load itself is at the limit there: once
+an acknowledgement takes 100 ms, the script sends each part to further origins, each of which replicates it again.
+
 **Cost.** A leader that is over 100 ms from two origins that are close to each other now hands over to one of them.
 
 **Test.** `leader_whose_links_slow_down_gradually_is_replaced` and `leader_keeps_its_term_when_all_links_slow_down`.
