@@ -37,9 +37,6 @@ own: dash.js drops prefixes, and Shaka, which would never correct them, compares
 - Predictions alone did not carry dash.js through a loss of the quorum for 6 s, which it had survived before. It used
   up its 16 attempts in 2.4 s, and then loads that track again only after a seek. The seek to the live edge had to go
   (`r24-dash-after-stall.md`), so a stale edge now holds the requests of a player that has no other pathway.
-- GStreamer 1.22 played the constant duration, and shows no frame of the timeline. Its log shows that it counts
-  `Period@start` twice when it seeks in a timeline, and then waits for segment 899741379. An absolute or `direct` time
-  source made no difference. An `availabilityStartTime` at the first period's start was not tried.
 
 ## Cost
 
