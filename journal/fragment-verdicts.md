@@ -35,6 +35,11 @@ the rows above it.
 | A replaced run explains only fragments that are at most 15 s late | 3 of 8,000 |
 | A request's first fragment starts a part; the model's delays of one request no longer add up beyond 10 s | 0 of 8,000 |
 
+The fixes were fitted to those seeds. On the next 6,000, the final code fails 10, none of them diagnosed. Six publish a
+segment with another run's section: 9415, 9533, 11069, 11542, 11766 and 12961. Three give a published position other
+bytes, which the origins would refuse: 8858, 11030 and 13204. In 10747 a track keeps getting 412. The first test fails
+in 12743, with one refusal.
+
 Three of those changes narrowed the model, because its input held no evidence. With runs of 5 s and delays of 8 s, an
 old request arrives exactly when the new run is due to send the same timestamps. And a long request that is repeated
 from its start equals a restart on identical content.

@@ -213,25 +213,34 @@ fn delays_repetitions_and_pauses_cost_no_sample() {
     });
 }
 
+fn check_harmful_faults(mut scenario: Scenario) {
+    scenario.add_harmless_faults();
+    scenario.add_harmful_faults();
+    let output = scenario
+        .gateway
+        .serve_uploads(scenario.uploads)
+        .check_samples();
+    let mut refused = output
+        .replies
+        .iter()
+        .filter(|reply| reply.failure.is_some());
+    let has_lost_init = refused.clone().any(|reply| reply.upload.number.is_none())
+        && !scenario.gateway.has_retrying_encoder;
+    assert!(
+        has_lost_init || refused.all(|reply| reply.upload.get_start_us() < RECOVERED_US),
+        "no recovery: {:?}",
+        output.list_refusals().last()
+    );
+}
+
 #[test]
 fn confirmed_samples_are_published_once_in_order_and_with_their_section() {
-    check_seeds(|mut scenario| {
-        scenario.add_harmless_faults();
-        scenario.add_harmful_faults();
-        let output = scenario
-            .gateway
-            .serve_uploads(scenario.uploads)
-            .check_samples();
-        let mut refused = output
-            .replies
-            .iter()
-            .filter(|reply| reply.failure.is_some());
-        let has_lost_init = refused.clone().any(|reply| reply.upload.number.is_none())
-            && !scenario.gateway.has_retrying_encoder;
-        assert!(
-            has_lost_init || refused.all(|reply| reply.upload.get_start_us() < RECOVERED_US),
-            "no recovery: {:?}",
-            output.list_refusals().last()
-        );
-    });
+    check_seeds(check_harmful_faults);
+}
+
+/// A known issue: about 1 seed in 1,000 outside the default range fails like this one.
+#[test]
+#[should_panic(expected = "has the section of another run")]
+fn overlapping_faults_around_a_restart_keep_each_section() {
+    check_harmful_faults(Scenario::generate(9415));
 }
