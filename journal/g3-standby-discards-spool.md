@@ -25,10 +25,35 @@ Rejected: publishing the segment that the takeover interrupted. It would lose no
 viewers would see up to a segment twice. Also rejected: keeping all tracks within one segment of each other, so that
 a takeover cannot pad a trailing track. One slow rendition would then stall all viewers.
 
-Still open, and excused by the simulation's checker: a takeover loses the rest of the interrupted segment, and what
-a trailing track had spooled.
+The fix is partial: see "Still open" below.
 
 **Cost.** A standby keeps its spool through an outage. A hole in a backlog pauses it for up to 3.7 s.
 
 **Tests.** `simulation::tests::standby_publishes_what_the_active_gateway_did_not_whatever_its_clock_says`,
 `simulation::tests::gateway_that_was_cut_off_continues_where_its_dead_replacement_stopped`.
+
+## Still open
+
+The exception in `confirmed_media_is_published_once_and_in_order_under_random_faults` was widened after seeds failed.
+It excuses the segments that a takeover interrupted. It also excuses an unpublished part when the other gateway
+published any track of the same or a later segment before the part's own gateway continued that track. That test
+therefore cannot detect G3, and its passing does not show that two gateways lose nothing.
+
+The strict rule has neither exception: some gateway must have published the same track and index. With the same
+workload it fails 309 of the seeds 0 to 999: 309 of the 507 with two gateways, and none of the 493 with one.
+A seed can show several kinds of loss. The maximum is the total for one track in one seed.
+
+| Confirmed media that nobody publishes | Seeds | Maximum | Examples |
+|---|---|---|---|
+| The rest of a partly published segment | 245 | 4 s | 893: a takeover interrupts it. 899: the writer restarts inside it, and the standby has the rest. |
+| One track of a segment whose other track the other gateway published | 133 | 28 s | 669: the writer's encoder omits 6 s of audio, which become gaps although the standby has them. |
+| Segments of which no track is published | 65 | 22 s | 602: the writer is down while the standby gets no replies from the origins, then returns and publishes newer media. 412: an outage at the start costs the first segment. |
+| One track of a segment whose other track the same gateway published | 24 | 6 s | 492: a takeover pads the old writer's trailing track with gaps. |
+
+The third row is the symptom of G3. In 160 seeds, some loss lies outside the segments that a takeover interrupted, so
+only the `next` clause of `check_confirmed_parts` excuses it. The counts come from a temporary classification of every
+lost part. The examples are read from the faults and timelines of those seeds, and were not traced through the forwarder.
+
+**Expected-failure test.** `simulation::tests::every_confirmed_track_and_index_is_published_under_random_faults` applies
+the strict rule to the same seeds in virtual time, and stops at the first failure. Remove its `should_panic` when all
+seeds pass.

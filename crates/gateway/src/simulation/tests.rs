@@ -130,6 +130,19 @@ impl Simulation {
         Ok(())
     }
 
+    /// Checks that either gateway has published the `track` and `index` of each confirmed part.
+    fn check_confirmed_parts_strictly(&self) -> anyhow::Result<()> {
+        let published = self.list_published_tags();
+        let positions = BTreeSet::from_iter(published.iter().map(|tag| (tag.track, tag.index)));
+        for (tag, reply) in self.gateways.iter().flat_map(|gateway| &gateway.replies) {
+            anyhow::ensure!(
+                reply.is_err() || positions.contains(&(tag.track, tag.index)),
+                "no gateway published the track and index of the confirmed part {tag:?}"
+            );
+        }
+        Ok(())
+    }
+
     #[track_caller]
     fn assert_tracks(&self, video: &str, audio: &str) {
         assert_eq!(
@@ -175,7 +188,10 @@ fn simulate_faults(gateway_count: usize, faults: &[(Range<f64>, Fault)]) -> Simu
     simulation
 }
 
-fn simulate_seed(seed: u64) -> anyhow::Result<()> {
+fn simulate_seed(
+    seed: u64,
+    check_parts: fn(&Simulation) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let mut rng = StdRng::seed_from_u64(seed);
     let gateway_count = rng.random_range(1..=2);
     let faults = Vec::from_iter((0..rng.random_range(1..12)).map(|_| {
@@ -216,7 +232,7 @@ fn simulate_seed(seed: u64) -> anyhow::Result<()> {
         .count();
     let result = simulation
         .check_timeline()
-        .and(simulation.check_confirmed_parts())
+        .and(check_parts(&simulation))
         .and_then(|()| {
             anyhow::ensure!(final_count == 24, "the last 3 segments are incomplete");
             Ok(())
@@ -232,7 +248,7 @@ fn confirmed_media_is_published_once_and_in_order_under_random_faults() {
         std::env::var("LIVETIER_GATEWAY_SEEDS").map_or(1000, |text| text.parse().unwrap());
     let errors = Vec::from_iter(
         (0..seed_count)
-            .filter_map(|seed| simulate_seed(seed).err())
+            .filter_map(|seed| simulate_seed(seed, Simulation::check_confirmed_parts).err())
             .map(|error| error.to_string()),
     );
     assert!(
@@ -241,6 +257,16 @@ fn confirmed_media_is_published_once_and_in_order_under_random_faults() {
         errors.len(),
         errors[..errors.len().min(8)].join("\n")
     );
+}
+
+/// Expected failure: with two gateways, some confirmed media is published by neither.
+/// Stops at the first seed that fails.
+#[test]
+#[should_panic(expected = "no gateway published the track and index of the confirmed part")]
+fn every_confirmed_track_and_index_is_published_under_random_faults() {
+    for seed in 0..1000 {
+        simulate_seed(seed, Simulation::check_confirmed_parts_strictly).unwrap();
+    }
 }
 
 #[test]
