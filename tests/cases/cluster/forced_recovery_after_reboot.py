@@ -37,7 +37,8 @@ async def run_scenario(cluster) -> None:
         await asyncio.sleep(1)
         links = [os.path.realpath(path) for path in Path(f"/proc/{cluster.processes[restarted].pid}/fd").iterdir()]
         cluster.kill_node(restarted)
-        os.remove(next(link for link in links if link.startswith("/dev/shm/livetier-")))  # As a reboot does.
+        for link in (link for link in links if link.startswith("/dev/shm/livetier-")):
+            os.remove(link)  # As a reboot does.
         cluster.start_node(restarted)
         await asyncio.sleep(3)
         process = await asyncio.create_subprocess_exec(
