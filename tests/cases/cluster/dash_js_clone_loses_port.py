@@ -55,6 +55,11 @@ async def run_scenario(cluster, browser) -> None:
         if url.startswith("https:") and f":{port}/" not in url
     ]
     log_event(await player.describe(start))
+    requests = (await player.get_observation(start))["requests"]
+    if not IS_CONTROL and not any(
+        "second-host.localhost" in url and ".m4s" in url and status == 200 for _, url, status in requests
+    ):
+        cluster.add_violation("pathway", "no segment came from second-host.localhost")
     if urls:
         cluster.add_violation("pathway", f"{len(urls)} requests did not go to port {port}, such as {urls[0]}")
 

@@ -20,7 +20,15 @@ async def fetch_media_time_s(writer: StreamWriter, msn: int) -> float:
     response = await writer.cluster.fetch_from_edge("edge-1", "/live/final/manifest.mpd")
     assert response.is_success, response.describe()
     templates = ElementTree.fromstring(response.body).findall(".//SegmentTemplate", MPD_NAMESPACE)
-    return compute_segment_time([item for item in templates if int(item.get("startNumber")) <= msn][-1], msn)[0]
+    template = [item for item in templates if int(item.get("startNumber")) <= msn][-1]
+    offset_s = int(template.get("presentationTimeOffset")) / int(template.get("timescale"))
+    first_time_s = compute_segment_time(template, int(template.get("startNumber")))[0]
+    expected_offset_s = first_time_s if b'type="static"' in response.body else 0
+    if offset_s != expected_offset_s:
+        writer.cluster.add_violation(
+            "media time", f"presentationTimeOffset is {offset_s} s instead of {expected_offset_s} s"
+        )
+    return compute_segment_time(template, msn)[0]
 
 
 async def run_scenario(cluster) -> None:

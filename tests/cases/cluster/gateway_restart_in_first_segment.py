@@ -1,0 +1,36 @@
+"""A gateway restart during a new stream's first segment defines the stream from that truncated segment (a variant of M1).
+
+Promise: EN-9; a gateway restart costs the interrupted segment and one discontinuity.
+Trigger: the gateway is killed and started once part_count=2 parts of the first segment are spooled.
+Expected: the stream has both tracks and 2 s segments that start with key frames.
+--control: the restart is 4 s later.
+"""
+
+import asyncio
+import json
+
+from audit_support import wait_until
+from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
+from gateway_support import IS_CONTROL, GatewayCluster, run_case
+from spoolleads_support import get_option, restart_gateway
+
+
+async def run_scenario(cluster: GatewayCluster) -> None:
+    encoder, directory = start_dash_encoder(cluster, 20), cluster.get_data_directory("gateway-1")
+    assert await wait_until(lambda: len(list(directory.rglob("*.part"))) >= get_option("part_count", 2), 15)
+    await asyncio.sleep(4 * IS_CONTROL)
+    await restart_gateway(cluster)
+    await wait_for_exit(encoder)
+    await cluster.wait_until_drained()
+    status = json.loads((await cluster.send_to_origin("/v1/streams/final")).body)
+    tracks, duration_us = [track["name"] for track in status["tracks"]], status["segment_duration_us"]
+    for track in tracks:
+        await count_published_samples(cluster, track)
+    if len(tracks) != 2 or duration_us != 2_000_000:
+        cluster.add_violation(
+            "definition", f"{tracks=}, segment_duration_us={duration_us}: {await cluster.get_gateway_counters()}"
+        )
+
+
+if __name__ == "__main__":
+    run_case(run_scenario)
