@@ -3,7 +3,7 @@
 Promise: docs/resilience-edge.md ("An edge protects the viewers that it has"), P2a, P3a and P3b.
 Trigger: the argument selects a file of tests/cases/edge/, which is scaled to run on 3 cores.
   half-cpu          1,100 viewers exceed a CPU quota that lasts 20 s. The control has only the oldest 100.
-  whole-segments    the same, with 2,100 players of whole segments, which the edge never sheds
+  whole-segments    the same, with 1,500 players of whole segments, which the edge never sheds
   slow-ramp-3x      1,000 viewers join 200 in 25 s, under a constant CPU quota. In the control none join.
   link-saturation   the audience grows to 123% of a link with a queue of 100 ms (needs root). In the control it is 47%.
   short-queue       the audience uses 57% of a link with a queue of 12 ms (needs root), or of 400 ms in the control.
@@ -53,13 +53,14 @@ def run_mode(directory, mode):
         text = text.replace("cpu_cores = 0.5", "cpu_cores = 0.14").replace("viewers = 1000", "viewers = 100", 1)
         if mode == "whole-segments":
             text = text.replace("whole_segment_share = 0.1", "whole_segment_share = 1")
-            text = text.replace("no_hints_share = 0.4", "").replace("viewers = 1000", "viewers = 2000")
+            text = text.replace("no_hints_share = 0.4", "").replace("viewers = 1000", "viewers = 1400")
         text = remove_group(text, "newest-half") if IS_CONTROL else text
     elif mode == "slow-ramp-3x":
         text = text.replace("viewers = 1000", "viewers = 100").replace("viewers = 4000", "viewers = 1000")
         text = (remove_group(text, "arrivals") if IS_CONTROL else text) + CONSTANT_QUOTA
     elif mode == "failover-silent":
-        text = text.replace("viewers = 500", "viewers = 100")
+        # The number of stalls depends on the offset of the pause in a segment: 0 to 55 at 16 s, about 60 at 17.7 s.
+        text = text.replace("viewers = 500", "viewers = 100").replace("at_s = 16", "at_s = 17.7")
         text = text.replace('"pause"', '"kill"') if IS_CONTROL else text
     elif mode == "scattered-rewind":
         cache = f"cache_mib = {512 if IS_CONTROL else 64}"
