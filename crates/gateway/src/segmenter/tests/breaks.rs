@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
 use super::{
     MILLISECOND_US, SECOND_US,
     driver::Gateway,
@@ -254,4 +256,68 @@ fn gateway_restart_keeps_the_shift_of_a_track() {
         (output.list_shifts_ms("a0").len(), output.count_periods()),
         (2, 2)
     );
+}
+
+#[test]
+fn positions_increase_under_arbitrary_jumps() {
+    check_random_jumps(50 * MILLISECOND_US);
+}
+
+/// A known issue: a jump of under 50 ms continues the open segment.
+#[test]
+#[should_panic(expected = "precedes")]
+fn positions_increase_and_segments_have_no_holes() {
+    check_random_jumps(0);
+}
+
+fn check_random_jumps(tolerance_us: i64) {
+    for seed in 0..1000 {
+        let (mut random, mut uploads, mut start_s) = (StdRng::seed_from_u64(seed), Vec::new(), 0);
+        for step in 0..random.random_range(1..12) {
+            let track_count = if step == 0 {
+                3
+            } else {
+                random.random_range(1..=3)
+            };
+            let tracks: Vec<_> = TRACKS.sample(&mut random, track_count).copied().collect();
+            let end_s = start_s + random.random_range(1..8);
+            let (timestamp_s, resends_init) =
+                (random.random_range(0..30), step == 0 || random.random());
+            for track in tracks {
+                // Each run starts and ends on its track's grid of fragments.
+                let grid_us = if track == "a0" {
+                    1024 * MILLISECOND_US
+                } else {
+                    SECOND_US
+                };
+                let encoder = Encoder {
+                    first_timestamp_us: timestamp_s * grid_us,
+                    duration_us: (end_s - start_s) * grid_us,
+                    ..Encoder::new(1, &[track], start_s..end_s)
+                };
+                let step_uploads = encoder.list_uploads().into_iter();
+                uploads
+                    .extend(step_uploads.filter(|upload| resends_init || upload.number.is_some()));
+            }
+            start_s = end_s + 3;
+        }
+        let output = Gateway::default().serve_uploads(uploads);
+        for track in output.tracks.keys() {
+            let parts: Vec<_> = output.list_parts(track).collect();
+            for [previous, next] in parts.array_windows() {
+                let (segment, next_segment) = (
+                    (previous.period, previous.segment),
+                    (next.period, next.segment),
+                );
+                let is_contiguous = !previous.last
+                    && (next_segment, next.part) == (segment, previous.part + 1)
+                    && (next.start_us - previous.start_us - previous.duration_us).abs()
+                        <= tolerance_us;
+                assert!(
+                    is_contiguous || next.part == 0 && next_segment > segment,
+                    "seed {seed}: {previous:?} precedes {next:?}"
+                );
+            }
+        }
+    }
 }
