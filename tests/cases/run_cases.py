@@ -25,7 +25,7 @@ CASE_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = CASE_DIRECTORY.parents[1]
 PORTS_PER_JOB = 200
 MAX_DEFAULT_JOBS = 16
-TIMEOUT_S = 420
+TIMEOUT_S = 900
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,11 @@
+# What the fixes cost on `match`
+
+`TMPDIR=/dev/shm bench/run --workloads match --servers livetier --repeats 1 --viewers 4000`, alternately, on an otherwise
+idle 32 vCPU AMD EPYC VM. That is 2,000 viewers per core for 60 s. All six runs held every gate. The capacity was not searched.
+
+| Commit | µs per viewer and part | Lag p99, ms | Join, ms |
+|---|---|---|---|
+| a62ee36 | 114.6, 110.3, 118.4 | 446, 434, 557 | 62.5, 56.3, 68.6 |
+| 00b9b0b | 110.1, 117.5, 117.2 | 446, 451, 459 | 63.5, 71.7, 72.7 |
+
+The CPU time is within the earlier range. The median join is 9 ms slower; a join now waits for the read barrier (C4).
