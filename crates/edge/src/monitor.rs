@@ -126,8 +126,10 @@ impl Monitor {
         metrics: &Metrics,
         now: Instant,
     ) {
-        let availability =
-            self.compute_availability(reports.iter().any(|report| report.is_full), now);
+        let availability = match threads.iter().any(|thread| thread.is_hung) {
+            true => Availability::Down,
+            false => self.compute_availability(reports.iter().any(|report| report.is_full), now),
+        };
         let connection_count = reports.iter().map(|report| report.viewer_count).sum();
         let traffic = self.traffic_meter.record_sample(TrafficSample {
             taken_at: now,

@@ -100,6 +100,7 @@ impl Edge {
                     return Ok(());
                 }
                 tokio::time::sleep(MONITOR_INTERVAL).await;
+                server.advance_watchdog(MONITOR_INTERVAL);
             }
         };
         let serve_and_drain = async {

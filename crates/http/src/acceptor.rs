@@ -133,7 +133,7 @@ impl<M> Acceptor<M> {
             .skip(first_index)
             .take(self.workers.len());
         let selected = candidates
-            .filter(|(_, status)| !status.is_refusing.load(Ordering::Relaxed))
+            .filter(|(_, status)| !status.is_refusing.load(Ordering::Relaxed) && !status.is_hung())
             .min_by_key(|(_, status)| count_connections(status));
         if let Some((mailbox, status)) = selected
             && total_count < self.max_connections

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
@@ -16,6 +17,9 @@ use crate::worker::{self, Command, WorkerSetup};
 use crate::{Handler, Limits, Load, TlsConfig};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
+/// A worker thread whose event loop has not advanced for this long is hung.
+const HANG_TIMEOUT: Duration = Duration::from_secs(3);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Listeners and limits of a [`Server`].
 #[derive(Clone)]
@@ -31,7 +35,7 @@ pub struct ServerConfig {
 }
 
 /// A running server whose handlers take messages of type `M`. Dropping it closes every
-/// connection and joins the threads.
+/// connection and joins the threads that are not hung.
 pub struct Server<M> {
     mailboxes: Vec<Mailbox<M>>,
     tls_address: Option<SocketAddr>,
@@ -67,6 +71,8 @@ pub struct Statistics {
     pub requests: u64,
     /// Bytes written to sockets.
     pub sent_bytes: u64,
+    /// See [`Server::advance_watchdog`]. The other fields are then out of date.
+    pub is_hung: bool,
 }
 
 /// What a worker thread shares with the acceptor and the [`Server`].
@@ -77,6 +83,19 @@ pub(crate) struct WorkerStatus {
     pub connection_count: AtomicUsize,
     pub refused_connections: AtomicU64,
     pub is_refusing: AtomicBool,
+    /// The time that the watchdog has counted since the worker last published its statistics.
+    pub silence_ms: AtomicU64,
+}
+
+impl WorkerStatus {
+    fn add_silence(&self, elapsed: Duration) {
+        self.silence_ms
+            .fetch_add(elapsed.as_millis() as u64, Ordering::Relaxed);
+    }
+
+    pub fn is_hung(&self) -> bool {
+        Duration::from_millis(self.silence_ms.load(Ordering::Relaxed)) >= HANG_TIMEOUT
+    }
 }
 
 impl Default for ServerConfig {
@@ -177,7 +196,10 @@ impl<M: Send + 'static> Server<M> {
     pub fn get_statistics(&self) -> Vec<Statistics> {
         self.statuses
             .iter()
-            .map(|status| *status.statistics.lock())
+            .map(|status| Statistics {
+                is_hung: status.is_hung(),
+                ..*status.statistics.lock()
+            })
             .collect()
     }
 
@@ -211,15 +233,41 @@ impl<M: Send + 'static> Server<M> {
     }
 }
 
+impl<M> Server<M> {
+    /// Adds `elapsed` to the time for which each worker thread has not run. After 3 s, a thread is
+    /// hung, and gets no new connections until it runs again. The caller passes its own polling
+    /// interval, so that a pause of the whole process does not count.
+    pub fn advance_watchdog(&self, elapsed: Duration) {
+        for (index, status) in self.statuses.iter().enumerate() {
+            let was_hung = status.is_hung();
+            status.add_silence(elapsed);
+            if status.is_hung() && !was_hung {
+                tracing::error!("the worker thread http-{index} has not run for {HANG_TIMEOUT:?}");
+            }
+        }
+    }
+}
+
 impl<M> Drop for Server<M> {
     fn drop(&mut self) {
         wake_thread(&self.acceptor_waker);
         for mailbox in &self.mailboxes {
             mailbox.send_command(Command::Stop);
         }
-        for thread in self.threads.drain(..) {
-            // The panic hook has already reported a thread that panicked.
-            let _ = thread.join();
+        for (index, thread) in std::mem::take(&mut self.threads).into_iter().enumerate() {
+            let is_hung = || {
+                self.statuses
+                    .get(index)
+                    .is_some_and(|status| status.is_hung())
+            };
+            while index < self.statuses.len() && !thread.is_finished() && !is_hung() {
+                std::thread::sleep(EXIT_POLL_INTERVAL);
+                self.statuses[index].add_silence(EXIT_POLL_INTERVAL);
+            }
+            if !is_hung() {
+                // The panic hook has already reported a thread that panicked.
+                let _ = thread.join();
+            }
         }
     }
 }

@@ -264,6 +264,7 @@ impl<H: Handler> Worker<H> {
             .refused_connections
             .load(Ordering::Relaxed);
         *self.setup.status.statistics.lock() = self.statistics;
+        self.setup.status.silence_ms.store(0, Ordering::Relaxed);
     }
 
     fn check_timeouts(&mut self, elapsed: Duration) {
