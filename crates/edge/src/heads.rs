@@ -90,6 +90,17 @@ impl Response {
         )
     }
 
+    /// Creates the 416 response for a file of `length` bytes.
+    pub fn create_unsatisfiable(length: u64) -> Self {
+        let (status, message) = Refusal::RangeNotSatisfiable.describe();
+        let mut headers = create_headers("text/plain", Caching::Never);
+        push_range_headers(&mut headers, Some(format!("bytes */{length}")));
+        Self::new(
+            &ResponseHead::new(status, headers, None),
+            vec![message.into()],
+        )
+    }
+
     pub fn create_redirect(location: HeaderValue) -> Self {
         let mut headers = create_headers("text/plain", Caching::Never);
         headers.push((header::LOCATION, location));
@@ -164,19 +175,6 @@ impl MediaHeaders {
         )
     }
 
-    /// Creates the head of a 416 response.
-    pub fn create_unsatisfiable_head(self, length: u64) -> ResponseHead {
-        let headers = Self {
-            caching: Caching::Never,
-            ..self
-        };
-        headers.create_head(
-            StatusCode::RANGE_NOT_SATISFIABLE,
-            Some(format!("bytes */{length}")),
-            Some(0),
-        )
-    }
-
     fn create_head(
         self,
         status: StatusCode,
@@ -188,14 +186,7 @@ impl MediaHeaders {
             TrackKind::Audio => "audio/mp4",
         };
         let mut headers = create_headers(content_type, self.caching);
-        headers.push((header::ACCEPT_RANGES, HeaderValue::from_static("bytes")));
-        if let Some(value) = content_range.and_then(|text| text.try_into().ok()) {
-            headers.push((header::CONTENT_RANGE, value));
-            headers.push((
-                header::ACCESS_CONTROL_EXPOSE_HEADERS,
-                HeaderValue::from_static("content-range"),
-            ));
-        }
+        push_range_headers(&mut headers, content_range);
         ResponseHead::new(status, headers, length)
     }
 }
@@ -236,4 +227,15 @@ fn create_headers(content_type: &'static str, caching: Caching) -> Headers {
             HeaderValue::from_static("*"),
         ),
     ]
+}
+
+fn push_range_headers(headers: &mut Headers, content_range: Option<String>) {
+    headers.push((header::ACCEPT_RANGES, HeaderValue::from_static("bytes")));
+    if let Some(value) = content_range.and_then(|text| text.try_into().ok()) {
+        headers.push((header::CONTENT_RANGE, value));
+        headers.push((
+            header::ACCESS_CONTROL_EXPOSE_HEADERS,
+            HeaderValue::from_static("content-range"),
+        ));
+    }
 }

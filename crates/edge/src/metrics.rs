@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use livetier_http::Statistics;
+use livetier_http::{Rejection, Statistics};
 use livetier_node::{NodeContext, status::NodeStatus};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 
@@ -117,6 +117,15 @@ impl Metrics {
             counter
                 .inner()
                 .store(threads.iter().map(read_total).sum(), Ordering::Relaxed);
+        }
+        for rejection in Rejection::ALL {
+            let counts = threads
+                .iter()
+                .map(|thread| thread.rejections[rejection as usize]);
+            self.refusals
+                .get_or_create(&[("reason", rejection.get_reason())])
+                .inner()
+                .store(counts.sum(), Ordering::Relaxed);
         }
         let loads = threads.iter().map(|thread| thread.load);
         self.viewers.set(viewer_count.into());

@@ -11,6 +11,7 @@ pub enum Refusal {
     InvalidToken,
     NotFound,
     MethodNotAllowed,
+    RangeNotSatisfiable,
     Stale,
     HoldTimeout,
     UpstreamUnavailable,
@@ -38,6 +39,10 @@ impl Refusal {
             Self::MethodNotAllowed => (
                 StatusCode::METHOD_NOT_ALLOWED,
                 "the method must be GET, HEAD or OPTIONS\n",
+            ),
+            Self::RangeNotSatisfiable => (
+                StatusCode::RANGE_NOT_SATISFIABLE,
+                "Range selects no byte of the file\n",
             ),
             Self::Stale => (
                 unavailable,

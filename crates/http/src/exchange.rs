@@ -6,7 +6,7 @@ use std::time::Duration;
 use http::{HeaderValue, StatusCode, header};
 
 use crate::batch::{Batch, ChunkQueue};
-use crate::{Chunk, Method, ResponseHead, SendState};
+use crate::{Chunk, Method, Rejection, ResponseHead, SendState};
 
 /// A streamed response reports [`SendState::Full`] at this many queued bytes.
 const HIGH_WATER_BYTES: usize = 256 * 1024;
@@ -62,7 +62,8 @@ impl Exchange {
     }
 
     /// The finished response to a request that the server answers without the handler.
-    pub fn from_error(status: StatusCode) -> Self {
+    pub fn from_rejection(rejection: Rejection, is_head_request: bool) -> Self {
+        let (status, message) = rejection.describe();
         let retry_after = (status == StatusCode::SERVICE_UNAVAILABLE)
             .then_some((header::RETRY_AFTER, HeaderValue::from_static("1")));
         let headers = [
@@ -71,13 +72,18 @@ impl Exchange {
                 HeaderValue::from_static("*"),
             ),
             (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
+            (header::CONTENT_TYPE, HeaderValue::from_static("text/plain")),
         ];
-        let mut exchange = Self::new(Method::Get);
+        let mut exchange = Self {
+            is_head_request,
+            ..Self::new(Method::Get)
+        };
         exchange.start(&ResponseHead::new(
             status,
             headers.into_iter().chain(retry_after),
-            Some(0),
+            Some(message.len() as u64),
         ));
+        exchange.push_chunk(&bytes::Bytes::from(message).into());
         exchange.finish();
         exchange
     }

@@ -5,13 +5,11 @@ use std::mem::MaybeUninit;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use http::StatusCode;
-
 use crate::batch::Batch;
 use crate::exchange::{Exchange, Phase};
 use crate::request::{RawRequest, accepts_gzip, append_to_list};
 use crate::session::{MAX_HEAD_BYTES, SessionContext, SlowReader};
-use crate::{Limits, Method};
+use crate::{Limits, Method, Rejection};
 
 const MAX_HEADER_COUNT: usize = 100;
 
@@ -35,12 +33,14 @@ impl Session {
         if self.exchange.is_some() || input.is_empty() {
             return 0;
         }
-        self.parse_request(input, context).unwrap_or_else(|status| {
-            context.protocol_error_count += 1;
-            self.exchange = Some(Exchange::from_error(status));
-            self.is_last_request = true;
-            input.len()
-        })
+        self.parse_request(input, context)
+            .unwrap_or_else(|rejection| {
+                context.protocol_error_count += 1;
+                self.exchange =
+                    Some(context.reject_request(rejection, input.starts_with(b"HEAD ")));
+                self.is_last_request = true;
+                input.len()
+            })
     }
 
     pub fn write_output(
@@ -148,7 +148,7 @@ impl Session {
         &mut self,
         input: &[u8],
         context: &mut SessionContext,
-    ) -> Result<usize, StatusCode> {
+    ) -> Result<usize, Rejection> {
         let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
         let mut parsed = httparse::Request::new(&mut []);
         let head = &input[..input.len().min(MAX_HEAD_BYTES)];
@@ -156,16 +156,16 @@ impl Session {
             Ok(httparse::Status::Complete(length)) => length,
             Ok(httparse::Status::Partial) if head.len() < MAX_HEAD_BYTES => return Ok(0),
             Ok(httparse::Status::Partial) | Err(httparse::Error::TooManyHeaders) => {
-                return Err(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE);
+                return Err(Rejection::HeadTooLarge);
             }
-            Err(_) => return Err(StatusCode::BAD_REQUEST),
+            Err(_) => return Err(Rejection::MalformedRequest),
         };
         self.is_http10 = parsed.version == Some(0);
         let fields = Fields::parse(parsed.headers)?;
         let host = fields
             .host
             .or(self.is_http10.then_some(b""))
-            .ok_or(StatusCode::BAD_REQUEST)?;
+            .ok_or(Rejection::MalformedRequest)?;
         let (authority, target) = split_absolute_target(parsed.path.unwrap_or_default());
         let method = Method::from_bytes(parsed.method.unwrap_or_default().as_bytes());
         self.stream += 1;
@@ -194,7 +194,7 @@ impl Session {
         };
         let needs_framing = exchange.has_unsent_head_without_length() && !self.is_head_request;
         if needs_framing && self.is_http10 && exchange.phase() == Phase::Reset {
-            *exchange = Exchange::from_error(StatusCode::SERVICE_UNAVAILABLE);
+            *exchange = context.reject_request(Rejection::InterruptedResponse, false);
         }
         // HTTP/1.0 has no chunked coding, and a body that ends with the connection would look
         // complete when truncated. So the response waits until its length is known.
@@ -245,12 +245,12 @@ struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    fn parse(headers: &[httparse::Header<'a>]) -> Result<Self, StatusCode> {
+    fn parse(headers: &[httparse::Header<'a>]) -> Result<Self, Rejection> {
         let mut fields = Self::default();
         for &httparse::Header { name, value } in headers {
             if name.eq_ignore_ascii_case("host") {
                 if fields.host.replace(value).is_some() {
-                    return Err(StatusCode::BAD_REQUEST);
+                    return Err(Rejection::MalformedRequest);
                 }
             } else if name.eq_ignore_ascii_case("range") {
                 fields.range = Some(value);

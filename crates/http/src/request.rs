@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use http::StatusCode;
+use crate::Rejection;
 
 /// Identifies a request within its worker thread. A value is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -87,8 +87,8 @@ struct QueuedRequest {
 }
 
 impl RequestQueue {
-    /// Queues `request`, or returns the status with which to reject it.
-    pub fn push(&mut self, request: &RawRequest<'_>) -> Result<(), StatusCode> {
+    /// Queues `request`, or returns why it is rejected.
+    pub fn push(&mut self, request: &RawRequest<'_>) -> Result<(), Rejection> {
         let RawRequest {
             stream,
             method,
@@ -99,7 +99,7 @@ impl RequestQueue {
             accepts_gzip,
         } = *request;
         if !(target.starts_with(b"/") || (target == b"*" && method == Method::Options)) {
-            return Err(StatusCode::BAD_REQUEST);
+            return Err(Rejection::MalformedRequest);
         }
         let is_printable = |byte| matches!(byte, b' '..=b'~' | b'\t');
         let request = QueuedRequest {
@@ -153,12 +153,12 @@ impl RequestQueue {
         &mut self,
         bytes: &[u8],
         is_allowed: impl Fn(u8) -> bool,
-    ) -> Result<Range<usize>, StatusCode> {
+    ) -> Result<Range<usize>, Rejection> {
         let text = str::from_utf8(bytes)
             .ok()
             .filter(|_| all_bytes(bytes, is_allowed));
         let start = self.text.len();
-        self.text.push_str(text.ok_or(StatusCode::BAD_REQUEST)?);
+        self.text.push_str(text.ok_or(Rejection::MalformedRequest)?);
         Ok(start..self.text.len())
     }
 }

@@ -14,7 +14,7 @@ use crate::acceptor::Acceptor;
 use crate::table::MAX_SLOT_COUNT;
 use crate::tls::HandshakeConfigs;
 use crate::worker::{self, Command, WorkerSetup};
-use crate::{Handler, Limits, Load, TlsConfig};
+use crate::{Handler, Limits, Load, Rejection, TlsConfig};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 /// A worker thread whose event loop has not advanced for this long is hung.
@@ -69,6 +69,8 @@ pub struct Statistics {
     /// Connections closed because the client read too slowly.
     pub slow_reader_disconnects: u64,
     pub requests: u64,
+    /// The error responses that the handler did not produce, by [`Rejection`].
+    pub rejections: [u64; Rejection::ALL.len()],
     /// Bytes written to sockets.
     pub sent_bytes: u64,
     /// See [`Server::advance_watchdog`]. The other fields are then out of date.

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use crate::batch::Batch;
 use crate::exchange::Exchange;
 use crate::request::RequestQueue;
-use crate::{Limits, http1, http2};
+use crate::{Limits, Rejection, http1, http2};
 
 /// The limit on a request's head, as sent and after decompression.
 pub const MAX_HEAD_BYTES: usize = 32 * 1024;
@@ -30,6 +30,7 @@ pub struct SessionContext {
     /// Whether bulk bodies may be written beyond their start.
     pub is_bulk_turn: bool,
     pub protocol_error_count: u64,
+    pub rejection_counts: [u64; Rejection::ALL.len()],
     pub date: Date,
     pub field_buffers: http2::FieldBuffers,
 }
@@ -47,6 +48,12 @@ pub struct Date {
 pub struct SlowReader;
 
 impl SessionContext {
+    /// Counts `rejection`, and returns its response.
+    pub fn reject_request(&mut self, rejection: Rejection, is_head_request: bool) -> Exchange {
+        self.rejection_counts[rejection as usize] += 1;
+        Exchange::from_rejection(rejection, is_head_request)
+    }
+
     pub fn set_date(&mut self, now: SystemTime) {
         let elapsed = now
             .duration_since(SystemTime::UNIX_EPOCH)

@@ -258,6 +258,7 @@ impl<H: Handler> Worker<H> {
         self.statistics.load = self.table.get_load();
         self.statistics.sent_bytes = self.buffers.write.sent_bytes;
         self.statistics.protocol_errors = self.buffers.context.protocol_error_count;
+        self.statistics.rejections = self.buffers.context.rejection_counts;
         self.statistics.refused_connections = self
             .setup
             .status

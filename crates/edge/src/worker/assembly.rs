@@ -36,6 +36,7 @@ pub struct Assembly {
     /// The fills of the parts that are not verified yet, in order.
     fills: VecDeque<(Arc<Fill>, FillReader)>,
     waker: Waker,
+    refusals: Refusals,
     readers: Vec<Reader>,
     hold_timeout: Duration,
     created_at: Instant,
@@ -60,7 +61,13 @@ struct Reader {
 
 impl Assembly {
     /// `waker` is woken when [`Self::forward_bytes`] is due.
-    pub fn new(headers: MediaHeaders, waker: Waker, hold_timeout: Duration, now: Instant) -> Self {
+    pub fn new(
+        headers: MediaHeaders,
+        waker: Waker,
+        refusals: Refusals,
+        hold_timeout: Duration,
+        now: Instant,
+    ) -> Self {
         Self {
             headers,
             full_head: headers.create_full_head(None),
@@ -71,6 +78,7 @@ impl Assembly {
             part_count: 0,
             fills: VecDeque::new(),
             waker,
+            refusals,
             readers: Vec::new(),
             hold_timeout,
             created_at: now,
@@ -173,16 +181,11 @@ impl Assembly {
     }
 
     /// Resets the responses that have begun, and refuses the others.
-    pub fn abort_readers(
-        &mut self,
-        refusal: Refusal,
-        refusals: &Refusals,
-        responder: &mut dyn Responder,
-    ) {
+    pub fn abort_readers(&mut self, refusal: Refusal, responder: &mut dyn Responder) {
         for reader in self.readers.drain(..) {
             match reader.unsent {
                 Some(_) => responder.reset_response(reader.id),
-                None => refusals.send(refusal, reader.id, responder),
+                None => self.refusals.send(refusal, reader.id, responder),
             }
         }
     }
@@ -193,7 +196,6 @@ impl Assembly {
         is_stale: bool,
         start_timeout: Duration,
         now: Instant,
-        refusals: &Refusals,
         responder: &mut dyn Responder,
     ) -> bool {
         if self.is_complete() {
@@ -208,15 +210,17 @@ impl Assembly {
             } else {
                 Refusal::HoldTimeout
             };
-            self.abort_readers(refusal, refusals, responder);
+            self.abort_readers(refusal, responder);
         }
         let has_start_timeout = !self.is_live && !self.fills.is_empty();
         self.readers.retain(|reader| {
             if reader.unsent.is_none() {
                 if has_start_timeout && now >= reader.due_at + start_timeout {
-                    refusals.send(Refusal::UpstreamUnavailable, reader.id, responder);
+                    self.refusals
+                        .send(Refusal::UpstreamUnavailable, reader.id, responder);
                 } else if now >= reader.arrived_at + self.hold_timeout {
-                    refusals.send(Refusal::HoldTimeout, reader.id, responder);
+                    self.refusals
+                        .send(Refusal::HoldTimeout, reader.id, responder);
                 }
             }
             responder.is_open(reader.id)
@@ -242,6 +246,13 @@ impl Assembly {
             Some(unsent) => unsent,
             None if self.is_waiting_for_parts => return true,
             None => {
+                if let Some((range, length)) = reader.range.zip(self.length)
+                    && range.resolve(length).is_none()
+                {
+                    self.refusals
+                        .send_unsatisfiable(length, reader.id, responder);
+                    return false;
+                }
                 let Some((head, unsent)) = self.select_response(reader.range, available) else {
                     return true;
                 };
@@ -278,11 +289,10 @@ impl Assembly {
                 }),
                 None,
             ) => (available > 0).then(|| (self.full_head.clone(), 0..u64::MAX)),
-            (Some(range), Some(length)) => match range.resolve(length) {
-                Some(bytes) => (available > bytes.start)
-                    .then(|| (headers.create_partial_head(&bytes, self.length), bytes)),
-                None => Some((headers.create_unsatisfiable_head(length), 0..0)),
-            },
+            (Some(range), Some(length)) => range
+                .resolve(length)
+                .filter(|bytes| available > bytes.start)
+                .map(|bytes| (headers.create_partial_head(&bytes, self.length), bytes)),
             (
                 Some(ByteRange::From {
                     first,

@@ -162,9 +162,7 @@ impl MediaStore {
             Err(FillError::Gone) => Refusal::NotFound,
             Err(FillError::Unavailable | FillError::Corrupt) => Refusal::UpstreamUnavailable,
         };
-        entry
-            .remove()
-            .abort_readers(refusal, &self.refusals, responder);
+        entry.remove().abort_readers(refusal, responder);
     }
 
     /// Appends the newly released parts of `stream` to its growing segments.
@@ -196,7 +194,7 @@ impl MediaStore {
         self.overloaded_until.take_if(|until| now >= *until);
         let start_timeout = self.get_start_timeout();
         self.assemblies.retain(|_, assembly| {
-            assembly.handle_timeouts(is_stale, start_timeout, now, &self.refusals, responder)
+            assembly.handle_timeouts(is_stale, start_timeout, now, responder)
         });
         self.growing.retain(|key| self.assemblies.contains_key(key));
         self.rewind_misses
@@ -243,7 +241,13 @@ impl MediaStore {
             sender: self.sender.clone(),
             key,
         }));
-        let mut assembly = Assembly::new(headers, waker, stream.limits.hold_timeout, now);
+        let mut assembly = Assembly::new(
+            headers,
+            waker,
+            self.refusals.clone(),
+            stream.limits.hold_timeout,
+            now,
+        );
         apply_layout(&mut assembly, layout, key, start_deadline, &self.relay);
         match assembly.length() {
             Some(length) => self.table_growth_bytes += length,

@@ -23,6 +23,13 @@ impl Refusals {
         Self(Refusal::VARIANTS.iter().map(create_entry).collect())
     }
 
+    /// Sends 416 for a file of `length` bytes.
+    pub fn send_unsatisfiable(&self, length: u64, id: RequestId, responder: &mut dyn Responder) {
+        if Response::create_unsatisfiable(length).send(id, responder) {
+            self.0[Refusal::RangeNotSatisfiable as usize].1.inc();
+        }
+    }
+
     pub fn send(&self, refusal: Refusal, id: RequestId, responder: &mut dyn Responder) {
         let (response, counter) = &self.0[refusal as usize];
         if response.send(id, responder) {

@@ -10,6 +10,7 @@ use super::{
 };
 use crate::exchange::Exchange;
 use crate::session::{MAX_HEAD_BYTES, SessionContext};
+use crate::{Method, Rejection};
 
 /// A header block that continues in CONTINUATION frames.
 pub struct PartialHeaders {
@@ -215,13 +216,15 @@ impl Session {
         let exchange = match block_kind {
             BlockKind::Request if !start.depends_on_itself => {
                 let request = context.field_buffers.to_request(id);
-                context
-                    .requests
-                    .push(&request)
-                    .map_or_else(Exchange::from_error, |()| Exchange::new(request.method))
+                let method = request.method;
+                match context.requests.push(&request) {
+                    Ok(()) => Exchange::new(method),
+                    Err(rejection) => context.reject_request(rejection, method == Method::Head),
+                }
             }
             BlockKind::TooLarge => {
-                Exchange::from_error(http::StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE)
+                let method = context.field_buffers.to_request(id).method;
+                context.reject_request(Rejection::HeadTooLarge, method == Method::Head)
             }
             _ => return self.fail_stream(id, ErrorCode::Protocol, context),
         };
