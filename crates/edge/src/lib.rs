@@ -6,6 +6,7 @@
 
 mod access_log;
 mod admission;
+mod audience;
 mod downtime;
 mod heads;
 mod link;

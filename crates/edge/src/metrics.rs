@@ -72,7 +72,7 @@ impl Metrics {
                 .map(|(name, help, _)| context.register_metric(name, help, Counter::default())),
             viewers: context.register_metric(
                 "edge_viewers",
-                "Connections that recently requested a playlist or media",
+                "Viewers that recently requested a playlist or media",
                 Gauge::default(),
             ),
             connections: context.register_metric(

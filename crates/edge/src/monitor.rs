@@ -79,6 +79,9 @@ impl Monitor {
             .get_probe_rate(self.context.node());
         self.reachability
             .record_sample(request_totals.sum(), probe_rate, now);
+        shared
+            .metrics
+            .record_statistics(threads, shared.audience.count_viewers());
         self.update_health(&reports, threads, &shared.metrics, now);
         let has_remote_provider = shared.environment.lock().directory.has_remote_provider;
         self.relay
@@ -149,7 +152,6 @@ impl Monitor {
         let is_measured = config.edge.is_link_measured();
         let delivery = select_delivery_load(threads)
             .filter(|_| is_measured && traffic.bits_per_s >= MIN_MEASURED_BITS_PER_S);
-        metrics.record_statistics(threads, connection_count);
         let link = self.link_meter.record_sample(LinkSample {
             taken_at: now,
             delivery,

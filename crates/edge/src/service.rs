@@ -16,6 +16,7 @@ use tokio::sync::mpsc::Receiver;
 
 use crate::{
     access_log,
+    audience::Audience,
     downtime::{Downtime, record_readiness},
     lister::Lister,
     metrics::Metrics,
@@ -61,6 +62,7 @@ impl Edge {
             downtime: Downtime::load(&context),
             is_closing: false.into(),
             sessions: Sessions::default(),
+            audience: Audience::default(),
             inboxes: (0..config.thread_count).map(|_| Arc::default()).collect(),
         });
         let addresses: Vec<SocketAddr> = config
@@ -108,11 +110,7 @@ impl Edge {
             let deadline =
                 Instant::now() + Duration::from_secs(context.config().edge.drain_timeout_s.into());
             monitor_until(&|monitor| {
-                let has_viewers = shared
-                    .reports
-                    .iter()
-                    .any(|report| report.lock().viewer_count > 0);
-                !has_viewers
+                shared.audience.count_viewers() == 0
                     || monitor.availability() == Availability::Down
                     || Instant::now() >= deadline
             })

@@ -31,7 +31,11 @@ pub struct Sessions {
 
 /// A hash of the client's address, and of its token and CMCD session if it sends them.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct SessionKey(u64);
+pub struct SessionKey {
+    hash: u64,
+    /// The key includes a CMCD session, so it belongs to one player.
+    pub has_session_id: bool,
+}
 
 /// One connection's share of a session.
 pub struct Membership(Arc<SessionKey>);
@@ -66,7 +70,10 @@ impl Sessions {
         let cmcd = decode_cmcd(request);
         let session_id = cmcd.split(',').find(|field| field.starts_with("sid="));
         let token = route.find_token(request.query);
-        SessionKey(self.hasher.hash_one((client, token, session_id)))
+        SessionKey {
+            hash: self.hasher.hash_one((client, token, session_id)),
+            has_session_id: session_id.is_some(),
+        }
     }
 
     /// Whether a new connection with `key` belongs to an admitted viewer.
@@ -106,7 +113,10 @@ mod tests {
 
     use super::*;
 
-    const KEY: SessionKey = SessionKey(1);
+    const KEY: SessionKey = SessionKey {
+        hash: 1,
+        has_session_id: false,
+    };
 
     #[test]
     fn session_expects_up_to_six_connections_until_its_last_one_closes() {
@@ -169,7 +179,7 @@ mod tests {
             let route = Route::parse(request.path).unwrap();
             sessions
                 .compute_key([127, 0, 0, host].into(), &request, &route)
-                .0
+                .hash
         };
         let key = compute_key(1, "token=a&CMCD=bl%3D1%2Csid%3D%22x%22");
         assert_eq!(key, compute_key(1, "CMCD=sid%3D%22x%22%2Cst%3Dl&token=a"));

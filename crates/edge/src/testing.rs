@@ -56,6 +56,7 @@ impl ManualEdge {
             player: Default::default(),
             downtime: Default::default(),
             is_closing: Default::default(),
+            audience: Default::default(),
             sessions: Default::default(),
             access_log: tokio::sync::mpsc::channel(1).0,
             environment: Default::default(),

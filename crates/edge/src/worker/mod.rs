@@ -43,6 +43,7 @@ use self::{
 use crate::{
     access_log::{self, Sampler},
     admission::{Admission, Ticket},
+    audience::{ActiveConnections, Activity, Audience},
     downtime::Downtime,
     heads::Response,
     link::SHED_FRACTION,
@@ -77,6 +78,7 @@ pub struct Shared {
     /// One for each worker thread.
     pub inboxes: Vec<Arc<Inbox>>,
     pub sessions: Sessions,
+    pub audience: Audience,
     pub downtime: Downtime,
     /// See [`crate::rules::Confirmation::is_closing`].
     pub is_closing: AtomicBool,
@@ -116,6 +118,7 @@ pub struct Worker {
     deferred: Vec<DeferredRequest>,
     admission: Admission,
     lingering_sessions: LingeringSessions,
+    active_connections: ActiveConnections,
     report: WorkerReport,
     authorizer: Authorizer,
     sampler: Sampler,
@@ -135,6 +138,7 @@ pub struct Connection {
     seek_detector: SeekDetector,
     positions: PlaybackPositions,
     ticket: Ticket,
+    activity: Activity,
     membership: Option<Membership>,
     grant: Option<Grant>,
 }
@@ -154,6 +158,7 @@ impl Worker {
             deferred: Vec::new(),
             admission: Admission::new(now),
             lingering_sessions: LingeringSessions::default(),
+            active_connections: ActiveConnections::default(),
             report: WorkerReport::default(),
             authorizer: Authorizer::default(),
             sampler: Sampler::new(shared.access_log.clone(), now),
@@ -272,6 +277,19 @@ impl Worker {
         } else if let Some(membership) = connection.membership.take_if(|_| !is_admitted) {
             sessions.remove_connection(membership, true);
         }
+        let (audience, activity) = (&self.shared.audience, &mut connection.activity);
+        if is_admitted {
+            self.active_connections.record_request(
+                audience,
+                activity,
+                request.id.connection,
+                || connection.is_http1.then(compute_key),
+                self.timer_fired_at,
+            );
+        } else {
+            self.active_connections
+                .remove_connection(audience, std::mem::take(activity));
+        }
         is_admitted
     }
 
@@ -362,6 +380,7 @@ impl Handler for Worker {
             seek_detector: SeekDetector::default(),
             positions: PlaybackPositions::default(),
             ticket: Ticket::default(),
+            activity: Activity::default(),
             membership: None,
             grant: None,
         }
@@ -369,6 +388,8 @@ impl Handler for Worker {
 
     fn close_connection(&mut self, connection: Connection) {
         self.admission.release_ticket(connection.ticket);
+        self.active_connections
+            .remove_connection(&self.shared.audience, connection.activity);
         if let Some(membership) = connection.membership {
             self.lingering_sessions.close_connection(
                 &self.shared.sessions,
@@ -421,6 +442,8 @@ impl Handler for Worker {
         self.viewer_absence = self.shared.downtime.get_absence(now);
         self.lingering_sessions
             .remove_expired(&self.shared.sessions, now);
+        self.active_connections
+            .remove_expired(&self.shared.audience, now);
         self.is_busy = responder.get_load().utilization > BUSY_UTILIZATION;
         responder.set_timer(now + TIMER_INTERVAL);
         self.update_environment();

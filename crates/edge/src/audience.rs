@@ -1,0 +1,143 @@
+//! Counts the viewers that an edge reports and waits for in a drain.
+//!
+//! An HTTP/1.1 player has several connections, and a player that closes each connection after one
+//! request mostly has none. See `journal/o13-viewers-are-not-connections.md`.
+
+use std::{
+    collections::{HashMap, VecDeque, hash_map::Entry},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+use crate::sessions::SessionKey;
+
+/// A connection counts for this long after its last recorded request.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection records at most one request in this time.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A low-latency HTTP/1.1 player holds a playlist and a part of both video and audio.
+const CONNECTIONS_PER_VIEWER: u32 = 4;
+const MAX_CLOSED_CONNECTIONS: usize = 16_384;
+
+/// The viewers of all threads.
+#[derive(Default)]
+pub struct Audience(Mutex<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    connection_counts: HashMap<SessionKey, u32>,
+    viewer_count: u32,
+}
+
+/// The connections of one thread that count in the [`Audience`].
+#[derive(Default)]
+pub struct ActiveConnections {
+    /// By connection identifier.
+    open: HashMap<u64, ActiveConnection>,
+    /// Those that closed after a single request, in that order.
+    closed: VecDeque<ActiveConnection>,
+    next_scan_at: Option<Instant>,
+}
+
+struct ActiveConnection {
+    /// A connection without a key is one viewer.
+    key: Option<SessionKey>,
+    expires_at: Instant,
+}
+
+/// The requests of one connection.
+#[derive(Default)]
+pub struct Activity {
+    connection_id: u64,
+    request_count: u64,
+    next_renewal_at: Option<Instant>,
+}
+
+impl Audience {
+    pub fn count_viewers(&self) -> u32 {
+        self.0.lock().viewer_count
+    }
+
+    /// Adds `change`, which is 1 or -1, to the connections with `key`.
+    fn adjust_connections(&self, key: Option<SessionKey>, change: i32) {
+        let counts = &mut *self.0.lock();
+        let Some(key) = key else {
+            counts.viewer_count = counts.viewer_count.saturating_add_signed(change);
+            return;
+        };
+        let count_viewers = |connection_count: u32| match key.has_session_id {
+            true => connection_count.min(1),
+            false => connection_count.div_ceil(CONNECTIONS_PER_VIEWER),
+        };
+        let old_count = counts.connection_counts.remove(&key).unwrap_or(0);
+        let new_count = old_count.saturating_add_signed(change);
+        counts
+            .connection_counts
+            .extend((new_count > 0).then_some((key, new_count)));
+        counts.viewer_count =
+            counts.viewer_count + count_viewers(new_count) - count_viewers(old_count);
+    }
+}
+
+impl ActiveConnections {
+    /// Records an admitted request for a playlist or media.
+    #[inline]
+    pub fn record_request(
+        &mut self,
+        audience: &Audience,
+        activity: &mut Activity,
+        connection_id: u64,
+        compute_key: impl FnOnce() -> Option<SessionKey>,
+        now: Instant,
+    ) {
+        activity.request_count += 1;
+        if Some(now) < activity.next_renewal_at {
+            return;
+        }
+        activity.connection_id = connection_id;
+        activity.next_renewal_at = Some(now + RENEWAL_INTERVAL);
+        let expires_at = now + ACTIVITY_TIMEOUT;
+        match self.open.entry(connection_id) {
+            Entry::Occupied(entry) => entry.into_mut().expires_at = expires_at,
+            Entry::Vacant(entry) => {
+                let key = compute_key();
+                audience.adjust_connections(key, 1);
+                entry.insert(ActiveConnection { key, expires_at });
+            }
+        }
+    }
+
+    /// Records that a connection has closed or was refused. After a single request, the client is
+    /// expected to send the next on a new connection.
+    pub fn remove_connection(&mut self, audience: &Audience, activity: Activity) {
+        if activity.request_count == 0 {
+            return;
+        }
+        let mut removed = self.open.remove(&activity.connection_id);
+        if activity.request_count == 1 {
+            self.closed.extend(removed);
+            let is_full = self.closed.len() > MAX_CLOSED_CONNECTIONS;
+            removed = self.closed.pop_front_if(|_| is_full);
+        }
+        if let Some(connection) = removed {
+            audience.adjust_connections(connection.key, -1);
+        }
+    }
+
+    pub fn remove_expired(&mut self, audience: &Audience, now: Instant) {
+        if Some(now) < self.next_scan_at {
+            return;
+        }
+        self.next_scan_at = Some(now + RENEWAL_INTERVAL);
+        let retain_active = |connection: &ActiveConnection| {
+            let is_active = now < connection.expires_at;
+            if !is_active {
+                audience.adjust_connections(connection.key, -1);
+            }
+            is_active
+        };
+        self.open.retain(|_, connection| retain_active(connection));
+        self.closed.retain(retain_active);
+    }
+}
