@@ -289,7 +289,7 @@ impl Admission {
         true
     }
 
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.viewer_count() >= self.viewer_limit
     }
 
