@@ -21,6 +21,7 @@ mod dash;
 mod fills;
 mod fixture;
 mod media;
+mod metrics;
 mod playlists;
 mod returning_viewers;
 mod stream_end;

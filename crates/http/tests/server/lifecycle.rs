@@ -7,7 +7,7 @@ use rustls::crypto::aws_lc_rs::ALL_CIPHER_SUITES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::clients::{Client, PROTOCOLS, build_tls_config, connect_tcp, exchange_text};
-use crate::fixture::{TestServer, wait_for_counter};
+use crate::fixture::{TIMEOUT, TestServer, wait_for_counter};
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -167,4 +167,40 @@ async fn handler_can_drain_one_connection() {
         wait_for_counter(&server.counters.open_connections, 0).await;
         assert!(client.fetch_body("/whole").await.is_err());
     }
+}
+
+#[tokio::test]
+async fn hung_thread_is_reported_and_gets_no_connection_until_it_runs_again() {
+    let server = TestServer::start();
+    let mut socket = connect_tcp(&server, false).await;
+    let request = b"GET /block-until-counter-reset HTTP/1.1\r\nHost: a\r\n\r\n";
+    socket.write_all(request).await.unwrap();
+    wait_for_counter(&server.counters.held_requests, 1).await;
+    server.server.advance_watchdog(Duration::from_secs(3));
+    server
+        .wait_for_statistic(|thread| thread.is_hung.into(), 1)
+        .await;
+    let mut clients = Vec::new();
+    for _ in 0..4 {
+        let mut client = Client::connect(&server, PROTOCOLS[0]).await;
+        client.assert_pattern("/whole", 10).await;
+        clients.push(client);
+    }
+    server.counters.held_requests.store(0, Ordering::SeqCst);
+    server
+        .wait_for_statistic(|thread| thread.is_hung.into(), 0)
+        .await;
+}
+
+#[tokio::test]
+async fn server_with_a_hung_thread_stops() {
+    let server = TestServer::start();
+    let mut socket = connect_tcp(&server, false).await;
+    let request = b"GET /block-until-counter-reset HTTP/1.1\r\nHost: a\r\n\r\n";
+    socket.write_all(request).await.unwrap();
+    let counters = server.counters.clone();
+    wait_for_counter(&counters.held_requests, 1).await;
+    let result = tokio::time::timeout(TIMEOUT, tokio::task::spawn_blocking(|| drop(server))).await;
+    counters.held_requests.store(0, Ordering::SeqCst);
+    result.unwrap().unwrap();
 }
