@@ -213,3 +213,59 @@ impl Responder for ManualServer {
 
     fn set_accepting(&mut self, _: bool) {}
 }
+
+#[cfg(test)]
+mod tests {
+    use livetier_manifest::StreamListing;
+    use livetier_relay::{
+        RelayRole,
+        testing::{ScriptedUpstream, build_definition, build_relay_options},
+    };
+    use livetier_timeline::{Epoch, Stream};
+
+    use super::*;
+    use crate::lister::{Publication, StreamUpdate};
+
+    const EPOCH: Epoch = Epoch(1);
+
+    fn publish_tracks(edge: &mut ManualEdge, track_count: usize, now: Instant) {
+        let stream = Stream {
+            epoch: EPOCH,
+            name: "final".into(),
+            definition: build_definition(track_count).into(),
+            superseded_tracks: Default::default(),
+            tracks: vec![Default::default(); track_count],
+            ended: false,
+        };
+        let update = StreamUpdate {
+            is_superseded: false,
+            listing: StreamListing::new(&stream, vec![Arc::default(); track_count]).into(),
+            progress: vec![Default::default(); track_count],
+        };
+        edge.sender.send_publication(&Publication {
+            changed: [(EPOCH, update.into())].into(),
+            ..Publication::default()
+        });
+        edge.advance_to(now);
+    }
+
+    #[tokio::test]
+    async fn requests_that_wait_for_a_lost_track_are_denied() {
+        let options = build_relay_options(RelayRole::Edge, &[ScriptedUpstream::new()]);
+        let ((relay, _events), now) = (Relay::start(options), Instant::now());
+        let mut edge = ManualEdge::new(relay, now);
+        publish_tracks(&mut edge, 2, now);
+        // The first waits for media, and the second for a probe.
+        for (stream, file) in [(1, "p0.m4s"), (3, "p999.m4s")] {
+            let id = RequestId {
+                connection: 0,
+                stream,
+            };
+            edge.send_request(id, &format!("/live/final/{EPOCH}/v1/{file}"), now);
+        }
+        assert!(edge.poll_response().is_none());
+        publish_tracks(&mut edge, 1, now);
+        let statuses = std::iter::from_fn(|| edge.poll_response()?.1.status);
+        assert_eq!(Vec::from_iter(statuses), [404, 404]);
+    }
+}

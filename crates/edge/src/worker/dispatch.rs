@@ -1,5 +1,5 @@
-//! Finds the stream of an admitted request. A request for a stream that this edge does not know
-//! waits for the read barrier, because the stream may have been created a moment ago.
+//! Finds the stream of an admitted request. A request for a stream or a track that this edge does
+//! not know waits for the read barrier, because it may have been created a moment ago.
 
 use std::{
     task::Poll,
@@ -8,6 +8,7 @@ use std::{
 
 use livetier_http::{Method, Request, RequestId, Responder};
 use livetier_manifest::{Encoding, MediaFile, PlaylistVariant, TrackFile};
+use livetier_timeline::TrackId;
 
 use super::{
     Worker,
@@ -141,28 +142,30 @@ impl Worker {
                 Some(stream) if *stream.listing.name != *route.stream_name => {
                     Err(Refusal::NotFound)
                 }
-                Some(stream) => parse_track_request(
-                    stream,
-                    track_name,
-                    file,
-                    request,
-                    context,
-                    positions,
-                    self.tracks.confirmation,
-                )
-                .map(|request| {
-                    if let TrackFile::Media(file) = file {
-                        let interval = stream.limits.get_media_interval(file);
-                        self.admission.record_media_interval(interval);
-                        if self.environment.config.edge.is_link_measured() {
-                            responder.set_media_interval(request.id, interval);
+                Some(stream) if let Some(track) = stream.find_track(track_name) => {
+                    parse_track_request(
+                        stream,
+                        track,
+                        file,
+                        request,
+                        context,
+                        positions,
+                        self.tracks.confirmation,
+                    )
+                    .map(|request| {
+                        if let TrackFile::Media(file) = file {
+                            let interval = stream.limits.get_media_interval(file);
+                            self.admission.record_media_interval(interval);
+                            if self.environment.config.edge.is_link_measured() {
+                                responder.set_media_interval(request.id, interval);
+                            }
                         }
-                    }
-                    stream.report_demand(&self.shared.relay, now);
-                    self.tracks.handle_request(stream, request, now, responder);
-                })
-                .map(Poll::Ready),
-                None => self.refuse_after_barrier(context, now),
+                        stream.report_demand(&self.shared.relay, now);
+                        self.tracks.handle_request(stream, request, now, responder);
+                    })
+                    .map(Poll::Ready)
+                }
+                _ => self.refuse_after_barrier(context, now),
             },
             Resource::Document(kind) => {
                 self.serve_document(kind, request, route, context, responder)
@@ -187,9 +190,16 @@ impl Worker {
             return self.refuse_after_barrier(context, now);
         };
         stream.report_demand(&self.shared.relay, now);
+        let timeline = self.tracks.confirmation;
+        // A DASH manifest lists segments, so it needs the listing of every track to be current.
+        let confirm = |select| match kind {
+            DocumentKind::Dash => stream.find_oldest_confirmation(timeline, now, select),
+            _ => timeline,
+        };
+        let hold_confirmation = confirm(|situation| situation.get_hold_confirmation());
         // Even the name of an ended stream may belong to a new stream by now.
-        let is_current = self.tracks.confirmation.is_after(context.arrived_at)
-            && !self.tracks.confirmation.is_stale(now);
+        let is_current = confirm(|situation| situation.listing).is_after(context.arrived_at)
+            && !hold_confirmation.is_stale(now);
         // An edge without a path still steers, and so sends its viewers away.
         if !is_current && kind != DocumentKind::Steering {
             if holds_while_stale(request.query)
@@ -198,7 +208,7 @@ impl Worker {
             {
                 return Ok(Poll::Pending);
             }
-            return self.wait_for_probe(context, now);
+            return wait_for_probe(hold_confirmation, context, now);
         }
         let document = DocumentRequest {
             stream: &stream.listing,
@@ -217,7 +227,7 @@ impl Worker {
                 Ok(Poll::Ready(()))
             }
             None if now < context.arrived_at + stream.limits.hold_timeout => {
-                self.wait_for_probe(context, now)
+                wait_for_probe(timeline, context, now)
             }
             None => Err(Refusal::HoldTimeout),
         }
@@ -227,32 +237,27 @@ impl Worker {
         if self.tracks.confirmation.is_after(context.arrived_at) {
             return Err(Refusal::NotFound);
         }
-        self.wait_for_probe(context, now)
+        wait_for_probe(self.tracks.confirmation, context, now)
     }
+}
 
-    fn wait_for_probe(&self, context: RequestContext, now: Instant) -> Dispatch {
-        if self
-            .tracks
-            .confirmation
-            .has_timed_out(context.arrived_at, now)
-        {
-            return Err(Refusal::Stale);
-        }
-        Ok(Poll::Pending)
+fn wait_for_probe(confirmation: Confirmation, context: RequestContext, now: Instant) -> Dispatch {
+    if confirmation.has_timed_out(context.arrived_at, now) {
+        return Err(Refusal::Stale);
     }
+    Ok(Poll::Pending)
 }
 
 #[inline]
 fn parse_track_request(
     stream: &StreamView,
-    track_name: &[u8],
+    track: TrackId,
     file: TrackFile,
     request: &Request,
     context: RequestContext,
     positions: &mut PlaybackPositions,
     confirmation: Confirmation,
 ) -> Result<TrackRequest, Refusal> {
-    let track = stream.find_track(track_name).ok_or(Refusal::NotFound)?;
     let epoch = stream.listing.epoch;
     let position =
         positions.get_position(stream.listing.definition.tracks[usize::from(track)].kind);

@@ -26,6 +26,7 @@ use livetier_http::{ConnectionInfo, Handler, Load, Mailbox, Method, Request, Res
 use livetier_manifest::TrackFile;
 use livetier_node::Config;
 use livetier_relay::Relay;
+use livetier_timeline::TrackId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -329,7 +330,7 @@ impl Worker {
             let stream = self.view.get_or_insert(update, is_protected);
             if stream.apply_update(update, now) {
                 self.tracks.media.extend_segments(stream, responder);
-                for track in update.listing.definition.track_ids() {
+                for track in (0..stream.tracks.len()).map(|index| TrackId(index as u8)) {
                     self.tracks.release_waiters(stream, track, now, responder);
                 }
             }

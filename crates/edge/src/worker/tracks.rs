@@ -229,6 +229,10 @@ impl TrackService {
             target,
             ..
         } = request;
+        if usize::from(track) >= stream.listing.tracks.len() {
+            self.refusals.send(Refusal::NotFound, id, responder);
+            return Decision::Refuse(Refusal::NotFound);
+        }
         let situation = stream.get_situation(track, self.confirmation, arrived_at, now);
         let decision = match target {
             Target::Playlist { .. } if stream.is_superseded => Decision::Refuse(Refusal::NotFound),

@@ -36,6 +36,7 @@ pub struct StreamView {
     pub limits: StreamLimits,
     pub is_protected: bool,
     pub is_superseded: bool,
+    /// Includes the tracks that a restore has removed from `listing`, for which requests may wait.
     pub tracks: Vec<TrackView>,
     next_demand_report_at: Cell<Option<Instant>>,
 }
@@ -118,8 +119,8 @@ impl StreamView {
         let mut has_released = is_new_listing;
         self.listing = update.listing.clone();
         self.is_superseded = update.is_superseded;
-        self.tracks
-            .resize_with(self.listing.tracks.len(), TrackView::default);
+        let track_count = self.tracks.len().max(self.listing.tracks.len());
+        self.tracks.resize_with(track_count, TrackView::default);
         for (track, progress) in self.tracks.iter_mut().zip(&update.progress) {
             has_released |= progress.released_part_end != track.progress.released_part_end;
             if progress.last_listed != track.progress.last_listed {
@@ -208,6 +209,23 @@ impl StreamView {
             arrived_at,
             now,
         }
+    }
+
+    /// Returns the oldest of `timeline` and the confirmations that `select` takes from each live track.
+    pub fn find_oldest_confirmation(
+        &self,
+        timeline: Confirmation,
+        now: Instant,
+        select: fn(Situation) -> Confirmation,
+    ) -> Confirmation {
+        let tracks = self.listing.definition.track_ids();
+        let situations = tracks.map(|track| self.get_situation(track, timeline, now, now));
+        situations
+            .filter(|situation| !situation.has_ended)
+            .map(select)
+            .fold(timeline, |oldest, next| {
+                std::cmp::min_by_key(oldest, next, |confirmation| confirmation.probe_sent_at)
+            })
     }
 
     /// Returns `None` while the listing lacks the media or the history for the playlist.

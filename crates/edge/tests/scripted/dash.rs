@@ -6,6 +6,7 @@ use reqwest::Version;
 use crate::fixture::TestEdge;
 
 test_both_versions!(
+    edge_that_lacks_a_committed_part_refuses_the_manifest,
     reload_is_held_until_the_next_segment_begins,
     time_source_follows_the_media_and_not_the_wall_clock,
     stale_edge_holds_the_requests_of_a_player_without_another_pathway,
@@ -102,4 +103,14 @@ async fn time_source_of_a_reloaded_manifest_runs_on_during_an_outage(version: Ve
     let earlier = edge.fetch_text(time_url).await;
     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     assert!(edge.fetch_text(time_url).await > earlier);
+}
+
+async fn edge_that_lacks_a_committed_part_refuses_the_manifest(version: Version) {
+    let edge = TestEdge::start(version, 6).await;
+    edge.fetch_text("/live/final/manifest.mpd").await;
+    let stall_fetch = |()| edge.upstream.script_fetch(edge.get_part_key(6));
+    let _stalled_fetches = [(); 1000].map(stall_fetch);
+    edge.publish_parts(6..7);
+    let request = edge.build_request("/live/final/manifest.mpd");
+    assert_eq!(request.send().await.unwrap().status(), 503);
 }

@@ -8,6 +8,7 @@ use reqwest::Version;
 use crate::fixture::{STREAM, TestEdge, create_part, send_request};
 
 test_both_versions!(
+    unknown_track_is_denied_only_after_the_read_barrier,
     blocking_reload_waits_for_its_part_or_segment,
     requests_see_what_was_committed_just_before_them,
     edge_without_a_path_refuses_playlists_and_serves_held_media,
@@ -204,4 +205,13 @@ async fn gap_releases_a_blocking_reload_and_keeps_the_hint_valid(version: Versio
             .await
             .contains("#EXT-X-DISCONTINUITY\n")
     );
+}
+
+async fn unknown_track_is_denied_only_after_the_read_barrier(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    assert_eq!(edge.fetch_status("../a0/live.m3u8").await, 404);
+    edge.upstream.set_probe_mode(ProbeMode::Hold);
+    for path in ["../a0/live.m3u8", "../a0/p0.m4s"] {
+        assert_eq!(edge.build_request(path).send().await.unwrap().status(), 503);
+    }
 }
