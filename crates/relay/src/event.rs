@@ -65,7 +65,8 @@ pub struct RelayState {
     pub freshness: Freshness,
     /// Without peer shields. A shield answers its peers from this, which limits a relay to one hop.
     pub direct_freshness: Freshness,
-    /// The timeline was confirmed and the live tail of every track was held. It stays set.
+    /// The timeline was confirmed and the live tail of every track was held or could not be fetched.
+    /// It stays set.
     pub is_warm: bool,
     /// Every connected upstream has a silent connection for media, which could not be replaced yet.
     pub is_media_silent: bool,

@@ -39,6 +39,27 @@ async fn cold_start_fetches_the_newest_parts_first_and_then_loads_history() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lost_part_in_the_live_tail_delays_readiness_only_for_some_seconds() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let upstream = create_upstream(1, 5);
+        let lost_key = publish_parts(&upstream, 1);
+        (0..10_000).for_each(|_| {
+            upstream.script_refusal(
+                lost_key,
+                FetchError::Unavailable {
+                    retry_after: Duration::from_secs(1),
+                },
+            )
+        });
+        let (relay, _) = Relay::start(build_relay_options(role, &[upstream]));
+        sleep(Duration::from_secs(3)).await;
+        assert!(!relay.get_state().is_warm);
+        sleep(Duration::from_secs(17)).await;
+        assert!(relay.get_state().is_warm);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn history_is_loaded_within_one_second_although_the_best_upstream_withholds_it() {
     let upstreams = [create_upstream(1, 6 * 3600), create_upstream(1, 6 * 3600)];
     let mut options = build_relay_options(RelayRole::Edge, &upstreams);

@@ -205,7 +205,7 @@ impl Engine {
             &self.upstreams,
             &mut self.environment,
         );
-        self.is_warm = self.is_warm || (is_fresh && self.prefetcher.is_tail_held());
+        self.is_warm = self.is_warm || (is_fresh && self.prefetcher.has_backfill_ended(now));
         let timeouts = [
             self.upstreams.get_next_deadline(now),
             self.transfers.jobs().get_next_timer().map(|timer| timer.0),

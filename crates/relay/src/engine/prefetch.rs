@@ -29,6 +29,8 @@ const MAX_TAIL_PARTS: usize = 128;
 /// A track starts no prefetch while this many of its live fetches are already older than the live
 /// tail. A node that falls behind therefore skips parts, and fetches them only on request.
 const MAX_OUTDATED_FETCHES: usize = 4;
+/// A live tail delays readiness for this long after one of its fills has failed. The part may be lost.
+const FAILED_TAIL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
@@ -45,6 +47,8 @@ struct TrackState {
     indices: Range<u64>,
     /// The live tail was complete after prefetching last began.
     is_backfilled: bool,
+    /// When a fill of the live tail first failed.
+    first_failure_at: Option<Instant>,
     /// Parts are listed as soon as they are committed, and fetched only on request.
     is_suspended: bool,
     /// The index of the newest part when the backfill began.
@@ -163,8 +167,14 @@ impl Prefetcher {
             .is_some_and(|state| state.indices.contains(&key.index))
     }
 
-    pub(super) fn is_tail_held(&self) -> bool {
-        self.tracks.values().all(|state| state.is_backfilled)
+    /// Whether the live tail of every track is held, or cannot be fetched.
+    pub(super) fn has_backfill_ended(&self, now: Instant) -> bool {
+        self.tracks.values().all(|state| {
+            state.is_backfilled
+                || state
+                    .first_failure_at
+                    .is_some_and(|time| now >= time + FAILED_TAIL_TIMEOUT)
+        })
     }
 
     /// Updates every track whose records or fills have changed.
@@ -187,6 +197,9 @@ impl Prefetcher {
                 state
                     .obtained_indices
                     .extend(is_complete.then_some(key.index));
+                if !is_complete {
+                    state.first_failure_at.get_or_insert(environment.now);
+                }
                 tracks.insert(track);
             }
         }
