@@ -52,6 +52,7 @@ def write_audiences(
         audience = {
             "duration_s": plan.DURATION_S,
             "warm_up_s": plan.BASE_RAMP_S,
+            "setup_timeout_s": 0,
             "endpoints": build_endpoints(directory, region),
             "groups": build_groups(members, region, player_count, thin_settings),
         }

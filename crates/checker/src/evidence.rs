@@ -54,8 +54,17 @@ impl Evidence {
         let files = entries.par_iter().map(|entry| {
             read_observations(entry.path()).with_context(|| entry.path().display().to_string())
         });
-        for observation in files.collect::<Result<Vec<_>>>()?.into_iter().flatten() {
-            evidence.add_observation(observation);
+        let files = files.collect::<Result<Vec<_>>>()?;
+        for (entry, (observations, is_truncated)) in entries.iter().zip(files) {
+            if is_truncated {
+                evidence.run.failures.push(format!(
+                    "{} is truncated, or its writer has not stopped cleanly.",
+                    entry.file_name().display()
+                ));
+            }
+            for observation in observations {
+                evidence.add_observation(observation);
+            }
         }
         evidence
             .validate()

@@ -180,15 +180,23 @@ impl ObservationWriter {
         self.0.write_all(&lines)?;
         self.0.flush()
     }
+
+    /// Writes the gzip trailer, without which the file counts as truncated.
+    pub fn finish_file(self) -> io::Result<()> {
+        self.0.finish().map(drop)
+    }
 }
 
-/// Reads the file at `path`, up to its last complete line if its writer was killed.
-pub fn read_observations(path: &Path) -> Result<Vec<Observation>> {
+/// Reads the file at `path`, up to its last complete line if its writer was killed. Also returns
+/// whether the file is truncated.
+pub fn read_observations(path: &Path) -> Result<(Vec<Observation>, bool)> {
     let lines = BufReader::new(GzDecoder::new(File::open(path)?)).lines();
     let mut observations = Vec::new();
     for (index, line) in lines.enumerate() {
         let line = match line {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                return Ok((observations, true));
+            }
             line => line?,
         };
         if index == 0 {
@@ -198,5 +206,5 @@ pub fn read_observations(path: &Path) -> Result<Vec<Observation>> {
             observations.push(observation.with_context(|| format!("line {}", index + 1))?);
         }
     }
-    Ok(observations)
+    Ok((observations, false))
 }

@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use livetier_history::{Fingerprint, MediaKind, Position, TrackId};
 use livetier_synthetic::{StreamRecord, Upload, UploadEvent, read_upload_events};
 use walkdir::WalkDir;
@@ -51,7 +51,8 @@ pub struct Part {
     pub fully_sent_us: Option<u64>,
     /// The first success reply.
     pub ack_us: Option<u64>,
-    /// When this part and all earlier ones had been acknowledged.
+    /// When this part and all earlier ones had been acknowledged. A part that never was takes the
+    /// time of its successor.
     pub live_edge_us: Option<u64>,
     /// When it leaves the window. Pre-loaded history is aged by media time.
     pub expiry_us: u64,
@@ -76,6 +77,7 @@ impl Publication {
                 events.extend(read_upload_events(entry.path())?);
             }
         }
+        reject_recreated_streams(&events)?;
         Ok(Self::from_events(&events))
     }
 
@@ -225,6 +227,7 @@ impl Track {
     /// part whose successor was already due, to that of the successor if it came faster than real time.
     pub fn list_bursts(&self) -> impl Iterator<Item = Interval> {
         self.parts.windows(2).filter_map(|pair| {
+            pair[0].ack_us.and(pair[1].ack_us)?;
             let burst = Interval::new(pair[0].live_edge_us?, pair[1].live_edge_us?);
             let is_catching_up =
                 burst.start_us > pair[1].scheduled_us && burst.length_us() < pair[1].duration_us;
@@ -254,13 +257,12 @@ impl Track {
     }
 
     fn derive_times(&mut self) {
-        let mut live_edge_us = Some(0);
+        let mut live_edge_us = None;
         for part in &mut self.parts {
-            live_edge_us = live_edge_us
-                .zip(part.ack_us)
-                .map(|(earlier, own)| earlier.max(own));
-            part.live_edge_us = live_edge_us;
+            live_edge_us = live_edge_us.max(part.ack_us);
+            part.live_edge_us = part.ack_us.and(live_edge_us);
         }
+        let mut next_live_edge_us = None;
         let mut next_expiry_us = u64::MAX;
         for part in self.parts.iter_mut().rev() {
             part.expiry_us = part.ack_us.unwrap_or(part.first_sent_us) + self.window_us;
@@ -270,6 +272,8 @@ impl Track {
                     .min(next_expiry_us.saturating_sub(part.duration_us));
             }
             next_expiry_us = part.expiry_us;
+            part.live_edge_us = part.live_edge_us.or(next_live_edge_us);
+            next_live_edge_us = part.live_edge_us;
         }
     }
 }
@@ -286,8 +290,7 @@ impl Part {
     /// `.../EPOCH/TRACK/.../INDEX.EXTENSION`.
     pub fn to_part_id(&self, track: &Track) -> Option<PartId> {
         let location = self.locations.first()?;
-        let is_epoch = |text: &&str| text.len() == 16 && u64::from_str_radix(text, 16).is_ok();
-        let epoch = location.split('/').find(is_epoch)?.to_owned();
+        let epoch = parse_epoch(location)?.to_owned();
         let (stem, _) = location.rsplit_once('.')?;
         let index = stem
             .rsplit(|c: char| !c.is_ascii_digit())
@@ -324,6 +327,56 @@ impl Part {
             .chain(upload.last_byte_us)
             .min();
     }
+}
+
+/// Returns the bodies that a viewer may receive for the object that consists of `parts`.
+pub fn list_object_bodies(parts: &[Part]) -> Vec<Fingerprint> {
+    let (mut bodies, mut prefix) = (Vec::new(), Fingerprint::default());
+    for part in parts {
+        // The object may end before an uncertain part, but not before an acknowledged one.
+        if part.ack_us.is_some() {
+            bodies.clear();
+        }
+        bodies.extend(
+            part.list_valid_bodies()
+                .iter()
+                .map(|body| prefix.concatenate(*body)),
+        );
+        prefix = bodies.last().copied().unwrap_or_default();
+    }
+    bodies
+}
+
+/// Fails if a publisher started at a used number under another epoch. Histories identify a stream
+/// only by its name, so the evidence about the two streams cannot be separated.
+fn reject_recreated_streams(events: &[UploadEvent]) -> Result<()> {
+    let (mut newest_uploads, mut opened_streams) = (BTreeMap::new(), BTreeSet::new());
+    for event in events {
+        if let UploadEvent::Stream(record) = event {
+            opened_streams.insert(&record.stream);
+        } else if let UploadEvent::Upload(Upload {
+            stream,
+            msn,
+            location: Some(location),
+            ..
+        }) = event
+            && let Some(epoch) = parse_epoch(location)
+        {
+            let (earlier_epoch, earlier_msn) = newest_uploads
+                .insert(stream, (epoch, msn))
+                .unwrap_or((epoch, msn));
+            ensure!(
+                !opened_streams.remove(stream) || epoch == earlier_epoch || msn > earlier_msn,
+                "the record has two streams named {stream:?}, with the epochs {earlier_epoch} and {epoch}: use one output directory for each"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn parse_epoch(location: &str) -> Option<&str> {
+    let is_epoch = |text: &&str| text.len() == 16 && u64::from_str_radix(text, 16).is_ok();
+    location.split('/').find(is_epoch)
 }
 
 fn to_stream_path(stream: &str) -> String {

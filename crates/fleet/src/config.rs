@@ -37,7 +37,8 @@ pub struct FleetConfig {
     pub sampled_viewers: u64,
     /// How often old evidence is moved from memory to a temporary file.
     pub spool_interval_s: NonZeroU32,
-    /// Ends the run with an error if no viewer has loaded a media playlist after this long.
+    /// Ends the run with an error if no viewer has loaded a media playlist this long after the
+    /// first one arrived. 0 disables the timeout.
     pub setup_timeout_s: Option<f64>,
 }
 

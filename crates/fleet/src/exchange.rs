@@ -31,8 +31,8 @@ pub struct Request {
     pub is_delta: bool,
     /// For a reload, the newest playlist of this track that the viewer had received.
     pub previous: Option<PlaylistReceipt>,
-    /// An earlier response for the same media that was cut short.
-    pub truncated: Option<Box<Exchange>>,
+    /// The distinct earlier responses for the same media that were cut short.
+    pub truncated: Vec<Exchange>,
     /// The playout buffer, for CMCD.
     pub buffer_ms: u32,
 }
@@ -82,8 +82,8 @@ struct Response {
 #[derive(Default)]
 pub struct MediaBody {
     pub fingerprint: Fingerprint,
-    /// The fingerprint of as many bytes as [`Request::truncated`] had.
-    pub prefix: Fingerprint,
+    /// For each of [`Request::truncated`], the fingerprint of as many bytes as it had.
+    pub prefixes: Vec<Fingerprint>,
     /// The complete synthetic payloads so far.
     pub payloads: Option<PayloadRun>,
     /// The headers before the last of `payloads`, which only a segment has.
@@ -99,7 +99,7 @@ pub struct PayloadRun {
     pub last: PayloadHeader,
     pub count: u32,
     pub duration_us: u64,
-    /// Whether each is the next part of the same segment.
+    /// Whether each is the next part of the same segment, track and encoder run.
     pub is_contiguous: bool,
 }
 
@@ -250,6 +250,8 @@ impl PayloadRun {
     fn append_payload(run: Option<Self>, last: PayloadHeader) -> Self {
         let follows = |run: Self| {
             run.is_contiguous
+                && !run.last.init
+                && (run.last.seed, run.last.track) == (last.seed, last.track)
                 && (run.last.msn, run.last.part.wrapping_add(1)) == (last.msn, last.part)
         };
         Self {
@@ -322,13 +324,11 @@ impl ExchangeHandler for Exchanges {
             return;
         };
         if exchange.request.is_media() {
-            if let Some(truncated) = &exchange.request.truncated {
-                let missing =
-                    truncated.get_media().fingerprint.length - response.media.prefix.length;
-                response
-                    .media
-                    .prefix
-                    .append_bytes(&bytes[..bytes.len().min(missing as usize)]);
+            let (attempts, prefixes) = (&exchange.request.truncated, &mut response.media.prefixes);
+            prefixes.resize(attempts.len(), Fingerprint::default());
+            for (truncated, prefix) in attempts.iter().zip(prefixes) {
+                let missing = truncated.get_media().fingerprint.length - prefix.length;
+                prefix.append_bytes(&bytes[..bytes.len().min(missing as usize)]);
             }
             response.media.append_bytes(bytes);
         } else if response.document.len() <= MAX_DOCUMENT_BYTES {

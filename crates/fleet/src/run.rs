@@ -87,7 +87,7 @@ pub fn run_fleet(
     }
     compact_history(&mut history);
     let status = run.status.lock();
-    if config.setup_timeout_s.is_some() && !status.has_playlist && !history.cohorts.is_empty() {
+    if config.setup_timeout_s > Some(0.0) && !status.has_playlist && !history.cohorts.is_empty() {
         bail!(
             "cannot play the stream: {}",
             status
@@ -116,6 +116,8 @@ struct Status {
     /// By thread.
     progress: Vec<Progress>,
     has_playlist: bool,
+    /// The start of the second in which the first viewer arrived.
+    first_arrival_us: Option<u64>,
     setup_error: Option<String>,
 }
 
@@ -126,6 +128,11 @@ impl<'a> Run<'a> {
         let mut status = self.status.lock();
         status.progress[thread_index] = progress;
         status.has_playlist |= judge.has_playlist;
+        if !judge.cohorts.is_empty() {
+            status
+                .first_arrival_us
+                .get_or_insert(self.start_us.max(now_us - SECOND_US));
+        }
         status.setup_error = judge.setup_error.clone().or(status.setup_error.take());
     }
 
@@ -172,6 +179,18 @@ impl<'a> Run<'a> {
         })
     }
 
+    fn has_setup_timed_out(&self) -> bool {
+        let status = self.status.lock();
+        let timeout_s = self.config.setup_timeout_s.filter(|&seconds| seconds > 0.0);
+        !status.has_playlist
+            && status
+                .first_arrival_us
+                .zip(timeout_s)
+                .is_some_and(|(arrival_us, timeout_s)| {
+                    get_time_us() >= arrival_us.saturating_add(to_microseconds(timeout_s))
+                })
+    }
+
     /// Reports progress until `is_finished` or the set-up timeout, and then stops the threads.
     fn supervise_threads(
         &self,
@@ -180,14 +199,7 @@ impl<'a> Run<'a> {
     ) {
         // Threads publish at the start of each second, so reports are made in its middle.
         let mut report_us = (self.start_us / SECOND_US + 1) * SECOND_US + SECOND_US / 2;
-        let setup_deadline_us = self.start_us.saturating_add(
-            self.config
-                .setup_timeout_s
-                .map_or(u64::MAX, to_microseconds),
-        );
-        while !is_finished()
-            && (get_time_us() < setup_deadline_us || self.status.lock().has_playlist)
-        {
+        while !is_finished() && !self.has_setup_timed_out() {
             thread::sleep(SUPERVISION_INTERVAL);
             if get_time_us() >= report_us {
                 let mut total = Progress {

@@ -226,6 +226,7 @@ impl EventLoop<'_> {
 
     fn finish_history(mut self) -> History {
         let now_us = self.driver.exchanges.now_us;
+        let interrupted_shard = (now_us < self.record.end_us).then_some(self.record.shard_index);
         self.record.end_us = self.record.end_us.min(now_us).max(self.record.start_us);
         self.record.measure_from_us = self.record.measure_from_us.min(self.record.end_us);
         self.record.cpu_us = self
@@ -240,6 +241,7 @@ impl EventLoop<'_> {
         self.compact_state(now_us);
         History {
             workers: vec![self.record],
+            interrupted_shards: interrupted_shard.into_iter().collect(),
             ..self.driver.judge.finish_history()
         }
     }

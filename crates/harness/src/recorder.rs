@@ -15,14 +15,15 @@ pub struct Recorder(Arc<Shared>);
 
 struct Shared {
     pending: Mutex<Vec<Observation>>,
-    writer: Mutex<ObservationWriter>,
+    /// `None` once the file is finished.
+    writer: Mutex<Option<ObservationWriter>>,
     error: Mutex<Option<anyhow::Error>>,
 }
 
 impl Recorder {
     /// Creates a file in `directory` whose name starts with `prefix`.
     pub fn create(directory: &Path, prefix: &str) -> Result<Self> {
-        let writer = Mutex::new(ObservationWriter::create(directory, prefix)?);
+        let writer = Mutex::new(Some(ObservationWriter::create(directory, prefix)?));
         Ok(Self(Arc::new(Shared {
             pending: Mutex::default(),
             writer,
@@ -46,12 +47,23 @@ impl Recorder {
         let write_batch = move || {
             let mut writer = shared.writer.lock();
             let batch = std::mem::take(&mut *shared.pending.lock());
-            writer.append_batch(&batch)
+            writer
+                .as_mut()
+                .map_or(Ok(()), |writer| writer.append_batch(&batch))
         };
         spawn_blocking(write_batch)
             .await?
             .context("cannot write observations")?;
         self.0.error.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Writes the queued observations, and marks the file as complete.
+    pub async fn finish_file(&self) -> Result<()> {
+        self.flush().await?;
+        let writer = self.0.writer.lock().take();
+        writer
+            .map_or(Ok(()), ObservationWriter::finish_file)
+            .context("cannot write observations")
     }
 
     /// Flushes every second. Returns only on failure.

@@ -32,6 +32,8 @@ const MARKER_FILE_NAME: &str = ".livetier-scenario";
 const OUTPUT_NAMES: [&str; 3] = ["evidence", "logs", RUN_FILE_NAME];
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// Allows for a backward step of the system's clock just after the fleet has exited.
+const END_TOLERANCE_S: f64 = 1.0;
 
 /// Where and how a scenario runs.
 #[derive(Clone, Debug, Default)]
@@ -76,7 +78,7 @@ pub async fn run_scenario(
     let run = testbed.run.lock().clone();
     fs::write(&run_path, toml::to_string(&run)?)?;
     result?;
-    testbed.recorder.flush().await?;
+    testbed.recorder.finish_file().await?;
     drop(testbed);
     Evidence::read_directory(&options.evidence_directory(), Some(&run_path))
 }
@@ -198,7 +200,15 @@ async fn play_under_faults(
         {
             fleet.process.send_signal(Signal::TERM)?;
         }
-        fleet.process.wait().await
+        let status = fleet.process.wait().await;
+        let elapsed_s = get_unix_time_s() - start;
+        if elapsed_s + END_TOLERANCE_S < scenario.duration_s {
+            testbed.record_failure(format!(
+                "The fleet stopped after {elapsed_s:.1} of {} s.",
+                scenario.duration_s
+            ));
+        }
+        status
     };
     let faults = interrupt.run_until_cancelled(run_schedule(testbed, scenario, start, &finished));
     let (status, _) = tokio::join!(wait_for_fleet, faults);

@@ -124,13 +124,18 @@ impl Testbed {
         client.map_or_else(|| self.cluster.process(name), Ok)
     }
 
-    /// Starts the node `name`, which must not be running.
+    /// Starts the node `name`, which must not be running. A pause in force applies to the new process.
     pub fn restart_node(&self, name: &str) -> Result<()> {
         let successor = self.successors.lock().remove(name);
         match successor {
             Some(process) => self.cluster.start_node_with(name, || Ok(process)),
             None => self.cluster.start_node(name),
+        }?;
+        if self.has_hold(name, &[Hold::Paused]) {
+            self.cluster
+                .signal_node(name, livetier_cluster::Signal::STOP)?;
         }
+        Ok(())
     }
 
     /// Returns the names of the nodes that have `role`.

@@ -84,6 +84,8 @@ impl Client {
             duration_s: scenario.duration_s,
             warm_up_s: scenario.warm_up_s,
             start_at: Some(start),
+            // A fault may keep the first viewers from playing.
+            setup_timeout_s: Some(0.0),
             seed: scenario.seed.into(),
             threads: options.fleet_cpus.len(),
             ca_certificate: Some(config.ca_certificate),

@@ -16,6 +16,14 @@ fn light_load_replaces_a_cpu_quota_with_pauses() {
 }
 
 #[test]
+fn shorter_duration_leaves_out_the_later_repetitions() {
+    let fault = "[[fault]]\nat_s = 1\nkind = 'evict'\ntarget = 'edges'\nrepeat = 3\nevery_s = 10";
+    let mut scenario = Scenario::parse(&format!("{HEADER}{fault}")).unwrap();
+    scenario.set_duration(21.0);
+    assert_eq!(scenario.faults[0].repeat, Some(2));
+}
+
+#[test]
 fn mistake_names_its_line_and_key() {
     let cases = [
         (
@@ -70,6 +78,14 @@ fn mistake_names_its_line_and_key() {
             "line 5, key `config.edge.threadz`",
         ),
         ("name = ", "line 4"),
+        (
+            "[[fault]]\nat_s = 1\nkind = 'pause'\ntarget = 'origins !leader'",
+            "line 7, key `fault[0].target`: `leader` cannot be negated",
+        ),
+        (
+            "[[fault]]\nat_s = 10\nkind = 'evict'\ntarget = 'edges'\nrepeat = 3\nevery_s = 10",
+            "line 8, key `fault[0].repeat`: a fault at 30 s",
+        ),
     ];
     for (text, expected) in cases {
         let message = Scenario::parse(&format!("{HEADER}{text}\n"))

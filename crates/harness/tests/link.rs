@@ -82,3 +82,14 @@ async fn links_share_one_rate_cap() {
     tokio::join!(transfer_bytes(), transfer_bytes());
     assert!(start.elapsed() >= Duration::from_millis(450));
 }
+
+#[tokio::test]
+async fn connections_abandoned_during_a_drop_cost_no_descriptor() {
+    let (link, _client, _server) = connect_through_link(Duration::ZERO).await;
+    link.add_impairment(0, Flow::ToClient, Impairment::Drop);
+    for _ in 0..300 {
+        drop(TcpStream::connect(link.address()).await.unwrap());
+    }
+    let descriptor_count = std::fs::read_dir("/proc/self/fd").unwrap().count();
+    assert!(descriptor_count < 150, "{descriptor_count}");
+}

@@ -15,6 +15,8 @@ pub struct TrackEvidence {
     pub objects: BTreeMap<ObjectKey, ObjectEvidence>,
     /// For each position in a rendition report about this track, when it was first received.
     pub first_reported_us: BTreeMap<Position, u64>,
+    /// By the first position that it does not name, when a playlist with EXT-X-ENDLIST was first received.
+    pub first_ended_us: BTreeMap<Position, u64>,
     /// The entries left out of `freshness`, because the encoder's schedule proves them fresh.
     pub fresh_state_count: u64,
     /// Playlist freshness by edge name.
@@ -190,9 +192,14 @@ impl Merge for TrackEvidence {
         self.objects.merge_from(other.objects);
         self.fresh_state_count += other.fresh_state_count;
         self.freshness.merge_from(other.freshness);
-        for (position, time_us) in other.first_reported_us {
-            let earliest_us = self.first_reported_us.entry(position).or_insert(time_us);
-            *earliest_us = time_us.min(*earliest_us);
+        for (times, other_times) in [
+            (&mut self.first_reported_us, other.first_reported_us),
+            (&mut self.first_ended_us, other.first_ended_us),
+        ] {
+            for (position, time_us) in other_times {
+                let earliest_us = times.entry(position).or_insert(time_us);
+                *earliest_us = time_us.min(*earliest_us);
+            }
         }
     }
 }

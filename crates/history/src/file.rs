@@ -23,13 +23,14 @@ pub struct FileError {
 }
 
 impl History {
-    /// Writes `fleet-SHARD.history` in `directory`, atomically, and returns its path.
+    /// Writes `fleet-SHARD.history` in `directory`, or `fleet-SHARD-NUMBER.history` if that exists,
+    /// and returns its path.
     pub fn write_to_directory(&self, directory: &Path) -> Result<PathBuf, FileError> {
         let shard_index = self.workers.first().map_or(0, |worker| worker.shard_index);
-        let path = directory.join(format!("fleet-{shard_index}.{FILE_EXTENSION}"));
+        let path = reserve_path(directory, shard_index).map_err(add_path(directory))?;
         let temporary_path = path.with_extension("partial");
-        fs::create_dir_all(directory)
-            .and_then(|()| fs::write(&temporary_path, self.to_bytes()?))
+        self.to_bytes()
+            .and_then(|bytes| fs::write(&temporary_path, bytes))
             .and_then(|()| fs::rename(&temporary_path, &path))
             .map_err(add_path(&path))?;
         Ok(path)
@@ -80,6 +81,20 @@ impl History {
 /// Returns the path and the size in bytes of each field in the contents of a history file.
 pub fn measure_columns(bytes: &[u8]) -> io::Result<Vec<(String, usize)>> {
     columns::measure_columns(extract_table(bytes)?)
+}
+
+/// Creates an empty file under the first unused name for `shard_index`.
+fn reserve_path(directory: &Path, shard_index: u32) -> io::Result<PathBuf> {
+    fs::create_dir_all(directory)?;
+    let (mut suffix, mut number) = (String::new(), 1);
+    loop {
+        let path = directory.join(format!("fleet-{shard_index}{suffix}.{FILE_EXTENSION}"));
+        match fs::File::create_new(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            result => return result.map(|_| path),
+        }
+        suffix = format!("-{number}");
+    }
 }
 
 fn extract_table(bytes: &[u8]) -> io::Result<&[u8]> {

@@ -17,8 +17,8 @@ mod request;
 mod version2;
 mod violation;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,8 @@ pub trait Merge {
 pub struct History {
     /// The threads that contributed. One void thread voids the run.
     pub workers: Vec<Worker>,
+    /// The shards that were stopped before the scheduled end of their run.
+    pub interrupted_shards: BTreeSet<u32>,
     /// Playback quality.
     pub cohorts: BTreeMap<CohortKey, Cohort>,
     /// Traffic by edge name and second.
@@ -117,6 +119,7 @@ impl History {
 impl Merge for History {
     fn merge_from(&mut self, other: Self) {
         self.workers.extend(other.workers);
+        self.interrupted_shards.extend(other.interrupted_shards);
         self.cohorts.merge_from(other.cohorts);
         self.edges.merge_from(other.edges);
         self.tracks.merge_from(other.tracks);

@@ -50,7 +50,7 @@ impl Position {
 /// A media object within a track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ObjectKey {
-    /// An initialization section, by the CRC-64/NVME of its path.
+    /// An initialization section, by the CRC-64/NVME of its path and byte range.
     Init(u64),
     /// A whole segment, by media sequence number.
     Segment(u64),

@@ -124,6 +124,7 @@ fn convert_track(stored: StoredTrack) -> TrackEvidence {
     TrackEvidence {
         objects: stored.objects.0,
         fresh_state_count: 0,
+        first_ended_us: BTreeMap::new(),
         first_reported_us: stored.first_reported_us.0,
         freshness: convert_values(stored.freshness, |[DeltaMap(sent), DeltaMap(waiting)]| {
             EdgeFreshness { sent, waiting }

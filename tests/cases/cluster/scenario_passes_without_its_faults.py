@@ -44,7 +44,8 @@ def find_bug(directory):
                 )
 
         result = run_scenario(mode_directory, SCENARIO.format(fault_count=fault_count), "--light", on_start=stop_fleet)
-        if not result.report and not any(word in result.stderr.splitlines()[-1] for word in ("fault[", "fleet")):
+        error_text = result.stderr.rpartition("error: ")[2]
+        if not result.report and not any(word in error_text for word in ("fault[", "fleet")):
             raise SetupError(result.stderr)
         if result.exit_status == 0:
             injected_count = sum(fault["kind"] == "evict" for fault in result.report["faults"])

@@ -1,4 +1,4 @@
-//! Compares what players were sent and told with what was published: P1, P2a, P2b and P3a.
+//! Compares what players were sent and told with what was published: P1, P2a to P2c, and P3a.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use livetier_history::{
 
 use super::{Context, Findings};
 use crate::{
-    publication::{Part, Track},
+    publication::{Part, Track, list_object_bodies},
     time::MILLISECOND,
 };
 
@@ -44,6 +44,9 @@ pub fn check_content(context: &Context, findings: &mut Findings) {
             for listing in &object.listings {
                 check_listing(context, track, key, listing, findings);
             }
+        }
+        for (&position, &time_us) in &evidence.first_ended_us {
+            check_stream_end(track, position, time_us, findings);
         }
         for (&position, &time_us) in &evidence.first_reported_us {
             check_rendition_report(context, track, position, time_us, findings);
@@ -192,6 +195,18 @@ fn check_listing(
     }
 }
 
+/// Checks a playlist with EXT-X-ENDLIST that names the parts before `next_position`.
+fn check_stream_end(track: &Track, next_position: Position, time_us: u64, findings: &mut Findings) {
+    let is_omitted = |part: &&Part| part.position >= next_position && part.ack_us.is_some();
+    if let Some(part) = track.parts.iter().find(is_omitted) {
+        let message = format!(
+            "a playlist ended {} before part {}, which was acknowledged",
+            track.name, part.position
+        );
+        findings.add_violation(Predicate::P2c, time_us, message);
+    }
+}
+
 fn check_rendition_report(
     context: &Context,
     track: &Track,
@@ -246,18 +261,5 @@ fn list_valid_bodies(track: &Track, key: ObjectKey) -> Vec<Fingerprint> {
     if matches!(key, ObjectKey::Init(_)) {
         return track.init_sections.clone();
     }
-    let (mut bodies, mut prefix) = (Vec::new(), Fingerprint::default());
-    for part in find_parts(track, key) {
-        // The object may end before an uncertain part, but not before an acknowledged one.
-        if part.ack_us.is_some() {
-            bodies.clear();
-        }
-        bodies.extend(
-            part.list_valid_bodies()
-                .iter()
-                .map(|body| prefix.concatenate(*body)),
-        );
-        prefix = bodies.last().copied().unwrap_or_default();
-    }
-    bodies
+    list_object_bodies(find_parts(track, key))
 }

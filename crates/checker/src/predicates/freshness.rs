@@ -100,7 +100,10 @@ fn visit_track_trails(
             else {
                 continue;
             };
-            let part_count = live_count.saturating_sub(track.count_parts_up_to(last));
+            let unnamed = track.parts[..live_count]
+                .iter()
+                .skip(track.count_parts_up_to(last));
+            let part_count = unnamed.filter(|part| part.ack_us.is_some()).count();
             visit(Trail {
                 edge,
                 track,
@@ -222,6 +225,7 @@ impl Trail<'_> {
         );
         for part in track.parts[track.count_parts_up_to(*last)..]
             .iter()
+            .filter(|part| part.ack_us.is_some())
             .take(MAX_TRAIL_PARTS + 1)
         {
             let ack_s = convert_to_seconds(part.live_edge_us.unwrap_or_default());

@@ -26,6 +26,14 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
             second.responses + second.refusals + second.errors,
         );
     }
+    let needs_record = |key: &FailureKey| {
+        matches!(key.kind, FailureKind::Status(_))
+            && key.track.is_some()
+            && key.class != RequestClass::Hint
+    };
+    if context.evidence.publication.tracks.is_empty() && history.failures.keys().any(needs_record) {
+        findings.check_counts.remove(&Predicate::P2d);
+    }
     // Without the list of nodes the faults are unknown, so most failures prove nothing either way.
     let are_faults_known = !context.evidence.run.nodes.is_empty();
     if are_faults_known || !history.failures.keys().any(FailureKey::is_named_media) {
@@ -58,6 +66,12 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
                 .violations
                 .record(to_violation((Predicate::P2d, problem)));
         }
+        if denies_published_stream(context, key, failures) {
+            let problem = "answered 404 for the multivariant playlist of a published stream";
+            findings
+                .violations
+                .record(to_violation((Predicate::P2d, problem)));
+        }
         if !are_faults_known {
             continue;
         }
@@ -83,6 +97,18 @@ impl Excuses {
             ),
         }
     }
+}
+
+fn denies_published_stream(context: &Context, key: &FailureKey, failures: &Failures) -> bool {
+    let (stream, _) = failures.example.url.rsplit_once('/').unwrap_or_default();
+    let sent_us = failures
+        .example
+        .sent_us
+        .saturating_sub(context.clock_error_us);
+    let mut tracks = context.evidence.publication.tracks.iter();
+    (key.class, key.kind) == (RequestClass::Multivariant, FailureKind::Status(404))
+        && tracks
+            .any(|(id, track)| id.stream == stream && track.count_acknowledged_parts(sent_us) > 0)
 }
 
 /// Judges the statuses that are right or wrong depending on what was published.

@@ -55,8 +55,8 @@ fn render_summary(report: &Report) -> Markup {
                 @if let Some(seed) = report.seed { " · seed " (seed) }
                 " · clock error " (format_number(report.clock_error_ms)) " ms"
             }
-            @for failure in &report.failures { p.notice.failed { (failure) } }
-            @for note in &report.notes { p.notice { (note) } }
+            @for reason in &report.reasons { p.notice.failed { (reason) } }
+            @for note in report.exclusions.iter().chain(&report.notes) { p.notice { (note) } }
             ul.headlines {
                 @for (metric, label) in HEADLINE_METRICS {
                     @if let Some(&value) = report.measurements.get(&metric) {

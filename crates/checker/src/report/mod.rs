@@ -4,6 +4,7 @@ mod charts;
 mod html;
 mod plot;
 mod proofs;
+mod remarks;
 mod text;
 
 use std::{collections::BTreeMap, fs, path::Path};
@@ -13,16 +14,15 @@ use livetier_history::{Merge, Predicate, Violations};
 use serde::Serialize;
 
 pub use self::charts::{Chart, Series};
+use self::remarks::{list_exclusions, list_failures, list_notes, list_reasons};
 pub use crate::measurements::ProcessUsage;
 use crate::{
     Evidence,
     gates::{Bound, Metric, MetricValues},
-    measurements::{
-        find_measured_period, find_peak_steal, measure_cohort, measure_run, measure_usage,
-    },
+    measurements::{measure_cohort, measure_run, measure_usage},
     predicates::{Context, Findings, check_predicates},
     run::{Fault, FaultKind, Role, Run},
-    time::{SECOND, convert_to_seconds},
+    time::convert_to_seconds,
 };
 
 /// The files that [`Report::write_files`] may write.
@@ -30,7 +30,6 @@ pub const FILE_NAMES: [&str; 3] = ["report.json", "report.html", proofs::FILE_NA
 const REPORT_VERSION: u32 = 1;
 /// The proofs of each predicate in `report.json` and `report.html`.
 const MAX_PROOFS: usize = 10;
-const MAX_UNREPORTED_STEAL_PERCENT: f64 = 10.0;
 
 const PREDICATE_TITLES: [(Predicate, &str); 18] = [
     (Predicate::P1a, "Every body is the published one"),
@@ -69,6 +68,10 @@ pub struct Report {
     pub node_counts: BTreeMap<Role, usize>,
     /// Events that fail the run by themselves.
     pub failures: Vec<String>,
+    /// Why the run did not pass.
+    pub reasons: Vec<String>,
+    /// The viewers whom the gates leave out.
+    pub exclusions: Vec<String>,
     /// Limits of what the run proves.
     pub notes: Vec<String>,
     pub promises: Vec<PromiseResult>,
@@ -161,6 +164,8 @@ impl Report {
             clock_error_ms: run.clock_error_ms,
             node_counts,
             failures: list_failures(&context, &measurements),
+            reasons: Vec::new(),
+            exclusions: list_exclusions(&context),
             notes: list_notes(&context),
             promises: PREDICATE_TITLES.iter().map(judge).collect(),
             gates: judge_gates(run, &measurements, &groups),
@@ -173,6 +178,7 @@ impl Report {
         };
         report.violations.merge_from(findings.timing_violations);
         report.verdict = report.decide_verdict(evidence.is_void() && !run.promises_only);
+        report.reasons = list_reasons(&report);
         report
     }
 
@@ -310,73 +316,5 @@ fn measure_groups(context: &Context) -> BTreeMap<String, MetricValues> {
     cohorts
         .iter()
         .map(|(&name, cohort)| (name.to_owned(), measure_cohort(context, cohort)))
-        .collect()
-}
-
-fn list_failures(context: &Context, measurements: &MetricValues) -> Vec<String> {
-    let mut failures = context.evidence.run.failures.clone();
-    let missing_shards = context.evidence.find_missing_shards();
-    if !missing_shards.is_empty() {
-        failures.push(format!(
-            "The histories of these fleet shards are missing: {missing_shards:?}."
-        ));
-    }
-    if measurements.get(&Metric::JoinedViewers) == Some(&0.0) {
-        failures.push("No viewer started playing.".into());
-    }
-    failures
-}
-
-fn list_notes(context: &Context) -> Vec<String> {
-    let Evidence {
-        run,
-        history,
-        publication,
-        ..
-    } = context.evidence;
-    let is_short = find_measured_period(context).length_us() < 60 * SECOND;
-    let has_unlisted_edge = history
-        .edges
-        .keys()
-        .any(|edge| context.find_node(edge).is_none());
-    let notes = [
-        (
-            has_unlisted_edge && !run.nodes.is_empty(),
-            "Players used an edge whose name or address is not in the run file, so no fault excuses it.",
-        ),
-        (
-            history.is_void(),
-            "The fleet fell behind its own schedule or ran out of sockets, so missed time limits prove nothing.",
-        ),
-        (
-            run.promises_only,
-            "Only P1a to P5b decide the verdict. The other results are for information.",
-        ),
-        (
-            run.nodes.is_empty(),
-            "No run file lists the nodes and faults, so refused and slow requests were not judged.",
-        ),
-        (
-            publication.tracks.is_empty(),
-            "There is no publisher's record, so bodies were compared only with each other.",
-        ),
-        (
-            is_short && !run.promises_only,
-            "Under 60 s were measured, which is too short for a capacity figure.",
-        ),
-    ];
-    let steal_note = find_peak_steal(context)
-        .filter(|(percent, _)| *percent > MAX_UNREPORTED_STEAL_PERCENT)
-        .map(|(percent, name)| {
-            format!(
-                "The hypervisor withheld up to {percent:.0}% of the CPU time of {name}. That can cause a missed time limit, but the verdict does not excuse it."
-            )
-        });
-    notes
-        .into_iter()
-        .filter(|(applies, _)| *applies)
-        .map(|(_, note)| note.to_owned())
-        .chain(run.void_reasons.clone())
-        .chain(steal_note)
         .collect()
 }

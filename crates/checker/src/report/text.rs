@@ -99,7 +99,12 @@ impl Display for Report {
             ))
         });
         writeln!(formatter, "{}", headlines.collect::<Vec<_>>().join(", "))?;
-        for line in self.notes.iter().chain(&self.failures) {
+        for line in self
+            .notes
+            .iter()
+            .chain(&self.exclusions)
+            .chain(&self.reasons)
+        {
             writeln!(formatter, "{line}")?;
         }
         write!(formatter, "{}: {}", self.name, self.verdict.to_label(true))

@@ -98,3 +98,15 @@ fn part_may_be_named_early_only_by_the_clock_error() {
         .insert(to_position(4), to_time_us(1100));
     fixture.assert_broken(&[P3a]);
 }
+
+#[test]
+fn playlist_may_end_only_after_the_last_acknowledged_part() {
+    for (next_index, expected) in [(59, &[P2c][..]), (60, &[])] {
+        let mut fixture = Fixture::new();
+        fixture
+            .track_mut()
+            .first_ended_us
+            .insert(to_position(next_index), to_time_us(20_000));
+        fixture.assert_broken(expected);
+    }
+}

@@ -173,3 +173,25 @@ fn status_is_judged_by_the_true_live_edge() {
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn freshness_is_judged_after_a_part_whose_reply_was_lost() {
+    for (until_ms, expected) in [(STALE_MS - 1, &[][..]), (STALE_MS, &[P3b])] {
+        let mut fixture = wait_at_part_ten(until_ms);
+        fixture.uploads[2].status = None;
+        fixture.add_fault(FaultKind::EncoderRetry, "", [0, 20_000]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn multivariant_playlist_may_be_missing_only_for_an_unpublished_stream() {
+    for (stream, expected) in [("final", &[P2d][..]), ("other", &[])] {
+        let mut fixture = Fixture::new();
+        fixture.add_failure(RequestClass::Multivariant, FailureKind::Status(404), 0);
+        let (mut key, mut failures) = fixture.evidence.history.failures.pop_first().unwrap();
+        (key.track, failures.example.url) = (None, format!("/live/{stream}/master.m3u8"));
+        fixture.evidence.history.failures.insert(key, failures);
+        fixture.assert_broken(expected);
+    }
+}

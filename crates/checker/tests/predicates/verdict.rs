@@ -251,5 +251,84 @@ fn observations_survive_a_killed_writer() {
         .unwrap()
         .unwrap()
         .path();
-    assert_eq!(read_observations(&path).unwrap().len(), 3);
+    let (observations, is_truncated) = read_observations(&path).unwrap();
+    assert_eq!((observations.len(), is_truncated), (3, true));
+    writer.finish_file().unwrap();
+    assert!(!read_observations(&path).unwrap().1);
+    let bytes = fs::read(&path).unwrap();
+    for length in 0..bytes.len() {
+        fs::write(&path, &bytes[..length]).unwrap();
+        assert!(read_observations(&path).unwrap().1, "length={length}");
+    }
+}
+
+#[test]
+fn missing_or_unmatched_history_fails_the_run() {
+    let edits: [fn(&mut History); 3] = [
+        |history| *history = History::default(),
+        |history| {
+            history.workers[0].shard_count = 2;
+            history.workers.push(Worker {
+                shard_index: 1,
+                ..history.workers[0].clone()
+            });
+            history.interrupted_shards.insert(1);
+        },
+        |history| {
+            history
+                .tracks
+                .entry(TrackId {
+                    index: 1,
+                    ..build_track_id()
+                })
+                .or_default();
+        },
+    ];
+    for (edit_history, expected_text) in edits.into_iter().zip([
+        "no history",
+        "stopped before",
+        "not in the publisher's record",
+    ]) {
+        let mut fixture = Fixture::new();
+        edit_history(&mut fixture.evidence.history);
+        let report = fixture.build_report();
+        assert_eq!(report.verdict, Status::Failed);
+        assert!(report.failures.concat().contains(expected_text), "{report}");
+    }
+}
+
+#[test]
+fn page_starts_with_the_reasons_for_its_verdict_and_the_omitted_viewers() {
+    let mut fixture = Fixture::new();
+    fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
+    add_cohort(&mut fixture, "live", None, 100).stalled_viewers = 2;
+    fixture.add_fault(FaultKind::Pause, "edge-2", [3000, 4000]);
+    add_cohort(&mut fixture, "live", Some("edge-2"), 0).stalled_viewers = 25;
+    let key = CohortKey {
+        group: "surge".into(),
+        judged: false,
+        failed_edge: None,
+    };
+    fixture
+        .evidence
+        .history
+        .cohorts
+        .entry(key)
+        .or_default()
+        .arrived_viewers = 200;
+    let directory = tempfile::tempdir().unwrap();
+    fixture
+        .build_report()
+        .write_files(directory.path())
+        .unwrap();
+    let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
+    let (header, _) = page.split_once("</header>").unwrap();
+    for expected_text in [
+        "P3a (Named means fetchable) was broken",
+        "stall_free_percent was 98, but must be ≥ 99.5.",
+        "their own edge was faulty: 25.",
+        "200 unjudged viewers",
+    ] {
+        assert!(header.contains(expected_text), "{header}");
+    }
 }

@@ -53,8 +53,9 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         &options,
     )
     .await?;
-    ObservationWriter::create(&arguments.directory, "audit")?
-        .append_batch(&[Observation::Audit(audit.clone())])?;
+    let mut writer = ObservationWriter::create(&arguments.directory, "audit")?;
+    writer.append_batch(&[Observation::Audit(audit.clone())])?;
+    writer.finish_file()?;
     if arguments.json {
         print_json(&audit)?;
     } else {

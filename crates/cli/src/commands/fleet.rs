@@ -129,11 +129,9 @@ impl Arguments {
     fn build_config(&self) -> Result<FleetConfig> {
         let mut config = match &self.audience {
             Some(path) => read_audience(path).with_context(|| path.display().to_string())?,
-            None => FleetConfig {
-                setup_timeout_s: Some(SETUP_TIMEOUT_S),
-                ..FleetConfig::default()
-            },
+            None => FleetConfig::default(),
         };
+        config.setup_timeout_s.get_or_insert(SETUP_TIMEOUT_S);
         config.duration_s = self.duration.unwrap_or(config.duration_s);
         if self.audience.is_none() {
             let group = self.build_group(config.duration_s)?;

@@ -60,6 +60,6 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         .await
         .transpose()?;
     link.stop().await;
-    recorder.flush().await?;
+    recorder.finish_file().await?;
     Ok(Outcome::Success)
 }

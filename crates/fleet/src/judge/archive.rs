@@ -107,6 +107,7 @@ impl Track {
         TrackEvidence {
             objects: objects.collect(),
             fresh_state_count: 0,
+            first_ended_us: mem::take(&mut self.evidence.first_ended_us),
             first_reported_us: take_before(&mut self.evidence.first_reported_us, &first_part),
             freshness: merge_by_name(freshness, edge_names),
         }

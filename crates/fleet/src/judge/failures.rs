@@ -1,6 +1,7 @@
 //! Failed and slow requests: P2d, P3a and the limit on holding a request.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use livetier_history::{FailureKey, FailureKind, Failures, Merge, Predicate, RequestClass};
 
@@ -75,7 +76,10 @@ impl Judge {
         let is_missing_media = matches!(status, 404 | 410) && request.is_media();
         let kind = match (request.class, status) {
             (_, 503) if retry_after_s.is_some() => FailureKind::Refused,
-            (RequestClass::Steering, _) | (RequestClass::Multivariant, 401 | 403 | 404) => {
+            _ if self.contradicts_earlier_response(exchange, status) => {
+                FailureKind::ForbiddenStatus(status)
+            }
+            (RequestClass::Steering, 401 | 403) | (RequestClass::Multivariant, 401 | 403 | 404) => {
                 FailureKind::Status(status)
             }
             _ if is_premature || (is_missing_media && may_have_expired) => {
@@ -84,6 +88,9 @@ impl Judge {
             _ => FailureKind::ForbiddenStatus(status),
         };
         self.record_failure(exchange, kind);
+        if is_missing_media && request.class == RequestClass::Rewind {
+            self.record_denied_rewind(exchange);
+        }
         if matches!(kind, FailureKind::ForbiddenStatus(_)) {
             let (predicate, message) = match status {
                 503 => (Predicate::P2d, "a 503 has no valid Retry-After".to_owned()),
@@ -102,6 +109,63 @@ impl Judge {
             503 => Outcome::Refused(retry_after_s),
             _ if is_premature => Outcome::Premature,
             _ => Outcome::Failed,
+        }
+    }
+
+    /// Whether `status` denies a stream that was opened before, or rejects a reload for the segment
+    /// that follows the viewer's playlist.
+    fn contradicts_earlier_response(&self, exchange: &Exchange, status: u16) -> bool {
+        let request = &exchange.request;
+        match (request.class, status) {
+            (RequestClass::Multivariant, 404) => self
+                .first_opened_us
+                .get(request.resource.get_path())
+                .is_some_and(|&opened_us| opened_us < exchange.issued_us),
+            (RequestClass::BlockingReload, 400) => request
+                .previous
+                .zip(request.position)
+                .is_some_and(|(previous, position)| {
+                    position.msn <= previous.last.msn.saturating_add(1)
+                }),
+            _ => false,
+        }
+    }
+
+    fn record_denied_rewind(&mut self, exchange: &Exchange) {
+        let (request, record) = (&exchange.request, self.build_record(exchange));
+        if let Some((source, position)) = request.source.as_ref().zip(request.position) {
+            let denials = &mut self.tracks[source.track].denied_rewinds;
+            if denials
+                .get(&request.site.edge)
+                .is_none_or(|(msn, _)| *msn < position.msn)
+            {
+                denials.insert(request.site.edge, (position.msn, record));
+            }
+        }
+    }
+
+    /// Reports a denied rewind if a later playlist of that edge, which starts at `first_msn`, shows
+    /// that the segment had not expired.
+    pub(super) fn check_denied_rewind(
+        &mut self,
+        exchange: &Exchange,
+        track: usize,
+        first_msn: u64,
+    ) {
+        if let Entry::Occupied(entry) = self.tracks[track]
+            .denied_rewinds
+            .entry(exchange.request.site.edge)
+            && let (msn, denial) = entry.get()
+            && *msn >= first_msn
+            && denial.end_us < exchange.issued_us
+        {
+            let (msn, denial) = entry.remove();
+            let message = format!("segment {msn} was denied, but a later playlist still lists it");
+            self.report_proof(
+                Predicate::P2d,
+                message,
+                vec![denial, self.build_record(exchange)],
+            );
         }
     }
 

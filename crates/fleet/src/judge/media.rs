@@ -15,8 +15,8 @@ pub struct AcceptedMedia<'a> {
     pub key: ObjectKey,
     /// The duration in the playlist.
     pub duration_us: u64,
-    /// The header of its initialization section, if that is synthetic.
-    pub init: Option<&'a PayloadHeader>,
+    /// If it has an initialization section, that section's header, or `None` unless it is synthetic.
+    pub init: Option<Option<&'a PayloadHeader>>,
     /// The synthetic part that the viewer played just before, on the same continuous timeline.
     pub previous: Option<&'a PayloadHeader>,
 }
@@ -31,16 +31,21 @@ pub struct Publication {
 
 /// Returns the key of an initialization section.
 pub fn get_init_key(init: &Resource) -> ObjectKey {
-    ObjectKey::Init(Fingerprint::from_bytes(init.get_path().as_bytes()).checksum)
+    let mut fingerprint = Fingerprint::from_bytes(init.get_path().as_bytes());
+    if let Some(range) = init.range {
+        fingerprint.append_bytes(format!(" {range}").as_bytes());
+    }
+    ObjectKey::Init(fingerprint.checksum)
 }
 
 impl Judge {
     /// Checks the bytes and framing of a 2xx response, and returns whether they are right.
     pub(super) fn check_body(&mut self, exchange: &Exchange, is_complete: bool) -> bool {
-        if let Some(truncated) = &exchange.request.truncated
-            && is_complete
-            && truncated.get_media().fingerprint != exchange.get_media().prefix
-        {
+        for (index, truncated) in exchange.request.truncated.iter().enumerate() {
+            let prefix = exchange.get_media().prefixes.get(index);
+            if !is_complete || prefix == Some(&truncated.get_media().fingerprint) {
+                continue;
+            }
             let message = "an incomplete response is not a prefix of the complete one".to_owned();
             self.report_proof(
                 Predicate::P1b,
@@ -186,14 +191,29 @@ fn find_framing_problem(exchange: &Exchange) -> Option<(Predicate, String)> {
 fn find_payload_problem(media: &AcceptedMedia) -> Option<(Predicate, String)> {
     let key = media.key;
     let Some(run @ PayloadRun { last, count, .. }) = &media.exchange.get_media().payloads else {
-        return media.init.map(|_| {
+        return media.init.flatten().map(|_| {
             (
                 Predicate::P1a,
                 format!("{key} of a synthetic track is not a synthetic payload"),
             )
         });
     };
-    let is_identical = media.init.is_none_or(|init| init.track == last.track)
+    if media
+        .init
+        .is_some_and(|init| init.is_none_or(|init| init.seed != last.seed))
+    {
+        return Some((
+            Predicate::P1a,
+            format!(
+                "{key} has the seed {}, but its initialization section is from another stream or encoder run",
+                last.seed
+            ),
+        ));
+    }
+    let is_identical = media
+        .init
+        .flatten()
+        .is_none_or(|init| init.track == last.track)
         && match key {
             ObjectKey::Init(_) => last.init && *count == 1,
             ObjectKey::Part(position) => {

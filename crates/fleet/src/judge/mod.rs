@@ -46,6 +46,8 @@ pub struct Judge {
     sources: FxHashMap<(usize, Option<usize>, Rc<str>), Rc<Source>>,
     /// Track indexes by the path of their media playlists.
     playlist_tracks: FxHashMap<String, usize>,
+    /// By the path with which viewers open a stream, when it first returned a valid playlist.
+    first_opened_us: FxHashMap<String, u64>,
     /// By edge.
     traffic: Vec<BTreeMap<u64, EdgeSecond>>,
     /// Holds failures, violations and samples until [`Judge::finish_history`] adds the rest.
@@ -64,6 +66,8 @@ struct Track {
     schedule: BTreeMap<Position, (u64, u64)>,
     target_duration_us: Option<u64>,
     listed: archive::ListedRange,
+    /// By edge, the highest segment number of a rewind that got 404 or 410, with that request.
+    denied_rewinds: BTreeMap<EdgeId, (u64, RequestRecord)>,
 }
 
 /// What a finished exchange means for its player.
@@ -93,6 +97,7 @@ impl Track {
             schedule: BTreeMap::new(),
             target_duration_us: None,
             listed: archive::ListedRange::default(),
+            denied_rewinds: BTreeMap::new(),
         }
     }
 }

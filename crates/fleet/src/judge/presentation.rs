@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use livetier_history::{MediaKind, TrackId};
+use livetier_history::{MediaKind, Predicate, TrackId};
 
 use super::reloads::CachedPlaylist;
 use super::{Judge, Track, decode_document};
@@ -66,10 +66,18 @@ impl Judge {
             mut routes,
             mut pathways,
             steering,
-        } = Multivariant::parse(
-            &decode_document(exchange)?,
-            &mut self.create_resolver(exchange)?,
-        )?;
+        } = self.parse_document(exchange, "playlist", Multivariant::parse)?;
+        let path = request.resource.get_path();
+        if !self.first_opened_us.contains_key(path) {
+            self.first_opened_us
+                .insert(path.to_owned(), exchange.end_us);
+        }
+        // Two media playlists in one directory are different tracks.
+        let stream = if routes.is_empty() {
+            request.viewer.get_entry_resource().get_path()
+        } else {
+            stream
+        };
         if routes.is_empty() {
             routes.push(Route {
                 id: ".".into(),
@@ -100,11 +108,24 @@ impl Judge {
         exchange: &Exchange,
         presentation: &Presentation,
     ) -> anyhow::Result<SteeringManifest> {
-        SteeringManifest::parse(
-            &decode_document(exchange)?,
-            &presentation.routes,
-            &mut self.create_resolver(exchange)?,
-        )
+        self.parse_document(exchange, "steering manifest", |text, resolver| {
+            SteeringManifest::parse(text, &presentation.routes, resolver)
+        })
+    }
+
+    /// Parses the body of `exchange`, and reports a violation of P2d if it is invalid.
+    fn parse_document<T>(
+        &mut self,
+        exchange: &Exchange,
+        description: &str,
+        parse_text: impl FnOnce(&str, &mut Resolver) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let result = decode_document(exchange)
+            .and_then(|text| parse_text(&text, &mut self.create_resolver(exchange)?));
+        result.inspect_err(|error| {
+            let message = format!("the response is not a valid {description}: {error:#}");
+            self.report_violation(Predicate::P2d, message, exchange);
+        })
     }
 
     /// Creates the resolver for the URIs in the response of `exchange`.

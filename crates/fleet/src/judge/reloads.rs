@@ -37,6 +37,7 @@ impl Judge {
         };
         let last = playlist.get_last_position();
         self.check_order(exchange, &playlist, last);
+        self.check_denied_rewind(exchange, source.track, playlist.first_msn);
         let receipt = last.map(|last| PlaylistReceipt {
             track: source.track,
             last,

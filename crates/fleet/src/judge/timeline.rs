@@ -36,6 +36,11 @@ impl Judge {
         }
         let track = &mut self.tracks[track_index];
         track.target_duration_us = Some(playlist.target_duration_us);
+        if playlist.is_ended {
+            let ends = &mut track.evidence.first_ended_us;
+            ends.entry(playlist.get_next_position())
+                .or_insert(exchange.end_us);
+        }
         track.complete_delta(playlist);
         track.listed.include_playlist(playlist);
         let edge = self.sites.edge_names[exchange.request.site.edge].clone();

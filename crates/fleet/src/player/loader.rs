@@ -37,8 +37,8 @@ pub struct Loader {
     pub is_retrying: bool,
     /// A complete response that the playlist has not confirmed yet.
     pub received: Option<Box<Exchange>>,
-    /// An incomplete response, to compare with the next attempt.
-    pub truncated: Option<Box<Exchange>>,
+    /// The incomplete responses to compare with the complete one.
+    pub truncated: Vec<Exchange>,
     pub throughput: ThroughputEstimate,
     /// The loaded initialization section, and its header if it is synthetic.
     init: Option<(Resource, Option<PayloadHeader>)>,
@@ -69,7 +69,7 @@ impl Loader {
             denied_hint: None,
             is_retrying: false,
             received: None,
-            truncated: None,
+            truncated: Vec::new(),
             throughput: ThroughputEstimate::default(),
             init: None,
             previous: None,
@@ -260,18 +260,13 @@ impl Loader {
                 true => RequestClass::Named,
                 false => RequestClass::NamedElsewhere,
             });
-            self.exchange = Some(
-                context.send_request(Request {
-                    source: Some(self.reloader.source.clone()),
-                    position: self.cursor.map(|cursor| cursor.position),
-                    truncated: self
-                        .truncated
-                        .take()
-                        .filter(|exchange| is_expected(exchange)),
-                    buffer_ms: self.get_buffer_ms(session, context.now_us),
-                    ..session.build_request(class, resource)
-                }),
-            );
+            self.exchange = Some(context.send_request(Request {
+                source: Some(self.reloader.source.clone()),
+                position: self.cursor.map(|cursor| cursor.position),
+                truncated: self.truncated.drain(..).filter(is_expected).collect(),
+                buffer_ms: self.get_buffer_ms(session, context.now_us),
+                ..session.build_request(class, resource)
+            }));
         }
         None
     }
@@ -298,7 +293,7 @@ impl Loader {
             track,
             key,
             duration_us: entry.duration_us,
-            init: self.init.as_ref().and_then(|(_, header)| header.as_ref()),
+            init: self.init.as_ref().map(|(_, header)| header.as_ref()),
             previous: self.previous.as_ref(),
         });
         self.previous = exchange.get_media().payloads.map(|run| run.last);

@@ -53,19 +53,23 @@ impl Player {
         context: &mut Context,
     ) {
         let loader = &mut self.loaders[index];
-        (
-            loader.exchange,
-            loader.is_retrying,
-            exchange.request.truncated,
-        ) = (None, false, None);
+        (loader.exchange, loader.is_retrying) = (None, false);
+        loader.truncated = std::mem::take(&mut exchange.request.truncated);
         match outcome {
-            Outcome::Body => loader.received = Some(exchange),
+            Outcome::Body => (loader.received, loader.truncated) = (Some(exchange), Vec::new()),
             Outcome::Premature => loader.denied_hint = Some(exchange),
             _ => {
-                // A synthetic prefix has already been judged by itself.
-                let is_unjudged =
-                    exchange.is_successful() && exchange.get_media().find_error(false).is_none();
-                (loader.truncated, loader.is_retrying) = (is_unjudged.then_some(exchange), true);
+                // A corrupt synthetic prefix has already been reported.
+                let body = exchange.get_media();
+                let is_unjudged = exchange.is_successful() && body.find_error(false).is_none();
+                let is_known = loader
+                    .truncated
+                    .iter()
+                    .any(|earlier| earlier.get_media().fingerprint == body.fingerprint);
+                if is_unjudged && !is_known && body.fingerprint.length > 0 {
+                    loader.truncated.push(*exchange);
+                }
+                loader.is_retrying = true;
                 self.loaders[index].request_at_us = self.handle_failure(outcome.into(), context);
             }
         }

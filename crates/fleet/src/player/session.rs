@@ -95,7 +95,7 @@ impl Session {
             position: None,
             is_delta: false,
             previous: None,
-            truncated: None,
+            truncated: Vec::new(),
             buffer_ms: 0,
         }
     }

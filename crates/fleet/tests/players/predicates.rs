@@ -490,3 +490,62 @@ fn denied_hint_that_is_then_published_breaks_p2d() {
         },
     );
 }
+
+#[test]
+fn media_of_another_stream_or_without_its_initialization_section_breaks_p1a() {
+    let expected = (Predicate::P1a, "from another stream");
+    assert_part_fault_reported(expected, |_, header, reply| {
+        reply.body = PayloadHeader { seed: 9, ..header }.generate_payload();
+    });
+    assert_reported(create_group(1), Stream::new(), expected, |call, reply| {
+        if call.kind == Kind::Init {
+            reply.body = b"<html>".to_vec();
+        }
+    });
+}
+
+#[test]
+fn status_400_for_the_next_part_breaks_p2d() {
+    assert_reported(
+        create_group(1),
+        Stream::new(),
+        (Predicate::P2d, "status 400"),
+        |call, reply| {
+            if matches!(call.kind, Kind::Playlist(Some(_))) {
+                reply.status = 400;
+            }
+        },
+    );
+}
+
+#[test]
+fn other_content_for_a_multivariant_playlist_breaks_p2d() {
+    assert_reported(
+        create_group(1),
+        Stream::new(),
+        (Predicate::P2d, "not a valid playlist"),
+        |_, reply| reply.body = b"<html>".to_vec(),
+    );
+}
+
+#[test]
+fn error_or_other_content_for_a_steering_manifest_breaks_p2d() {
+    for (status, expected_text) in [(500, "status 500"), (200, "not a valid steering manifest")] {
+        let group = Group {
+            steering: true,
+            ..create_group(1)
+        };
+        assert_reported(
+            group,
+            Stream::new(),
+            (Predicate::P2d, expected_text),
+            move |call, reply| match call.kind {
+                Kind::Multivariant => reply
+                    .body
+                    .extend(b"#EXT-X-CONTENT-STEERING:SERVER-URI=\"steering.json\"\n"),
+                Kind::Steering => (reply.status, reply.body) = (status, b"<html>".to_vec()),
+                _ => {}
+            },
+        );
+    }
+}

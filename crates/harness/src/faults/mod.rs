@@ -9,7 +9,7 @@ mod targets;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use livetier_checker::{
     run::{Fault, FaultKind},
@@ -24,6 +24,9 @@ use crate::{
     scenario::{FaultSpec, Scenario},
     testbed::{Testbed, get_unix_time_s},
 };
+
+/// The error for a fault whose turn came after the players had finished.
+pub const NOT_INJECTED_MESSAGE: &str = "the run ended before it was injected";
 
 /// One occurrence of a fault, with its targets chosen.
 struct Injection<'a> {
@@ -43,13 +46,16 @@ pub async fn run_schedule(
     finished: &CancellationToken,
 ) {
     let mut seeds = StdRng::seed_from_u64(!u64::from(scenario.seed));
-    let sequences = scenario.build_schedule().into_iter().map(|sequence| {
+    let schedule = scenario.build_schedule().into_iter().enumerate();
+    let sequences = schedule.map(|(index, sequence)| {
+        // A random sequence fills the run, so any delay moves its last fault past the end.
+        let is_random = index >= scenario.faults.len();
         let mut rng = StdRng::from_rng(&mut seeds);
         async move {
             for spec in &sequence {
                 let delay_s = start + spec.at_s - spec.age_s.unwrap_or(0.0) - get_unix_time_s();
                 sleep_unless_finished(Some(delay_s), finished).await;
-                if finished.is_cancelled() {
+                if finished.is_cancelled() && is_random {
                     return;
                 }
                 // A generator of its own keeps later targets independent of this fault's draws.
@@ -75,7 +81,13 @@ async fn inject_fault(
     finished: &CancellationToken,
 ) -> Result<()> {
     use FaultKind::*;
+    ensure!(!finished.is_cancelled(), NOT_INJECTED_MESSAGE);
     let targets = resolve_selector(testbed, &spec.target, spec.count.unwrap_or(1), &[], rng).await;
+    ensure!(
+        !targets.is_empty() || !spec.kind.needs_target(),
+        "target \"{}\" selects no node",
+        spec.target
+    );
     let injection = Injection {
         testbed,
         spec,

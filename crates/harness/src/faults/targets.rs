@@ -44,6 +44,9 @@ pub async fn resolve_selector(
         names.shuffle(rng);
         let statuses = join_all(names.iter().map(|name| fetch_status(testbed, name))).await;
         let mut candidates: Vec<_> = names.into_iter().zip(statuses).collect();
+        if alternative.has_term("follower") {
+            candidates.retain(|(_, status)| !status.as_ref().is_some_and(is_leader));
+        }
         candidates.sort_by_key(|(_, status)| Reverse(status.as_ref().map_or(0, rank)));
         selected.extend(candidates.into_iter().take(count).map(|(name, _)| name));
     }

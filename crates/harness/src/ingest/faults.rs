@@ -1,6 +1,6 @@
 //! Injects the faults of encoders and gateways.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use livetier_checker::{
     run::{Fault, FaultKind},
@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Ingest;
 use crate::{
-    faults::sleep_unless_finished,
+    faults::{NOT_INJECTED_MESSAGE, sleep_unless_finished},
     scenario::{IngestFault, IngestFaultKind},
     testbed::{Testbed, get_unix_time_s},
     workload::STREAM_NAME,
@@ -25,9 +25,7 @@ impl Ingest {
     pub async fn run_faults(&self, testbed: &Testbed, start: f64, finished: &CancellationToken) {
         let run_fault = async |fault: &IngestFault| {
             sleep_unless_finished(Some(start + fault.at_s - get_unix_time_s()), finished).await;
-            if !finished.is_cancelled()
-                && let Err(error) = self.record_and_inject(testbed, fault, finished).await
-            {
+            if let Err(error) = self.record_and_inject(testbed, fault, finished).await {
                 let IngestFault { kind, at_s, .. } = fault;
                 testbed.record_failure(format!("The {kind} fault at {at_s:.1} s: {error:#}"));
             }
@@ -41,6 +39,7 @@ impl Ingest {
         fault: &IngestFault,
         finished: &CancellationToken,
     ) -> Result<()> {
+        ensure!(!finished.is_cancelled(), NOT_INJECTED_MESSAGE);
         let track = fault
             .track
             .map(|track| format!(", track {track}"))
@@ -87,6 +86,9 @@ impl Ingest {
                 self.start_encoder(testbed, encoder, fault.change_resolution)
             }
             IngestFaultKind::KillGateway => {
+                self.killed_pids
+                    .lock()
+                    .insert(cluster.process(gateway)?.pid());
                 cluster.kill_node(gateway).await?;
                 end.await;
                 cluster.start_node(gateway)

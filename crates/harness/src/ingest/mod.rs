@@ -7,7 +7,7 @@ mod fragment_tap;
 mod record;
 mod upload_tap;
 
-use std::{os::unix::process::ExitStatusExt, sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use axum::Router;
@@ -47,6 +47,8 @@ pub struct Ingest {
     recorder: Arc<UploadRecorder>,
     /// Every ffmpeg process so far.
     runs: Mutex<Vec<(EncoderRun, Arc<Process>)>>,
+    /// The encoders and gateways that the harness has killed.
+    killed_pids: Mutex<HashSet<u32>>,
     taps: DropGuard,
 }
 
@@ -67,6 +69,7 @@ impl Ingest {
             record: Arc::default(),
             recorder: Arc::new(UploadRecorder::create(&options.evidence_directory())?),
             runs: Mutex::default(),
+            killed_pids: Mutex::default(),
             taps: CancellationToken::new().drop_guard(),
         };
         let config = start_upload_taps(&ingest, client_config)?;
@@ -171,7 +174,10 @@ impl Ingest {
 
     fn kill_encoder(&self, encoder: usize) -> Result<()> {
         let run = self.find_latest_run(encoder);
-        run.map_or(Ok(()), |(_, process)| process.send_signal(Signal::KILL))
+        run.map_or(Ok(()), |(_, process)| {
+            self.killed_pids.lock().insert(process.pid());
+            process.send_signal(Signal::KILL)
+        })
     }
 
     fn find_latest_run(&self, encoder: usize) -> Option<(EncoderRun, Arc<Process>)> {
@@ -192,9 +198,8 @@ impl Ingest {
             let path = self
                 .options
                 .build_log_path(&format!("{role}-{}", encoder + 1));
-            let status = process.try_wait()?;
             let is_expected =
-                status.is_none_or(|status| status.signal() == Some(Signal::KILL.as_raw()));
+                process.try_wait()?.is_none() || self.killed_pids.lock().contains(&process.pid());
             ensure!(is_expected, "the {role} has exited; see {}", path.display());
         }
         Ok(())

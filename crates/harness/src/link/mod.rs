@@ -122,6 +122,9 @@ impl Route {
         connections: &mut JoinSet<()>,
     ) {
         loop {
+            // During a drop, connections wait in the kernel's backlog, where they cost no descriptor.
+            self.wait_until_passing(Flow::ToServer).await;
+            self.wait_until_passing(Flow::ToClient).await;
             let Ok((client, _)) = listener.accept().await else {
                 sleep(Duration::from_millis(10)).await;
                 continue;

@@ -181,6 +181,20 @@ impl FaultSpec {
             "repeat",
             "`repeat` and `every_s` go together",
         )?;
+        let last_s =
+            self.at_s + f64::from(self.repeat.unwrap_or(1) - 1) * self.every_s.unwrap_or(0.0);
+        require(
+            last_s < scenario.duration_s,
+            if self.repeat.is_some() {
+                "repeat"
+            } else {
+                "at_s"
+            },
+            format!(
+                "a fault at {last_s} s does not start before the end of the run, at {} s",
+                scenario.duration_s
+            ),
+        )?;
         require_range("delay_ms", self.delay_ms, 0.0..=60_000.0)?;
         require_range("read_delay_ms", self.read_delay_ms, 0.0..=60_000.0)?;
         require_range("mbit_per_s", self.mbit_per_s, 0.001..=1e6)?;
@@ -300,6 +314,17 @@ impl FaultSpec {
 
     fn validate_selectors(&self, scenario: &Scenario, nodes: &[Node]) -> Result<(), KeyError> {
         let all_nodes = Selector::new("nodes");
+        for (key, selector) in [
+            ("target", &self.target),
+            ("peers", self.peers.as_ref().unwrap_or(&all_nodes)),
+        ] {
+            for (term, _) in RUN_TIME_TERMS {
+                let message = format!(
+                    "`{term}` cannot be negated; `follower` with count = 2 selects the origins that do not lead"
+                );
+                require(!selector.has_term(&format!("!{term}")), key, message)?;
+            }
+        }
         let [targets, peers] =
             [&self.target, self.peers.as_ref().unwrap_or(&all_nodes)].map(list_candidates);
         for (key, selector) in [("target", &targets), ("peers", &peers)] {

@@ -93,6 +93,15 @@ impl Scenario {
         self.duration_s = duration_s;
         self.warm_up_s = self.warm_up_s.min(duration_s / 2.0);
         self.faults.retain(|fault| fault.at_s < duration_s);
+        for fault in self
+            .faults
+            .iter_mut()
+            .filter(|fault| fault.repeat.is_some())
+        {
+            let occurrences = fault.expand_repetitions();
+            fault.repeat =
+                Some(occurrences.partition_point(|fault| fault.at_s < duration_s) as u32);
+        }
         if let Some(ingest) = &mut self.ingest {
             ingest.faults.retain(|fault| fault.at_s < duration_s);
         }
