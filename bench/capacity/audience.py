@@ -61,7 +61,7 @@ def run_fleet(
         first = read_usage(server_pid)
         time.sleep(sample_s)
         last = read_usage(server_pid)
-        if fleet.wait() not in (0, 1):
+        if fleet.wait() not in (0, 1, 3):
             raise RuntimeError(f"the fleet failed:\n{log_path.read_text()}")
     failures, measurements = read_report(log_path.with_suffix(".out"))
     measurements["upstream_requests_per_s"] = count_upstream_requests(cluster) / (
@@ -94,7 +94,7 @@ def run_scenario(
         with start_process(
             command, settings.cluster_cpus, log_path, environment
         ) as harness:
-            if harness.wait() not in (0, 1):
+            if harness.wait() not in (0, 1, 3):
                 raise RuntimeError(f"the scenario failed:\n{log_path.read_text()}")
         failures, measurements = read_report(Path(directory, "output", "report.json"))
     return Outcome(

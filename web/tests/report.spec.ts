@@ -19,7 +19,8 @@ test("the report shows every verdict, and plots with the faults marked", async (
   const path = info.outputPath("scenario.toml");
   await writeFile(path, SCENARIO);
   const run = runProgram(BINARY, ["scenario", path, "--output-dir", info.outputPath("run")]);
-  await expect(run).rejects.toMatchObject({ code: 1 });
+  // The missed gate fails the run, unless a busy machine voids it.
+  expect([1, 3]).toContain(await run.catch((error: { code: number }) => error.code));
 
   const url = pathToFileURL(info.outputPath("run/report.html")).href;
   const requestedUrls: string[] = [];

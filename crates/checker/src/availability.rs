@@ -52,10 +52,10 @@ struct Snapshot<'a> {
 type Delays<'a> = BTreeMap<&'a str, u64>;
 
 impl<'a> Availability<'a> {
-    /// Evaluates the faults of `run`, for tracks that total `ladder_mbit_per_s`.
-    pub fn new(run: &'a Run, ladder_mbit_per_s: f64) -> Self {
+    /// Evaluates the faults of `run` that pass `filter`, for tracks that total `ladder_mbit_per_s`.
+    pub fn new(run: &'a Run, ladder_mbit_per_s: f64, filter: fn(&&Fault) -> bool) -> Self {
         let resolve = |fault| ResolvedFault::new(fault, run, ladder_mbit_per_s);
-        let faults: Vec<_> = run.faults.iter().map(resolve).collect();
+        let faults: Vec<_> = run.faults.iter().filter(filter).map(resolve).collect();
         let change_times: BTreeSet<u64> = faults
             .iter()
             .flat_map(|fault| {

@@ -14,7 +14,7 @@ use crate::commands::{Command, Outcome};
 #[derive(Parser)]
 #[command(
     version,
-    after_help = "Exit status: 0 for success, 1 for a broken promise or a missed gate, 2 for a usage or set-up error."
+    after_help = "Exit status: 0 for success, 1 for a broken promise or a missed gate, 2 for a usage or set-up error, 3 for a void run."
 )]
 struct Arguments {
     #[command(subcommand)]
@@ -27,6 +27,7 @@ fn main() -> ExitCode {
     match result {
         Ok(Outcome::Success) => ExitCode::SUCCESS,
         Ok(Outcome::Failure) => ExitCode::from(1),
+        Ok(Outcome::Void) => ExitCode::from(3),
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::from(2)

@@ -212,9 +212,9 @@ async fn play_under_faults(
     };
     let faults = interrupt.run_until_cancelled(run_schedule(testbed, scenario, start, &finished));
     let (status, _) = tokio::join!(wait_for_fleet, faults);
-    // Status 1 is the fleet's own verdict, which knows nothing of the faults.
+    // Statuses 1 and 3 are the fleet's own verdict, which knows nothing of the faults.
     match status?.code() {
-        Some(0 | 1) => Ok(()),
+        Some(0 | 1 | 3) => Ok(()),
         _ => Err(fleet.describe_exit()),
     }
 }

@@ -5,10 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use livetier_history::{Cohort, Merge};
 
 use super::Context;
-use crate::{
-    run::FaultKind,
-    time::{IntervalSet, SECOND},
-};
+use crate::time::{IntervalSet, SECOND};
 
 /// Parts count in the second of their scheduled send, which can precede the fault that delays them.
 const BEFORE_FAULT_US: u64 = 2 * SECOND;
@@ -53,14 +50,7 @@ impl<'a> Context<'a> {
             .get_paths(self.resolve_name(edge))
             .no_live_path;
         let unreachable = self.find_unreachable_times(edge);
-        // A measured stall excuses no gate.
-        let stalls = self
-            .availability
-            .collect_intervals(|fault| fault.fault.kind == FaultKind::HostStall);
-        let outages = no_path
-            .into_iter()
-            .chain(unreachable.iter())
-            .flat_map(|outage| stalls.find_gaps(outage));
+        let outages = no_path.into_iter().chain(unreachable.iter());
         let outages = outages.map(|outage| outage.widen(BEFORE_FAULT_US, 0));
         self.widen_intervals(outages, AFTER_FAULT_US)
     }

@@ -82,6 +82,15 @@ pub(crate) fn check_predicates(context: &Context) -> Findings {
 }
 
 impl<'a> Context<'a> {
+    /// Like [`Self::new`], but each measured stall of the machine counts as a pause of every node.
+    pub fn with_host_stalls(evidence: &'a Evidence) -> Self {
+        let ladder_mbit_per_s = evidence.publication.compute_ladder_mbit_per_s();
+        Self {
+            availability: Availability::new(&evidence.run, ladder_mbit_per_s, |_| true),
+            ..Self::new(evidence)
+        }
+    }
+
     pub fn new(evidence: &'a Evidence) -> Self {
         let Evidence {
             run, publication, ..
@@ -109,7 +118,11 @@ impl<'a> Context<'a> {
         }
         Self {
             evidence,
-            availability: Availability::new(run, publication.compute_ladder_mbit_per_s()),
+            availability: Availability::new(
+                run,
+                publication.compute_ladder_mbit_per_s(),
+                |fault| fault.kind != FaultKind::HostStall,
+            ),
             clock_error_us: convert_to_microseconds(run.clock_error_ms / 1e3),
             span: evidence.compute_span(),
             nodes,

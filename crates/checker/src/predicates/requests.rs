@@ -79,7 +79,12 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
             .entry(&key.edge)
             .or_insert_with(|| Excuses::new(context, &key.edge));
         if let Some(verdict) = judge_failure(key, failures, excuses) {
-            findings.timing_violations.record(to_violation(verdict));
+            // No delay makes a reset the right answer.
+            let violations = match key.kind {
+                FailureKind::ResetBeforeHeaders => &mut findings.violations,
+                _ => &mut findings.timing_violations,
+            };
+            violations.record(to_violation(verdict));
         }
     }
 }

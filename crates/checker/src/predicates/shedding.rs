@@ -38,18 +38,32 @@ pub fn check_shedding(context: &Context, findings: &mut Findings) {
         let excuses = excuses_by_link
             .entry((&transfer.client, &transfer.server))
             .or_insert_with(|| Excuses::new(context, &transfer.client, &transfer.server));
-        if transfer.end_us >= part.expiry_us || excuses.interrupted.overlaps(transfer.to_interval())
-        {
+        if transfer.end_us >= part.expiry_us {
             continue;
         }
-        findings.count_checks(Predicate::P5b, 1);
-        if let Some(problem) = judge_transfer(context, transfer, part.ack_us, excuses) {
-            let message = format!(
+        let describe_problem = |problem| {
+            format!(
                 "{} {problem}{}",
                 transfer.server,
                 context.describe_transfer(transfer)
+            )
+        };
+        let is_interrupted = excuses.interrupted.overlaps(transfer.to_interval());
+        let available_us =
+            part.ack_us + context.get_origin_delay_us(&transfer.server) + context.clock_error_us;
+        findings.count_checks(Predicate::P5b, (!is_interrupted).into());
+        if let Some(problem) = judge_answer(transfer, available_us, is_interrupted) {
+            findings.add_violation(Predicate::P5b, transfer.end_us, describe_problem(problem));
+        } else if !is_interrupted
+            && let Some(problem) =
+                judge_timing(transfer, part.ack_us + context.clock_error_us, excuses)
+                    .or_else(|| judge_refusal(context, transfer, available_us, excuses))
+        {
+            findings.add_timing_violation(
+                Predicate::P5b,
+                transfer.end_us,
+                describe_problem(problem),
             );
-            findings.add_timing_violation(Predicate::P5b, transfer.end_us, message);
         }
     }
     check_priorities(context, findings);
@@ -71,42 +85,54 @@ impl Excuses {
     }
 }
 
-fn judge_transfer(
-    context: &Context,
+/// Finds the answers that no delay can make right. The shield can know the part from `available_us`.
+fn judge_answer(
     transfer: &Transfer,
-    ack_us: u64,
-    excuses: &Excuses,
+    available_us: u64,
+    is_interrupted: bool,
 ) -> Option<&'static str> {
-    let due_us = transfer.arrival_us.max(ack_us + context.clock_error_us);
+    match transfer.status {
+        Some(503) => {
+            (!transfer.has_retry_after).then_some("answered 503 without a valid Retry-After")
+        }
+        _ if transfer.end_us <= available_us => None,
+        Some(200..300) | None => {
+            let is_reset = transfer.outcome == TransferOutcome::ServerReset
+                && transfer.first_byte_us.is_none();
+            (is_reset && !is_interrupted).then_some("reset a request instead of shedding it")
+        }
+        Some(_) => Some("answered a request for an acknowledged part with an error other than 503"),
+    }
+}
+
+fn judge_timing(transfer: &Transfer, ack_us: u64, excuses: &Excuses) -> Option<&'static str> {
+    let due_us = transfer.arrival_us.max(ack_us);
     if transfer.first_byte_us.unwrap_or(transfer.end_us) > due_us + QUEUE_LIMIT_US {
         return Some("neither started nor shed a request within 1.5 s");
     }
     let has_path = !excuses.no_path.overlaps(transfer.to_interval());
-    if transfer.first_byte_us.is_some() {
-        let has_stalled = transfer.longest_pause_us > QUEUE_LIMIT_US && has_path;
-        return has_stalled.then_some("made no progress on a body for 1.5 s");
-    }
+    (transfer.longest_pause_us > QUEUE_LIMIT_US && has_path)
+        .then_some("made no progress on a body for 1.5 s")
+}
+
+/// A refusal is the right answer of a shield that is short of CPU time, so it counts as a missed
+/// time limit.
+fn judge_refusal(
+    context: &Context,
+    transfer: &Transfer,
+    available_us: u64,
+    excuses: &Excuses,
+) -> Option<&'static str> {
+    let is_during = |times: &IntervalSet| times.overlaps(transfer.to_interval());
     // A fetch that was held through a loss of quorum times out unless its part arrives first.
-    let allowance_us = match transfer.priority == Priority::Live
-        && excuses.no_quorum.overlaps(transfer.to_interval())
-    {
-        true => DELAY_ALLOWANCE_US,
-        false => 0,
-    };
-    let available_us =
-        ack_us + context.get_origin_delay_us(&transfer.server) + context.clock_error_us;
-    match transfer.status {
-        _ if transfer.end_us <= available_us => None,
-        Some(503) if !transfer.has_retry_after => Some("answered 503 without a valid Retry-After"),
-        Some(503) if transfer.end_us <= available_us + allowance_us => None,
-        // A path has at most two shields, so a shield need not relay its peer's request to a third.
-        Some(503) if context.has_role(&transfer.client, Role::Shield) => None,
-        Some(503) => (has_path && !excuses.overload.overlaps(transfer.to_interval()))
-            .then_some("refused a request, with a path and no scheduled overload"),
-        Some(200..300) | None => (transfer.outcome == TransferOutcome::ServerReset)
-            .then_some("reset a request instead of shedding it"),
-        Some(_) => Some("answered a request for an acknowledged part with an error other than 503"),
-    }
+    let was_held = transfer.priority == Priority::Live && is_during(&excuses.no_quorum);
+    let allowance_us = if was_held { DELAY_ALLOWANCE_US } else { 0 };
+    let is_excused = !transfer.is_refused()
+        || transfer.end_us <= available_us + allowance_us
+        || is_during(&excuses.overload)
+        || is_during(&excuses.no_path)
+        || context.has_role(&transfer.client, Role::Shield);
+    (!is_excused).then_some("refused a request, with a path and no scheduled overload")
 }
 
 /// Reports each live request that a shield shed between two seconds in which it admitted rewinds.

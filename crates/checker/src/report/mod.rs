@@ -140,6 +140,14 @@ impl Report {
     pub fn from_evidence(evidence: &Evidence) -> Self {
         let (run, context) = (&evidence.run, Context::new(evidence));
         let findings = check_predicates(&context);
+        // A stall of the machine removes no violation. It only decides between failed and void.
+        let has_stalls = run
+            .faults
+            .iter()
+            .any(|fault| fault.kind == FaultKind::HostStall);
+        let unexplained =
+            has_stalls.then(|| check_predicates(&Context::with_host_stalls(evidence)));
+        let unexplained = unexplained.as_ref().unwrap_or(&findings);
         let processes = measure_usage(&context);
         let measurements = measure_run(&context, &processes);
         let groups = measure_groups(&context);
@@ -147,8 +155,9 @@ impl Report {
         run.nodes
             .iter()
             .for_each(|node| *node_counts.entry(node.role).or_default() += 1);
-        let judge =
-            |&(id, title): &(_, &'static str)| judge_promise(&context, &findings, id, title);
+        let judge = |&(id, title): &(_, &'static str)| {
+            judge_promise(&context, &findings, unexplained, id, title)
+        };
         let mut report = Self {
             version: REPORT_VERSION,
             name: if run.name.is_empty() {
@@ -177,18 +186,9 @@ impl Report {
             violations: findings.violations,
         };
         report.violations.merge_from(findings.timing_violations);
-        report.verdict = report.decide_verdict(evidence.is_void() && !run.promises_only);
+        report.verdict = report.decide_verdict(evidence.is_void());
         report.reasons = list_reasons(&report);
         report
-    }
-
-    /// Whether every required promise and gate held. A void run can meet them all, but its load
-    /// was not offered on time, so a benchmark must also read [`Self::verdict`].
-    pub fn has_passed(&self) -> bool {
-        let is_violated = |promise: &PromiseResult| promise.required && promise.violation_count > 0;
-        self.verdict == Status::Passed
-            || (self.decide_verdict(false) == Status::Passed
-                && !self.promises.iter().any(is_violated))
     }
 
     /// Writes `report.json`, `report.html` and, if there are any, all proofs in `directory`.
@@ -207,24 +207,28 @@ impl Report {
     }
 
     fn decide_verdict(&self, is_void: bool) -> Status {
-        let is_broken =
-            |promise: &PromiseResult| promise.required && promise.status == Status::Failed;
+        let has_promise = |status| {
+            self.promises
+                .iter()
+                .any(|promise| promise.required && promise.status == status)
+        };
         let is_missed = |gate: &GateResult| gate.required && gate.status != Status::Passed;
-        if !self.failures.is_empty() || self.promises.iter().any(is_broken) {
+        let has_missed_gate = !is_void && self.gates.iter().any(is_missed);
+        if !self.failures.is_empty() || has_promise(Status::Failed) || has_missed_gate {
             Status::Failed
-        } else if is_void {
+        } else if is_void || has_promise(Status::Void) {
             Status::Void
-        } else if self.gates.iter().any(is_missed) {
-            Status::Failed
         } else {
             Status::Passed
         }
     }
 }
 
+/// `unexplained` has the findings that remain if each stall of the machine counts as a pause of every node.
 fn judge_promise(
     context: &Context,
     findings: &Findings,
+    unexplained: &Findings,
     id: Predicate,
     title: &'static str,
 ) -> PromiseResult {
@@ -235,8 +239,10 @@ fn judge_promise(
     let status = match (certain_count, timing_count, check_count) {
         (0, 0, 0) => Status::NotChecked,
         (0, 0, _) => Status::Passed,
-        (0, ..) if context.evidence.is_void() => Status::Void,
-        _ => Status::Failed,
+        _ if unexplained.violations.counts.contains_key(&id) => Status::Failed,
+        _ if context.evidence.is_void() => Status::Void,
+        _ if unexplained.timing_violations.counts.contains_key(&id) => Status::Failed,
+        _ => Status::Void,
     };
     let violations = sources
         .iter()

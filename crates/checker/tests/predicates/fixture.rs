@@ -119,6 +119,14 @@ impl Fixture {
         self.evidence.transfers.last_mut().unwrap()
     }
 
+    /// Adds a fetch of part 3 by `edge-1` that `shield-1` refused 5 s into the run.
+    pub fn add_refusal(&mut self) -> &mut Transfer {
+        let transfer = self.add_transfer("edge-1", "shield-1", [5000; 3]);
+        (transfer.status, transfer.has_retry_after) = (Some(503), true);
+        (transfer.first_byte_us, transfer.byte_count) = (None, 0);
+        transfer
+    }
+
     /// Adds a request to `edge-1` for part `index` that failed 5 s into the run.
     pub fn add_failure(&mut self, class: RequestClass, kind: FailureKind, index: u64) {
         let (edge, sent_us, end_us) = ("edge-1".to_owned(), to_time_us(5000), to_time_us(5010));

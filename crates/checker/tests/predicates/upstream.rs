@@ -1,17 +1,10 @@
 use livetier_checker::{
-    observation::{Priority, Transfer, TransferOutcome},
+    observation::{Priority, TransferOutcome},
     run::FaultKind,
 };
 use livetier_history::Predicate::*;
 
 use crate::fixture::*;
-
-fn add_refusal(fixture: &mut Fixture) -> &mut Transfer {
-    let transfer = fixture.add_transfer("edge-1", "shield-1", [5000; 3]);
-    (transfer.status, transfer.has_retry_after) = (Some(503), true);
-    (transfer.first_byte_us, transfer.byte_count) = (None, 0);
-    transfer
-}
 
 #[test]
 fn second_origin_fetch_needs_a_restart_or_an_interrupted_transfer() {
@@ -57,7 +50,7 @@ fn queueing_counts_from_the_acknowledgement() {
 #[test]
 fn shedding_is_a_503_with_retry_after_in_an_overload() {
     let mut fixture = Fixture::new();
-    add_refusal(&mut fixture);
+    fixture.add_refusal();
     fixture.assert_broken(&[P5b]);
     fixture.add_fault(FaultKind::Overload, "shield-1", [4000, 6000]);
     fixture.assert_broken(&[]);
@@ -77,7 +70,7 @@ fn fetch_held_through_a_loss_of_quorum_may_be_refused_until_its_part_can_arrive(
     ] {
         let mut fixture = Fixture::new();
         fixture.uploads[14].reply_us = Some(to_time_us(ack_ms));
-        let transfer = add_refusal(&mut fixture);
+        let transfer = fixture.add_refusal();
         (transfer.part.index, transfer.arrival_us) = (14, to_time_us(4000));
         fixture.add_fault(FaultKind::Pause, origins, [4600, 4900]);
         fixture.assert_broken(expected);
@@ -89,7 +82,7 @@ fn rewinds_are_shed_before_live_requests() {
     for (priority, expected) in [(Priority::Rewind, &[][..]), (Priority::Live, &[P5b])] {
         let mut fixture = Fixture::new();
         fixture.add_fault(FaultKind::Overload, "shield-1", [4000, 6000]);
-        add_refusal(&mut fixture).priority = priority;
+        fixture.add_refusal().priority = priority;
         for time_ms in [4900, 5100] {
             fixture
                 .add_transfer("edge-2", "shield-1", [time_ms; 3])

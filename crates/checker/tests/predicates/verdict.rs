@@ -2,7 +2,9 @@ use std::fs;
 
 use livetier_checker::{
     gates::Metric,
-    observation::{Observation, ObservationWriter, ResourceSample, Traffic, read_observations},
+    observation::{
+        Observation, ObservationWriter, ResourceSample, Traffic, TransferOutcome, read_observations,
+    },
     report::Status,
     run::FaultKind,
 };
@@ -65,18 +67,69 @@ fn explicit_gate_without_evidence_or_missing_shard_fails_the_run() {
     assert_eq!(fixture.build_report().verdict, Status::Failed);
 }
 
-#[test]
-fn slow_fleet_voids_time_limits_but_not_wrong_answers() {
+fn create_slow_fleet(lag_us: u64, promises_only: bool) -> Fixture {
     let mut fixture = Fixture::new();
+    fixture.evidence.run.promises_only = promises_only;
     fixture.evidence.history.workers[0]
         .scheduling_lag_us
-        .record(30_000);
-    assert!(fixture.build_report().has_passed());
-    fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
-    assert_eq!(fixture.build_report().verdict, Status::Void);
-    assert!(!fixture.build_report().has_passed());
-    fixture.add_failure(RequestClass::Hint, FailureKind::Status(404), 16);
-    assert_eq!(fixture.build_report().verdict, Status::Failed);
+        .record(lag_us);
+    fixture
+}
+
+#[test]
+fn slow_fleet_voids_the_run_with_or_without_a_missed_time_limit() {
+    for promises_only in [false, true] {
+        for (lag_us, expected) in [
+            (19_000, [Status::Passed, Status::Failed]),
+            (21_000, [Status::Void; 2]),
+        ] {
+            let mut fixture = create_slow_fleet(lag_us, promises_only);
+            assert_eq!(fixture.build_report().verdict, expected[0]);
+            fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
+            assert_eq!(fixture.build_report().verdict, expected[1]);
+        }
+    }
+}
+
+#[test]
+fn wrong_answer_fails_a_run_with_a_slow_fleet() {
+    let wrong_answers: [fn(&mut Fixture); 7] = [
+        |fixture| fixture.add_failure(RequestClass::Hint, FailureKind::Status(404), 16),
+        |fixture| fixture.add_failure(RequestClass::Hint, FailureKind::ResetBeforeHeaders, 16),
+        |fixture| fixture.add_refusal().has_retry_after = false,
+        |fixture| fixture.add_refusal().status = Some(404),
+        |fixture| {
+            let transfer = fixture.add_refusal();
+            (transfer.status, transfer.arrival_us) = (Some(500), to_time_us(2000));
+        },
+        |fixture| {
+            let transfer = fixture.add_refusal();
+            (transfer.status, transfer.outcome) = (None, TransferOutcome::ServerReset);
+        },
+        |fixture| {
+            fixture.add_transfer("shield-1", "origin-1", [1010; 3]);
+            fixture.add_transfer("shield-1", "origin-2", [6010; 3]);
+        },
+    ];
+    for add_wrong_answer in wrong_answers {
+        let mut fixture = create_slow_fleet(30_000, true);
+        add_wrong_answer(&mut fixture);
+        let report = fixture.build_report();
+        assert_eq!(report.verdict, Status::Failed, "{report}");
+    }
+}
+
+#[test]
+fn stall_of_the_machine_voids_only_the_time_limits_that_were_missed_in_it() {
+    for (end_ms, expected) in [(4010, Status::Void), (3990, Status::Failed)] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::HostStall, "nodes", [3000, end_ms]);
+        assert_eq!(fixture.build_report().verdict, Status::Passed);
+        fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
+        assert_eq!(fixture.build_report().verdict, expected);
+        add_cohort(&mut fixture, "live", None, 100).stalled_viewers = 1;
+        assert_eq!(fixture.build_report().verdict, Status::Failed);
+    }
 }
 
 #[test]

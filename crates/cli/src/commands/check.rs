@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use livetier_checker::{Evidence, Report};
+use livetier_checker::{Evidence, Report, report::Status};
 
 use super::Outcome;
 use crate::output::{print_json, print_line};
@@ -52,5 +52,15 @@ pub fn report_verdict(evidence: &Evidence, directory: &Path, is_json: bool) -> R
             directory.join("report.html").display()
         ))?;
     }
-    Ok(Outcome::from_success(report.has_passed()))
+    Ok(report.verdict.into())
+}
+
+impl From<Status> for Outcome {
+    fn from(verdict: Status) -> Self {
+        match verdict {
+            Status::Passed => Self::Success,
+            Status::Void => Self::Void,
+            Status::Failed | Status::NotChecked => Self::Failure,
+        }
+    }
 }

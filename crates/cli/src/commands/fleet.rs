@@ -122,7 +122,7 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         true => print_json(&report)?,
         false => print_line(&report)?,
     }
-    Ok(Outcome::from_success(report.has_passed()))
+    Ok(report.verdict.into())
 }
 
 impl Arguments {

@@ -26,6 +26,8 @@ pub enum Outcome {
     Success,
     /// Exit status 1: a broken promise or a missed gate.
     Failure,
+    /// Exit status 3: the test machine fell behind, so the run proves no time limit.
+    Void,
 }
 
 #[derive(clap::Subcommand)]
