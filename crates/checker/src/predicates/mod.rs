@@ -187,15 +187,11 @@ impl<'a> Context<'a> {
             .collect()
     }
 
-    /// Returns when `edge` was halted, or cut off from its viewers.
+    /// Returns when `edge` was halted, or had no link to its viewers that could carry the ladder.
     pub fn find_unreachable_times(&self, edge: &str) -> IntervalSet {
         let edge = self.resolve_name(edge);
-        self.availability.collect_intervals(|fault| {
-            let is_rate_cap = fault.fault.kind == FaultKind::RateCap;
-            fault.halts(edge)
-                || fault.cuts_link(edge, VIEWERS)
-                || (is_rate_cap && fault.affects_link(edge, VIEWERS))
-        })
+        self.availability
+            .collect_intervals(|fault| fault.halts(edge) || fault.blocks_link(edge, VIEWERS))
     }
 
     /// Returns when an overload was scheduled on the node `key`, or on any node of a tier above it.

@@ -127,6 +127,12 @@ impl Fixture {
         transfer
     }
 
+    /// Limits the link between `edge-1` and its viewers for the whole run.
+    pub fn cap_viewer_link(&mut self, mbit_per_s: f64) {
+        let fault = self.add_fault(FaultKind::RateCap, "edge-1", [0, 20_000]);
+        (fault.peers, fault.mbit_per_s) = (Selector::new("viewers"), Some(mbit_per_s));
+    }
+
     /// Adds a request to `edge-1` for part `index` that failed 5 s into the run.
     pub fn add_failure(&mut self, class: RequestClass, kind: FailureKind, index: u64) {
         let (edge, sent_us, end_us) = ("edge-1".to_owned(), to_time_us(5000), to_time_us(5010));

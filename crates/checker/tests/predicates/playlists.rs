@@ -195,3 +195,14 @@ fn multivariant_playlist_may_be_missing_only_for_an_unpublished_stream() {
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn rate_cap_on_viewers_is_an_excuse_only_below_the_rate_of_the_ladder() {
+    for (mbit_per_s, expected) in [(0.02, &[][..]), (0.03, &[P2d, P3a, P3b])] {
+        let mut fixture = wait_at_part_ten(5000);
+        fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
+        fixture.add_failure(RequestClass::Named, FailureKind::ResetBeforeHeaders, 3);
+        fixture.cap_viewer_link(mbit_per_s);
+        fixture.assert_broken(expected);
+    }
+}
