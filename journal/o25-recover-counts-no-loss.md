@@ -7,6 +7,11 @@
 **Fix.** A peer that a forced recovery has left out counts as having no copy until it answers again. Lost parts are
 retried, so its copies are still used if it returns.
 
-**Cost.** That is kept in memory. After a restart the origin is again unready until the third one runs.
+The first fix kept that in memory, so a restarted origin was unready again. It is now in `log/exclusions.v2`.
 
-**Test.** `forced_recovery_without_the_third_origin_counts_the_lost_parts`.
+`livetier publish` exited at the 409 `position_ahead` that follows such a loss. It now continues after a discontinuity.
+
+**Cost.** One more file.
+
+**Tests.** `forced_recovery_without_the_third_origin_counts_the_lost_parts`,
+`publish_command_continues_after_a_recovery_that_lost_its_parts`.

@@ -10,6 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
+use serde::Serialize;
 
 use crate::{
     LogId, LogWrite, Snapshot,
@@ -20,6 +21,7 @@ use crate::{
 const LOG_NAMES: FileNames = ["log.v2", "log.v1"];
 const SNAPSHOT_NAMES: FileNames = ["snapshot.v2", "snapshot.v1"];
 const COMMIT_NAME: &str = "commit.v2";
+const EXCLUSIONS_NAME: &str = "exclusions.v2";
 /// When another program fills the disk, the log still has room for this much: about 20 minutes of
 /// ticks, and the deletion that frees space.
 const MIN_PREALLOCATED_BYTES: u64 = 128 << 10;
@@ -112,17 +114,19 @@ impl Disk {
 
     /// Stores an applied entry for [`crate::Replica::restore_commit`]. Losing it is safe.
     pub fn write_commit(&self, applied: LogId, should_sync: bool) -> io::Result<()> {
-        let mut encoded = Vec::new();
-        encode_frame(&applied, &mut encoded);
-        let mut file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(self.path.join(COMMIT_NAME))?;
-        match should_sync {
-            true => write_synced(&file, &encoded),
-            false => file.write_all(&encoded),
-        }
+        self.overwrite_frame(COMMIT_NAME, &applied, should_sync)
+    }
+
+    /// Returns what [`Self::write_exclusions`] stored. An absent or corrupt file excludes no peer.
+    pub fn read_exclusions(&self) -> io::Result<[bool; 3]> {
+        let encoded = self.read_file(EXCLUSIONS_NAME)?.unwrap_or_default();
+        Ok(decode_frame(&mut &encoded[..]).unwrap_or_default())
+    }
+
+    /// Stores [`crate::ReplicaStatus::is_excluded`] for [`crate::Replica::restore_exclusions`].
+    pub fn write_exclusions(&self, is_excluded: [bool; 3]) -> io::Result<()> {
+        self.overwrite_frame(EXCLUSIONS_NAME, &is_excluded, true)?;
+        self.directory.sync_all()
     }
 
     /// Makes `write` durable. Fails if another program has deleted, replaced or truncated the log,
@@ -160,6 +164,25 @@ impl Disk {
     /// Whether [`Self::write_log`] fails until the next [`Self::write_snapshot`].
     pub fn is_snapshot_lost(&self) -> bool {
         self.is_snapshot_lost.load(Ordering::Relaxed)
+    }
+
+    fn overwrite_frame(
+        &self,
+        name: &str,
+        value: &impl Serialize,
+        should_sync: bool,
+    ) -> io::Result<()> {
+        let mut encoded = Vec::new();
+        encode_frame(value, &mut encoded);
+        let mut file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.path.join(name))?;
+        match should_sync {
+            true => write_synced(&file, &encoded),
+            false => file.write_all(&encoded),
+        }
     }
 
     fn append_to_log(&self, bytes: &[u8]) -> io::Result<()> {

@@ -108,15 +108,13 @@ impl StreamPublisher {
                 .collect();
             times_us.sort_unstable();
             for time_us in times_us.into_iter().filter(|&time_us| time_us < end_us) {
-                self.publish_until(period, &mut cursors, time_us).await?;
-                period = Period {
-                    first_msn: self.insert_discontinuity().await?,
-                    date_us: time_us,
-                    ..period
-                };
-                cursors.iter_mut().for_each(|cursor| cursor.ordinal = 0);
+                self.publish_live_until(&mut period, &mut cursors, time_us)
+                    .await?;
+                self.begin_period(&mut period, &mut cursors, time_us)
+                    .await?;
             }
-            self.publish_until(period, &mut cursors, end_us).await
+            self.publish_live_until(&mut period, &mut cursors, end_us)
+                .await
         };
         let stall_s: f64 = self.options.stall.iter().map(|stall| stall.value).sum();
         let timeout = self.options.duration.map_or(Duration::MAX, |duration_s| {
@@ -260,6 +258,39 @@ impl StreamPublisher {
         Ok(next_msn)
     }
 
+    /// Inserts a discontinuity, after which the media starts at `date_us`.
+    async fn begin_period(
+        &self,
+        period: &mut Period,
+        cursors: &mut [TrackCursor],
+        date_us: u64,
+    ) -> Result<()> {
+        (period.first_msn, period.date_us) = (self.insert_discontinuity().await?, date_us);
+        cursors.iter_mut().for_each(|cursor| cursor.ordinal = 0);
+        Ok(())
+    }
+
+    /// Like [`Self::publish_until`], but begins a period if a forced recovery has lost parts.
+    async fn publish_live_until(
+        &self,
+        period: &mut Period,
+        cursors: &mut [TrackCursor],
+        end_us: u64,
+    ) -> Result<()> {
+        while let Err(error) = self.publish_until(*period, cursors, end_us).await {
+            if !is_conflict(&error, ConflictReason::PositionAhead) {
+                return Err(error);
+            }
+            tracing::warn!(
+                stream = self.name,
+                "a forced recovery has lost parts, so the stream continues after a discontinuity"
+            );
+            self.begin_period(period, cursors, get_unix_time_us().min(end_us))
+                .await?;
+        }
+        Ok(())
+    }
+
     /// Publishes parts until none is overdue, and returns the date from which the media is live.
     async fn write_history(
         &self,
@@ -345,13 +376,9 @@ impl StreamPublisher {
         cursor: &mut TrackCursor,
         error: anyhow::Error,
     ) -> Result<()> {
-        let Some(IngestError::Conflict {
-            reason: ConflictReason::PositionPassed,
-            ..
-        }) = error.downcast_ref()
-        else {
+        if !is_conflict(&error, ConflictReason::PositionPassed) {
             return Err(error);
-        };
+        }
         let status = self.fetch_status().await?;
         if status.writer_first_msn > Some(period.first_msn) {
             return Err(error.context("another encoder has inserted a discontinuity"));
@@ -455,6 +482,10 @@ impl StreamPublisher {
     fn describe_next_part(&self, cursor: &TrackCursor) -> PartLayout {
         self.source.describe_part(cursor.track, cursor.ordinal)
     }
+}
+
+fn is_conflict(error: &anyhow::Error, expected: ConflictReason) -> bool {
+    matches!(error.downcast_ref(), Some(IngestError::Conflict { reason, .. }) if *reason == expected)
 }
 
 /// Returns the media time that fits into one batch of every track. Tracks advance together in such

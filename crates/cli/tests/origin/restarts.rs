@@ -46,6 +46,16 @@ async fn stop_machine(origins: &Origins, name: &str) {
     fs::remove_file(find_position_file(&origins.load_context(name))).unwrap();
 }
 
+async fn wait_for_stored_commit(origins: &Origins, name: &str) {
+    let read_commit = || fs::read(origins.node(name).data_dir.join("log/commit.v2")).ok();
+    // A read makes the origin current, and the next two writes of the file begin after it.
+    origins.get_stream(name).await;
+    for _ in 0..2 {
+        let previous = read_commit();
+        wait_until("the commit is stored", async || read_commit() != previous).await;
+    }
+}
+
 async fn force_recovery(origins: &Origins) {
     let output = origins
         .run_command(&["recover", "--accept-data-loss"])
@@ -94,17 +104,8 @@ async fn ingest_resumes_after_process_restarts_but_not_with_an_old_disk() {
 #[tokio::test]
 async fn rebooted_origins_serve_their_parts_while_they_wait() {
     let (origins, survivors) = (start_with_loss(NAMES[2]).await, &NAMES[..2]);
-    let read_commit = |name| fs::read(origins.node(name).data_dir.join("log/commit.v2")).ok();
     for name in survivors {
-        // A read makes the origin current, and the next two writes of the file begin after it.
-        origins.get_stream(name).await;
-        for _ in 0..2 {
-            let previous = read_commit(name);
-            wait_until("the commit is stored", async || {
-                read_commit(name) != previous
-            })
-            .await;
-        }
+        wait_for_stored_commit(&origins, name).await;
     }
     for name in survivors {
         stop_machine(&origins, name).await;
@@ -157,6 +158,55 @@ async fn forced_recovery_without_the_third_origin_counts_the_lost_parts() {
             origins.sum_metric(name, "livetier_origin_lost_parts").await,
             6.0
         );
+    }
+    for name in [survivor, wiped] {
+        wait_for_stored_commit(&origins, name).await;
+        origins.kill_node(name).await.unwrap();
+        origins.restart_node(name).await;
+        assert_eq!(
+            origins.sum_metric(name, "livetier_origin_lost_parts").await,
+            6.0
+        );
+    }
+}
+
+#[tokio::test]
+async fn publish_command_continues_after_a_recovery_that_lost_its_parts() {
+    let [stale, wiped, absent] = NAMES;
+    let origins = Origins::create(OriginSettings::default())
+        .start_nodes()
+        .await;
+    let fetch_next_msn = async |name| {
+        let request = origins.build_request(name, Method::GET, "/v1/streams/published");
+        let status: serde_json::Value = send_with_retries(request).await.json().await.unwrap();
+        status["tracks"][0]["next_msn"].as_u64().unwrap_or(0)
+    };
+    let wait_for_two_segments = async |name| {
+        let expected_msn = fetch_next_msn(name).await + 2;
+        wait_until("the stream advances", async || {
+            fetch_next_msn(name).await >= expected_msn
+        })
+        .await;
+    };
+    let lose_parts = async {
+        origins.kill_node(absent).await.unwrap();
+        wait_for_two_segments(stale).await;
+        origins.restart_node(absent).await;
+        origins.kill_node(stale).await.unwrap();
+        wait_for_two_segments(wiped).await;
+        origins.kill_node(absent).await.unwrap();
+        origins.kill_and_wipe(wiped).await;
+        start_waiting_origin(&origins, stale).await;
+        start_waiting_origin(&origins, wiped).await;
+        force_recovery(&origins).await;
+        wait_for_two_segments(stale).await;
+    };
+    let arguments =
+        "publish --stream published --video-kbps 100 --size-scale 0.1 --segment-duration 1";
+    let arguments = Vec::from_iter(arguments.split(' '));
+    tokio::select! {
+        output = origins.run_command(&arguments) => panic!("publish has exited: {output:?}"),
+        () = lose_parts => {}
     }
 }
 

@@ -49,6 +49,13 @@ impl Replica {
         self.cluster = cluster.or(self.cluster);
     }
 
+    /// Restores [`super::ReplicaStatus::is_excluded`] of the previous process.
+    pub fn restore_exclusions(&mut self, is_excluded: [bool; 3]) {
+        for (peer, is_excluded) in self.identities.iter_mut().zip(is_excluded) {
+            peer.is_excluded = is_excluded;
+        }
+    }
+
     /// Returns whether `envelope` comes from the process that is the peer in this cluster.
     pub(super) fn verify_sender(&mut self, envelope: &Envelope) -> bool {
         self.verify_process(envelope) && self.verify_cluster(envelope)

@@ -59,6 +59,8 @@ pub(crate) struct Driver {
     commit_task: JoinSet<io::Result<()>>,
     /// The entry in the commit file, and when that file was last synced.
     stored_commit: (LogId, Instant),
+    /// The content of the exclusions file. `None` after a failed write.
+    stored_exclusions: Option<[bool; 3]>,
     leader_seen_at: Instant,
     synchronized_at: Option<Instant>,
     /// The term and the time of this replica's latest tick.
@@ -78,6 +80,7 @@ impl Driver {
         Self {
             barrier: (replica.request_read(), now),
             stored_commit: (replica.get_status().applied, now),
+            stored_exclusions: Some(replica.get_status().is_excluded),
             replica,
             disk: Arc::new(disk),
             position_file,
@@ -138,7 +141,7 @@ impl Driver {
     fn handle_timer(&mut self, origin: &Arc<Origin>) {
         self.reads.retain(|(_, reply)| !reply.is_closed());
         let status = self.replica.get_status();
-        self.store_commit(origin, status.applied);
+        self.store_commit(origin, &status);
         let overdue = self
             .proposals
             .take_overdue(status.proposal_timeout, self.now);
@@ -147,17 +150,29 @@ impl Driver {
         }
     }
 
-    /// The file only shortens what a waiting origin cannot serve, so a failed write is ignored.
-    fn store_commit(&mut self, origin: &Arc<Origin>, applied: LogId) {
-        self.commit_task.try_join_next();
+    /// Stores the applied entry, and the excluded peers if they have changed. The commit file only
+    /// shortens what a waiting origin cannot serve, so a failed write of it is ignored.
+    fn store_commit(&mut self, origin: &Arc<Origin>, status: &ReplicaStatus) {
+        if let Some(Ok(Err(_))) = self.commit_task.try_join_next() {
+            self.stored_exclusions = None;
+        }
+        let (applied, is_excluded) = (status.applied, status.is_excluded);
         let (stored, synced_at) = self.stored_commit;
         if applied == stored || !self.commit_task.is_empty() {
             return;
         }
         let should_sync = self.now - synced_at >= COMMIT_SYNC_INTERVAL;
         self.stored_commit = (applied, if should_sync { self.now } else { synced_at });
+        let has_changed_exclusions =
+            self.stored_exclusions.replace(is_excluded) != Some(is_excluded);
         let (origin, disk) = (origin.clone(), self.disk.clone());
-        let write = move |_: &Origin| disk.write_commit(applied, should_sync);
+        let write = move |_: &Origin| {
+            let _ = disk.write_commit(applied, should_sync);
+            match has_changed_exclusions {
+                true => disk.write_exclusions(is_excluded),
+                false => Ok(()),
+            }
+        };
         self.commit_task
             .spawn(async move { origin.run_blocking(write).await });
     }

@@ -70,6 +70,7 @@ impl ReplicatedLog {
             .unwrap_or_default();
         let mut random = StdRng::seed_from_u64(seed);
         let mut replica = Replica::new(id, random.random(), &disk.read_log()?, state.applied);
+        replica.restore_exclusions(disk.read_exclusions()?);
         replica.restore_commit(disk.read_commit()?.unwrap_or_default());
         while let Some((id, payload)) = replica.take_committed() {
             state.apply_entry(id, &payload, &mut Vec::new())?;
