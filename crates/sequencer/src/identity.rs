@@ -14,6 +14,7 @@ use crate::{Command, Outcome, Rejection, Sequencer, Tombstone};
 /// The names of all streams, and of the most recently deleted ones.
 const MAX_NAMES: usize = crate::MAX_STREAMS + 4096;
 const MAX_SETTINGS_PER_STREAM: usize = 2048;
+const DISCONTINUITY_TARGET: [&str; 3] = ["discontinuity", "", ""];
 /// More than the requests that a forced recovery can lose.
 const GENERATION_REVISION_STEP: u64 = 1 << 40;
 
@@ -174,6 +175,13 @@ impl Sequencer {
             || entry.is_some_and(|entry| has_changed(entry) && is_ambiguous(entry))
     }
 
+    pub(crate) fn has_discontinuity_after(&self, name: &str, revision: u64) -> bool {
+        let latest = self
+            .names
+            .find_setting(name, compute_checksum(&DISCONTINUITY_TARGET));
+        latest.is_some_and(|latest| latest.written_at > revision)
+    }
+
     /// Whether a part has followed the latest discontinuity.
     fn has_started_period(&self, name: &str) -> bool {
         let stream = self.timeline.find_stream(name);
@@ -234,7 +242,7 @@ fn create_setting(command: &Command, written_at: u64) -> Option<Setting> {
         Command::PutInit { track, writer, .. } => ["init", track, writer],
         Command::PutTrack { description, .. } => ["track", &description.name, ""],
         Command::Steer { .. } => ["settings", "", ""],
-        Command::Discontinuity { .. } => ["discontinuity", "", ""],
+        Command::Discontinuity { .. } => DISCONTINUITY_TARGET,
         Command::CreateStream { .. }
         | Command::PutPart { .. }
         | Command::EndStream { .. }

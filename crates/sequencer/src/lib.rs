@@ -12,6 +12,7 @@ mod gaps;
 mod identity;
 mod inits;
 mod parts;
+mod periods;
 mod recovery;
 mod steering;
 pub mod version_1;

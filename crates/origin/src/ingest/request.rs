@@ -238,7 +238,11 @@ impl Proposer {
     ) -> IngestResult<Result<Outcome, Rejection>> {
         let (log, mut precondition) = (&self.origin.log, self.precondition);
         loop {
-            let operation = Operation::Batch(precondition, commands.clone());
+            let operation = Operation::Request {
+                precondition,
+                is_revision_stated: self.sent_after.is_none(),
+                commands: commands.clone(),
+            };
             let commit = log.commit_proposal(Proposal { id, operation });
             let result = self.origin.require_quorum(commit).await?;
             let is_fresh = |sent_after: Observation| sent_after.time.elapsed() < MAX_FRESH_AGE;

@@ -39,8 +39,14 @@ pub(crate) enum Operation {
     /// Unless the cluster already has another identifier, makes shields and edges discard their
     /// records, and gives each live stream new URIs.
     RenewTimeline(ClusterId),
-    /// Applies commands in order, up to the first rejection. The result is that of the last one.
+    /// Only in stored logs: a [`Self::Request`] that is not confined to the current period.
     Batch(Precondition, Vec<Command>),
+    /// Applies commands in order, up to the first rejection. The result is that of the last one.
+    Request {
+        precondition: Precondition,
+        is_revision_stated: bool,
+        commands: Vec<Command>,
+    },
 }
 
 /// Its serialized form is the snapshot.
@@ -171,6 +177,16 @@ impl ReplicatedState {
                 self.sequencer
                     .apply_request(*precondition, commands, records)
             }
+            Operation::Request {
+                precondition,
+                is_revision_stated,
+                commands,
+            } => self.sequencer.apply_request_in_period(
+                *precondition,
+                *is_revision_stated,
+                commands.clone(),
+                records,
+            ),
             Operation::RenewTimeline(cluster) if self.cluster == Some(*cluster) => {
                 self.renew_timeline(proposal.id.nonce);
                 Ok(Outcome::Applied)

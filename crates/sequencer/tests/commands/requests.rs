@@ -124,3 +124,60 @@ fn lagging_origin_may_miss_a_creation_but_not_the_repetition_before_it() {
         );
     }
 }
+
+#[test]
+fn request_of_the_previous_encoder_does_not_cross_a_discontinuity() {
+    let mut sequencer = Fixture::new().sequencer;
+    let create_discontinuity = |request_id| Command::Discontinuity {
+        stream: STREAM.into(),
+        request_id: Some(request_id),
+        writer: None,
+        explicit_gaps: false,
+    };
+    let part = Command::PutPart {
+        stream: STREAM.into(),
+        track: "v0".into(),
+        upload: create_upload(0, 0),
+    };
+    let end = Command::EndStream {
+        stream: STREAM.into(),
+    };
+    for (revision, command, expected) in [
+        (0, create_discontinuity(2), None),
+        (0, create_discontinuity(2), None),
+        (0, create_discontinuity(1), Some(Rejection::StaleRequest)),
+        (0, part.clone(), Some(Rejection::StaleRequest)),
+        (0, end, Some(Rejection::StaleRequest)),
+        (1, part, None),
+    ] {
+        let precondition = Precondition {
+            revision,
+            ..Precondition::default()
+        };
+        let result =
+            sequencer.apply_request_in_period(precondition, true, vec![command], &mut Vec::new());
+        assert_eq!(result.err(), expected);
+    }
+}
+
+#[test]
+fn history_of_an_added_track_starts_in_the_current_period() {
+    let mut fixture = Fixture::new();
+    fixture.publish_segments(&[0, 1], 0..2);
+    fixture.insert_discontinuity(None);
+    fixture.publish_segments(&[0, 1], 2..4);
+    let mut description = Box::new(fixture.stream().definition.tracks[0].clone());
+    description.name = "v2".into();
+    let commands = vec![Command::PutTrack {
+        stream: STREAM.into(),
+        description,
+        from_msn: Some(0),
+        writer: "a".into(),
+    }];
+    let mut sequencer = fixture.sequencer;
+    sequencer
+        .apply_request_in_period(Precondition::default(), false, commands, &mut Vec::new())
+        .unwrap();
+    let stream = sequencer.timeline().find_stream(STREAM).unwrap();
+    assert_eq!(stream.tracks[2].next_segment_msn(), Some(2));
+}
