@@ -14,9 +14,13 @@ all other evidence: two overlapping encoders, a restart with one rendition fewer
 restart after 2 s in which only the audio was equal. Now a refused encoder's clock goes before equal bytes, one other
 track's section or restart is enough, and a pending section can be claimed where the previous run ended.
 
-**Cost.** A restart after a single segment, with identical bytes in all tracks, counts as a repetition.
+A run of under 2.5 s still counted as repeated, because its requests equal those of a reconnection. A changed
+`availabilityStartTime` in the encoder's MPD now shows the restart.
 
-**Tests.** `requests::restart_with_identical_bytes_begins_one_period`,
+**Cost.** Without such an MPD, a restart after a single segment with identical bytes in all tracks counts as a repetition.
+
+**Tests.** `gateway_input::changed_start_time_in_the_manifest_shows_an_identical_restart_after_one_segment`,
+`requests::restart_with_identical_bytes_begins_one_period`,
 `requests::restart_with_identical_bytes_and_fewer_tracks_is_published_whole`,
 `requests::track_with_identical_bytes_restarts_with_the_others`,
 `requests::run_whose_start_was_refused_does_not_continue_the_previous_run`.

@@ -26,3 +26,22 @@ cases in which the requests hold no evidence.
 
 **Tests.** `requests::segment_that_the_next_section_overtakes_keeps_its_own`,
 `requests::run_that_started_while_the_gateway_was_down_does_not_get_the_stored_section`.
+
+## Late requests
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A request that was delayed for as long as its run lasted got the next run's section. | It continued the current run exactly, and came first. | A fragment that also fits the missing media of a replaced run with another section waits until the current run's request is overdue. If two arrive, both get 409. |
+| Seeds 11069, 11766, 12961 | Any request after a changed section counted as proof that the old encoder had sent that section. | Only media that is newer than the section counts. |
+| Seeds 9415, 9533 | A run without a section was recognized only by its later fragments, not by one in its holes. | Those count too. |
+
+**Cost.** After a restart with a changed section, the segments at the old run's final timestamps are up to
+`reorder_timeout_ms` late.
+
+**Open.** In seed 11542, a run's first request is 12 s late and claims the next run's section. In seed 10747, the backlog of
+a run that began while the gateway was down arrives out of order, and the track keeps getting 412. Accepting that
+fragment would also accept an old repetition of the previous run.
+
+**Tests.** `requests::late_request_that_meets_the_same_timestamps_of_the_next_run_does_not_get_its_section`,
+`property::late_request_does_not_show_that_its_encoder_outlived_a_changed_section`,
+`property::late_request_of_a_run_without_a_section_gets_no_other_section`.

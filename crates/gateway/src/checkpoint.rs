@@ -156,15 +156,22 @@ impl Checkpoints {
 }
 
 impl Stream {
-    /// If `start_time` is the one that a track was stored with, its encoder has not restarted.
-    pub fn record_encoder_start_time(&self, start_time: Option<String>) {
+    /// If `start_time` is the one that a track was stored with, its encoder has not restarted. A
+    /// changed one shows that an encoder has.
+    pub fn record_encoder_start_time(&self, start_time: String) {
         let state = &mut *self.state.lock();
+        let mut previous = state.encoder_start_time.as_ref();
         for (track, checkpoint) in &state.checkpoints.0 {
-            if start_time.is_some() && checkpoint.encoder_start_time == start_time {
+            let stored = checkpoint.encoder_start_time.as_ref();
+            if stored == Some(&start_time) {
                 state.segmenter.confirm_run(track, get_time());
             }
+            previous = previous.or(stored);
         }
-        state.encoder_start_time = start_time;
+        if previous.is_some_and(|previous| *previous != start_time) {
+            state.segmenter.record_declared_restart(get_time());
+        }
+        state.encoder_start_time = Some(start_time);
     }
 
     /// Keeps renewing the modification time of the file of each track that has fallen silent. It tells

@@ -18,85 +18,69 @@ use crate::{
 const TRACK_DISCOVERY_US: i64 = 1_000_000;
 /// After this time without input, a track's first part or first segment is no longer awaited.
 const INPUT_TIMEOUT_US: i64 = 5_000_000;
+const REMEDY: &str = "delete the stream or use another name";
 const MAX_SAMPLED_PARTS: usize = 2000;
 /// A segment duration in microseconds, and a part target in seconds.
 const DEFAULT_DURATIONS: (i64, f64) = (2_000_000, 0.342);
 
-/// Returns the definition for the parts of `period`, or `None` if more input is needed first. Each
-/// queue must start with a part 0.
-pub(crate) fn derive_from_spool(
-    state: &StreamState,
-    period: u64,
-    window_s: u32,
-) -> Option<StreamDefinition> {
+/// Returns the definition for the spooled parts, or `None` if more input is needed first. Each queue
+/// must start with a part 0.
+pub(crate) fn derive_from_spool(state: &StreamState, window_s: u32) -> Option<StreamDefinition> {
     let (mut tracks, mut longest_segment_us, now_us) = (Vec::new(), 0, get_time_us());
-    let mut has_complete_segment = false;
+    let is_overdue = get_spool_age_us(state) >= 2 * INPUT_TIMEOUT_US;
     for (name, updated_at_us) in state.segmenter.list_tracks() {
         let is_active = now_us - updated_at_us < INPUT_TIMEOUT_US;
-        let queue = state
-            .spool
-            .list_queues()
-            .find(|queue| queue[0].info().track == name);
-        let parts = queue
-            .into_iter()
-            .flatten()
-            .take(MAX_SAMPLED_PARTS)
-            .take_while(|part| part.info().period == period);
-        let Some(first) = parts.clone().next().map(|part| part.info()) else {
-            if is_active && queue.is_none() && get_spool_age_us(state) < 2 * INPUT_TIMEOUT_US {
+        let parts = Vec::from_iter(state.spool.list_parts(name).take(MAX_SAMPLED_PARTS));
+        let Some(first) = parts.first().map(|part| part.info()) else {
+            if is_active && !is_overdue {
                 return None;
             }
             continue;
         };
-        let first_segment = parts
-            .clone()
-            .take_while(|part| part.info().segment == first.segment);
-        let is_complete = queue.is_some_and(|queue| queue.len() > first_segment.clone().count());
-        if (is_active && !is_complete) || now_us - first.received_at_us < TRACK_DISCOVERY_US {
+        let segments = parts.chunk_by(|_, next| next.info().part > 0).map(|parts| {
+            let durations_us = parts.iter().map(|part| part.info().duration_us);
+            (parts[0].info().period, durations_us.sum::<i64>())
+        });
+        let segments = Vec::from_iter(segments);
+        // The last segment of a period may be truncated.
+        let complete_segment_us = segments
+            .array_windows()
+            .find_map(|[(period, duration_us), next]| (*period == next.0).then_some(*duration_us));
+        if (is_active && complete_segment_us.is_none() && (segments.len() == 1 || !is_overdue))
+            || now_us - first.received_at_us < TRACK_DISCOVERY_US
+        {
             return None;
         }
+        let durations_us = segments.iter().map(|(_, duration_us)| *duration_us);
+        longest_segment_us = durations_us.fold(longest_segment_us, i64::max);
         let init = InitSection::parse(first.init.as_ref()?).ok()?;
         let sort_key = (!init.is_video(), name.len(), name);
-        let has_second_segment = parts
-            .clone()
-            .any(|part| part.info().segment > first.segment);
-        let mut segment_us = 0;
-        for info in parts.clone().map(|part| part.info()) {
-            segment_us = info.duration_us + if info.part == 0 { 0 } else { segment_us };
-            longest_segment_us = segment_us.max(longest_segment_us);
-        }
-        let mut describer = TrackDescriber::new(name, init.clone());
         let mut sample = TrackSample::new(name, init);
-        parts.for_each(|part| {
-            describer.record_part(part.info(), part.header.length);
+        for part in &parts {
             sample.add_fragment(
                 part.header.length,
                 part.info().duration_us,
                 part.info().sample_count,
-            )
-        });
+            );
+        }
         tracks.push((
             sort_key,
-            first_segment
-                .map(|part| part.info().duration_us)
-                .sum::<i64>(),
-            (sample, describer.describe_track(&state.declarations, None)),
+            (segments[0].1, complete_segment_us),
+            (sample, describe_spooled_track(state, name)?),
         ));
-        has_complete_segment |= has_second_segment;
     }
     tracks.sort_by_key(|(sort_key, ..)| *sort_key);
-    let segment_duration_us = match *tracks.first()? {
+    let &((is_audio, ..), (first_segment_us, complete_segment_us), _) = tracks
+        .iter()
+        .min_by_key(|((is_audio, ..), (_, complete_us), _)| (*is_audio, complete_us.is_none()))?;
+    let mut segment_duration_us = complete_segment_us.unwrap_or(first_segment_us);
+    if is_audio {
         // Audio segments vary by a frame around the duration that the encoder aims for.
-        ((true, ..), duration_us, _) => (duration_us + 50_000) / 100_000 * 100_000,
-        (_, duration_us, _) => duration_us,
-    };
+        segment_duration_us = (segment_duration_us + 50_000) / 100_000 * 100_000;
+    }
     let (samples, descriptions): (Vec<_>, _) = tracks.into_iter().map(|(.., track)| track).unzip();
     // The few fragments of an aborted run must not set limits that the next run exceeds.
-    let (min_segment_us, min_part_s) = if has_complete_segment {
-        (0, 0.0)
-    } else {
-        DEFAULT_DURATIONS
-    };
+    let (min_segment_us, min_part_s) = complete_segment_us.map_or(DEFAULT_DURATIONS, |_| (0, 0.0));
     let mut definition =
         derive_definition(&samples, segment_duration_us.max(min_segment_us), window_s);
     definition.part_target_s = definition.part_target_s.max(min_part_s);
@@ -106,6 +90,18 @@ pub(crate) fn derive_from_spool(
     let required_s = ((longest_segment_us + 500_000) / 1_000_000).min(30) as u32;
     definition.target_duration_s = definition.target_duration_s.max(required_s);
     Some(definition)
+}
+
+/// Describes the track `name` by the spooled parts of its oldest period. Returns `None` unless its
+/// queue starts with a part 0.
+pub(crate) fn describe_spooled_track(state: &StreamState, name: &str) -> Option<TrackDefinition> {
+    let first = state.spool.list_parts(name).next()?.info();
+    let mut describer = TrackDescriber::new(name, InitSection::parse(first.init.as_ref()?).ok()?);
+    let parts = state.spool.list_parts(name).take(MAX_SAMPLED_PARTS);
+    for part in parts.take_while(|part| part.info().period == first.period) {
+        describer.record_part(part.info(), part.header.length);
+    }
+    Some(describer.describe_track(&state.declarations, None))
 }
 
 pub(crate) fn get_durations(status: &StreamStatus) -> SegmentDurations {
@@ -135,19 +131,24 @@ pub(crate) fn check_media(
     init: Option<&InitSection>,
     duration_us: i64,
 ) -> anyhow::Result<()> {
-    const REMEDY: &str = "delete the stream or use another name";
     ensure!(!status.ended, "the stream has ended; {REMEDY}");
     let track = find_track(status, name).with_context(|| {
         format!("the stream has no track {name:?}; only its active encoder can add one, at a key frame and with fragments that fit the part target")
     })?;
     if let Some(init) = init {
-        let (found, expected) = (&init.codecs, &track.codecs);
-        ensure!(
-            found.split('.').next() == expected.split('.').next(),
-            "track {name:?} has codec {found}, but the stream has {expected}; {REMEDY}"
-        );
+        check_codec(name, init, &track.codecs)?;
     }
     check_duration(status, name, duration_us)
+}
+
+/// Checks that `init` has the codec of the track `name`, whose codec string is `expected`.
+pub(crate) fn check_codec(name: &str, init: &InitSection, expected: &str) -> anyhow::Result<()> {
+    let found = &init.codecs;
+    ensure!(
+        found.split('.').next() == expected.split('.').next(),
+        "track {name:?} has codec {found}, but the stream has {expected}; {REMEDY}"
+    );
+    Ok(())
 }
 
 pub(crate) fn find_track<'a>(status: &'a StreamStatus, name: &str) -> Option<&'a TrackDefinition> {

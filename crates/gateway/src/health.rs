@@ -50,6 +50,8 @@ pub(crate) enum FailureReason {
     /// The segment is published, but a player cannot start at it.
     MissingKeyFrame,
     OriginUnavailable,
+    /// The media is spooled, but the stream may exist with a definition that excludes it.
+    UnknownDefinition,
     /// The spool has parts, and has not advanced for a long time.
     Stalled,
     /// A track has no input, while others have.
@@ -88,9 +90,10 @@ impl FailureReason {
             Self::InvalidInput | Self::Interrupted => StatusCode::BAD_REQUEST,
             Self::MissingInit => StatusCode::PRECONDITION_FAILED,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::Overloaded | Self::OriginUnavailable | Self::Stalled => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Overloaded
+            | Self::OriginUnavailable
+            | Self::UnknownDefinition
+            | Self::Stalled => StatusCode::SERVICE_UNAVAILABLE,
             Self::Storage => StatusCode::INSUFFICIENT_STORAGE,
             Self::Incompatible
             | Self::Late

@@ -5,7 +5,6 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use livetier_cmaf::InitSection;
-use livetier_publisher::api::StreamStatus;
 
 use crate::{
     buffer::attach_permits,
@@ -15,7 +14,7 @@ use crate::{
     paths,
     receipt::Receipt,
     segmenter::{Environment, Part, RequestKey, Segmenter},
-    spool::SpooledPart,
+    spool::{Spool, SpooledPart},
     stream::{ABANDONED_US, Stream, StreamState},
 };
 
@@ -134,16 +133,35 @@ impl Stream {
     /// Checks the section of `track`. A track that the stream lacks can be added with its first fragment.
     pub fn check_init(&self, track: &str, init: &InitSection) -> Result<(), Failure> {
         let state = self.state.lock();
-        let status = state
-            .spool
-            .get_status()
-            .filter(|status| status.ended || definition::find_track(status, track).is_some());
-        check_media(status, track, Some(init), 0)
+        match state.spool.get_status() {
+            Some(status) if !status.ended && definition::find_track(status, track).is_none() => {
+                Ok(())
+            }
+            _ => check_media(&state.spool, track, Some(init), 0),
+        }
+    }
+
+    /// Checks that the stream can take the run of `track`, which may have been accepted before the
+    /// origins had described the stream.
+    pub fn check_accepted_run(&self, track: &str) -> Result<(), Failure> {
+        let state = self.state.lock();
+        let status = state.spool.get_status();
+        if status.is_none() && !state.has_lookup_result {
+            return Err(FailureReason::UnknownDefinition.with_message(format!(
+                "the media of track {track:?} is spooled, but no origin has answered yet whether the stream can take it"
+            )));
+        }
+        let description = status.and_then(|status| definition::find_track(status, track));
+        let Some((description, init)) = description.zip(state.segmenter.get_run_init(track)) else {
+            return Ok(());
+        };
+        definition::check_codec(track, init, &description.codecs)
+            .map_err(|error| FailureReason::Incompatible.with_message(error))
     }
 
     /// Checks that the stream has `track` and has not ended, by its latest known status.
     pub fn check_track(&self, track: &str) -> Result<(), Failure> {
-        check_media(self.state.lock().spool.get_status(), track, None, 0)
+        check_media(&self.state.lock().spool, track, None, 0)
     }
 
     /// Runs `update`, and queues the parts that it has finished.
@@ -159,12 +177,12 @@ impl Stream {
         state: &mut StreamState,
         update: impl FnOnce(&mut Segmenter, Environment) -> T,
     ) -> T {
-        let (status, config) = (state.spool.get_status(), self.services.context.config());
+        let (spool, config) = (&state.spool, self.services.context.config());
         let environment = Environment {
             now: get_time(),
             reorder_timeout_us: i64::from(config.gateway.reorder_timeout_ms) * 1000,
             check_media: &|track, init, duration_us| {
-                check_media(status, track, Some(init), duration_us)
+                check_media(spool, track, Some(init), duration_us)
             },
         };
         let result = update(&mut state.segmenter, environment);
@@ -245,14 +263,22 @@ fn find_upload<'a>(uploads: &'a VecDeque<InitUpload>, track: &str) -> Option<&'a
     uploads.iter().find(|upload| upload.track == track)
 }
 
+/// A stream that does not exist yet will get the codec of each track's oldest spooled part.
 fn check_media(
-    status: Option<&StreamStatus>,
+    spool: &Spool,
     track: &str,
     init: Option<&InitSection>,
     duration_us: i64,
 ) -> Result<(), Failure> {
-    let result = status.map_or(Ok(()), |status| {
-        definition::check_media(status, track, init, duration_us)
-    });
+    let result = match spool.get_status() {
+        Some(status) => definition::check_media(status, track, init, duration_us),
+        None => {
+            let head = spool.list_parts(track).next();
+            let spooled = head.and_then(|part| InitSection::parse(part.info().init.as_ref()?).ok());
+            init.zip(spooled).map_or(Ok(()), |(init, spooled)| {
+                definition::check_codec(track, init, &spooled.codecs)
+            })
+        }
+    };
     result.map_err(|error| FailureReason::Incompatible.with_message(error))
 }

@@ -67,17 +67,17 @@ impl MediaReader {
         authorize: impl Fn() -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let result = self.read_items(body, authorize).await;
-        let track = self.close_request();
+        let track = self.close_request().filter(|_| !self.receipts.is_empty());
         let confirmation = try_join_all(
             self.receipts
                 .iter()
                 .map(|receipt| self.stream.confirm_fragment(receipt)),
         )
         .await;
-        if let Some(track) = track.filter(|_| !self.receipts.is_empty()) {
+        if let Some(track) = &track {
             timeout(
                 CHECKPOINT_TIMEOUT,
-                self.stream.spawn_checkpoint_write(&track),
+                self.stream.spawn_checkpoint_write(track),
             )
             .await
             .ok();
@@ -88,7 +88,8 @@ impl MediaReader {
         {
             result?;
         }
-        self.failure.take().map_or(confirmation.map(drop), Err)
+        self.failure.take().map_or(confirmation.map(drop), Err)?;
+        track.map_or(Ok(()), |track| self.stream.check_accepted_run(&track))
     }
 
     async fn read_items(

@@ -77,7 +77,9 @@ async fn serve_request(registry: Arc<Registry>, peer: SocketAddr, request: Reque
         let response = build_error_response(failure.reason.to_status(), &failure);
         match failure.reason {
             FailureReason::InvalidToken => InvalidToken.into_response(),
-            FailureReason::Overloaded => ([(header::RETRY_AFTER, "1")], response).into_response(),
+            FailureReason::Overloaded | FailureReason::UnknownDefinition => {
+                ([(header::RETRY_AFTER, "1")], response).into_response()
+            }
             _ => response,
         }
     })
@@ -103,7 +105,9 @@ async fn receive_upload(
             let bytes = read_manifest(body).await?;
             if let Some(declarations) = parse_declarations(path, &bytes) {
                 let stream = registry.open_stream(stream)?;
-                stream.record_encoder_start_time(parse_start_time(&bytes));
+                if let Some(start_time) = parse_start_time(&bytes) {
+                    stream.record_encoder_start_time(start_time);
+                }
                 stream.state.lock().declarations = declarations;
             }
         }

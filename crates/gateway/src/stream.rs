@@ -46,9 +46,11 @@ pub(crate) struct StreamState {
     pub spool: Spool,
     /// The spool does not advance, or a track is silent.
     pub is_degraded: bool,
+    /// An origin has told this process whether the stream exists.
+    pub has_lookup_result: bool,
     pub checkpoints: Checkpoints,
     pub declarations: Declarations,
-    /// From the encoder's latest MPD.
+    /// From the latest MPD that had one.
     pub encoder_start_time: Option<String>,
     pub track_updates: TrackUpdates,
     pub init_uploads: VecDeque<InitUpload>,
@@ -75,6 +77,7 @@ impl Stream {
             segmenter,
             spool,
             is_degraded: false,
+            has_lookup_result: false,
             checkpoints,
             declarations: Declarations::new(),
             encoder_start_time: None,
@@ -116,6 +119,7 @@ impl Stream {
         let lookup = self.services.client.lookup_stream(&self.name).await?;
         let mut state = self.state.lock();
         state.spool.apply_status(request, lookup);
+        state.has_lookup_result = true;
         let status = state.spool.get_status().cloned();
         state
             .segmenter

@@ -4,7 +4,10 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
-use livetier_publisher::{IngestError, api::TrackDefinition};
+use livetier_publisher::{
+    IngestError,
+    api::{StreamStatus, TrackDefinition},
+};
 
 use crate::{
     acquisition::parse_writer,
@@ -63,14 +66,7 @@ impl Stream {
     pub async fn add_track(&self, name: &str, fragment: &Bytes) -> Option<()> {
         let (status, description) = {
             let state = self.state.lock();
-            let status = state.spool.get_status().filter(|status| !status.ended)?;
-            if status.started || status.writer.is_some() {
-                parse_writer(
-                    &self.services.context.node().name,
-                    &state.spool,
-                    status.writer.as_ref()?,
-                )?;
-            }
+            let status = self.find_writable_status(&state)?;
             let init = state.segmenter.get_init(name)?;
             let fragment = Fragment::parse(fragment.clone(), init).ok()?;
             // A track of a second encoder would outlast that encoder's refusal.
@@ -93,20 +89,63 @@ impl Stream {
                 describer.describe_track(&state.declarations, None),
             )
         };
-        let client = self.services.client.bind_epoch(&status.original_epoch);
-        let result = client
-            .put_track(
-                &self.name,
-                &description,
-                None,
-                status.writer.as_deref().unwrap_or_default(),
-            )
-            .await;
-        result
+        self.put_new_track(&status, &description)
+            .await
             .inspect_err(|error| self.services.report_origin_error(&self.name, error))
-            .ok()?;
-        tracing::info!(stream = self.name, track = name, "added a track");
-        self.refresh_status().await.ok().map(drop)
+            .ok()
+    }
+
+    /// Fetches the stream's status, and adds the tracks that were spooled while it had none.
+    pub async fn refresh_status_with_spooled_tracks(&self) -> Result<(), IngestError> {
+        self.refresh_status().await?;
+        let (status, descriptions) = {
+            let state = self.state.lock();
+            let Some(status) = self.find_writable_status(&state) else {
+                return Ok(());
+            };
+            let names = state.spool.list_heads().map(|part| &part.info().track);
+            let descriptions = names
+                .filter(|name| definition::find_track(status, name).is_none())
+                .filter_map(|name| definition::describe_spooled_track(&state, name));
+            (status.clone(), Vec::from_iter(descriptions))
+        };
+        for description in &descriptions {
+            match self.put_new_track(&status, description).await {
+                Err(error @ IngestError::Rejected { status: 400, .. }) => {
+                    self.services.report_origin_error(&self.name, &error)
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the stream's status, unless it has ended or has another writer.
+    fn find_writable_status<'a>(&self, state: &'a StreamState) -> Option<&'a StreamStatus> {
+        let status = state.spool.get_status().filter(|status| !status.ended)?;
+        if status.started || status.writer.is_some() {
+            let node_name = &self.services.context.node().name;
+            parse_writer(node_name, &state.spool, status.writer.as_ref()?)?;
+        }
+        Some(status)
+    }
+
+    async fn put_new_track(
+        &self,
+        status: &StreamStatus,
+        description: &TrackDefinition,
+    ) -> Result<(), IngestError> {
+        let client = self.services.client.bind_epoch(&status.original_epoch);
+        let writer = status.writer.as_deref().unwrap_or_default();
+        client
+            .put_track(&self.name, description, None, writer)
+            .await?;
+        tracing::info!(
+            stream = self.name,
+            track = description.name,
+            "added a track"
+        );
+        self.refresh_status().await.map(drop)
     }
 }
 

@@ -186,7 +186,7 @@ async fn complete_request(
 async fn send_request(stream: &Stream, request: &Request) -> Result<(), RequestError> {
     let client = &stream.services.client;
     let result = match request {
-        Request::FetchStatus => stream.refresh_status().await.map(drop),
+        Request::FetchStatus => stream.refresh_status_with_spooled_tracks().await,
         Request::CreateStream => create_stream(stream).await,
         Request::BeginPeriod {
             epoch,
@@ -215,12 +215,7 @@ async fn send_request(stream: &Stream, request: &Request) -> Result<(), RequestE
 
 async fn create_stream(stream: &Stream) -> Result<(), IngestError> {
     let window_s = stream.services.context.config().gateway.window_s;
-    let derived = {
-        let state = stream.state.lock();
-        let oldest_segment = state.spool.find_oldest_segment();
-        oldest_segment
-            .and_then(|(period, _)| definition::derive_from_spool(&state, period, window_s))
-    };
+    let derived = definition::derive_from_spool(&stream.state.lock(), window_s);
     let Some(definition) = derived else {
         return Ok(());
     };

@@ -1,18 +1,29 @@
 //! Input that a gateway must refuse, and how an operator learns of it.
 
+use std::ops::Range;
+
 use futures::{StreamExt, channel::mpsc};
 use livetier_cluster::{
     Signal,
     testing::{TEST_TIMEOUT, wait_until},
     write_config,
 };
+use livetier_cmaf::InitSection;
 use livetier_node::{Config, TokenScope};
+use livetier_publisher::{
+    IngestError,
+    derive::{TrackSample, derive_definition},
+};
 
 use crate::{
     encoder::{ALL_TRACKS, STREAM, ScriptedEncoder},
     fixture::{Fixture, GATEWAY},
-    playback::split_fragments,
+    playback::{Rendition, split_fragments},
 };
+
+const MPD: &str = r#"<MPD availabilityStartTime="2027-01-09T08:00:00.123Z"><Period>
+        <Representation id="0"><SegmentTemplate initialization="init-stream0.m4s"/></Representation>
+        </Period></MPD>"#;
 
 #[tokio::test]
 async fn invalid_input_is_refused_with_its_cause_and_harms_no_stream() {
@@ -370,9 +381,6 @@ async fn run_that_ends_in_its_first_segment_does_not_set_the_segment_duration() 
 
 #[tokio::test]
 async fn unchanged_start_time_in_the_manifest_shows_that_a_late_encoder_has_not_restarted() {
-    const MPD: &str = r#"<MPD availabilityStartTime="2027-01-09T08:00:00.123Z"><Period>
-        <Representation id="0"><SegmentTemplate initialization="init-stream0.m4s"/></Representation>
-        </Period></MPD>"#;
     let fixture = Fixture::start().await;
     ScriptedEncoder::new(&fixture, GATEWAY)
         .send_file("manifest.mpd", MPD.into())
@@ -384,4 +392,114 @@ async fn unchanged_start_time_in_the_manifest_shows_that_a_late_encoder_has_not_
     fixture.restart_node(GATEWAY).await;
     encoder.send_file("manifest.mpd", MPD.into()).await;
     encoder.send_segments(ALL_TRACKS, 3..4).await;
+}
+
+#[tokio::test]
+async fn track_that_starts_in_the_second_period_is_in_the_definition() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder.send_inits().await;
+    encoder.send_parts(&[0, 1], 0, 3).await;
+    encoder.send_segments(&[0, 1], 1..3).await;
+    encoder.send_segments(&[2], 1..3).await;
+    let renditions = fixture.finish_stream(STREAM).await;
+    for track in 0..3 {
+        assert_eq!(
+            count_samples(&renditions[track]),
+            count_sent_samples(&encoder, track, 1..3) + if track < 2 { 30 } else { 0 }
+        );
+    }
+    let status = fixture.ingest.get_stream(STREAM).await.unwrap().unwrap();
+    assert_eq!(status.definition.segment_duration_us, Some(2_000_000));
+}
+
+#[tokio::test]
+async fn spooled_track_is_added_to_a_stream_that_was_created_without_it() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder.send_inits().await;
+    // The gateway waits for track 1 before it creates the stream.
+    encoder.send_segments(&[0, 2], 0..1).await;
+    let mut sample = TrackSample::new("stream0", InitSection::parse(&encoder.get_init(0)).unwrap());
+    sample.add_fragment(10_000, 341_334, 10);
+    let definition = derive_definition(&[sample], 2_000_000, 7200);
+    let result = fixture.ingest.create_stream(STREAM, &definition).await;
+    assert!(matches!(result, Ok(_) | Err(IngestError::Conflict { .. })));
+    let renditions = fixture.finish_stream(STREAM).await;
+    assert_eq!(
+        Vec::from_iter(renditions.iter().map(count_samples)),
+        [0, 2].map(|track| count_sent_samples(&encoder, track, 0..1))
+    );
+}
+
+#[tokio::test]
+async fn media_is_spooled_but_not_confirmed_until_the_origins_have_described_the_stream() {
+    let fixture = Fixture::start().await;
+    let signal_origins =
+        |signal| ["origin-1", "origin-2"].map(|name| fixture.signal_node(name, signal).unwrap());
+    signal_origins(Signal::STOP);
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder
+        .send_file("init-stream0.m4s", encoder.get_init(0).into())
+        .await;
+    for number in 0..2 {
+        let path = format!("chunk-stream0-{}.m4s", number + 1);
+        let body = encoder.create_parts(0, number).concat();
+        let (status, message) = encoder.send_file(&path, body).await;
+        assert!(
+            status == 503 && message.contains("is spooled"),
+            "{status} {message}"
+        );
+    }
+    signal_origins(Signal::CONT);
+    fixture.wait_for_position(STREAM, (1, 6)).await;
+    encoder.send_segments(&[0], 1..2).await;
+    assert_eq!(
+        count_samples(&fixture.finish_stream(STREAM).await[0]),
+        count_sent_samples(&encoder, 0, 0..2)
+    );
+}
+
+#[tokio::test]
+async fn codec_of_the_spooled_media_binds_a_stream_that_does_not_exist_yet() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder.send_inits().await;
+    for name in ["origin-1", "origin-2"] {
+        fixture.signal_node(name, Signal::STOP).unwrap();
+    }
+    encoder.send_segments(ALL_TRACKS, 0..1).await;
+    let (status, message) = encoder
+        .send_file("init-stream2.m4s", encoder.get_init(0).into())
+        .await;
+    assert!(
+        status == 409 && message.contains("has codec avc1"),
+        "{status} {message}"
+    );
+}
+
+fn count_samples(rendition: &Rendition) -> u64 {
+    let segments = rendition.segments.iter().filter(|segment| !segment.is_gap);
+    let fragments = segments.flat_map(|segment| segment.parse_fragments());
+    fragments.map(|fragment| fragment.sample_count).sum()
+}
+
+fn count_sent_samples(encoder: &ScriptedEncoder, track: usize, numbers: Range<usize>) -> u64 {
+    let parts = Vec::from_iter(numbers.flat_map(|number| encoder.create_parts(track, number)));
+    let fragments = split_fragments(&encoder.get_init(track), &parts.concat());
+    fragments.iter().map(|fragment| fragment.sample_count).sum()
+}
+
+#[tokio::test]
+async fn changed_start_time_in_the_manifest_shows_an_identical_restart_after_one_segment() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    for segment_count in 1..3 {
+        let mpd = MPD.replace("00.123Z", &format!("0{segment_count}.123Z"));
+        encoder.send_inits().await;
+        encoder.send_file("manifest.mpd", mpd.into()).await;
+        encoder.send_segments(ALL_TRACKS, 0..segment_count).await;
+    }
+    let renditions = fixture.finish_stream(STREAM).await;
+    assert_eq!(count_samples(&renditions[0]), 3 * 60);
 }

@@ -10,7 +10,9 @@ use livetier_cmaf::{CmafError, Fragment, InitSection};
 
 use super::{
     Context, RequestId,
+    ordering::describe_fragment,
     run::{FragmentId, Run},
+    session::ROUNDING_TOLERANCE_US,
 };
 use crate::{
     clock::Time,
@@ -18,6 +20,8 @@ use crate::{
     receipt::Receipt,
 };
 
+/// No run has this identifier, so all later fragments of a request that is bound to it are refused.
+const UNKNOWN_RUN_ID: i64 = i64::MIN;
 const MAX_OTHER_RUNS: usize = 3;
 const MAX_REFUSED_REQUESTS: usize = 64;
 /// A fragment that would be later than this in a replaced run is more likely from a newer one.
@@ -91,6 +95,8 @@ pub(super) enum Owner {
 pub(super) struct Candidate {
     pub request_id: RequestId,
     pub owner: Owner,
+    /// It fits the current run, and also the missing media of a replaced run with another section.
+    pub is_contested: bool,
     pub init: InitSection,
     pub fragment: Fragment,
     pub hash: u64,
@@ -162,7 +168,37 @@ impl TrackInput {
                 .map_err(|error| self.set_verdict(id, Err(error.into())))
                 .ok()
         };
-        results.into_iter().filter_map(filter).collect()
+        let mut candidates = Vec::from_iter(results.into_iter().filter_map(filter));
+        self.refuse_conflicting_candidates(&mut candidates, context);
+        candidates
+    }
+
+    /// Refuses the contested requests that have different bytes for one media time. Only one of them
+    /// is from the current run, and nothing shows which.
+    fn refuse_conflicting_candidates(
+        &mut self,
+        candidates: &mut Vec<Candidate>,
+        context: &Context,
+    ) {
+        let contested = candidates.iter().filter(|candidate| candidate.is_contested);
+        let ids = Vec::from_iter(contested.map(Candidate::get_id));
+        let has_conflict = |candidate: &mut Candidate| {
+            let own = candidate.get_id();
+            candidate.is_contested
+                && ids.iter().any(|other| {
+                    let overlap_us =
+                        own.end_us.min(other.end_us) - own.start_us.max(other.start_us);
+                    own.hash != other.hash && overlap_us > ROUNDING_TOLERANCE_US
+                })
+        };
+        for candidate in candidates.extract_if(.., has_conflict) {
+            let failure = FailureReason::OtherEncoder.with_message(format!(
+                "{} arrived from two encoder runs with different initialization sections",
+                describe_fragment(&candidate, context)
+            ));
+            self.bind_request(candidate.request_id, UNKNOWN_RUN_ID);
+            self.set_verdict(candidate.request_id, Err(failure));
+        }
     }
 
     pub fn set_verdict(&mut self, id: RequestId, verdict: Result<Receipt, Failure>) {
@@ -327,9 +363,16 @@ impl TrackInput {
                 (init, Fragment::parse(waiting.bytes.clone(), init)?)
             }
         };
+        let is_contested = owner == Owner::CurrentRun
+            && request.run_id.is_none()
+            && request.announcement.is_none()
+            && run.is_some_and(|run| run.is_before(&fragment))
+            && (self.other_runs.iter())
+                .any(|other| other.init != *init && may_be_delayed(other, waiting));
         Ok(Candidate {
             request_id,
             owner,
+            is_contested,
             init: init.clone(),
             fragment,
             hash: waiting.hash,
@@ -504,6 +547,8 @@ impl TrackInput {
         let ranked = self.other_runs.iter().filter_map(|run| {
             let fragment = run.parse_fragment(&waiting.bytes).ok()?;
             let delay_us = run.measure_delay(&fragment, waiting.arrival);
+            let has_outlived_current =
+                (self.current.as_ref()).is_some_and(|current| run.arrival > current.arrival);
             let evidence = [
                 run.find_receipt(waiting.hash).is_some()
                     || run.refused_hashes.contains(&waiting.hash),
@@ -512,11 +557,12 @@ impl TrackInput {
                     && run
                         .replaced_at_us
                         .is_some_and(|time_us| run.lacks_media(&fragment, time_us)),
-                self.current
-                    .as_ref()
-                    .is_some_and(|current| run.arrival > current.arrival)
-                    && run.is_before(&fragment)
-                    && delay_us >= -CLOCK_TOLERANCE_US,
+                has_outlived_current && run.is_before(&fragment) && delay_us >= -CLOCK_TOLERANCE_US,
+                // A late request of a run whose section is missing.
+                has_outlived_current
+                    && !run.has_own_init
+                    && (run.first_start_us..run.latest.start_us).contains(&fragment.start_us)
+                    && delay_us <= MAX_REQUEST_DELAY_US,
             ];
             Some((evidence.iter().position(|&holds| holds)?, run))
         });
@@ -569,6 +615,7 @@ impl TrackInput {
                 .iter()
                 .all(|peer| peer.advanced_at_us < silent_before_us);
         current.is_stream_deleted
+            || context.restart_declared_at_us > Some(threshold_us)
             || repeated_us > MAX_REPEATED_SEGMENTS * context.target_us
             || peers
                 .iter()
@@ -611,17 +658,22 @@ impl TrackInput {
                 .iter()
                 .any(|peer| announced_at_us - peer.announced_at.running_us > context.get_hold_us());
         for waiting in unbound.filter_map(|request| request.waiting.as_ref()) {
-            let is_successor = current
+            let successor = current
                 .parse_fragment(&waiting.bytes)
-                .is_ok_and(|fragment| {
-                    current.is_before(&fragment)
-                        && current.measure_hole(&fragment)
+                .ok()
+                .filter(|fragment| {
+                    current.is_before(fragment)
+                        && current.measure_hole(fragment)
                             <= waiting.arrival.measure_since(current.arrival) + context.target_us
                 });
-            if !is_successor && current.find_receipt(waiting.hash).is_none() {
+            if successor.is_none() && current.find_receipt(waiting.hash).is_none() {
                 return Owner::CurrentRun;
             }
-            is_encoder_alive |= waiting.arrival.running_us >= deadline_us;
+            // Media that is older than the section can be a late request of an encoder that has exited.
+            is_encoder_alive |= waiting.arrival.running_us >= deadline_us
+                && successor.is_some_and(|fragment| {
+                    current.measure_delay(&fragment, self.announcement.arrival) <= 0
+                });
         }
         if is_encoder_alive {
             Owner::ReconfiguredRun
@@ -629,6 +681,16 @@ impl TrackInput {
             Owner::Ambiguous
         }
     }
+}
+
+/// Whether `waiting` can be a delayed request of `run`, if that has been replaced.
+fn may_be_delayed(run: &Run, waiting: &WaitingFragment) -> bool {
+    run.parse_fragment(&waiting.bytes).is_ok_and(|fragment| {
+        run.replaced_at_us
+            .is_some_and(|time_us| run.lacks_media(&fragment, time_us))
+            && (run.is_continued_by(&fragment)
+                || run.measure_delay(&fragment, waiting.arrival) <= MAX_REQUEST_DELAY_US)
+    })
 }
 
 /// Whether the encoder's counters show that no request lies between `run` and `request`.

@@ -115,6 +115,7 @@ struct Context<'a> {
     target_us: i64,
     has_video: bool,
     peers: Vec<Peer>,
+    restart_declared_at_us: Option<i64>,
     check_media: &'a dyn Fn(&InitSection, i64) -> Result<(), Failure>,
 }
 
@@ -124,6 +125,8 @@ pub(crate) struct Segmenter {
     tracks: BTreeMap<String, Track>,
     timing: Timing,
     next_request_id: RequestId,
+    /// When an encoder last stated that it has restarted.
+    restart_declared_at_us: Option<i64>,
 }
 
 impl PartInfo {
@@ -192,6 +195,15 @@ impl Segmenter {
     /// Returns the track's latest section, which need not be that of the published run.
     pub fn get_init(&self, track: &str) -> Option<&InitSection> {
         Some(&self.tracks.get(track)?.input.announcement.init)
+    }
+
+    /// Returns the section of the track's published run.
+    pub fn get_run_init(&self, track: &str) -> Option<&InitSection> {
+        Some(&self.tracks.get(track)?.input.current.as_ref()?.init)
+    }
+
+    pub fn record_declared_restart(&mut self, now: Time) {
+        self.restart_declared_at_us = Some(now.wall_us);
     }
 
     /// Yields each track's name and the time of its latest usable input.
@@ -310,6 +322,7 @@ impl Segmenter {
             peers: others
                 .filter_map(|(_, track)| track.describe_peer())
                 .collect(),
+            restart_declared_at_us: self.restart_declared_at_us,
             check_media: &|init, duration_us| (environment.check_media)(name, init, duration_us),
         };
         if let Some(track) = self.tracks.get_mut(name) {

@@ -57,6 +57,12 @@ impl Cursor {
         };
         let mut segment =
             session.predict_segment(fragment.start_us + span_us.min(nominal_us) / 2, nominal_us);
+        // A segment before the session's first would be a gap in the other tracks.
+        let merged_us =
+            session.predict_start(1, nominal_us) - fragment.start_us + fragment.duration_us() / 2;
+        if segment == -1 && merged_us < target_us + TARGET_MARGIN_US {
+            segment = 0;
+        }
         let mut min_period = 0;
         if let Some(previous) = previous.filter(|previous| previous.session == session_id) {
             // The origin has padded a track that was absent for this long, and lets it rejoin.
@@ -114,7 +120,10 @@ impl Cursor {
                 nominal_us * 19 / 20
             };
             fragment.independent && (fragment.starts_segment || elapsed_us >= limit_us)
-        } else if durations.is_none() && self.has_segment_marks {
+        } else if durations.is_none()
+            && self.has_segment_marks
+            && self.segment >= session.anchor.segment
+        {
             let is_within_video = fragment.end_us <= session.video_end_us;
             fragment.starts_segment && elapsed_us >= MIN_SEGMENT_DURATION_US && !is_within_video
         } else {

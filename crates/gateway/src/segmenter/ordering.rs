@@ -116,7 +116,20 @@ impl TrackInput {
         let has_dropped_frames = is_forward
             && hole_us <= MAX_DROPPED_FRAMES_US
             && (follows_in_request || is_next_in_sequence(run, fragment));
-        if run.is_continued_by(fragment) || has_dropped_frames {
+        // If the candidate is a delayed one, the run's own request arrives within this time.
+        if candidate.is_contested
+            && context.now.running_us - run.advanced_at_us
+                < run.interval_us + context.reorder_timeout_us
+            && candidate.arrival.running_us + MAX_REORDER_DELAY_US > context.now.running_us
+        {
+            return Decision::Wait;
+        }
+        // A small hole or overlap is the encoder's own jitter only if nothing has interrupted it.
+        let is_consecutive = is_next_request(run, request, fragment)
+            && candidate.arrival.running_us - run.arrival.running_us <= context.get_hold_us();
+        let has_overlap = -hole_us > fragment.duration_us() / fragment.sample_count as i64 / 2;
+        if (run.is_continued_by(fragment) && (is_consecutive || !has_overlap)) || has_dropped_frames
+        {
             return Decision::Accept(Continuity::Continuous);
         }
         if follows_in_request {
@@ -154,7 +167,7 @@ impl TrackInput {
         if !fragment.independent {
             return refuse_dependent(candidate, context);
         }
-        let is_negligible = is_forward && hole_us <= TIMESTAMP_TOLERANCE_US;
+        let is_negligible = is_consecutive && is_forward && hole_us <= TIMESTAMP_TOLERANCE_US;
         Decision::Accept(if is_negligible {
             Continuity::Continuous
         } else {

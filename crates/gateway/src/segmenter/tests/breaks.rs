@@ -259,18 +259,7 @@ fn gateway_restart_keeps_the_shift_of_a_track() {
 }
 
 #[test]
-fn positions_increase_under_arbitrary_jumps() {
-    check_random_jumps(50 * MILLISECOND_US);
-}
-
-/// A known issue: a jump of under 50 ms continues the open segment.
-#[test]
-#[should_panic(expected = "precedes")]
 fn positions_increase_and_segments_have_no_holes() {
-    check_random_jumps(0);
-}
-
-fn check_random_jumps(tolerance_us: i64) {
     for seed in 0..1000 {
         let (mut random, mut uploads, mut start_s) = (StdRng::seed_from_u64(seed), Vec::new(), 0);
         for step in 0..random.random_range(1..12) {
@@ -311,8 +300,7 @@ fn check_random_jumps(tolerance_us: i64) {
                 );
                 let is_contiguous = !previous.last
                     && (next_segment, next.part) == (segment, previous.part + 1)
-                    && (next.start_us - previous.start_us - previous.duration_us).abs()
-                        <= tolerance_us;
+                    && next.start_us == previous.start_us + previous.duration_us;
                 assert!(
                     is_contiguous || next.part == 0 && next_segment > segment,
                     "seed {seed}: {previous:?} precedes {next:?}"

@@ -277,3 +277,28 @@ fn silent_rendition_has_no_vote_on_an_extra_key_frame() {
         [0, 2000, 4000, 6000, 7500, 9500]
     );
 }
+
+#[test]
+fn audio_that_starts_just_before_the_video_shares_its_first_segment() {
+    for gateway in [Gateway::default(), Gateway::with_definition()] {
+        for (fragment_us, lead_us) in [(1, 21_000), (1, 400_000), (333_000, 250_000)] {
+            let video = Encoder {
+                first_timestamp_us: SECOND_US,
+                fragment_us,
+                has_marks: true,
+                ..Encoder::new(1, &["v0"], 0..6)
+            };
+            let audio = Encoder {
+                tracks: vec!["a0"],
+                started_at_us: 40_000,
+                first_timestamp_us: SECOND_US - lead_us,
+                ..video.clone()
+            };
+            let output = gateway
+                .serve_uploads([video.list_uploads(), audio.list_uploads()].concat())
+                .check_complete();
+            assert_eq!(output.list_segments("a0"), [vec![0, 1, 2]], "{lead_us}");
+            assert_eq!(output.list_segments("v0"), [vec![0, 1, 2]]);
+        }
+    }
+}

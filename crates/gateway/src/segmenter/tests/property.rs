@@ -238,9 +238,23 @@ fn confirmed_samples_are_published_once_in_order_and_with_their_section() {
     check_seeds(check_harmful_faults);
 }
 
-/// A known issue: about 1 seed in 1,000 outside the default range fails like this one.
+#[test]
+fn late_request_does_not_show_that_its_encoder_outlived_a_changed_section() {
+    for seed in [11069, 11766, 12961] {
+        check_harmful_faults(Scenario::generate(seed));
+    }
+}
+
+#[test]
+fn late_request_of_a_run_without_a_section_gets_no_other_section() {
+    for seed in [9415, 9533] {
+        check_harmful_faults(Scenario::generate(seed));
+    }
+}
+
+/// A known issue: a run's delayed first request arrives with the next run's section, and claims it.
 #[test]
 #[should_panic(expected = "has the section of another run")]
 fn overlapping_faults_around_a_restart_keep_each_section() {
-    check_harmful_faults(Scenario::generate(9415));
+    check_harmful_faults(Scenario::generate(11542));
 }

@@ -6,7 +6,7 @@ use super::{
     MILLISECOND_US, SECOND_US,
     breaks::serve_encoders,
     driver::Gateway,
-    encoder::{Encoder, TIMESCALE, Upload},
+    encoder::{Delivery, Encoder, TIMESCALE, Upload},
     output::Output,
 };
 use crate::{clock::Time, health::FailureReason, segmenter::Segmenter};
@@ -339,4 +339,28 @@ fn encoder_that_stalled_while_the_gateway_was_down_continues_with_its_backlog() 
             .iter()
             .all(|&(_, number, _)| number == 4)
     );
+}
+
+#[test]
+fn late_request_that_meets_the_same_timestamps_of_the_next_run_does_not_get_its_section() {
+    for delivery in [Delivery::ChunkedSegments, Delivery::WholeSegments] {
+        for offset_ms in (-2500..1000).step_by(100) {
+            let create_uploads = |content, seconds| {
+                let encoder = Encoder {
+                    width: 320 * content,
+                    delivery,
+                    ..Encoder::new(content, &TRACKS, seconds)
+                };
+                encoder.list_uploads()
+            };
+            let (mut old, mut new) = (create_uploads(1, 0..8), create_uploads(2, 8..24));
+            let due_at_us = find_video_segment(&mut new, 4).get_start_us();
+            let late = find_video_segment(&mut old, 4);
+            *late = late.postpone_until(due_at_us + offset_ms * MILLISECOND_US);
+            let output = serve_uploads([old, new].concat()).check_samples();
+            for (track, number, _) in output.list_refusals() {
+                assert_eq!((track, number), ("v0", 4), "{delivery:?} {offset_ms}");
+            }
+        }
+    }
 }
