@@ -440,7 +440,17 @@ async fn running_gateway_uses_changed_addresses_of_the_origins() {
         .unwrap();
     fixture.start_all(TEST_TIMEOUT).await.unwrap();
     fixture.cluster.set_node_config(GATEWAY, &config).unwrap();
-    ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder
+        .send_file("init-stream0.m4s", encoder.get_init(0).into())
+        .await;
+    wait_until("the gateway has reached an origin", async || {
+        let body = encoder.create_parts(0, 0).concat();
+        encoder.send_file("chunk-stream0-00001.m4s", body).await.0 != 503
+    })
+    .await;
+    encoder.send_segments(&[0], 0..2).await;
+    fixture.wait_for_position(STREAM, (1, 6)).await;
 }
 
 #[tokio::test]

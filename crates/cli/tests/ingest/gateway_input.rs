@@ -403,9 +403,10 @@ async fn track_that_starts_in_the_second_period_is_in_the_definition() {
     encoder.send_segments(&[0, 1], 1..3).await;
     encoder.send_segments(&[2], 1..3).await;
     let renditions = fixture.finish_stream(STREAM).await;
-    for track in 0..3 {
+    assert_eq!(renditions.len(), 3);
+    for (track, rendition) in renditions.iter().enumerate() {
         assert_eq!(
-            count_samples(&renditions[track]),
+            count_samples(rendition),
             count_sent_samples(&encoder, track, 1..3) + if track < 2 { 30 } else { 0 }
         );
     }
