@@ -228,7 +228,12 @@ mod tests {
 
     const EPOCH: Epoch = Epoch(1);
 
-    fn publish_tracks(edge: &mut ManualEdge, track_count: usize, now: Instant) {
+    fn publish_tracks(
+        edge: &mut ManualEdge,
+        track_count: usize,
+        is_superseded: bool,
+        now: Instant,
+    ) {
         let stream = Stream {
             epoch: EPOCH,
             name: "final".into(),
@@ -238,7 +243,7 @@ mod tests {
             ended: false,
         };
         let update = StreamUpdate {
-            is_superseded: false,
+            is_superseded,
             listing: StreamListing::new(&stream, vec![Arc::default(); track_count]).into(),
             progress: vec![Default::default(); track_count],
         };
@@ -249,12 +254,30 @@ mod tests {
         edge.advance_to(now);
     }
 
+    fn create_edge(now: Instant) -> ManualEdge {
+        let options = build_relay_options(RelayRole::Edge, &[ScriptedUpstream::new()]);
+        ManualEdge::new(Relay::start(options).0, now)
+    }
+
+    #[tokio::test]
+    async fn superseded_stream_regains_its_name_after_a_restore() {
+        let now = Instant::now();
+        let mut edge = create_edge(now);
+        publish_tracks(&mut edge, 1, true, now);
+        publish_tracks(&mut edge, 1, false, now);
+        let id = RequestId {
+            connection: 0,
+            stream: 1,
+        };
+        edge.send_request(id, "/live/final/steering.json", now);
+        assert_eq!(edge.poll_response().unwrap().1.status, Some(200));
+    }
+
     #[tokio::test]
     async fn requests_that_wait_for_a_lost_track_are_denied() {
-        let options = build_relay_options(RelayRole::Edge, &[ScriptedUpstream::new()]);
-        let ((relay, _events), now) = (Relay::start(options), Instant::now());
-        let mut edge = ManualEdge::new(relay, now);
-        publish_tracks(&mut edge, 2, now);
+        let now = Instant::now();
+        let mut edge = create_edge(now);
+        publish_tracks(&mut edge, 2, false, now);
         // The first waits for media, and the second for a probe.
         for (stream, file) in [(1, "p0.m4s"), (3, "p999.m4s")] {
             let id = RequestId {
@@ -264,7 +287,7 @@ mod tests {
             edge.send_request(id, &format!("/live/final/{EPOCH}/v1/{file}"), now);
         }
         assert!(edge.poll_response().is_none());
-        publish_tracks(&mut edge, 1, now);
+        publish_tracks(&mut edge, 1, false, now);
         let statuses = std::iter::from_fn(|| edge.poll_response()?.1.status);
         assert_eq!(Vec::from_iter(statuses), [404, 404]);
     }

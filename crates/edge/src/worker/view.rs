@@ -65,11 +65,13 @@ impl View {
     /// Returns the view of the stream in `update`, and creates it if the stream is new.
     pub fn get_or_insert(&mut self, update: &StreamUpdate, is_protected: bool) -> &mut StreamView {
         let listing = &update.listing;
-        self.streams.entry(listing.epoch).or_insert_with(|| {
-            if !update.is_superseded {
-                self.epochs.insert(listing.name.clone(), listing.epoch);
-            }
-            StreamView {
+        // A restore can return the name to an epoch that has a view already.
+        if !update.is_superseded {
+            self.epochs.insert(listing.name.clone(), listing.epoch);
+        }
+        self.streams
+            .entry(listing.epoch)
+            .or_insert_with(|| StreamView {
                 listing: listing.clone(),
                 limits: StreamLimits::from(&*listing.definition),
                 is_protected,
@@ -80,8 +82,7 @@ impl View {
                     .iter()
                     .map(|_| TrackView::default())
                     .collect(),
-            }
-        })
+            })
     }
 
     /// Records that this thread could not serve any stream until `now`.
