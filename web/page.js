@@ -6,6 +6,9 @@ import { createPathwayLoader, Pathways } from "./pathway-loader.js";
 
 const HLS_JS_URL = "https://cdn.jsdelivr.net/npm/hls.js@1.7.5/dist/hls.min.js";
 const HLS_JS_INTEGRITY = "sha384-OYXwUsBNRex9vwWB4Qxhv5BJQXmysScivKT6Q/AC3xiCOcczxtUcVMrTZ4DbM7M2";
+const OFFLINE_INSTRUCTIONS =
+  "Copy dist/hls.min.js of the npm package hls.js to the edge, set hls_js_path under [edge] " +
+  "in livetier.toml to that file, and restart the edge.";
 const RETRY_DELAY_MS = 2000;
 const REFRESH_INTERVAL_MS = 250;
 
@@ -15,14 +18,18 @@ const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 /** Outlives a restart, which can then load the multivariant playlist from any pathway. */
 const pathways = new Pathways();
 let stallCount = 0;
+let isStalled = false;
 /** The date in milliseconds at which a restart with `dvr` continues. */
 let resumeDateMs = Number.NaN;
 
 document.body.classList.toggle("embed", isEnabled("embed"));
 showText("stream", streamName);
-video.addEventListener("playing", () => showText("message", ""));
+video.addEventListener("playing", () => {
+  isStalled = false;
+  showText("message", "");
+});
 video.addEventListener("waiting", () => {
-  if (!video.seeking && video.played.length > 0) showText("stalls", String(++stallCount));
+  if (!video.seeking) recordStall();
 });
 loadLibrary().then(startPlayback, (error) => showText("message", error.message));
 
@@ -35,8 +42,7 @@ function loadLibrary() {
   return new Promise((resolve, reject) => {
     const script = Object.assign(document.createElement("script"), source);
     script.onload = () => resolve(Reflect.get(window, "Hls"));
-    script.onerror = () =>
-      reject(new Error(`Cannot load ${source.src}. Set edge.hls_js_path to a copy of hls.min.js.`));
+    script.onerror = () => reject(new Error(`Cannot load ${source.src}. ${OFFLINE_INSTRUCTIONS}`));
     document.head.append(script);
   });
 }
@@ -62,6 +68,7 @@ function startPlayback(HlsClass) {
   const timer = setInterval(() => showStatistics(hls), REFRESH_INTERVAL_MS);
   hls.on(HlsClass.Events.ERROR, (_event, { fatal, details, response }) => {
     if (!fatal) return;
+    recordStall();
     showText(
       "message",
       `${describeStatus(response?.code) ?? `Playback failed: ${details}.`} Retrying…`,
@@ -74,6 +81,12 @@ function startPlayback(HlsClass) {
   });
   hls.loadSource(buildPlaylistUrl());
   hls.attachMedia(video);
+}
+
+function recordStall() {
+  if (isStalled || video.played.length === 0) return;
+  isStalled = true;
+  showText("stalls", String(++stallCount));
 }
 
 function buildPlaylistUrl() {

@@ -32,6 +32,7 @@ async function pollReport() {
     document.body.classList.remove("stale");
   } catch (error) {
     document.body.classList.add("stale");
+    panels.renderUnknownHealth(report.nodes);
     getElement("summary").dataset.health = "unreachable";
     getElement("summary").textContent =
       `No report from this origin (${error}). Every origin serves this dashboard.`;

@@ -28,6 +28,9 @@ export function renderSummary(report) {
       createElement("li", [createElement("strong", [node.name]), ` ${cause}`]),
     );
   });
+  const edges = report.nodes.filter((node) => node.role === "edge");
+  if (edges.length > 0 && edges.every((edge) => edge.health === "drained"))
+    problems.push(createElement("li", ["Every edge is drained."]));
   getElement("problems").replaceChildren(...problems);
   getElement("summary").textContent = `${readyCount} of ${report.nodes.length} nodes ready`;
   getElement("summary").dataset.health = problems.length > 0 ? "warning" : "ready";
@@ -109,6 +112,18 @@ export function renderTopology(nodes, selectedName) {
       createElement("strong", [`${hasWarning ? "! " : ""}${node.name}`]),
       createElement("small", [describeTile(node)]),
     );
+  }
+}
+
+/**
+ * Replaces the state of each tile while the origin sends no report.
+ * @param {NodeReport[]} nodes
+ */
+export function renderUnknownHealth(nodes) {
+  for (const { name } of nodes) {
+    const tile = document.getElementById(`tile-${name}`);
+    tile?.setAttribute("data-health", "unknown");
+    tile?.replaceChildren(createElement("strong", [name]), createElement("small", ["unknown"]));
   }
 }
 

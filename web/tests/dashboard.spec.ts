@@ -68,4 +68,24 @@ test("text from a node is not markup, and a lost origin is reported", async ({ p
   await expect(page.getByLabel("Problems")).toContainText(text);
   await page.route("**/dashboard/report", (route) => route.abort());
   await expect(page.locator("#summary")).toContainText("No report from this origin");
+  await expect(page.locator("#tile-origin-2")).toHaveAttribute("data-health", "unknown");
+  await page.unroute("**/dashboard/report");
+  await expect(page.locator("#tile-origin-2")).toHaveAttribute("data-health", "ready");
+});
+
+test("an out-of-range weight is refused with its cause", async ({ cluster, page }) => {
+  await page.getByLabel("Weight of provider a").fill("99999999999");
+  await page.getByLabel("Admin token").fill(cluster.file.admin_token);
+  await page.getByRole("button", { name: "Steer" }).click();
+  await expect(page.locator("#control-result")).toContainText(/weights\.a.*99999999999/);
+});
+
+test("the summary warns when every edge is drained", async ({ page }) => {
+  const report = await (await page.request.get(`${page.url()}dashboard/report`)).json();
+  for (const node of report.nodes) {
+    Object.assign(node, { health: node.role === "edge" ? "drained" : "ready", problems: [] });
+  }
+  await page.route("**/dashboard/report", (route) => route.fulfill({ json: report }));
+  await expect(page.getByLabel("Problems")).toHaveText("Every edge is drained.");
+  await expect(page.locator("#summary")).toHaveAttribute("data-health", "warning");
 });

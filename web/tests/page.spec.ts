@@ -19,7 +19,7 @@ test("the page plays the demo from the pinned or a local hls.js", async ({
   const headers = { "access-control-allow-origin": "*" };
   await page.route(LIBRARY_URL, (route) => route.fulfill({ body: "// altered", headers }));
   await page.goto(url);
-  await expect(page.getByRole("status")).toContainText("Cannot load");
+  await expect(page.getByRole("status")).toContainText(/Cannot load.*livetier\.toml.*restart/);
 
   await page.route(LIBRARY_URL, (route) => route.fulfill({ path: LIBRARY_PATH, headers }));
   await page.goto(url);
@@ -56,6 +56,7 @@ test("the page keeps a rewound position across a fatal error", async ({
 
   await page.route(/\.m3u8/, (route) => route.fulfill({ status: 404 }));
   await expect(page.getByRole("status")).toContainText("Retrying");
+  await expect(page.locator("#stalls")).not.toHaveText("0");
   await page.unroute(/\.m3u8/);
   await expect(page.getByRole("status")).toBeEmpty();
   await page.locator("#latency").evaluate((element) => element.replaceChildren());

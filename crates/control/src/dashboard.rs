@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{State, rejection::JsonRejection},
     http::{HeaderMap, StatusCode, header},
     response::{IntoResponse, Response},
     routing::{MethodRouter, get, put},
@@ -110,8 +110,12 @@ async fn get_report(State(dashboard): State<Arc<Dashboard>>) -> Response {
 async fn put_steering(
     State(dashboard): State<Arc<Dashboard>>,
     headers: HeaderMap,
-    Json(update): Json<SteeringUpdate>,
+    body: Result<Json<SteeringUpdate>, JsonRejection>,
 ) -> Response {
+    let update = match body {
+        Ok(Json(update)) => update,
+        Err(rejection) => return build_error_response(rejection.status(), rejection.body_text()),
+    };
     let token = extract_token(&headers).unwrap_or_default();
     match async {
         ControlClient::new(dashboard.context.config())?

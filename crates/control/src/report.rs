@@ -76,6 +76,9 @@ impl ClusterReport {
                 .as_ref()
                 .is_some_and(|policy| policy.drained.contains(&node.name))
             {
+                if node.health == Health::Unready {
+                    node.problems.insert(0, "drained and not ready".into());
+                }
                 node.health = Health::Drained;
             }
         }
@@ -175,6 +178,29 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn drained_edge_that_is_unready_has_a_problem() {
+        for (health, expected) in [("ready", &[][..]), ("unready", &["drained and not ready"])] {
+            let policy = SteeringPolicy {
+                drained: ["edge".into()].into(),
+                ..Default::default()
+            };
+            let nodes = json!([
+                {
+                    "name": "origin", "role": "origin", "region": "default", "health": "ready",
+                    "problems": [], "status": {"steering": policy},
+                },
+                {
+                    "name": "edge", "role": "edge", "region": "default", "provider": "a",
+                    "health": health, "problems": [], "status": {},
+                },
+            ]);
+            let report = ClusterReport::new(serde_json::from_value(nodes).unwrap());
+            assert_eq!(report.nodes[1].health, Health::Drained);
+            assert_eq!(report.nodes[1].problems, expected);
+        }
+    }
 
     #[test]
     fn node_with_other_tokens_fails_the_check() {

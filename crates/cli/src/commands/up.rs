@@ -229,7 +229,7 @@ fn print_addresses(cluster: &LocalCluster, has_demo: bool) -> Result<()> {
     print_line(format_args!(
         "The cluster is ready. Press Ctrl-C to stop it.
 
-  Player       {edge_url}/?stream={stream}
+  Player       {edge_url}/?stream={stream}&steering&dvr
   Dashboard    {dashboard_url}/
   Playlist     {edge_url}/live/{stream}/master.m3u8
   CMAF ingest  {gateway_url}/v1/cmaf/STREAM/manifest.mpd

@@ -61,7 +61,7 @@ async fn the_descriptor_leads_to_every_node_and_to_the_demo() {
     )
     .await;
     let player_url = format!(
-        "{}/?stream=demo",
+        "{}/?stream=demo&steering&dvr",
         find_node(&descriptor, "edge-1").http_url.as_ref().unwrap()
     );
     wait_until("the player's URL is printed", async || {

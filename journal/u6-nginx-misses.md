@@ -1,0 +1,21 @@
+# U6: most live requests missed in nginx
+
+Found by a model auditor that acted as a new user. The documentation said that a stock cache needs no rules.
+
+## Cause
+
+nginx does not collapse concurrent misses. With `proxy_cache_lock` it does, but it cannot remember that a response is
+uncacheable, and releases one waiting request every 500 ms.
+
+## Fix
+
+None in the edge: only a cacheable response avoids that queue, and a shared cache must store neither a plain reload nor
+protected media. `docs/players.md` now states what nginx does.
+
+## Cost
+
+None.
+
+## Test
+
+`nginx_cache_lock_serializes_requests.py`, which still fails.
