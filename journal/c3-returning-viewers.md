@@ -31,6 +31,8 @@ viewer's first request.
 | Refuse the old directive with 503 | It never ends: the segment only gets older. |
 | Answer with the rewind playlist | `EXT-X-MEDIA-SEQUENCE` would fall below the viewer's previous value. |
 | Put the join position into the playlist's URL | Every plain reload would grow with the session, and no cache could share it. |
+| Remember positions by client address | It misses a viewer who changes edge or network, and lengthens the playlists of everyone behind one NAT. |
+| Put the position into a cookie or an `ETag` | Cross-origin players send no cookies by default, a `no-store` response is never revalidated, and neither reaches another edge. |
 
 A model tester of the fix found two faults in its first version. The outage counted only on a new connection, so viewers
 behind Varnish still skipped. And a restarted edge listed its history only when all of it was loaded, which held new
@@ -43,4 +45,5 @@ longer playlist too, and a restarted edge must first load the history for it.
 
 ## Test
 
-The four tests of `crates/edge/tests/scripted/returning_viewers.rs`, which all failed before.
+`crates/edge/tests/scripted/returning_viewers.rs`. `plain_reload_on_a_new_connection_continues_without_an_outage` shows
+the open case, and is expected to fail.

@@ -12,6 +12,9 @@ stream had the same fault for 700 ms, because a document waited only 25 ms for t
 
 Multivariant playlists and DASH manifests always wait for the read barrier.
 
+An ended media playlist does not. Its path has the epoch, so it never belongs to another stream, and a cut-off edge
+serves it until it learns of the deletion.
+
 ## Other attempts
 
 An earlier fix accepted a confirmation of 700 ms, and delayed the reply to every `DELETE` by as much. That ties the

@@ -174,6 +174,7 @@ mod tests {
                 authority: "",
                 range: None,
                 accepts_gzip: false,
+                is_gstreamer: false,
                 cmcd_headers: "",
             };
             let route = Route::parse(request.path).unwrap();

@@ -132,6 +132,7 @@ impl ManualEdge {
             authority: "edge",
             range: None,
             accepts_gzip: false,
+            is_gstreamer: false,
             cmcd_headers: "",
         };
         self.server.now = now;

@@ -38,6 +38,8 @@ pub struct Request<'a> {
     pub range: Option<&'a str>,
     /// Whether `Accept-Encoding` allows gzip.
     pub accepts_gzip: bool,
+    /// Whether `User-Agent` names GStreamer.
+    pub is_gstreamer: bool,
     /// The values of the `CMCD-*` headers (CTA-5004), joined by commas. Empty if there are none, or
     /// if they are not printable ASCII.
     pub cmcd_headers: &'a str,
@@ -65,6 +67,7 @@ pub struct RawRequest<'a> {
     pub range: Option<&'a [u8]>,
     pub cmcd_headers: &'a [u8],
     pub accepts_gzip: bool,
+    pub is_gstreamer: bool,
 }
 
 /// The requests of one read. They are stored apart from their connection, so that the handler can
@@ -84,6 +87,7 @@ struct QueuedRequest {
     range: Option<Range<usize>>,
     cmcd_headers: Range<usize>,
     accepts_gzip: bool,
+    is_gstreamer: bool,
 }
 
 impl RequestQueue {
@@ -97,6 +101,7 @@ impl RequestQueue {
             range,
             cmcd_headers,
             accepts_gzip,
+            is_gstreamer,
         } = *request;
         if !(target.starts_with(b"/") || (target == b"*" && method == Method::Options)) {
             return Err(Rejection::MalformedRequest);
@@ -114,6 +119,7 @@ impl RequestQueue {
                 .push_text(cmcd_headers, is_printable)
                 .unwrap_or_default(),
             accepts_gzip,
+            is_gstreamer,
         };
         self.requests.push(request);
         Ok(())
@@ -135,6 +141,7 @@ impl RequestQueue {
                 authority: &self.text[request.authority.clone()],
                 range: request.range.clone().map(|range| &self.text[range]),
                 accepts_gzip: request.accepts_gzip,
+                is_gstreamer: request.is_gstreamer,
                 cmcd_headers: &self.text[request.cmcd_headers.clone()],
             }
         })
@@ -176,6 +183,11 @@ pub fn all_bytes(bytes: &[u8], predicate: impl Fn(u8) -> bool) -> bool {
     bytes
         .iter()
         .fold(true, |result, &byte| result & predicate(byte))
+}
+
+/// Whether a `User-Agent` value is that of GStreamer's HTTP source.
+pub fn is_gstreamer(value: &[u8]) -> bool {
+    value.starts_with(b"GStreamer")
 }
 
 /// Whether an `Accept-Encoding` value lists gzip with a weight above zero.

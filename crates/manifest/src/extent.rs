@@ -8,6 +8,8 @@ use crate::{PlaylistVariant, Span, StreamListing};
 
 /// The skip boundary in target durations: the minimum of section 4.4.3.8.
 pub(crate) const SKIP_BOUNDARY: u64 = 6;
+/// Parts are listed for this many target durations (section 6.2.2).
+const PART_WINDOW: u64 = 3;
 
 /// The segments of one media playlist.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +18,7 @@ pub struct Extent {
     pub msns: Range<u64>,
     /// The first segment that `EXT-X-SKIP` does not replace.
     pub first_written_msn: u64,
+    pub first_msn_with_parts: u64,
 }
 
 /// What a playlist must list for one viewer to continue without a gap.
@@ -25,13 +28,24 @@ pub struct ResumePoint {
     pub download_msn: u64,
     /// The oldest segment that the viewer's previous playlist did not show as complete.
     pub incomplete_msn: u64,
+    /// The viewer has some parts of `incomplete_msn`, so it must not load that segment whole.
+    pub is_inside_segment: bool,
+}
+
+impl ResumePoint {
+    /// hls.js loads parts only if the list of parts starts in a segment before its own.
+    fn lacks_parts(self, first_msn_with_parts: u64) -> bool {
+        self.is_inside_segment && self.incomplete_msn.max(1) <= first_msn_with_parts
+    }
 }
 
 impl Extent {
     /// Whether this playlist lists everything that a viewer at `point` needs.
     #[inline]
     pub fn covers_point(&self, point: ResumePoint) -> bool {
-        self.msns.start <= point.download_msn && self.first_written_msn <= point.incomplete_msn
+        self.msns.start <= point.download_msn
+            && self.first_written_msn <= point.incomplete_msn
+            && !point.lacks_parts(self.first_msn_with_parts)
     }
 }
 
@@ -51,6 +65,9 @@ impl StreamListing {
         Extent {
             msns,
             first_written_msn,
+            first_msn_with_parts: listing
+                .find_window(PART_WINDOW * definition.target_duration_us())
+                .start,
         }
     }
 
@@ -69,14 +86,23 @@ impl StreamListing {
         }
         let extent = self.find_extent(track, variant);
         let first_msn = point.download_msn.clamp(oldest_msn, extent.msns.start);
+        // Only the segments of the short playlist have their parts on every edge.
+        let recent_msn = listing.find_window(self.definition.live_window_us()).start;
+        let (first_msn_with_parts, first_needed_msn) =
+            if point.lacks_parts(extent.first_msn_with_parts) && recent_msn <= point.incomplete_msn
+            {
+                let msn = point.incomplete_msn.saturating_sub(2).max(recent_msn);
+                (msn, msn)
+            } else {
+                (extent.first_msn_with_parts, point.incomplete_msn)
+            };
         Some(Extent {
             msns: first_msn..extent.msns.end,
             first_written_msn: match variant.is_delta {
-                true => point
-                    .incomplete_msn
-                    .clamp(first_msn, extent.first_written_msn),
+                true => first_needed_msn.clamp(first_msn, extent.first_written_msn),
                 false => first_msn,
             },
+            first_msn_with_parts,
         })
     }
 }

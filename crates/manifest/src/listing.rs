@@ -30,8 +30,8 @@ pub struct StreamListing {
     /// For each track: the stream has ended, and all parts of that track are listed.
     ended_tracks: Vec<bool>,
     playlists: Vec<[OnceLock<Document>; PlaylistVariant::COUNT]>,
-    /// By whether the manifest is a replay, and by how it prepares for a failure.
-    pub(crate) dash_periods: [[OnceLock<Option<RenderedPeriods>>; 3]; 2],
+    /// By the manifest's kind of presentation, and by how it prepares for a failure.
+    pub(crate) dash_periods: [[OnceLock<Option<RenderedPeriods>>; 3]; 3],
 }
 
 /// The listed segments of one track. A clone shares them.

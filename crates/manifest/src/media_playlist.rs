@@ -12,9 +12,6 @@ use crate::{
     listing::{Block, Entry},
 };
 
-/// Parts are listed for this many target durations (section 6.2.2).
-const PART_WINDOW: u64 = 3;
-
 /// How much of a stream a playlist spans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Span {
@@ -51,9 +48,7 @@ impl StreamListing {
             listing,
             first_msn,
             first_written_msn: next_msn,
-            first_msn_with_parts: listing
-                .find_window(PART_WINDOW * definition.target_duration_us())
-                .start,
+            first_msn_with_parts: extent.first_msn_with_parts,
         };
         // A track whose segments have all expired still has its last period.
         let first = (listing.get_entry(first_msn).map(|entry| entry.header))

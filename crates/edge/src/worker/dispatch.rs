@@ -49,6 +49,7 @@ pub struct DeferredRequest {
     authority: String,
     range: Option<String>,
     accepts_gzip: bool,
+    is_gstreamer: bool,
     positions: PlaybackPositions,
     context: RequestContext,
 }
@@ -86,6 +87,7 @@ impl Worker {
             authority: request.authority.to_owned(),
             range: request.range.map(str::to_owned),
             accepts_gzip: request.accepts_gzip,
+            is_gstreamer: request.is_gstreamer,
             positions: *positions,
             context,
         };
@@ -105,6 +107,7 @@ impl Worker {
                 authority: &deferred.authority,
                 range: deferred.range.as_deref(),
                 accepts_gzip: deferred.accepts_gzip,
+                is_gstreamer: deferred.is_gstreamer,
                 cmcd_headers: "",
             };
             Route::parse(request.path).is_some_and(|route| {
@@ -277,7 +280,7 @@ fn parse_track_request(
             } = PlaylistQuery::parse(request.query);
             let resume_point = match directive {
                 Ok(Some(directive)) => {
-                    Some(position.record_blocking_reload(epoch, directive.to_position().msn))
+                    Some(position.record_blocking_reload(epoch, directive.to_position()))
                 }
                 _ => position.record_plain_reload(stream, track, confirmation, context),
             };

@@ -129,6 +129,7 @@ impl DocumentRequest<'_> {
             is_reload: is_dash_reload(self.request),
             has_seen_end: self.parse_dash_version() == Some(get_dash_version(stream)),
             clock_us: self.clock_us.unwrap_or(0),
+            reads_live_timeline: !self.request.is_gstreamer,
         };
         match render_dash_manifest(stream, options) {
             None if stream.ended && !stream.is_missing_history() => Err(Refusal::NotFound),

@@ -7,7 +7,7 @@
 use std::time::Instant;
 
 use livetier_manifest::{PlaylistVariant, ResumePoint, Span};
-use livetier_timeline::{Epoch, TrackId, TrackKind};
+use livetier_timeline::{Epoch, Position, TrackId, TrackKind};
 
 use super::{dispatch::RequestContext, view::StreamView};
 use crate::{downtime::MAX_RETRY_DELAY, rules::Confirmation};
@@ -39,15 +39,18 @@ pub struct PlaybackPosition {
 }
 
 impl PlaybackPosition {
-    /// Records a reload with `_HLS_msn=msn`.
+    /// Records a reload whose directive names `position`.
     #[inline]
-    pub fn record_blocking_reload(&mut self, epoch: Epoch, msn: u64) -> ResumePoint {
-        let point = create_point(msn);
+    pub fn record_blocking_reload(&mut self, epoch: Epoch, position: Position) -> ResumePoint {
+        let point = create_point(position.msn);
         *self = Self {
             point: Some((epoch, point)),
             first_listed_msn: None,
         };
-        point
+        ResumePoint {
+            is_inside_segment: position.part > 0,
+            ..point
+        }
     }
 
     /// Records a request for segment `msn`. One that precedes the short playlist is a rewind.
@@ -88,6 +91,7 @@ impl PlaybackPosition {
         let point = points.reduce(|first, second| ResumePoint {
             download_msn: first.download_msn.min(second.download_msn),
             incomplete_msn: first.incomplete_msn.min(second.incomplete_msn),
+            ..first
         });
         let live_point = create_point(view.progress.incomplete_msn);
         let situation = stream.get_situation(track, confirmation, now, now);
@@ -109,6 +113,7 @@ fn create_point(incomplete_msn: u64) -> ResumePoint {
     ResumePoint {
         download_msn: incomplete_msn.saturating_sub(DOWNLOAD_LAG_SEGMENTS),
         incomplete_msn,
+        is_inside_segment: false,
     }
 }
 

@@ -3,7 +3,7 @@
 use livetier_relay::testing::ProbeMode;
 use reqwest::Version;
 
-use crate::fixture::TestEdge;
+use crate::fixture::{TestEdge, join_parts, send_request};
 
 test_both_versions!(
     edge_that_lacks_a_committed_part_refuses_the_manifest,
@@ -12,6 +12,8 @@ test_both_versions!(
     stale_edge_holds_the_requests_of_a_player_without_another_pathway,
     reload_gets_the_final_segments_before_it_turns_static,
     time_source_of_a_reloaded_manifest_runs_on_during_an_outage,
+    gstreamer_gets_a_nominal_duration_while_the_stream_is_live,
+    begun_segment_of_a_player_without_another_pathway_survives_an_outage,
 );
 
 /// Returns the text between the first `prefix` and the next `terminator`.
@@ -113,4 +115,41 @@ async fn edge_that_lacks_a_committed_part_refuses_the_manifest(version: Version)
     edge.publish_parts(6..7);
     let request = edge.build_request("/live/final/manifest.mpd");
     assert_eq!(request.send().await.unwrap().status(), 503);
+}
+
+async fn gstreamer_gets_a_nominal_duration_while_the_stream_is_live(version: Version) {
+    let edge = TestEdge::start(version, 13).await;
+    let path = "/live/final/manifest.mpd";
+    let fetch_manifest = async |user_agent| {
+        let request = edge.build_request(path).header("user-agent", user_agent);
+        send_request(request).await.text().await.unwrap()
+    };
+    let manifest = fetch_manifest("GStreamer souphttpsrc 1.22.0").await;
+    assert!(
+        manifest.contains(r#"startNumber="0" duration="2000000"/>"#),
+        "{manifest}"
+    );
+    assert!(
+        fetch_manifest("Mozilla/5.0")
+            .await
+            .contains("<SegmentTimeline>")
+    );
+    edge.end_stream();
+    assert!(
+        fetch_manifest("GStreamer")
+            .await
+            .contains("<SegmentTimeline>")
+    );
+}
+
+async fn begun_segment_of_a_player_without_another_pathway_survives_an_outage(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    let held_response = edge.fetch_response("s0.m4s?hold=true").await;
+    let plain_response = edge.fetch_response("s0.m4s").await;
+    edge.upstream.set_running(false);
+    edge.wait_until_refused("live.m3u8").await;
+    assert!(plain_response.bytes().await.is_err());
+    edge.publish_parts(1..7);
+    edge.upstream.set_running(true);
+    assert_eq!(held_response.bytes().await.unwrap(), join_parts(0..6));
 }

@@ -8,6 +8,7 @@ use crate::fixture::{TestEdge, create_client};
 test_both_versions!(
     reload_that_names_an_old_segment_gets_every_segment_from_there,
     plain_reload_continues_where_its_connection_stopped,
+    returning_viewer_gets_the_remaining_parts_of_its_segment,
     plain_reload_on_a_new_connection_continues_where_an_outage_began,
     plain_reload_after_a_restart_continues_where_the_edge_stopped,
 );
@@ -34,6 +35,15 @@ async fn reload_that_names_an_old_segment_gets_every_segment_from_there(version:
         let playlist = edge.fetch_text(path).await;
         let expected: Vec<u64> = (expected_first_msn..300).collect();
         assert_eq!(parse_segment_numbers(&playlist), expected, "{path}");
+        // Segment 284 is in the short playlist, so a viewer inside it also gets older parts.
+        let is_common_line = |line: &&str| {
+            !(path.contains("=284&") && line.starts_with("#EXT-X-PART:"))
+                || rewind_playlist.contains(line)
+        };
+        let playlist: String = playlist
+            .split_inclusive('\n')
+            .filter(is_common_line)
+            .collect();
         let first_uri_offset = playlist
             .find(&format!("s{expected_first_msn}.m4s"))
             .unwrap();
@@ -110,4 +120,31 @@ async fn plain_reload_after_a_restart_continues_where_the_edge_stopped(version: 
         age.is_ok_and(|age| age < downtime)
     })
     .await;
+}
+
+async fn returning_viewer_gets_the_remaining_parts_of_its_segment(version: Version) {
+    let edge = TestEdge::start(version, 120).await;
+    let playlist = edge.fetch_text("live.m3u8?_HLS_msn=10&_HLS_part=1").await;
+    for index in 60..120 {
+        assert!(
+            playlist.contains(&format!("\"p{index}.m4s\"")),
+            "{playlist}"
+        );
+    }
+    let playlist = edge.fetch_text("live.m3u8?_HLS_msn=19&_HLS_part=5").await;
+    assert_eq!(playlist.matches("#EXT-X-PART:").count(), 24, "{playlist}");
+}
+
+/// An open bug: nothing in this reload differs from a new viewer's first request.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the playlist starts after the viewer's next segment")]
+async fn plain_reload_on_a_new_connection_continues_without_an_outage() {
+    let earlier_edge = TestEdge::start(Version::HTTP_11, 63).await;
+    let numbers = parse_segment_numbers(&earlier_edge.fetch_text("live.m3u8").await);
+    let next_msn = numbers.last().unwrap() + 1;
+    let later_edge = TestEdge::start(Version::HTTP_11, 300).await;
+    assert!(
+        parse_segment_numbers(&later_edge.fetch_text("live.m3u8").await).contains(&next_msn),
+        "the playlist starts after the viewer's next segment"
+    );
 }

@@ -23,6 +23,7 @@ async fn edge_without_a_path_refuses_the_documents_of_an_ended_stream(version: V
         let request = edge.build_request(&format!("/live/{STREAM}/{name}"));
         assert_eq!(request.send().await.unwrap().status(), 503, "{name}");
     }
+    assert!(edge.fetch_text("live.m3u8").await.contains("ENDLIST"));
 }
 
 async fn delta_reload_that_is_held_at_the_end_gets_a_full_playlist(version: Version) {

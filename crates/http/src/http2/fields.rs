@@ -2,7 +2,7 @@
 
 use super::hpack::{CompressionError, Decoder};
 use crate::Method;
-use crate::request::{RawRequest, accepts_gzip, all_bytes, append_to_list};
+use crate::request::{RawRequest, accepts_gzip, all_bytes, append_to_list, is_gstreamer};
 use crate::session::MAX_HEAD_BYTES;
 
 /// Buffers that all HTTP/2 sessions of a thread share.
@@ -32,6 +32,7 @@ pub enum Name {
     Host,
     Range,
     AcceptEncoding,
+    UserAgent,
     ContentLength,
     Te,
     Cmcd,
@@ -68,6 +69,7 @@ struct Summary {
     list_size: usize,
     method: Option<Method>,
     accepts_gzip: bool,
+    is_gstreamer: bool,
     content_length: Option<u64>,
     is_malformed: bool,
 }
@@ -124,6 +126,7 @@ impl FieldBuffers {
             range: (summary.seen_names & Name::Range.to_bit() != 0).then_some(range),
             cmcd_headers,
             accepts_gzip: summary.accepts_gzip,
+            is_gstreamer: summary.is_gstreamer,
         }
     }
 }
@@ -157,6 +160,7 @@ impl RequestFields {
             Name::Cmcd => append_to_list(&mut self.cmcd_headers, value),
             Name::Range => value.clone_into(&mut self.range),
             Name::AcceptEncoding => summary.accepts_gzip |= accepts_gzip(value),
+            Name::UserAgent => summary.is_gstreamer = is_gstreamer(value),
             Name::ContentLength => {
                 let digits = str::from_utf8(value)
                     .ok()
@@ -181,6 +185,7 @@ impl Name {
             b"host" => Self::Host,
             b"range" => Self::Range,
             b"accept-encoding" => Self::AcceptEncoding,
+            b"user-agent" => Self::UserAgent,
             b"content-length" => Self::ContentLength,
             b"te" => Self::Te,
             b"cmcd-object" | b"cmcd-request" | b"cmcd-session" | b"cmcd-status" => Self::Cmcd,

@@ -40,6 +40,9 @@ pub struct DashOptions<'a> {
     pub has_seen_end: bool,
     /// The presentation time of the live edge.
     pub clock_us: i64,
+    /// The player can seek in a `SegmentTimeline` that does not start at time 0. GStreamer cannot,
+    /// and gets a nominal duration instead. See `journal/v19-gstreamer-live-dash.md`.
+    pub reads_live_timeline: bool,
 }
 
 /// The periods of a DASH manifest, which all requests for one listing share.
@@ -59,16 +62,17 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
     }
     let is_replay = stream.ended && !options.is_reload;
     let recovery = match options.delivery {
-        _ if stream.ended => Recovery::None,
+        _ if stream.ended || !options.reads_live_timeline => Recovery::None,
         Delivery::Steered { .. } => Recovery::OtherHost,
         Delivery::Direct { .. } if options.is_reload => Recovery::SameHost,
         Delivery::Direct { .. } => Recovery::None,
     };
     let presentation = match is_replay {
         true => Presentation::Replay,
-        false => Presentation::Live,
+        false if options.reads_live_timeline => Presentation::Live,
+        false => Presentation::LiveWithoutTimeline,
     };
-    let periods = stream.dash_periods[usize::from(is_replay)][recovery as usize]
+    let periods = stream.dash_periods[presentation as usize][recovery as usize]
         .get_or_init(|| render_periods(stream, presentation, recovery));
     let writer = ManifestWriter {
         stream,

@@ -16,11 +16,14 @@ const MAX_END_DIFFERENCE_US: i64 = 250_000;
 pub(super) enum Presentation {
     /// Times count from the Unix epoch, and a period keeps its start when its segments expire.
     Live,
+    /// Like `Live`, but the player computes segment numbers from the nominal duration.
+    LiveWithoutTimeline,
     /// Times count from the first segment of the window, and outages take no time.
     Replay,
 }
 
 pub(super) struct Period<'a> {
+    pub presentation: Presentation,
     /// The segment at which the period begins. It may have expired.
     pub first: SegmentHeader,
     pub start_us: i64,
@@ -87,6 +90,7 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
         let elapsed_us = first.date_us - origin.date_us;
         let tracks = stream.definition.track_ids();
         let mut period = Period {
+            presentation,
             first,
             start_us: first.date_us.max(0) / 1000 * 1000,
             duration_us: 0,
@@ -113,7 +117,7 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
         }
     }
     match presentation {
-        Presentation::Live => trim_periods(&mut periods),
+        Presentation::Live | Presentation::LiveWithoutTimeline => trim_periods(&mut periods),
         Presentation::Replay => join_periods(&mut periods),
     }
     periods

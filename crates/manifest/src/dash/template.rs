@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{
     forecast::{Recovery, write_predicted_segments},
-    periods::{Period, TrackRun},
+    periods::{Period, Presentation, TrackRun},
 };
 use crate::{MediaFile, StreamListing, format::Seconds};
 
@@ -16,6 +16,28 @@ pub(super) fn write_segment_template(
     recovery: Recovery,
 ) {
     let offset_us = period.decode_time_us + period.omitted_us;
+    let query = if recovery == Recovery::SameHost {
+        "?hold=true"
+    } else {
+        ""
+    };
+    let directory = format!("{}/{}", stream.epoch, run.definition.name);
+    append!(
+        text,
+        "    <SegmentTemplate timescale=\"1000000\" presentationTimeOffset=\"{offset_us}\" \
+         initialization=\"{directory}/{}\" media=\"{directory}/s$Number$.m4s{query}\"",
+        MediaFile::Init(run.init),
+    );
+    if period.presentation == Presentation::LiveWithoutTimeline
+        && let Some(duration_us) = stream.definition.segment_duration_us
+    {
+        let msn = period.first.msn;
+        append!(
+            text,
+            " startNumber=\"{msn}\" duration=\"{duration_us}\"/>\n"
+        );
+        return;
+    }
     let entries = run
         .msns
         .clone()
@@ -32,18 +54,10 @@ pub(super) fn write_segment_template(
             .min(ranges_us.len().saturating_sub(1)),
     };
     close_rounding_errors(&mut ranges_us);
-    let query = if recovery == Recovery::SameHost {
-        "?hold=true"
-    } else {
-        ""
-    };
-    let directory = format!("{}/{}", stream.epoch, run.definition.name);
     append!(
         text,
-        "    <SegmentTemplate timescale=\"1000000\" startNumber=\"{}\" presentationTimeOffset=\"{offset_us}\" \
-         initialization=\"{directory}/{}\" media=\"{directory}/s$Number$.m4s{query}\"",
-        run.msns.start + omitted_count as u64,
-        MediaFile::Init(run.init),
+        " startNumber=\"{}\"",
+        run.msns.start + omitted_count as u64
     );
     if !stream.ended {
         let offset_us = u64::from(run.expected_duration_us)

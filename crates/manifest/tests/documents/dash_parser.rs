@@ -39,6 +39,7 @@ pub fn render_manifest(
         is_reload,
         has_seen_end: true,
         clock_us: 0,
+        reads_live_timeline: true,
     };
     let chunks = render_dash_manifest(listing, options)?.to_chunks(Encoding::Identity);
     Some(String::from_utf8(chunks.concat()).unwrap())

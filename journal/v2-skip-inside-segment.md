@@ -1,0 +1,34 @@
+# V2: players skipped the rest of a segment after an edge's outage
+
+Found by a model tester of the fixes. Both edges were cut off for 12 s after a segment's first part. dash.js always
+skipped to the next key frame, and hls.js with the loader did in 3 of 5 runs.
+
+## Cause
+
+A stale edge reset the growing segment. dash.js fetched it again, and appended its first part over the frames at the
+playback position. Chromium then continued at the next key frame.
+
+For hls.js, the segment's parts had left the playlist, so it could only load the segment whole or go on to the next. This
+is read from its source: the script did not show that skip before the fix.
+
+## Fix
+
+A begun response with `hold=true` waits 60 s for its next part. Its player has no other edge to try.
+
+A blocking reload that names a part inside an older segment gets the parts from two segments before that one.
+`shouldLoadParts` of hls.js needs that margin.
+
+## Limits
+
+A steered dash.js still gets the reset, because it must change provider. Parts are listed only for the last 30 s, which
+every edge has. A plain reload gets no older parts: after an outage, every such reload would need its own rendering.
+
+## Cost
+
+An unsteered dash.js keeps a response open on a stale edge. A blocking reload that is 3 segments behind is rendered for
+that request.
+
+## Test
+
+`begun_segment_of_a_player_without_another_pathway_survives_an_outage` and
+`returning_viewer_gets_the_remaining_parts_of_its_segment`.
