@@ -60,7 +60,7 @@ pub struct Exchange {
     pub attempt_count: u8,
     /// When the player asked.
     pub issued_us: u64,
-    /// When a connection took the request.
+    /// When a connection first took the request.
     pub sent_us: Option<u64>,
     pub first_byte_us: Option<u64>,
     /// When the latest bytes arrived, or 0.
@@ -295,7 +295,7 @@ impl Exchanges {
 impl ExchangeHandler for Exchanges {
     fn start_request(&mut self, id: ExchangeId) -> RequestHead<'_> {
         let exchange = &mut self.table[id];
-        exchange.sent_us = Some(self.now_us);
+        exchange.sent_us.get_or_insert(self.now_us);
         exchange.attempt_count += 1;
         self.target.clear();
         exchange.request.write_target(&mut self.target);

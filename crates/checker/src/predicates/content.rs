@@ -9,6 +9,7 @@ use livetier_history::{
 
 use super::{Context, Findings};
 use crate::{
+    Evidence,
     publication::{Part, Track, list_object_bodies},
     time::MILLISECOND,
 };
@@ -49,7 +50,7 @@ pub fn check_content(context: &Context, findings: &mut Findings) {
             check_stream_end(track, position, time_us, findings);
         }
         for (&position, &time_us) in &evidence.first_reported_us {
-            check_rendition_report(context, track, position, time_us, findings);
+            check_rendition_report(context, id, track, position, time_us, findings);
         }
     }
 }
@@ -209,29 +210,52 @@ fn check_stream_end(track: &Track, next_position: Position, time_us: u64, findin
 
 fn check_rendition_report(
     context: &Context,
+    id: &TrackId,
     track: &Track,
     position: Position,
     time_us: u64,
     findings: &mut Findings,
 ) {
-    // A segment without uploads is a declared gap, or older than the record.
-    let Some(last_part) = track.find_segment(position.msn).last() else {
-        return;
-    };
     findings.count_checks(Predicate::P3a, 1);
-    let is_last = position.part == Position::LAST_PART;
-    let part = if is_last {
-        Some(last_part)
-    } else {
-        track.find_part(position)
+    let was_sent = |part: &Part| was_sent_by(context, part, time_us);
+    let is_published = match track.find_segment(position.msn).last() {
+        None => may_be_gap(context, id, position.msn, time_us),
+        Some(last_part) if position.part == Position::LAST_PART => was_sent(last_part),
+        Some(_) => track.find_part(position).is_some_and(was_sent),
     };
-    if !part.is_some_and(|part| was_sent_by(context, part, time_us)) {
+    if !is_published {
         let message = format!(
             "a rendition report named {} part {position} before it was published",
             track.name
         );
         findings.add_violation(Predicate::P3a, time_us, message);
     }
+}
+
+/// Whether segment `msn`, which has no upload, may be a declared gap at `time_us` or precede the record.
+fn may_be_gap(context: &Context, id: &TrackId, msn: u64, time_us: u64) -> bool {
+    let Evidence {
+        publication,
+        history,
+        ..
+    } = context.evidence;
+    let mut tracks = publication
+        .tracks
+        .iter()
+        .filter(|(other, _)| other.stream == id.stream);
+    tracks.any(|(other, track)| {
+        let object = history
+            .tracks
+            .get(other)
+            .and_then(|evidence| evidence.objects.get(&ObjectKey::Segment(msn)));
+        let later_parts =
+            &track.parts[track.parts.partition_point(|part| part.position.msn < msn)..];
+        // The origin declares a gap before the upload that follows it.
+        later_parts
+            .first()
+            .is_some_and(|part| other == id || was_sent_by(context, part, time_us))
+            || object.is_some_and(|object| object.listings.iter().any(|listing| listing.gap))
+    })
 }
 
 /// A viewer may learn of a commit before the publisher does, so the bound is the upload's last byte.

@@ -110,3 +110,16 @@ fn playlist_may_end_only_after_the_last_acknowledged_part() {
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn rendition_report_may_name_a_gap_but_no_segment_beyond_the_record() {
+    for (index, expected) in [(6, &[][..]), (600, &[P3a])] {
+        let mut fixture = Fixture::new();
+        fixture.uploads.drain(6..12);
+        fixture
+            .track_mut()
+            .first_reported_us
+            .insert(to_position(index), to_time_us(3900));
+        fixture.assert_broken(expected);
+    }
+}

@@ -45,8 +45,8 @@ impl Judge {
         track.listed.include_playlist(playlist);
         let edge = self.sites.edge_names[exchange.request.site.edge].clone();
         let mut recorder = ListingRecorder {
+            conflict: track.find_delta_conflict(playlist),
             track,
-            conflict: None,
             listing: Listing {
                 path: String::new(),
                 duration_us: 0,
@@ -84,6 +84,16 @@ impl Track {
             }
         }
         None
+    }
+
+    /// Compares the EXT-X-DISCONTINUITY-SEQUENCE of a delta with the count of its first skipped
+    /// segment, whose own EXT-X-DISCONTINUITY tag the sequence may leave out.
+    fn find_delta_conflict(&self, playlist: &MediaPlaylist) -> Option<String> {
+        let (msn, sequence) = (playlist.first_msn, playlist.discontinuity_sequence);
+        let is_delta = playlist.first_listed_msn > msn && playlist.head.is_none();
+        let first = self.segments.get(&msn).filter(|_| is_delta)?;
+        let count = first.discontinuity?;
+        (count.wrapping_sub(sequence) > first.starts_discontinuity.into()).then(|| format!("a delta has the discontinuity sequence {sequence}, but segment {msn} has the count {count}"))
     }
 
     /// Restores the state that the skipped segments of a delta would have set.

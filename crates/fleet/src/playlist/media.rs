@@ -21,6 +21,8 @@ pub struct MediaPlaylist {
     pub is_ended: bool,
     /// EXT-X-MEDIA-SEQUENCE.
     pub first_msn: u64,
+    /// EXT-X-DISCONTINUITY-SEQUENCE.
+    pub discontinuity_sequence: u64,
     /// The number of `segments[0]`, which is above `first_msn` in a delta.
     pub first_listed_msn: u64,
     /// The first segment and its number, if a [`super::KnownRun`] after it was left out.
@@ -138,7 +140,6 @@ struct Parser {
     range: Option<ByteRange>,
     is_gap: bool,
     skipped_count: u64,
-    discontinuity_sequence: u64,
     /// Where a byte range without an offset starts.
     segment_offset: u64,
     part_offset: u64,
@@ -197,7 +198,9 @@ impl Parser {
                 playlist.skip_boundary_us = attributes.get_duration_us("CAN-SKIP-UNTIL")?;
             }
             "#EXT-X-MEDIA-SEQUENCE" => playlist.first_msn = parse_integer(value)?,
-            "#EXT-X-DISCONTINUITY-SEQUENCE" => self.discontinuity_sequence = parse_integer(value)?,
+            "#EXT-X-DISCONTINUITY-SEQUENCE" => {
+                playlist.discontinuity_sequence = parse_integer(value)?
+            }
             "#EXT-X-SKIP" => {
                 self.skipped_count = parse_integer(attributes.require_text("SKIPPED-SEGMENTS")?)?
             }
@@ -251,7 +254,7 @@ impl Parser {
                     .is_some()
             })
             .context("a media sequence number exceeds 64 bits")?;
-        let mut discontinuity = self.discontinuity_sequence;
+        let mut discontinuity = playlist.discontinuity_sequence;
         let mut is_dated = false;
         for segment in &mut playlist.segments {
             is_dated = segment.date_us.is_some() || (is_dated && !segment.starts_discontinuity);

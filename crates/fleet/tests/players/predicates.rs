@@ -549,3 +549,18 @@ fn error_or_other_content_for_a_steering_manifest_breaks_p2d() {
         );
     }
 }
+
+#[test]
+fn delta_with_another_discontinuity_sequence_breaks_p2b() {
+    assert_reported(
+        create_group(1),
+        Stream::new(),
+        (Predicate::P2b, "discontinuity sequence 7"),
+        |_, reply| {
+            reply.replace_text(
+                "#EXT-X-SKIP",
+                "#EXT-X-DISCONTINUITY-SEQUENCE:7\n#EXT-X-SKIP",
+            )
+        },
+    );
+}
