@@ -127,7 +127,11 @@ fn convert_track(stored: StoredTrack) -> TrackEvidence {
         first_ended_us: BTreeMap::new(),
         first_reported_us: stored.first_reported_us.0,
         freshness: convert_values(stored.freshness, |[DeltaMap(sent), DeltaMap(waiting)]| {
-            EdgeFreshness { sent, waiting }
+            EdgeFreshness {
+                sent,
+                waiting,
+                ..EdgeFreshness::default()
+            }
         }),
     }
 }

@@ -2,7 +2,7 @@
 
 use livetier_history::{EdgeFreshness, MAX_TRAIL_PARTS, Position, Predicate};
 
-use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US};
+use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US, shedding::RECOVERY_US};
 use crate::{
     publication::Track,
     selector::VIEWERS,
@@ -26,6 +26,8 @@ struct EdgeConditions {
     grace: Vec<Interval>,
     /// When it may leave a viewer without news.
     outages: Vec<Interval>,
+    /// When it may leave a viewer that it has refused without news, until the last Retry-After has passed.
+    overloads: IntervalSet,
     base_delay_us: u64,
     path_delays: Vec<(Interval, u64)>,
     viewer_delays: Vec<(Interval, u64)>,
@@ -39,6 +41,7 @@ pub fn check_freshness(context: &Context, findings: &mut Findings) {
             evidence.map_or(0, |track| track.fresh_state_count),
         );
     }
+    check_failing_reloads(context, findings);
     visit_trails(context, |trail| {
         findings.count_checks(Predicate::P3b, 1);
         if trail.part_count > MAX_TRAIL_PARTS {
@@ -49,6 +52,37 @@ pub fn check_freshness(context: &Context, findings: &mut Findings) {
             );
         }
     });
+}
+
+/// Reports each edge that failed every reload, outside the exceptions, while over three parts were published.
+fn check_failing_reloads(context: &Context, findings: &mut Findings) {
+    for (id, track) in &context.evidence.publication.tracks {
+        let evidence = context.evidence.history.tracks.get(id);
+        let edges = evidence.iter().flat_map(|evidence| &evidence.freshness);
+        for (edge, freshness) in edges.filter(|(_, freshness)| !freshness.failing.is_empty()) {
+            let conditions = EdgeConditions::new(context, edge);
+            let [.., exceptions] = conditions.list_exceptions(context, track);
+            let times = freshness
+                .failing
+                .iter()
+                .map(|(start_us, end_us)| Interval::new(start_us, end_us));
+            for Interval { start_us, end_us } in times.flat_map(|time| exceptions.find_gaps(time)) {
+                let live_count = track.count_acknowledged_parts(
+                    end_us.saturating_sub(conditions.compute_delay_us(end_us)),
+                );
+                let part_count =
+                    live_count.saturating_sub(track.count_acknowledged_parts(start_us));
+                if part_count > MAX_TRAIL_PARTS {
+                    let message = format!(
+                        "{edge} failed every reload for {:.1} s while {} advanced by {part_count} parts, with a path and no scheduled overload",
+                        convert_to_seconds(end_us - start_us),
+                        track.name
+                    );
+                    findings.add_timing_violation(Predicate::P3b, end_us, message);
+                }
+            }
+        }
+    }
 }
 
 /// Returns the most parts by which any playlist trailed.
@@ -81,15 +115,10 @@ fn visit_track_trails(
     edge: &str,
     conditions: &EdgeConditions,
     track: &Track,
-    EdgeFreshness { sent, waiting }: &EdgeFreshness,
+    EdgeFreshness { sent, waiting, .. }: &EdgeFreshness,
     visit: &mut impl FnMut(Trail),
 ) {
-    let bursts = track.list_bursts().map(|burst| burst.widen(0, GRACE_US));
-    let mut exceptions: Vec<_> = bursts.chain(conditions.grace.iter().copied()).collect();
-    // An edge without a path must answer 503, so an outage excuses no stale 200.
-    let sent_exceptions = context.widen_intervals(exceptions.clone(), 0);
-    exceptions.extend(&conditions.outages);
-    let waiting_exceptions = context.widen_intervals(exceptions, 0);
+    let [sent_exceptions, waiting_exceptions, _] = conditions.list_exceptions(context, track);
     for (is_waiting, states, exceptions) in [
         (false, sent, sent_exceptions),
         (true, waiting, waiting_exceptions),
@@ -135,6 +164,8 @@ impl EdgeConditions {
                 .iter()
                 .chain(list_overload_refusals(context, edge))
                 .collect(),
+            overloads: context
+                .widen_intervals(context.find_overload_times(edge).iter(), RECOVERY_US),
             base_delay_us: context.get_origin_delay_us(edge)
                 + DELAY_ALLOWANCE_US
                 + context.clock_error_us,
@@ -143,6 +174,18 @@ impl EdgeConditions {
                 .map(|fault| (fault.interval, fault.fault.delay_us()))
                 .collect(),
         }
+    }
+
+    /// Returns the exceptions for a 200 playlist, for a waiting viewer, and for a refused viewer.
+    fn list_exceptions(&self, context: &Context, track: &Track) -> [IntervalSet; 3] {
+        let bursts = track.list_bursts().map(|burst| burst.widen(0, GRACE_US));
+        let mut exceptions: Vec<_> = bursts.chain(self.grace.iter().copied()).collect();
+        // An edge without a path must answer 503, so an outage excuses no stale 200.
+        let sent = context.widen_intervals(exceptions.clone(), 0);
+        exceptions.extend(&self.outages);
+        let waiting = context.widen_intervals(exceptions, 0);
+        let refused = waiting.iter().chain(self.overloads.iter()).collect();
+        [sent, waiting, refused]
     }
 
     /// Returns the highest `L(track, t - d)` over `times` outside `exceptions`, with its `t`.

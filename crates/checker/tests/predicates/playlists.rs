@@ -206,3 +206,21 @@ fn rate_cap_on_viewers_is_an_excuse_only_below_the_rate_of_the_ladder() {
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn edge_with_a_path_may_fail_every_reload_for_three_parts_or_in_an_overload() {
+    let cases = [
+        (STALE_MS - 1, FaultKind::Kill, "shield-1", &[][..]),
+        (STALE_MS, FaultKind::Kill, "shield-1", &[P3b]),
+        (STALE_MS, FaultKind::Kill, "shields", &[]),
+        (STALE_MS, FaultKind::Overload, "edge-1", &[]),
+        (STALE_MS, FaultKind::Overload, "edge-2", &[P3b]),
+    ];
+    for (until_ms, kind, target, expected) in cases {
+        let mut fixture = wait_at_part_ten(until_ms);
+        let freshness = fixture.track_mut().freshness.get_mut("edge-1").unwrap();
+        (_, freshness.failing) = freshness.waiting.pop_first().unwrap();
+        fixture.add_fault(kind, target, [3000, 6000]);
+        fixture.assert_broken(expected);
+    }
+}

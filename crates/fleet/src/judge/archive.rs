@@ -100,7 +100,15 @@ impl Track {
         let freshness = self.freshness.iter_mut().map(|(&edge, freshness)| {
             let sent = take_before(&mut freshness.sent, &first_part);
             let waiting = take_before(&mut freshness.waiting, &first_part);
-            (edge, EdgeFreshness { sent, waiting })
+            let failing = mem::take(&mut freshness.failing);
+            (
+                edge,
+                EdgeFreshness {
+                    sent,
+                    waiting,
+                    failing,
+                },
+            )
         });
         let objects = &mut self.evidence.objects;
         let objects = objects.extract_if(.., |key, _| !listed.contains_object(*key));

@@ -5,12 +5,15 @@ use livetier_history::MAX_TRAIL_PARTS;
 use super::{Judge, Track};
 use crate::clock::SECOND_US;
 use crate::exchange::{Exchange, PlaylistReceipt};
+use crate::net::Ending;
 
 /// Send times this close together are recorded as one interval.
 const MAX_SEND_GAP_US: u64 = 100_000;
 /// Evidence is kept if a clock error of this size could make it a violation.
 const CLOCK_MARGIN_US: u64 = 100_000;
 const MAX_SCHEDULE_ENTRIES: usize = 4096;
+/// A reload within this time of a failure and its Retry-After counts as a retry.
+const MAX_RETRY_GAP_US: u64 = 2 * SECOND_US;
 
 impl Judge {
     /// Records when the request for a 200 playlist was sent.
@@ -27,6 +30,29 @@ impl Judge {
                 sent_us,
                 MAX_SEND_GAP_US,
             );
+        }
+    }
+
+    /// Records the time between two consecutive reloads of one edge if both failed.
+    pub(super) fn record_reload_outcome(&mut self, exchange: &Exchange, is_complete: bool) {
+        let (request, edge) = (&exchange.request, exchange.request.site.edge);
+        if is_complete {
+            self.retry_periods_us.remove(&edge);
+            return;
+        }
+        if exchange.ending == Some(Ending::Cancelled) || request.viewer.is_self_limited() {
+            return;
+        }
+        let retry_after_s = exchange.get_head().and_then(|head| head.retry_after_s);
+        let gap_us = u64::from(retry_after_s.unwrap_or(0)) * SECOND_US + MAX_RETRY_GAP_US;
+        if let Some(earlier) = self
+            .retry_periods_us
+            .insert(edge, exchange.end_us..exchange.end_us + gap_us)
+            && exchange.issued_us < earlier.end
+            && let Some(source) = &request.source
+        {
+            let freshness = self.tracks[source.track].freshness.entry(edge).or_default();
+            freshness.failing.insert(earlier.start, exchange.end_us, 0);
         }
     }
 

@@ -10,6 +10,7 @@ mod reloads;
 mod timeline;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use livetier_history::{
@@ -48,6 +49,8 @@ pub struct Judge {
     playlist_tracks: FxHashMap<String, usize>,
     /// By the path with which viewers open a stream, when it first returned a valid playlist.
     first_opened_us: FxHashMap<String, u64>,
+    /// For each edge whose latest reload failed, the period in which that reload may be retried.
+    retry_periods_us: FxHashMap<EdgeId, Range<u64>>,
     /// By edge.
     traffic: Vec<BTreeMap<u64, EdgeSecond>>,
     /// Holds failures, violations and samples until [`Judge::finish_history`] adds the rest.
@@ -114,6 +117,7 @@ impl Judge {
         self.check_timing(exchange);
         if is_reload {
             self.record_waiting(exchange);
+            self.record_reload_outcome(exchange, is_complete);
         }
         let outcome = if exchange.is_successful() && !self.check_body(exchange, is_complete) {
             Outcome::Failed
