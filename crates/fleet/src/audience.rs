@@ -3,6 +3,7 @@
 //! A group has one slot for each concurrent viewer. A slot's arrival time and behaviours come from
 //! low-discrepancy sequences, so every shard and thread gets the configured mix almost exactly.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -55,6 +56,8 @@ pub struct Viewer {
     pub home_entry: usize,
     pub token: Option<String>,
     pub is_sampled: bool,
+    /// When the viewer last got a 503, or 0.
+    pub refused_us: Cell<u64>,
     /// The viewer's highest rendition, as a fraction of the ladder.
     pub ceiling_fraction: f64,
     pub profile: Profile,
@@ -195,6 +198,7 @@ impl GroupPlan {
                     self.tokens[((slot + generation * group.viewers) % count) as usize].clone(),
                 ),
             },
+            refused_us: Cell::new(0),
             is_sampled: generation == 0
                 && self
                     .sample_interval

@@ -23,6 +23,7 @@ impl History {
         for edge in tracks.flat_map(|track| track.freshness.values_mut()) {
             remove_dominated_intervals(&mut edge.sent);
             remove_dominated_intervals(&mut edge.waiting);
+            remove_dominated_intervals(&mut edge.refused);
         }
         for (mut key, mut failures) in mem::take(&mut self.failures) {
             // Only these statuses are judged against what was published.
@@ -49,13 +50,7 @@ impl FailureKey {
         matches!(self.class, RequestClass::Named | RequestClass::Rewind)
     }
 
-    /// Whether the requests were reloads that got 503.
-    pub fn is_refused_reload(&self) -> bool {
-        use RequestClass::{BlockingReload, PlainReload};
-        self.kind == FailureKind::Refused && matches!(self.class, PlainReload | BlockingReload)
-    }
-
-    /// Whether such requests can break a predicate that players cannot judge, or excuse one.
+    /// Whether such requests can break a predicate that players cannot judge.
     pub fn is_judged(&self, example: &RequestRecord) -> bool {
         match self.kind {
             FailureKind::Status(_) | FailureKind::HeldTooLong | FailureKind::ResetBeforeHeaders => {
@@ -70,7 +65,7 @@ impl FailureKey {
             FailureKind::Refused
             | FailureKind::ResetAfterHeaders
             | FailureKind::Connection
-            | FailureKind::SlowStart => self.is_named_media() || self.is_refused_reload(),
+            | FailureKind::SlowStart => self.is_named_media(),
         }
     }
 }

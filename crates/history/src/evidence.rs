@@ -85,6 +85,8 @@ pub struct EdgeFreshness {
     /// By the newest part that this edge had told a viewer of, the times at which such a viewer
     /// had its next reload open.
     pub waiting: BTreeMap<Position, IntervalSet>,
+    /// The same for the viewers who have got a 503 since that playlist.
+    pub refused: BTreeMap<Position, IntervalSet>,
     /// The times in which viewers kept retrying, and every reload at this edge failed.
     pub failing: IntervalSet,
 }
@@ -244,6 +246,7 @@ impl Merge for EdgeFreshness {
     fn merge_from(&mut self, other: Self) {
         self.sent.merge_from(other.sent);
         self.waiting.merge_from(other.waiting);
+        self.refused.merge_from(other.refused);
         self.failing.merge_from(other.failing);
     }
 }

@@ -6,7 +6,7 @@ use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US, shedding::RECOVERY_
 use crate::{
     publication::Track,
     selector::VIEWERS,
-    time::{Interval, IntervalSet, SECOND, convert_to_seconds},
+    time::{Interval, IntervalSet, convert_to_seconds},
 };
 
 /// The instant at which one state of one playlist was furthest behind, outside the exceptions.
@@ -115,13 +115,20 @@ fn visit_track_trails(
     edge: &str,
     conditions: &EdgeConditions,
     track: &Track,
-    EdgeFreshness { sent, waiting, .. }: &EdgeFreshness,
+    EdgeFreshness {
+        sent,
+        waiting,
+        refused,
+        ..
+    }: &EdgeFreshness,
     visit: &mut impl FnMut(Trail),
 ) {
-    let [sent_exceptions, waiting_exceptions, _] = conditions.list_exceptions(context, track);
+    let [sent_exceptions, waiting_exceptions, refused_exceptions] =
+        conditions.list_exceptions(context, track);
     for (is_waiting, states, exceptions) in [
         (false, sent, sent_exceptions),
         (true, waiting, waiting_exceptions),
+        (true, refused, refused_exceptions),
     ] {
         for (&last, times) in states {
             let times = times.iter().map(|(start, end)| Interval::new(start, end));
@@ -160,10 +167,7 @@ impl EdgeConditions {
         let viewer_faults = faults.filter(|fault| fault.affects_link(name, VIEWERS));
         Self {
             grace: outages.iter().map(to_grace).collect(),
-            outages: outages
-                .iter()
-                .chain(list_overload_refusals(context, edge))
-                .collect(),
+            outages: outages.iter().collect(),
             overloads: context
                 .widen_intervals(context.find_overload_times(edge).iter(), RECOVERY_US),
             base_delay_us: context.get_origin_delay_us(edge)
@@ -228,23 +232,6 @@ impl EdgeConditions {
         };
         self.base_delay_us + find_delay(&self.path_delays) + find_delay(&self.viewer_delays)
     }
-}
-
-/// Returns the seconds of a scheduled overload in which `edge` refused reloads, with their Retry-After.
-fn list_overload_refusals(context: &Context, edge: &str) -> Vec<Interval> {
-    let overloads = context.find_overload_times(edge);
-    let failures = context.evidence.history.failures.iter();
-    let refusals = failures.filter(|(key, _)| key.is_refused_reload() && key.edge == edge);
-    let intervals = refusals.map(|(key, failures)| {
-        let retry_after_s = u64::from(failures.example.retry_after_s.unwrap_or(0));
-        Interval::new(
-            failures.first_end_us,
-            (key.second + 1 + retry_after_s) * SECOND,
-        )
-    });
-    intervals
-        .filter(|interval| overloads.overlaps(*interval))
-        .collect()
 }
 
 impl Trail<'_> {

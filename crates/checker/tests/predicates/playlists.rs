@@ -224,3 +224,21 @@ fn edge_with_a_path_may_fail_every_reload_for_three_parts_or_in_an_overload() {
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn overload_excuses_a_stale_viewer_only_if_that_viewer_was_refused_in_it() {
+    for (was_refused, end_ms, expected) in [
+        (true, 3510, &[][..]),
+        (true, 3490, &[P3b]),
+        (false, 5510, &[P3b]),
+    ] {
+        let mut fixture = wait_at_part_ten(5500);
+        fixture.add_failure(RequestClass::BlockingReload, FailureKind::Refused, 11);
+        fixture.add_fault(FaultKind::Overload, "edge-1", [3000, end_ms]);
+        if was_refused {
+            let freshness = fixture.track_mut().freshness.get_mut("edge-1").unwrap();
+            freshness.refused = std::mem::take(&mut freshness.waiting);
+        }
+        fixture.assert_broken(expected);
+    }
+}

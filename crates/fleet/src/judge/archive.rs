@@ -100,12 +100,14 @@ impl Track {
         let freshness = self.freshness.iter_mut().map(|(&edge, freshness)| {
             let sent = take_before(&mut freshness.sent, &first_part);
             let waiting = take_before(&mut freshness.waiting, &first_part);
+            let refused = take_before(&mut freshness.refused, &first_part);
             let failing = mem::take(&mut freshness.failing);
             (
                 edge,
                 EdgeFreshness {
                     sent,
                     waiting,
+                    refused,
                     failing,
                 },
             )

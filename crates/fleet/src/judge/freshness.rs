@@ -76,7 +76,12 @@ impl Judge {
                 .freshness
                 .entry(request.site.edge)
                 .or_default();
-            freshness.waiting.entry(previous.last).or_default().insert(
+            let states = if viewer.refused_us.get() >= previous.end_us {
+                &mut freshness.refused
+            } else {
+                &mut freshness.waiting
+            };
+            states.entry(previous.last).or_default().insert(
                 start_us - delay_us,
                 exchange.end_us - delay_us,
                 0,
@@ -102,7 +107,7 @@ impl Track {
         for map in self
             .freshness
             .values_mut()
-            .flat_map(|edge| [&mut edge.sent, &mut edge.waiting])
+            .flat_map(|edge| [&mut edge.sent, &mut edge.waiting, &mut edge.refused])
         {
             map.retain(|position, intervals| {
                 let is_old = intervals.iter().all(|(_, end_us)| end_us < before_us);

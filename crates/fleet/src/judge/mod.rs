@@ -115,6 +115,9 @@ impl Judge {
         );
         let is_complete = exchange.ending == Some(Ending::Complete) && exchange.is_successful();
         self.check_timing(exchange);
+        if exchange.get_status() == Some(503) {
+            request.viewer.refused_us.set(exchange.end_us);
+        }
         if is_reload {
             self.record_waiting(exchange);
             self.record_reload_outcome(exchange, is_complete);
