@@ -35,6 +35,8 @@ pub struct PathHistory {
     pub no_media_path: Vec<Interval>,
     /// When the node was halted or reached no origin of a quorum.
     pub no_live_path: Vec<Interval>,
+    /// When a shield had no link of its own to an origin of a quorum.
+    pub no_direct_live_path: Vec<Interval>,
     /// The one-way delay that faults added to its fastest live path.
     pub injected_delays: Vec<(Interval, u64)>,
 }
@@ -73,13 +75,16 @@ impl<'a> Availability<'a> {
             let snapshot = Snapshot::new(run, &faults, start_us);
             no_quorum.extend(snapshot.certainly_lacks_quorum().then_some(interval));
             no_ingest.extend((!snapshot.can_ingest()).then_some(interval));
-            let (media_delays, live_delays) = snapshot.find_paths();
+            let [media_delays, live_delays, live_links] = snapshot.find_paths();
             for node in run.nodes.iter().filter(|node| node.role != Role::Origin) {
                 let name = node.name.as_str();
                 let history = paths.entry(name).or_default();
                 history
                     .no_media_path
                     .extend((!media_delays.contains_key(name)).then_some(interval));
+                history
+                    .no_direct_live_path
+                    .extend((!live_links.contains_key(name)).then_some(interval));
                 match live_delays.get(name) {
                     None => history.no_live_path.push(interval),
                     Some(0) => {}
@@ -194,22 +199,26 @@ impl<'a> Snapshot<'a> {
         }
     }
 
-    /// Returns the paths to any origin that holds the data, and those to an origin of a quorum.
-    fn find_paths(&self) -> (Delays<'a>, Delays<'a>) {
+    /// Returns the paths to any origin that holds the data, those to an origin of a quorum, and
+    /// the shields' direct links to the latter.
+    fn find_paths(&self) -> [Delays<'a>; 3] {
         let holds_data = |origin: &str| !self.refilling.contains(origin);
         let mut origins = self.list_running(Role::Origin);
         origins.retain(|origin| holds_data(origin));
-        (
-            self.find_paths_from(&origins),
-            self.find_paths_from(&self.find_quorum(holds_data)),
-        )
+        let [media_links, live_links] = [origins, self.find_quorum(holds_data)].map(|origins| {
+            let origins = origins.into_iter().map(|origin| (origin, 0)).collect();
+            self.extend_paths(&origins, Role::Shield)
+        });
+        [
+            self.find_paths_from(&media_links),
+            self.find_paths_from(&live_links),
+            live_links,
+        ]
     }
 
-    fn find_paths_from(&self, origins: &[&'a str]) -> Delays<'a> {
-        let origins = origins.iter().map(|&origin| (origin, 0)).collect();
-        let first_shields = self.extend_paths(&origins, Role::Shield);
+    fn find_paths_from(&self, first_shields: &Delays) -> Delays<'a> {
         // A shield's link to itself always works, so this keeps the paths through one shield.
-        let mut paths = self.extend_paths(&first_shields, Role::Shield);
+        let mut paths = self.extend_paths(first_shields, Role::Shield);
         paths.extend(self.extend_paths(&paths, Role::Edge));
         paths
     }

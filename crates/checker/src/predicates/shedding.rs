@@ -7,8 +7,8 @@ use livetier_history::Predicate;
 use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US};
 use crate::{
     observation::{Priority, Transfer, TransferOutcome},
-    run::Role,
-    time::{IntervalSet, MILLISECOND, SECOND},
+    run::{FaultKind, Role},
+    time::{Interval, IntervalSet, MILLISECOND, SECOND},
 };
 
 /// The queues of a scheduled overload may cause refusals for this long after its end.
@@ -23,6 +23,8 @@ struct Excuses {
     interrupted: IntervalSet,
     no_path: IntervalSet,
     no_quorum: IntervalSet,
+    /// The shield had no link of its own to an origin of a quorum.
+    no_direct_path: IntervalSet,
     overload: IntervalSet,
 }
 
@@ -78,6 +80,7 @@ impl Excuses {
         Self {
             interrupted: context.widen_intervals(interrupted.iter(), RELEASE_MARGIN_US),
             no_path: context.widen_intervals(paths.no_media_path, GRACE_US),
+            no_direct_path: context.widen_intervals(paths.no_direct_live_path, GRACE_US),
             no_quorum: context.widen_intervals(paths.no_live_path, 0),
             overload: context
                 .widen_intervals(context.find_overload_times(shield).iter(), RECOVERY_US),
@@ -127,12 +130,35 @@ fn judge_refusal(
     // A fetch that was held through a loss of quorum times out unless its part arrives first.
     let was_held = transfer.priority == Priority::Live && is_during(&excuses.no_quorum);
     let allowance_us = if was_held { DELAY_ALLOWANCE_US } else { 0 };
+    // A path has at most two shields, so a shield need not relay its peer's request to a third.
+    let needs_third_shield = || {
+        context.has_role(&transfer.client, Role::Shield)
+            && (is_during(&excuses.no_direct_path)
+                || may_have_lost_part(context, transfer, available_us))
+    };
     let is_excused = !transfer.is_refused()
         || transfer.end_us <= available_us + allowance_us
         || is_during(&excuses.overload)
         || is_during(&excuses.no_path)
-        || context.has_role(&transfer.client, Role::Shield);
+        || needs_third_shield();
     (!is_excused).then_some("refused a request, with a path and no scheduled overload")
+}
+
+/// Whether a fault of the shield's disk could have destroyed the part. P5a forbids a second origin
+/// fetch, so the shield's only path to such a part is through another shield.
+fn may_have_lost_part(context: &Context, transfer: &Transfer, available_us: u64) -> bool {
+    let kinds = [
+        FaultKind::FullDisk,
+        FaultKind::FailingFsync,
+        FaultKind::CorruptFile,
+    ];
+    let stored = Interval::new(available_us, transfer.end_us);
+    context.availability.list_faults().any(|fault| {
+        fault.interval.overlaps(stored)
+            && kinds
+                .iter()
+                .any(|&kind| fault.is_kind_on(kind, &transfer.server))
+    })
 }
 
 /// Reports each live request that a shield shed between two seconds in which it admitted rewinds.

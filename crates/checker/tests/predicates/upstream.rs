@@ -1,6 +1,7 @@
 use livetier_checker::{
     observation::{Priority, TransferOutcome},
     run::FaultKind,
+    selector::Selector,
 };
 use livetier_history::Predicate::*;
 
@@ -108,6 +109,31 @@ fn edge_may_hedge_under_a_fault_but_not_after_an_eviction() {
         fixture.add_transfer("edge-1", "shield-1", [2000, 2000, 2150]);
         fixture.add_transfer("edge-1", "shield-2", [2010, 2010, 2150]);
         fixture.add_fault(kind, "shield-1", [1900, 2000]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn shield_may_refuse_a_peer_only_without_a_direct_path_to_the_part() {
+    let cases = [
+        (FaultKind::Drop, "origins", 4010, "shield-2", &[][..]),
+        (FaultKind::Drop, "origins", 3990, "shield-2", &[P5b]),
+        (FaultKind::Drop, "origins", 6000, "edge-1", &[P5b]),
+        (
+            FaultKind::Drop,
+            "origin-1, origin-2",
+            6000,
+            "shield-2",
+            &[P5b],
+        ),
+        (FaultKind::FullDisk, "", 1100, "shield-2", &[]),
+        (FaultKind::FullDisk, "", 900, "shield-2", &[P5b]),
+        (FaultKind::FullDisk, "", 1100, "edge-1", &[P5b]),
+    ];
+    for (kind, peers, end_ms, client, expected) in cases {
+        let mut fixture = Fixture::new();
+        fixture.add_refusal().client = client.into();
+        fixture.add_fault(kind, "shield-1", [500, end_ms]).peers = Selector::new(peers);
         fixture.assert_broken(expected);
     }
 }
