@@ -172,7 +172,8 @@ impl<'a> ResolvedFault<'a> {
         }
     }
 
-    fn refill_end_us(&self) -> u64 {
+    /// Returns when the target had its data again, or else the end of the fault.
+    pub fn refill_end_us(&self) -> u64 {
         let ready = self.fault.ready.filter(|_| self.fault.kind.destroys_data());
         ready.map_or(self.interval.end_us, convert_to_microseconds)
     }

@@ -104,27 +104,47 @@ fn check_origin_fetches(context: &Context, findings: &mut Findings) {
     }
 }
 
+/// Whether an injected fault kept `transfer` from completing at its usual speed.
 fn was_cut_or_stalled(context: &Context, transfer: &Transfer) -> bool {
     let Transfer { client, server, .. } = transfer;
     let margin_us =
         context.get_origin_delay_us(client) + TRANSIT_MARGIN_US + context.clock_error_us;
-    // The tap sees a request that a fault held back only once TCP has retransmitted it.
-    let earliest_send_us = transfer
+    // A fault that ends while the request is held for a future part delays nothing.
+    let published_us = context
+        .find_part(&transfer.part)
+        .and_then(|published| published.part.fully_sent_us)
+        .unwrap_or(0);
+    let serving = Interval::new(transfer.arrival_us.max(published_us), transfer.end_us);
+    let is_disturbed =
+        transfer.outcome != TransferOutcome::Complete || serving.length_us() > TRANSIT_MARGIN_US;
+    // The tap is at the server. It sees a request that a fault held back only once TCP has
+    // retransmitted it, and cannot see what happens to the last bytes on their way.
+    let sent_us = transfer
         .arrival_us
         .saturating_sub(GRACE_US)
         .max(transfer.connection_us);
-    let interval = Interval::new(earliest_send_us, transfer.end_us).widen(margin_us, margin_us);
-    let mut faults = context
-        .availability
-        .list_faults()
-        .filter(|fault| fault.interval.overlaps(interval));
-    faults.any(|fault| {
-        let slows_server =
-            [FaultKind::SlowDisk, FaultKind::CpuLimit].map(|kind| fault.is_kind_on(kind, server));
-        fault.halts(client)
-            || fault.halts(server)
-            || fault.blocks_link(client, server)
-            || slows_server.contains(&true)
+    let request_transit = (published_us < transfer.arrival_us)
+        .then(|| Interval::new(sent_us.max(published_us), transfer.arrival_us));
+    let response_transit = Interval::new(transfer.end_us, transfer.end_us);
+    context.availability.list_faults().any(|fault| {
+        let is_during = |interval: Interval| {
+            fault
+                .interval
+                .overlaps(interval.widen(context.clock_error_us, margin_us))
+        };
+        let holds_bytes = fault.halts(client) || fault.blocks_link(client, server);
+        let resets_connection = fault.halts(server) && fault.fault.kind.ends_process();
+        let slows_server = fault.halts(server)
+            || fault.is_kind_on(FaultKind::SlowDisk, server)
+            || fault.is_kind_on(FaultKind::CpuLimit, server);
+        let refill = Interval::new(fault.interval.start_us, fault.refill_end_us());
+        let is_refilling = fault.fault.kind.destroys_data()
+            && fault.targets.contains(server)
+            && refill.overlaps(serving);
+        (is_disturbed && is_refilling)
+            || (is_disturbed && (holds_bytes || slows_server) && is_during(serving))
+            || (holds_bytes && request_transit.is_some_and(is_during))
+            || ((holds_bytes || resets_connection) && is_during(response_transit))
     })
 }
 

@@ -137,3 +137,37 @@ fn shield_may_refuse_a_peer_only_without_a_direct_path_to_the_part() {
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn complete_fetch_allows_another_only_if_a_fault_delayed_it() {
+    let cases = [
+        (FaultKind::SlowDisk, [0, 9000], 1049, &[P5a][..]),
+        (FaultKind::SlowDisk, [0, 9000], 1050, &[]),
+        // The part is sent at 999 ms.
+        (FaultKind::Pause, [750, 990], 1300, &[P5a]),
+        (FaultKind::Pause, [750, 1290], 1300, &[]),
+        (FaultKind::Pause, [1030, 3000], 1020, &[P5a]),
+        (FaultKind::Kill, [1069, 3000], 1020, &[]),
+        (FaultKind::Kill, [1071, 3000], 1020, &[P5a]),
+    ];
+    for (kind, times_ms, end_ms, expected) in cases {
+        let mut fixture = Fixture::new();
+        fixture.add_transfer("shield-1", "origin-1", [700, end_ms, end_ms]);
+        fixture.add_transfer("shield-1", "origin-2", [9500; 3]);
+        fixture.add_fault(kind, "origin-1", times_ms);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn slow_fetch_from_an_origin_that_lost_data_allows_another_until_it_is_ready() {
+    for (ready_ms, expected) in [(3010, &[][..]), (2990, &[P5a])] {
+        let mut fixture = Fixture::new();
+        fixture.add_transfer("shield-1", "origin-1", [3000, 3140, 3140]);
+        fixture.add_transfer("shield-1", "origin-2", [3130; 3]);
+        fixture
+            .add_fault(FaultKind::CorruptFile, "origin-1", [1500, 1600])
+            .ready = Some(to_time_us(ready_ms) as f64 / 1e6);
+        fixture.assert_broken(expected);
+    }
+}
