@@ -12,4 +12,5 @@ behind.
 
 **Cost.** One more column in the history.
 
-**Tests.** `tests/cases/run K11`, `edge_with_a_path_may_fail_every_reload_for_three_parts_or_in_an_overload`.
+**Tests.** `tests/cases/run K11`, `edge_with_a_path_may_fail_every_reload_for_three_parts_or_in_an_overload`,
+`refused_reloads_leave_evidence_for_p3b`.

@@ -11,4 +11,5 @@ violations of P4b.
 
 **Cost.** None.
 
-**Tests.** `tests/cases/run K16`, `mistake_names_its_line_and_key`.
+**Tests.** `tests/cases/run K16`, `mistake_names_its_line_and_key`,
+`process_that_starts_during_a_pause_is_paused`.

@@ -10,4 +10,5 @@ Found by a model tester of the checker.
 
 **Cost.** A run whose first viewers are meant to be refused needs `setup_timeout_s = 0`.
 
-**Tests.** `tests/cases/run K18`.
+**Tests.** `tests/cases/run K18`,
+`audience_file_has_a_setup_timeout`.

@@ -10,4 +10,5 @@ Found by a model tester of the checker.
 
 **Cost.** A repeated run needs a new directory, as it does for the publisher.
 
-**Tests.** `tests/cases/run K19`.
+**Tests.** `tests/cases/run K19`,
+`second_history_of_a_shard_does_not_replace_the_first`.

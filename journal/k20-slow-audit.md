@@ -11,4 +11,5 @@ playlist are read too.
 
 **Cost.** None.
 
-**Tests.** `tests/cases/run K20`.
+**Tests.** `tests/cases/run K20`,
+`missing_or_withheld_object_breaks_p4a`, `wrong_initialization_section_breaks_p1a`.

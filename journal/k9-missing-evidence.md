@@ -13,4 +13,5 @@ gzip trailer explicitly, and a file without it counts as truncated.
 
 **Cost.** `check` fails a directory without a fleet, or with a tap that was killed or still runs.
 
-**Tests.** `tests/cases/run K9`, `missing_or_unmatched_history_fails_the_run`, `observations_survive_a_killed_writer`.
+**Tests.** `tests/cases/run K9`, `missing_or_unmatched_history_fails_the_run`, `observations_survive_a_killed_writer`,
+`missing_or_withheld_object_breaks_p4a`.

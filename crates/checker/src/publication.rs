@@ -84,6 +84,7 @@ impl Publication {
     /// Arranges `events`.
     pub fn from_events(events: &[UploadEvent]) -> Self {
         let mut publication = Self::default();
+        let mut pending_uploads = BTreeMap::new();
         let mut track_ids = BTreeMap::new();
         for event in events {
             match event {
@@ -103,6 +104,12 @@ impl Publication {
                     if let Some(track) = id.and_then(|id| publication.tracks.get_mut(id)) {
                         track.add_upload(upload);
                     }
+                    if upload.status.is_some_and(|status| status < 500) || upload.is_uncertain() {
+                        pending_uploads.remove(&to_upload_key(upload));
+                    }
+                }
+                UploadEvent::Pending(upload) => {
+                    pending_uploads.insert(to_upload_key(upload), upload);
                 }
                 UploadEvent::End {
                     stream, sent_us, ..
@@ -115,6 +122,16 @@ impl Publication {
                     tracks.for_each(|(_, track)| track.end_sent_us = Some(*sent_us));
                 }
                 UploadEvent::Discontinuity { .. } => {}
+            }
+        }
+        // No outcome was recorded, so each of these may have been sent in full.
+        for upload in pending_uploads.into_values() {
+            let id = track_ids.get(&(&upload.stream, &upload.track));
+            if let Some(track) = id.and_then(|id| publication.tracks.get_mut(id)) {
+                track.add_upload(&Upload {
+                    last_byte_us: Some(upload.first_byte_us),
+                    ..upload.clone()
+                });
             }
         }
         publication
@@ -372,6 +389,16 @@ fn reject_recreated_streams(events: &[UploadEvent]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn to_upload_key(upload: &Upload) -> (&str, &str, u64, u32, u64) {
+    (
+        &upload.stream,
+        &upload.track,
+        upload.msn,
+        upload.part,
+        upload.hash,
+    )
 }
 
 fn parse_epoch(location: &str) -> Option<&str> {

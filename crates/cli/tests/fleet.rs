@@ -116,3 +116,18 @@ async fn usage_and_setup_errors_name_their_cause() {
         );
     }
 }
+
+#[tokio::test]
+async fn audience_file_has_a_setup_timeout() {
+    let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/master.m3u8", silent_server.local_addr().unwrap());
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "duration_s = 600\n[[groups]]\nviewers = 1\n").unwrap();
+    let output = Command::new(PROGRAM)
+        .args(["fleet", &url, "--audience"])
+        .arg(file.path())
+        .kill_on_drop(true)
+        .output();
+    let output = tokio::time::timeout(TEST_TIMEOUT, output).await.unwrap();
+    assert_eq!(output.unwrap().status.code(), Some(2));
+}

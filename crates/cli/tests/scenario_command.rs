@@ -74,6 +74,20 @@ async fn foreign_files_in_the_output_directory_are_kept() {
     assert!(logs.exists());
 }
 
+#[tokio::test]
+async fn process_that_starts_during_a_pause_is_paused() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = "duration_s = 6\nfault = [{ kind = 'pause', target = 'shield-1', at_s = 1, duration_s = 3 }, { kind = 'restart', target = 'shield-1', at_s = 2 }]";
+    start_scenario(directory.path(), keys).wait().await.unwrap();
+    let report = read_report(&directory.path().join("output"));
+    let faults = report["faults"].as_array().unwrap();
+    let find_fault = |kind| faults.iter().find(|fault| fault["kind"] == kind).unwrap();
+    assert!(
+        find_fault("restart")["ready"].as_f64() > find_fault("pause")["end"].as_f64(),
+        "{faults:?}"
+    );
+}
+
 /// Starts a thin scenario with the top-level `keys`. Its files are all in `directory`.
 fn start_scenario(directory: &Path, keys: &str) -> Process {
     let path = directory.join("test.toml");

@@ -98,7 +98,7 @@ impl Uploader {
 
     /// Uploads one or more consecutive parts of one track.
     pub async fn upload_parts(self: &Arc<Self>, parts: &[PreparedPart]) -> Result<()> {
-        let (request, start_us) = (self.create_request(parts), get_unix_time_us());
+        let (request, start_us) = (self.create_request(parts, true), get_unix_time_us());
         let PartUpload {
             stream,
             track,
@@ -129,7 +129,7 @@ impl Uploader {
 
     /// Sends the first half of the body, then aborts the request.
     pub async fn send_cut_upload(self: &Arc<Self>, part: &PreparedPart) {
-        let mut request = self.create_request(std::slice::from_ref(part));
+        let mut request = self.create_request(std::slice::from_ref(part), false);
         request.cut_offset = Some(part.upload.bytes.len() / 2);
         part.client.send_once(request).await;
     }
@@ -139,7 +139,7 @@ impl Uploader {
         let is_wrong = match part
             .client
             .clone()
-            .send_request(self.create_request(&[part]))
+            .send_request(self.create_request(&[part], false))
             .await
         {
             Err(IngestError::Unavailable(_)) => false,
@@ -168,12 +168,19 @@ impl Uploader {
         }
     }
 
-    fn create_request(self: &Arc<Self>, parts: &[PreparedPart]) -> Request {
+    /// `may_commit` is false for injected faults, which are not recorded as pending.
+    fn create_request(self: &Arc<Self>, parts: &[PreparedPart], may_commit: bool) -> Request {
         let templates: Vec<_> = parts
             .iter()
             .filter(|_| self.recorder.is_some())
             .map(describe_upload)
             .collect();
+        for template in templates.iter().filter(|_| may_commit) {
+            self.record_event(&UploadEvent::Pending(Upload {
+                first_byte_us: get_unix_time_us(),
+                ..template.clone()
+            }));
+        }
         let uploads: Vec<_> = parts.iter().map(|part| &part.upload).collect();
         let (uploader, mut request) = (self.clone(), Request::from_uploads(&uploads));
         request.observer = Some(Arc::new(move |attempt: &Attempt| {

@@ -14,8 +14,8 @@ use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// The format version, which the first line of each file states.
-pub const RECORD_VERSION: u32 = 1;
+/// The format version, which the first line of each file states. Version 2 added `pending`.
+pub const RECORD_VERSION: u32 = 2;
 
 const FILE_PREFIX: &str = "uploads-";
 const FILE_SUFFIX: &str = ".jsonl.gz";
@@ -29,6 +29,8 @@ pub enum UploadEvent {
     Stream(StreamRecord),
     /// An initialization section is about to be sent.
     Init(InitRecord),
+    /// A part is about to be sent. If the publisher is killed, nothing else records it.
+    Pending(Upload),
     /// One request for a part has ended.
     Upload(Upload),
     /// A discontinuity was acknowledged: all tracks continue at part 0 of `next_msn`.
@@ -223,9 +225,9 @@ fn read_file(path: &Path, events: &mut Vec<UploadEvent>) -> io::Result<()> {
         }
         let FileHeader { version } =
             serde_json::from_str(line.trim_start_matches('\u{feff}')).map_err(locate_error)?;
-        if version != RECORD_VERSION {
+        if !(1..=RECORD_VERSION).contains(&version) {
             return Err(io::Error::other(format!(
-                "the record has version {version}, but this program reads version {RECORD_VERSION}"
+                "the record has version {version}, but this program reads versions 1 to {RECORD_VERSION}"
             )));
         }
     }

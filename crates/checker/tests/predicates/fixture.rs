@@ -177,7 +177,7 @@ impl Fixture {
             .or_default()
     }
 
-    pub fn build_report(&mut self) -> Report {
+    pub fn list_events(&self) -> Vec<UploadEvent> {
         let stream = UploadEvent::Stream(StreamRecord {
             stream: "final".into(),
             part_target_s: 0.334,
@@ -190,8 +190,11 @@ impl Fixture {
             ..StreamRecord::default()
         });
         let uploads = self.uploads.iter().cloned().map(UploadEvent::Upload);
-        self.evidence.publication =
-            Publication::from_events(&Vec::from_iter([stream].into_iter().chain(uploads)));
+        [stream].into_iter().chain(uploads).collect()
+    }
+
+    pub fn build_report(&mut self) -> Report {
+        self.evidence.publication = Publication::from_events(&self.list_events());
         Report::from_evidence(&self.evidence)
     }
 

@@ -4,5 +4,6 @@ mod content;
 mod durability;
 mod fixture;
 mod playlists;
+mod record;
 mod upstream;
 mod verdict;

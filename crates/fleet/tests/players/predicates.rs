@@ -564,3 +564,43 @@ fn delta_with_another_discontinuity_sequence_breaks_p2b() {
         },
     );
 }
+
+#[test]
+fn media_playlists_of_one_directory_are_distinct() {
+    let stream = Stream {
+        is_opaque: true,
+        ..Stream::new()
+    };
+    let server = Server::start("edge", stream, |call, reply| {
+        if call.query.contains("high") {
+            reply.replace_text("part.", "part.0");
+        }
+    });
+    let mut config = create_config(&[&server, &server], create_group(2));
+    for (endpoint, name) in config
+        .endpoints
+        .iter_mut()
+        .zip(["0/media.low", "0/media.high?high"])
+    {
+        endpoint.url = endpoint.url.replace("master.m3u8", name);
+    }
+    let (history, _) = play_without_violations(&config, |_| server.count_parts() > 20);
+    assert_eq!(history.tracks.len(), 2);
+}
+
+#[test]
+fn refused_reloads_leave_evidence_for_p3b() {
+    let server = Server::start("refusing", Stream::new(), |call, reply| {
+        if matches!(call.kind, Kind::Playlist(_)) {
+            reply.set_refusal(1);
+        }
+    });
+    let (history, _) = play_without_violations(&create_config(&[&server], create_group(2)), |_| {
+        server.get_calls().len() > 12
+    });
+    let mut edges = history
+        .tracks
+        .values()
+        .flat_map(|track| track.freshness.values());
+    assert!(edges.any(|edge| !edge.failing.is_empty()));
+}
