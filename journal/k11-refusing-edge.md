@@ -10,6 +10,8 @@ Found by a model tester of the checker.
 the exceptions, break P3b. A single refusal is not reported, because P2d allows it and it leaves no viewer 4 parts
 behind.
 
+**Failed attempt.** Filing only the time since the previous failure split one outage between the tracks.
+
 **Cost.** One more column in the history.
 
 **Tests.** `tests/cases/run K11`, `edge_with_a_path_may_fail_every_reload_for_three_parts_or_in_an_overload`,

@@ -33,11 +33,11 @@ impl Judge {
         }
     }
 
-    /// Records the time between two consecutive reloads of one edge if both failed.
+    /// Records for how long every reload at the edge of `exchange` has failed.
     pub(super) fn record_reload_outcome(&mut self, exchange: &Exchange, is_complete: bool) {
         let (request, edge) = (&exchange.request, exchange.request.site.edge);
         if is_complete {
-            self.retry_periods_us.remove(&edge);
+            self.failure_periods_us.remove(&edge);
             return;
         }
         if exchange.ending == Some(Ending::Cancelled) || request.viewer.is_self_limited() {
@@ -45,14 +45,20 @@ impl Judge {
         }
         let retry_after_s = exchange.get_head().and_then(|head| head.retry_after_s);
         let gap_us = u64::from(retry_after_s.unwrap_or(0)) * SECOND_US + MAX_RETRY_GAP_US;
-        if let Some(earlier) = self
-            .retry_periods_us
-            .insert(edge, exchange.end_us..exchange.end_us + gap_us)
-            && exchange.issued_us < earlier.end
-            && let Some(source) = &request.source
+        let earlier = self
+            .failure_periods_us
+            .get(&edge)
+            .filter(|period| exchange.issued_us < period.end);
+        let start_us = earlier.map_or(exchange.end_us, |period| period.start);
+        self.failure_periods_us
+            .insert(edge, start_us..exchange.end_us + gap_us);
+        if let Some(source) = request
+            .source
+            .as_ref()
+            .filter(|_| start_us < exchange.end_us)
         {
             let freshness = self.tracks[source.track].freshness.entry(edge).or_default();
-            freshness.failing.insert(earlier.start, exchange.end_us, 0);
+            freshness.failing.insert(start_us, exchange.end_us, 0);
         }
     }
 

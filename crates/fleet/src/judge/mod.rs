@@ -49,8 +49,9 @@ pub struct Judge {
     playlist_tracks: FxHashMap<String, usize>,
     /// By the path with which viewers open a stream, when it first returned a valid playlist.
     first_opened_us: FxHashMap<String, u64>,
-    /// For each edge whose latest reload failed, the period in which that reload may be retried.
-    retry_periods_us: FxHashMap<EdgeId, Range<u64>>,
+    /// For each edge whose latest reload failed, the time from the first consecutive failure
+    /// until a retry is no longer expected.
+    failure_periods_us: FxHashMap<EdgeId, Range<u64>>,
     /// By edge.
     traffic: Vec<BTreeMap<u64, EdgeSecond>>,
     /// Holds failures, violations and samples until [`Judge::finish_history`] adds the rest.

@@ -596,11 +596,12 @@ fn refused_reloads_leave_evidence_for_p3b() {
         }
     });
     let (history, _) = play_without_violations(&create_config(&[&server], create_group(2)), |_| {
-        server.get_calls().len() > 12
+        server.get_calls().len() > 30
     });
     let mut edges = history
         .tracks
         .values()
         .flat_map(|track| track.freshness.values());
-    assert!(edges.any(|edge| !edge.failing.is_empty()));
+    let is_long = |(start_us, end_us)| end_us - start_us > 4 * PART_US;
+    assert!(edges.any(|edge| edge.failing.iter().any(is_long)));
 }
