@@ -67,6 +67,14 @@ pub(crate) struct RunReader<'a> {
 impl Fragment {
     /// Parses the bytes of an [`Item::Fragment`](crate::Item::Fragment) of the track `init`.
     pub fn parse(bytes: Bytes, init: &InitSection) -> Result<Self> {
+        Self::parse_with_limit(bytes, init, MAX_DURATION_US)
+    }
+
+    pub(crate) fn parse_with_limit(
+        bytes: Bytes,
+        init: &InitSection,
+        max_duration_us: i64,
+    ) -> Result<Self> {
         let traf = find_box(&bytes, "moof/traf")?;
         let defaults = FragmentHeader::parse(traf, init)?.defaults;
         let mut totals = SampleTotals::default();
@@ -79,7 +87,7 @@ impl Fragment {
             start_ticks + i128::from(totals.duration_ticks),
             init.timescale,
         )?;
-        if !(1..=MAX_DURATION_US).contains(&(end_us - start_us)) {
+        if !(1..=max_duration_us).contains(&(end_us - start_us)) {
             return Err(CmafError::OutOfRange(
                 "a fragment's duration (above 0, at most 30 s)",
             ));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 
 use crate::{
     CaptionServices, CmafError, Fragment, InitSection, Result,
@@ -12,6 +12,8 @@ use crate::{
 
 /// Above 30 s at 1,000 frames a second.
 const MAX_SAMPLES: u64 = 1 << 15;
+/// Gives the duration of a lengthened sample that is the first of its fragment.
+const DEFAULT_FRAME_RATE: u32 = 50;
 const DEFAULT_BASE_IS_MOOF: u32 = 0x2_0000;
 const SAMPLE_DESCRIPTION_INDEX_PRESENT: u32 = 0x2;
 /// Version 1, with a data offset and all four fields of each sample.
@@ -31,6 +33,39 @@ struct Sample<'a> {
     /// The decode time, from that of the fragment.
     offset_ticks: i64,
     data: &'a [u8],
+}
+
+impl Fragment {
+    /// A muxer fills a hole in its input by lengthening the sample before it. Cuts the fragment
+    /// `bytes` after each sample that exceeds `max_sample_us`, and gives that sample the duration of a
+    /// frame. Returns `None` if there is no such sample, or the samples cannot be read.
+    pub fn split_at_holes(
+        bytes: &Bytes,
+        init: &InitSection,
+        max_sample_us: i64,
+    ) -> Option<Vec<Self>> {
+        let fragment = Self::parse_with_limit(bytes.clone(), init, i64::MAX).ok();
+        let fragment = fragment.filter(|fragment| fragment.duration_us() > max_sample_us)?;
+        let mut table = SampleTable::parse(&fragment, init).ok()?;
+        let (mut pieces, mut start_index) = (Vec::new(), 0);
+        let mut frame_ticks = init.timescale.div_ceil(DEFAULT_FRAME_RATE);
+        for index in 0..table.count_samples() {
+            if table.get_duration_us(index..index + 1) > max_sample_us {
+                table.samples[index].entry.duration = frame_ticks;
+                pieces.push(table.write_fragment(start_index..index + 1).ok()?);
+                start_index = index + 1;
+            }
+            frame_ticks = table.samples[index].entry.duration.max(1);
+        }
+        if (1..table.count_samples()).contains(&start_index) {
+            pieces.push(
+                table
+                    .write_fragment(start_index..table.count_samples())
+                    .ok()?,
+            );
+        }
+        (start_index > 0).then_some(pieces)
+    }
 }
 
 impl<'a> SampleTable<'a> {

@@ -165,6 +165,30 @@ impl MediaReader {
                 .insert(self.stream.wait_for_track(&self.path).await?)
                 .clone(),
         };
+        let pieces = self
+            .stream
+            .state
+            .lock()
+            .segmenter
+            .split_at_holes(&key, &bytes);
+        let Some((last, earlier)) = pieces.as_ref().and_then(|pieces| pieces.split_last()) else {
+            return self.submit_fragment(&key, bytes, receipt).await;
+        };
+        for piece in earlier {
+            self.submit_fragment(&key, piece.bytes.clone(), Receipt::default())
+                .await?;
+        }
+        // `receipt` holds the buffer permit of all pieces.
+        self.submit_fragment(&key, last.bytes.clone(), receipt)
+            .await
+    }
+
+    async fn submit_fragment(
+        &mut self,
+        key: &RequestKey,
+        bytes: Bytes,
+        receipt: Receipt,
+    ) -> Result<(), Failure> {
         if self.stream.check_track(&key.track).is_err() {
             self.refresh_status().await;
             timeout(STATUS_TIMEOUT, self.stream.add_track(&key.track, &bytes))
@@ -176,10 +200,10 @@ impl MediaReader {
             .check_track(&key.track)
             .and_then(|()| self.stream.check_admission(&self.stream.state.lock()));
         let verdict = match admission {
-            Ok(()) => self.stream.submit_fragment(&key, bytes, receipt).await,
+            Ok(()) => self.stream.submit_fragment(key, bytes, receipt).await,
             Err(failure) => {
                 self.stream
-                    .update_segmenter(|segmenter, _| segmenter.skip_fragment(&key));
+                    .update_segmenter(|segmenter, _| segmenter.skip_fragment(key));
                 Err(failure)
             }
         };

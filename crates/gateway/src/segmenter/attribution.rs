@@ -142,6 +142,17 @@ impl TrackInput {
         arrivals.any(|arrival| now.running_us - arrival.running_us <= ANNOUNCEMENT_TIMEOUT_US)
     }
 
+    /// Returns the section of the next fragment of the request `id`, unless that depends on its run.
+    pub fn find_certain_init(&self, id: RequestId) -> Option<&InitSection> {
+        let request = &self.requests[&id];
+        match (request.run_id, &request.announcement) {
+            (Some(run_id), _) => Some(&self.find_run(run_id)?.init),
+            (None, Some(own)) => Some(&own.init),
+            (None, None) => Some(&self.announcement.init)
+                .filter(|init| self.current.as_ref().is_none_or(|run| run.init == **init)),
+        }
+    }
+
     /// Returns the section that a new run in `request` would have.
     fn find_announcement<'a>(&'a self, request: &'a Request) -> Option<&'a Announcement> {
         let pending = Some(&self.announcement).filter(|announcement| announcement.is_pending);

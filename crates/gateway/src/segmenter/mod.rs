@@ -23,13 +23,14 @@ mod track;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use livetier_cmaf::InitSection;
+use livetier_cmaf::{Fragment, InitSection};
 use livetier_synthetic::compute_hash;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::session::SegmentDurations;
 use self::{
     attribution::{Announcement, Request, WaitingFragment},
+    ordering::MAX_DROPPED_FRAMES_US,
     placement::Peer,
     run::FragmentId,
     session::{TARGET_MARGIN_US, Timing},
@@ -270,6 +271,16 @@ impl Segmenter {
             arrival: environment.now,
             is_pending: true,
         });
+    }
+
+    /// Returns the fragments to submit instead of `bytes`, if a sample of it spans a dropout of the
+    /// encoder's source. The dropout is then a hole between two of them.
+    pub fn split_at_holes(&self, key: &RequestKey, bytes: &Bytes) -> Option<Vec<Fragment>> {
+        let init = self.tracks[&key.track].input.find_certain_init(key.id)?;
+        // Before the stream has a part target, long video frames may be its regular ones.
+        let part_target_us = (self.timing.get_durations_or_default().part_target_us)
+            .or((!init.is_video()).then_some(0))?;
+        Fragment::split_at_holes(bytes, init, part_target_us.max(MAX_DROPPED_FRAMES_US))
     }
 
     /// Adds the request's next fragment. Its verdict must be taken before the next call.

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     MILLISECOND_US, SECOND_US,
-    encoder::Upload,
+    encoder::{Item, Upload},
     output::{Output, Reply},
 };
 use crate::{
@@ -255,6 +255,15 @@ impl Driver {
                 Some(key) if is_spool_full => {
                     segmenter.skip_fragment(key);
                     connection.failure.get_or_insert(FailureReason::Storage);
+                }
+                Some(key) if let Some(pieces) = segmenter.split_at_holes(key, &item.bytes) => {
+                    let (item, index) = (item.clone(), connection.next_index);
+                    let items = pieces.into_iter().map(|piece| Item {
+                        bytes: piece.bytes,
+                        ..item.clone()
+                    });
+                    connection.upload.items.splice(index..=index, items);
+                    continue;
                 }
                 Some(key) => {
                     segmenter.submit_fragment(

@@ -27,6 +27,8 @@ pub struct Encoder {
     /// Each of them restarts the key frame interval.
     pub extra_key_frames: Vec<i64>,
     pub dropped_frames: Range<i64>,
+    /// The source has no frames during this media time, so the previous sample spans it.
+    pub dropout_us: Range<i64>,
     /// From this media time on, the second value is added to the timestamps.
     pub jump_us: (i64, i64),
     pub delivery: Delivery,
@@ -89,6 +91,7 @@ impl Encoder {
             fragment_us: 333_000,
             extra_key_frames: Vec::new(),
             dropped_frames: 0..0,
+            dropout_us: 0..0,
             jump_us: (0, 0),
             delivery: Delivery::ChunkedSegments,
             has_marks: false,
@@ -165,6 +168,15 @@ impl Encoder {
                 duration_ticks,
                 is_key_frame: index == key_frame_index,
             };
+            if self.dropout_us.contains(&convert_to_us(frame.start_ticks)) {
+                segments
+                    .last_mut()
+                    .unwrap()
+                    .last_mut()
+                    .unwrap()
+                    .duration_ticks += duration_ticks;
+                continue;
+            }
             if frame.is_key_frame
                 && frame.start_ticks
                     >= segments.len() as i64 * self.segment_frames * self.frame_ticks

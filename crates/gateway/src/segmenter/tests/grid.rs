@@ -302,3 +302,37 @@ fn audio_that_starts_just_before_the_video_shares_its_first_segment() {
         }
     }
 }
+
+#[test]
+fn sample_that_spans_a_dropout_leaves_the_tracks_aligned() {
+    for (tracks, others) in [
+        (&["a0"][..], &["v0"][..]),
+        (&["v0"], &["a0"]),
+        (&["v0", "a0"], &[]),
+    ] {
+        for dropout_s in [2, 5, 9, 40] {
+            let encoder = Encoder {
+                dropout_us: 6_500_000..6_500_000 + dropout_s * SECOND_US,
+                delivery: Delivery::LongRequest,
+                ..Encoder::new(1, tracks, 0..60)
+            };
+            let uploads = [
+                encoder.list_uploads(),
+                Encoder::new(1, others, 0..60).list_uploads(),
+            ];
+            let output = Gateway::with_definition()
+                .serve_uploads(uploads.concat())
+                .check_complete();
+            for track in ["v0", "a0"] {
+                assert_eq!(output.list_shifts_ms(track), [0]);
+                for part in output.list_parts(track) {
+                    let offset_us = part.start_us - part.segment * 2 * SECOND_US;
+                    assert!(
+                        part.duration_us <= 342_000 && (-342_000..2_500_000).contains(&offset_us),
+                        "{tracks:?} {dropout_s}: {part:?}"
+                    );
+                }
+            }
+        }
+    }
+}
