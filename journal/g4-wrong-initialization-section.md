@@ -46,3 +46,12 @@ fragment would also accept an old repetition of the previous run.
 **Tests.** `requests::late_request_that_meets_the_same_timestamps_of_the_next_run_does_not_get_its_section`,
 `property::late_request_does_not_show_that_its_encoder_outlived_a_changed_section`,
 `property::late_request_of_a_run_without_a_section_gets_no_other_section`.
+
+## Sections of version 1
+
+A model tester of upgrades showed that the first segment after an upgrade claimed a section that 0.1.0 had stored, whatever
+its run. That file names no run, but its modification time is that of the upload. A fragment whose timestamp is nearer to 0
+than to the file's age, and over two segments late, now gets 412. A new run that has lasted longer than the time from that
+upload to its own start still gets the old section.
+
+**Test.** `requests::section_of_version_1_is_given_only_to_a_run_as_old_as_its_file`.

@@ -40,6 +40,8 @@ pub(super) struct TrackInput {
     /// Replaced and refused runs.
     pub other_runs: VecDeque<Run>,
     pub announcement: Announcement,
+    /// The upload time of `announcement`, if it was stored in format version 1, without its run.
+    pub version_1_upload_us: Option<i64>,
     pub requests: BTreeMap<RequestId, Request>,
 }
 
@@ -119,6 +121,7 @@ impl TrackInput {
             current: None,
             other_runs: VecDeque::new(),
             announcement,
+            version_1_upload_us: None,
             requests: BTreeMap::new(),
         }
     }
@@ -356,6 +359,7 @@ impl TrackInput {
                 }
                 owner => owner,
             },
+            (None, None) if self.is_newer_than_stored_init(waiting, context)? => Owner::UnknownRun,
             (None, None) => Owner::NewRun,
         };
         let run = match owner {
@@ -527,6 +531,22 @@ impl TrackInput {
             }
             _ => Owner::CurrentRun,
         })
+    }
+
+    /// Whether `waiting` is from a run that began after the upload of a section of version 1. Its
+    /// timestamp is then nearer to 0 than to the age of that section.
+    fn is_newer_than_stored_init(
+        &self,
+        waiting: &WaitingFragment,
+        context: &Context,
+    ) -> Result<bool, CmafError> {
+        let Some(uploaded_at_us) = self.version_1_upload_us else {
+            return Ok(false);
+        };
+        let end_us = Fragment::parse(waiting.bytes.clone(), &self.announcement.init)?.end_us;
+        let delay_us = waiting.arrival.wall_us - uploaded_at_us - end_us;
+        Ok(delay_us > 2 * context.get_hold_us()
+            && (delay_us > end_us || !self.other_runs.is_empty()))
     }
 
     fn lacks_init(&self, owner: Owner) -> bool {

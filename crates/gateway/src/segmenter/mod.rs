@@ -409,6 +409,7 @@ impl Segmenter {
             .entry(name.into())
             .or_insert_with(|| Track::new(name, announcement.clone()));
         (track.input.announcement, track.updated_at_us) = (announcement, arrival.wall_us);
+        track.input.version_1_upload_us = None;
         track
     }
 

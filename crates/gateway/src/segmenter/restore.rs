@@ -91,6 +91,8 @@ impl Segmenter {
             );
         }
         let input = &mut track.input;
+        // Version 1 stored no time, and wrote the file only at each upload.
+        input.version_1_upload_us = (announced_at_us == 0).then_some(listened_until_us);
         if let Some(run) = &mut input.current {
             run.listened_until_us = listened_until_us;
             input.announcement.is_pending =

@@ -9,7 +9,12 @@ use super::{
     encoder::{Delivery, Encoder, TIMESCALE, Upload},
     output::Output,
 };
-use crate::{clock::Time, health::FailureReason, segmenter::Segmenter};
+use crate::{
+    clock::Time,
+    health::FailureReason,
+    receipt::Receipt,
+    segmenter::{Environment, Segmenter},
+};
 
 const TRACKS: [&str; 2] = ["v0", "a0"];
 
@@ -362,5 +367,35 @@ fn late_request_that_meets_the_same_timestamps_of_the_next_run_does_not_get_its_
                 assert_eq!((track, number), ("v0", 4), "{delivery:?} {offset_ms}");
             }
         }
+    }
+}
+
+#[test]
+fn section_of_version_1_is_given_only_to_a_run_as_old_as_its_file() {
+    for (age_s, expected) in [(9, None), (600, Some(FailureReason::MissingInit))] {
+        let uploads = Encoder::new(1, &["v0"], 0..10).list_uploads();
+        let create_environment = |running_us| Environment {
+            now: Time {
+                wall_us: (1000 + age_s) * SECOND_US + running_us,
+                running_us,
+            },
+            reorder_timeout_us: 300 * MILLISECOND_US,
+            check_media: &|_, _, _| Ok(()),
+        };
+        let (mut segmenter, environment) = (Segmenter::new(0), create_environment(0));
+        let init = InitSection::parse(&uploads[0].items[0].bytes).unwrap();
+        segmenter.restore_track("v0", (init, 0), &[], 1000 * SECOND_US, environment.now);
+        let key = segmenter.open_request("v0", Some(5)).unwrap();
+        segmenter.submit_fragment(
+            &key,
+            uploads[5].items[0].bytes.clone(),
+            Receipt::default(),
+            environment,
+        );
+        let verdict = segmenter.poll_verdict(&key, create_environment(3 * SECOND_US));
+        assert_eq!(
+            verdict.unwrap().err().map(|failure| failure.reason),
+            expected
+        );
     }
 }
