@@ -9,7 +9,8 @@ discarded. After an encoder restart there, a model tester saw the default durati
 forwarder discarded any spooled track that the stream lacked.
 
 **Fix.** Each track is sampled across its periods, and its first complete segment sets the duration. After each status,
-the writer adds the spooled tracks that the stream lacks, which also covers a concurrent creation.
+the writer adds the spooled tracks that the stream lacks, which also covers a concurrent creation, and a track
+that a forced recovery has lost (G45).
 
 **Cost.** After a restart in the first segment, the creation waits for a complete one, for up to 10 s.
 

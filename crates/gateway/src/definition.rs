@@ -92,12 +92,15 @@ pub(crate) fn derive_from_spool(state: &StreamState, window_s: u32) -> Option<St
     Some(definition)
 }
 
-/// Describes the track `name` by the spooled parts of its oldest period. Returns `None` unless its
-/// queue starts with a part 0.
+/// Describes the track `name` from its first spooled part 0 to the end of that period.
 pub(crate) fn describe_spooled_track(state: &StreamState, name: &str) -> Option<TrackDefinition> {
-    let first = state.spool.list_parts(name).next()?.info();
+    let parts = state
+        .spool
+        .list_parts(name)
+        .skip_while(|part| part.info().part > 0);
+    let mut parts = parts.take(MAX_SAMPLED_PARTS).peekable();
+    let first = parts.peek()?.info();
     let mut describer = TrackDescriber::new(name, InitSection::parse(first.init.as_ref()?).ok()?);
-    let parts = state.spool.list_parts(name).take(MAX_SAMPLED_PARTS);
     for part in parts.take_while(|part| part.info().period == first.period) {
         describer.record_part(part.info(), part.header.length);
     }
