@@ -17,42 +17,69 @@ repeated a segment. The standby now applies the end date once more after it has 
 A run of 20,000 seeds found a wrong guess: slow commits also give a steady delay, which was taken for a clock error
 and cost up to three segments. The offset is now measured only while polls are fast, and only from 1 s up.
 
-If the active encoder restarted inside an outage, its gateway crossed the hole at once, and the standby discarded that
-time. The active gateway now pauses there for as long as a takeover needs
-(`standby_fills_a_hole_in_the_backlog_of_the_active_gateway`).
-
-Rejected: publishing the segment that the takeover interrupted. It would lose nothing and shorten the pause, but
-viewers would see up to a segment twice. Also rejected: keeping all tracks within one segment of each other, so that
-a takeover cannot pad a trailing track. One slow rendition would then stall all viewers.
-
-The fix is partial: see "Still open" below.
-
-**Cost.** A standby keeps its spool through an outage. A hole in a backlog pauses it for up to 3.7 s.
+**Cost.** A standby keeps its spool through an outage.
 
 **Tests.** `simulation::tests::standby_publishes_what_the_active_gateway_did_not_whatever_its_clock_says`,
 `simulation::tests::gateway_that_was_cut_off_continues_where_its_dead_replacement_stopped`.
 
+## Media that the writer skipped
+
+Found by the simulation, once its rule was strict: some gateway must publish each confirmed track and index. The
+earlier rule excused any part that the other gateway had passed, and so could not detect this.
+
+**Causes.** The timeline only grows at its end, so whatever one gateway skips is lost for both.
+
+| Cause | Seed | Fix |
+|---|---|---|
+| The writer ran ahead of a trailing track, and the takeover padded that track. | 492 | No track begins a segment before all have published the previous one and have its first part. |
+| The writer declared gaps in a track that the standby had. | 669 | That wait pauses the stream, so the standby takes over. After one pause the writer goes on. A standby that has all tracks later sees `in_gap` or the lag, and takes over at a segment boundary. |
+| The pause before a hole covered only holes of over one segment, not the stream's start, and both gateways ended it together. | 412 | The writer's name holds the date of its first segment. It takes the lease and then pauses, and a gateway with an earlier date replaces it at once. |
+| After an outage, the standby replaced a healthy writer whose request had not timed out yet. | 2940 | It waits 5 s longer, by the origins' clock, unless the takeover skips nothing. |
+| A takeover committed after the writer had resumed. | 1357 | The discontinuity is conditional on the stream's end date. |
+| A period's first parts arrived late, so its dates seemed to cover the gateway's own next segment. | 10026 | Each acknowledged part corrects the offset. |
+| A segment that had only a late track seemed newer than it was, and was repeated. | 11701 | All tracks of a period share one clock offset. |
+
+The last four seeds showed their causes on intermediate versions of this fix.
+
+**Failed attempts.**
+
+- The standby took a track that was one segment behind for a skipped one. Batches of a backlog look the same, so plain
+  outages caused takeovers. It now needs two segments or a gap.
+- A takeover at a segment that had not arrived yet repeated media in 1 of 3,000 seeds. The old writer's end date now applies until the first upload.
+- A pause at every stream's start lost the first segment in 16 more seeds, when the first gateway failed during it. The
+  stream's creator now pauses only after an outage.
+- A trailing track now delays all tracks steadily, which a standby took for a clock error, and discarded that much. The
+  writer's name now says whether its clock agreed with the origins'. If the standby's does too, it corrects only drift
+  (`steady_delay_of_the_writer_is_not_taken_for_a_clock_error`).
+- Rejected: publishing the interrupted segment again. Viewers would see up to a segment twice.
+
+**Result.** Seeds 0 to 999, of which 507 have two gateways. A seed can show several kinds. The maximum is the total for one track in one seed.
+
+| Confirmed media that nobody publishes | Before: seeds, maximum | After |
+|---|---|---|
+| The rest of a partly published segment | 245, 4 s | 237, 4.5 s |
+| One track of a segment whose other track the other gateway published | 133, 28 s | 31, 20 s |
+| Segments of which no track is published | 65, 22 s | 21, 22 s |
+| One track of a segment whose other track the same gateway published | 24, 6 s | 7, 6 s |
+| Any | 309 | 257 |
+
+**Cost.** While another gateway receives the stream or does not answer, a trailing track delays all tracks, and a lost
+track or a hole pauses the stream for 3.7 s with the default settings. A dead track now causes a takeover. A standby that lacks a
+track takes over 3.7 s later than one that has all. Gateways poll each other's admin listeners. The log has a new command, `CheckEndDate`.
+
+**Tests.** In `simulation::tests`: `standby_takes_over_before_the_writer_skips_a_track`,
+`returning_standby_replaces_a_writer_that_lacks_a_track`, `gateway_with_the_earliest_media_continues_after_a_hole` and
+`outage_alone_loses_no_part_of_two_gateways` failed before. `takeover_that_the_writer_overtakes_has_no_effect` tests the new condition.
+
 ## Still open
 
-The exception in `confirmed_media_is_published_once_and_in_order_under_random_faults` was widened after seeds failed.
-It excuses the segments that a takeover interrupted. It also excuses an unpublished part when the other gateway
-published any track of the same or a later segment before the part's own gateway continued that track. That test
-therefore cannot detect G3, and its passing does not show that two gateways lose nothing.
+`confirmed_media_is_published_once_and_in_order_under_random_faults` excuses only these three causes (`simulation/losses.rs`).
 
-The strict rule has neither exception: some gateway must have published the same track and index. With the same
-workload it fails 309 of the seeds 0 to 999: 309 of the 507 with two gateways, and none of the 493 with one.
-A seed can show several kinds of loss. The maximum is the total for one track in one seed.
-
-| Confirmed media that nobody publishes | Seeds | Maximum | Examples |
-|---|---|---|---|
-| The rest of a partly published segment | 245 | 4 s | 893: a takeover interrupts it. 899: the writer restarts inside it, and the standby has the rest. |
-| One track of a segment whose other track the other gateway published | 133 | 28 s | 669: the writer's encoder omits 6 s of audio, which become gaps although the standby has them. |
-| Segments of which no track is published | 65 | 22 s | 602: the writer is down while the standby gets no replies from the origins, then returns and publishes newer media. 412: an outage at the start costs the first segment. |
-| One track of a segment whose other track the same gateway published | 24 | 6 s | 492: a takeover pads the old writer's trailing track with gaps. |
-
-The third row is the symptom of G3. In 160 seeds, some loss lies outside the segments that a takeover interrupted, so
-only the `next` clause of `check_confirmed_parts` excuses it. The counts come from a temporary classification of every
-lost part. The examples are read from the faults and timelines of those seeds, and were not traced through the forwarder.
+| Cause | Seeds | Why it remains |
+|---|---|---|
+| A takeover or a restart interrupts the segment | 244 | Published parts are immutable, and another encoder's frames do not decode after them. Its copy can follow only from the key frame, which repeats media. The other choices are to wait for the old writer without a timeout, or to publish only whole segments. Two gateways that get identical bytes from one encoder could continue each other's segment; that is not built. |
+| The gateway that has the media is down, cut off or without its disk during the pause | 38 | The writer cannot tell it from one that never returns, so it must go on, and the media then cannot be published in order. |
+| That gateway lacked a track in that segment or in the one before | 3 | All tracks of a period share one encoder's timestamps. Media that arrives after the stream has passed it gets 200, because the standby knows only where the stream ends. |
 
 **Expected-failure test.** `simulation::tests::every_confirmed_track_and_index_is_published_under_random_faults` applies
 the strict rule to the same seeds in virtual time, and stops at the first failure. Remove its `should_panic` when all

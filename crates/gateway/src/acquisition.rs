@@ -4,28 +4,89 @@
 //! every other writer, so all tracks of a segment come from one encoder. The name holds the period's
 //! first segment. So the stream's status alone shows which spooled parts are published, even to a
 //! gateway with an old disk.
+//!
+//! The name also holds the period's *claim*: the date from which it has media in all tracks. Until
+//! the period's first part, a gateway with an earlier claim takes over at once.
 
-use livetier_publisher::api::StreamStatus;
+use livetier_publisher::api::{StreamStatus, validate_name};
 use livetier_synthetic::compute_hash;
 
 use crate::{
     definition,
     discard::DiscardReason,
-    forwarder::ForwarderContext,
     part::SegmentKey,
     spool::{Spool, compute_arrival_offset_us},
-    standby::IDLE_RESOLUTION_US,
 };
 
 /// A period waits for a track without parts for one segment and this long.
 const TRACK_WAIT_MARGIN_US: i64 = 1_000_000;
+const CLAIM_SEPARATOR: char = '_';
+/// Follows the claim of a gateway whose clock agrees with the origins'.
+const SYNCHRONIZED_SUFFIX: &str = "s";
 
 /// Returns the name under which the gateway `node_name` publishes from `first_segment` on.
-pub(crate) fn format_writer(node_name: &str, (period, first_segment): SegmentKey) -> String {
-    format!(
+pub(crate) fn format_writer(
+    node_name: &str,
+    (period, first_segment): SegmentKey,
+    claim_us: i64,
+    is_synchronized: bool,
+) -> String {
+    let writer = format!(
         "{}{period:x}.{first_segment}",
         format_writer_prefix(node_name)
-    )
+    );
+    let suffix = if is_synchronized {
+        SYNCHRONIZED_SUFFIX
+    } else {
+        ""
+    };
+    Some(format!(
+        "{writer}{CLAIM_SEPARATOR}{:x}{suffix}",
+        claim_us / 1000
+    ))
+    .filter(|writer| validate_name("writer", writer).is_ok())
+    .unwrap_or(writer)
+}
+
+/// Returns the claim of the stream's writer, if that is a gateway, and whether its clock agreed with the origins'.
+pub(crate) fn parse_claim(status: &StreamStatus) -> Option<(i64, bool)> {
+    let (_, suffix) = status.writer.as_deref()?.rsplit_once('.')?;
+    let (_, claim) = suffix.split_once(CLAIM_SEPARATOR)?;
+    let claim_ms = i64::from_str_radix(claim.trim_end_matches(SYNCHRONIZED_SUFFIX), 16).ok()?;
+    Some((
+        claim_ms.checked_mul(1000)?,
+        claim.ends_with(SYNCHRONIZED_SUFFIX),
+    ))
+}
+
+/// Returns the claim of the stream's writer, while its period has no part.
+pub(crate) fn parse_open_claim_us(status: &StreamStatus) -> Option<i64> {
+    let first_position = (status.writer_first_msn?, 0);
+    let is_open = (status.definition.tracks.iter())
+        .all(|track| (track.next_msn, track.next_part) == first_position);
+    Some(parse_claim(status).filter(|_| is_open)?.0)
+}
+
+/// Returns the claim of a period that starts at `key`. If a track lacks that segment, the claim is
+/// later than that of a complete copy, and earlier than that of the next segment.
+pub(crate) fn compute_claim_us(
+    spool: &Spool,
+    status: &StreamStatus,
+    key: SegmentKey,
+    date_offset_us: i64,
+) -> Option<i64> {
+    let penalty_us = i64::from(!has_all_tracks(spool, status, key))
+        * definition::get_durations(status).nominal_us
+        / 2;
+    Some(estimate_start_time_us(spool, key)? + date_offset_us + penalty_us)
+}
+
+/// Whether the queue of each track starts in segment `key`.
+pub(crate) fn has_all_tracks(spool: &Spool, status: &StreamStatus, key: SegmentKey) -> bool {
+    status.definition.tracks.iter().all(|track| {
+        let head = spool.list_parts(&track.definition.name).next();
+        head.is_some_and(|head| head.get_segment_key() == key)
+    })
 }
 
 /// Returns the first segment of `writer`, if that is a name of the gateway `node_name`.
@@ -40,7 +101,7 @@ pub(crate) fn parse_writer(node_name: &str, spool: &Spool, writer: &str) -> Opti
         .split_once('.')?;
     Some((
         u64::from_str_radix(period, 16).ok()?,
-        first_segment.parse().ok()?,
+        first_segment.split(CLAIM_SEPARATOR).next()?.parse().ok()?,
     ))
 }
 
@@ -99,35 +160,6 @@ pub(crate) fn estimate_start_time_us(spool: &Spool, key: SegmentKey) -> Option<i
         .list_segment_parts(key)
         .filter(|part| part.info().part == 0);
     Some(first_parts.map(|part| part.info().start_us).max()? + offset_us)
-}
-
-/// Whether a period at `key` must still wait, because it follows a hole inside a backlog. A standby
-/// may have that time, and takes over only if the stream pauses, as it would have without the backlog.
-pub(crate) fn must_wait_for_standby(
-    spool: &Spool,
-    status: &StreamStatus,
-    key: SegmentKey,
-    context: ForwarderContext,
-) -> bool {
-    let Some((start_time_us, end_date_us)) =
-        estimate_start_time_us(spool, key).zip(status.end_date_us)
-    else {
-        return false;
-    };
-    let (idle_us, target_us) = (
-        status.idle_ms as i64 * 1000,
-        definition::get_durations(status).target_us,
-    );
-    let committed_at_us = context.now_us - idle_us - IDLE_RESOLUTION_US;
-    let is_backlog = spool
-        .list_heads()
-        .any(|part| part.info().received_at_us < committed_at_us);
-    let hole_us = start_time_us + context.date_offset_us - end_date_us;
-    let takeover_us = target_us + context.takeover_delay_us + IDLE_RESOLUTION_US;
-    context.has_other_gateways
-        && is_backlog
-        && hole_us > target_us
-        && idle_us < takeover_us.min(hole_us)
 }
 
 /// The hash keeps truncated node names distinct.

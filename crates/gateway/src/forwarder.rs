@@ -14,16 +14,21 @@ use livetier_synthetic::compute_hash;
 
 use crate::{
     acquisition::{
-        discard_unusable_segments, format_writer, must_wait_for_standby, parse_writer, plan_period,
+        compute_claim_us, discard_unusable_segments, format_writer, has_all_tracks, parse_writer,
+        plan_period,
     },
     discard::DiscardReason,
     period::PeriodForwarder,
     spool::{Spool, SpooledPart},
-    standby::WriterObserver,
+    standby::{OVERLAP_TOLERANCE_US, WriterObserver},
 };
 
 /// The interval of status polls and of retries.
 pub(crate) const POLL_INTERVAL_US: i64 = 100_000;
+/// After an outage, another gateway's request may take this much longer to fail or to succeed.
+pub(crate) const RECOVERY_SKEW_US: i64 = 5_000_000;
+/// A status that takes this long may have waited for the end of an outage.
+const SLOW_STATUS_US: i64 = 1_000_000;
 
 /// The clock readings and settings for one call.
 #[derive(Clone, Copy)]
@@ -33,7 +38,8 @@ pub(crate) struct ForwarderContext {
     /// The wall clock minus `now_us`.
     pub date_offset_us: i64,
     pub takeover_delay_us: i64,
-    pub has_other_gateways: bool,
+    /// Another gateway may be receiving the stream.
+    pub may_have_standby: bool,
 }
 
 /// Each one must be answered with one call of [`Forwarder::handle_reply`].
@@ -46,6 +52,8 @@ pub(crate) enum Request {
         epoch: String,
         request_id: u64,
         writer: String,
+        /// The request fails unless the stream still ends here, because its writer has then resumed.
+        end_date_us: Option<i64>,
     },
     InsertGaps {
         epoch: String,
@@ -77,11 +85,19 @@ pub(crate) struct Forwarder {
     period: Option<PeriodForwarder>,
     /// Present while the stream is another writer's.
     observer: Option<WriterObserver>,
+    /// The last `observer`, from a takeover until the first upload.
+    replaced_writer: Option<WriterObserver>,
     /// The stream's dates minus this gateway's clock, in its own latest period.
     own_date_offset_us: Option<i64>,
     status_state: StatusState,
     next_fetch_at_us: i64,
     request_count: usize,
+    /// This gateway's wall clock agrees with the origins'.
+    is_synchronized: bool,
+    /// A `CreateStream` request has succeeded, and the stream has had no part since.
+    is_creator: bool,
+    /// From this time on, the latest outage no longer keeps a standby from taking over.
+    recovered_at_us: i64,
     /// The writer of the latest `BeginPeriod` request, until a status shows it.
     requested_writer: Option<String>,
     /// The number of periods that this forwarder has begun.
@@ -92,8 +108,8 @@ pub(crate) struct Forwarder {
 enum StatusState {
     /// No other request is sent before the next status.
     Required,
-    /// The status has just arrived. `is_available` if no other writer is active.
-    Fresh { is_available: bool },
+    /// The status has just arrived.
+    Fresh,
     /// The period continues, but a new one needs another status.
     Used,
 }
@@ -122,10 +138,14 @@ impl Forwarder {
             node_name: node_name.into(),
             period: None,
             observer: None,
+            replaced_writer: None,
             own_date_offset_us: None,
             status_state: StatusState::Required,
             next_fetch_at_us: i64::MIN,
             request_count: 0,
+            is_synchronized: false,
+            is_creator: false,
+            recovered_at_us: i64::MIN,
             requested_writer: None,
             period_count: 0,
         }
@@ -157,12 +177,24 @@ impl Forwarder {
         let mut requests = Vec::new();
         if self.status_state != StatusState::Required {
             let status_state = std::mem::replace(&mut self.status_state, StatusState::Used);
-            let can_continue = self
-                .period
-                .as_mut()
-                .is_some_and(|period| period.poll_requests(spool, context.now_us, &mut requests));
+            if let Some(writer) = &self.replaced_writer {
+                writer.discard_covered_segments(spool);
+            }
+            let can_continue = self.period.as_mut().is_some_and(|period| {
+                period.assign_date(spool, context);
+                self.own_date_offset_us = period.date_offset_us;
+                period.poll_requests(spool, context, self.recovered_at_us, &mut requests)
+            });
+            self.replaced_writer.take_if(|_| !requests.is_empty());
             if !can_continue {
                 requests.extend(self.acquire_period(spool, status_state, context));
+            } else if self.request_count + requests.len() == 0
+                && self
+                    .period
+                    .as_ref()
+                    .is_some_and(|period| period.allows_takeover(context))
+            {
+                self.status_state = StatusState::Required;
             }
         }
         if self.status_state == StatusState::Required
@@ -188,8 +220,20 @@ impl Forwarder {
         if is_refused {
             self.status_state = StatusState::Required;
         }
+        let fetched_at_us = self.next_fetch_at_us.saturating_sub(POLL_INTERVAL_US);
+        if matches!(
+            result,
+            Err(RequestError::Origin(IngestError::Unavailable(_)))
+        ) {
+            self.recovered_at_us = context.now_us + RECOVERY_SKEW_US;
+        } else if matches!(request, Request::FetchStatus)
+            && context.now_us - fetched_at_us >= SLOW_STATUS_US
+        {
+            self.recovered_at_us = self.recovered_at_us.max(context.now_us);
+        }
         match (request, &mut self.period) {
             (Request::FetchStatus, _) if result.is_ok() => self.handle_status(spool, context),
+            (Request::CreateStream, _) => self.is_creator = result.is_ok(),
             (Request::BeginPeriod { .. }, _) if result.is_ok() => {
                 self.next_fetch_at_us = context.now_us
             }
@@ -210,20 +254,27 @@ impl Forwarder {
 
     fn handle_status(&mut self, spool: &mut Spool, context: ForwarderContext) {
         let (previous, observer) = (self.period.take(), self.observer.take());
-        self.status_state = StatusState::Fresh { is_available: true };
+        let replaced_writer = self.replaced_writer.take();
+        self.status_state = StatusState::Fresh;
         let Some(status) = spool.get_status().filter(|status| !status.ended).cloned() else {
             self.own_date_offset_us = None;
             return;
         };
+        self.is_creator &= !status.started;
+        let request_times_us = self.next_fetch_at_us - POLL_INTERVAL_US - OVERLAP_TOLERANCE_US
+            ..context.now_us + OVERLAP_TOLERANCE_US;
+        self.is_synchronized = (status.time_us)
+            .is_some_and(|time_us| request_times_us.contains(&(time_us - context.date_offset_us)));
         let writer = status.writer.as_deref();
         if let Some(first_key) =
             writer.and_then(|writer| parse_writer(&self.node_name, spool, writer))
         {
-            if observer.is_some() {
+            self.replaced_writer = replaced_writer;
+            let is_takeover = observer.is_some();
+            if is_takeover {
                 // The previous writer may have advanced just before the takeover.
                 self.follow_writer(spool, observer, &status, context);
-                (self.observer, self.status_state) =
-                    (None, StatusState::Fresh { is_available: true });
+                self.replaced_writer = self.observer.take();
             }
             let is_requested = self
                 .requested_writer
@@ -232,12 +283,35 @@ impl Forwarder {
             self.period_count += u64::from(is_requested);
             let mut period = previous
                 .filter(|period| period.has_lease(&status))
-                .unwrap_or_else(|| PeriodForwarder::new(spool, &status, first_key, context));
+                .unwrap_or_else(|| {
+                    let mut period = PeriodForwarder::new(&status, first_key, context.now_us);
+                    // The previous writer has had its turn, and the stream's creator had media first.
+                    let is_first = self.is_creator
+                        && !status.started
+                        && has_all_tracks(spool, &status, first_key);
+                    if (is_first && !is_takeover) || (is_takeover && !period.follows_hole) {
+                        period.skip_pause(context.now_us);
+                    }
+                    period
+                });
             period.set_positions(&status);
-            self.own_date_offset_us = period.date_offset_us;
             self.period = Some(period);
         } else if writer.is_some() || status.started {
+            if let Some(period) = previous.filter(|period| period.is_same_stream(&status)) {
+                period.close_skipped_segments(spool);
+            }
             self.follow_writer(spool, observer, &status, context);
+        }
+    }
+
+    /// Returns the stream's dates minus this gateway's clock. Later periods continue this gateway's
+    /// dates, if those have run ahead of the wall clock.
+    fn get_date_offset_us(&self, context: ForwarderContext) -> i64 {
+        match &self.observer {
+            Some(observer) => observer.date_offset_us,
+            None => context
+                .date_offset_us
+                .max(self.own_date_offset_us.unwrap_or(i64::MIN)),
         }
     }
 
@@ -248,18 +322,12 @@ impl Forwarder {
         status: &StreamStatus,
         context: ForwarderContext,
     ) {
-        // The other writer continues this gateway's dates, if those have run ahead of the wall clock.
-        let date_offset_us = self
-            .own_date_offset_us
-            .unwrap_or(i64::MIN)
-            .max(context.date_offset_us);
+        let date_offset_us = self.get_date_offset_us(context);
         let observer =
             observer.unwrap_or_else(|| WriterObserver::new(status, context.now_us, date_offset_us));
         let observer = self.observer.insert(observer);
-        observer.observe_status(spool, status, context.now_us, context.takeover_delay_us);
-        self.status_state = StatusState::Fresh {
-            is_available: observer.is_overdue,
-        };
+        observer.is_synchronized = self.is_synchronized;
+        observer.observe_status(spool, status, self.recovered_at_us, context);
         observer.discard_covered_segments(spool);
         spool.clear_published_inits();
     }
@@ -271,7 +339,7 @@ impl Forwarder {
         status_state: StatusState,
         context: ForwarderContext,
     ) -> Option<Request> {
-        let StatusState::Fresh { is_available } = status_state else {
+        if status_state != StatusState::Fresh {
             let is_planned = spool
                 .get_status()
                 .and_then(|status| plan_period(spool, status, context.now_us))
@@ -280,11 +348,15 @@ impl Forwarder {
                 self.status_state = StatusState::Required;
             }
             return None;
-        };
+        }
         if self.period.is_none() {
             self.status_state = StatusState::Required;
         }
-        if !is_available {
+        if self
+            .observer
+            .as_ref()
+            .is_some_and(|observer| !observer.is_replaceable())
+        {
             return None;
         }
         let status = spool.get_status().cloned();
@@ -292,10 +364,12 @@ impl Forwarder {
         let Some(status) = status else {
             return (spool.count_parts() > 0).then_some(Request::CreateStream);
         };
-        let first_key = plan_period(spool, &status, context.now_us)?;
-        if must_wait_for_standby(spool, &status, first_key, context) {
-            return None;
-        }
+        let first_key = match &self.observer {
+            Some(observer) => observer.plan_takeover(spool, context)?,
+            None => plan_period(spool, &status, context.now_us)?,
+        };
+        let claim_us =
+            compute_claim_us(spool, &status, first_key, self.get_date_offset_us(context));
         let reason = if self.is_standby() {
             DiscardReason::Covered
         } else {
@@ -309,7 +383,12 @@ impl Forwarder {
         self.status_state = StatusState::Required;
         let writer = self
             .requested_writer
-            .insert(format_writer(&self.node_name, first_key))
+            .insert(format_writer(
+                &self.node_name,
+                first_key,
+                claim_us.or(status.end_date_us).unwrap_or(0),
+                self.is_synchronized,
+            ))
             .clone();
         // Gateways that contend for one term send the same identifier, so only the first succeeds.
         let request_id = compute_hash(&status.writer_term.to_le_bytes());
@@ -317,6 +396,8 @@ impl Forwarder {
             epoch: status.original_epoch,
             request_id,
             writer,
+            // A gateway without parts takes over from a writer that is known to be running.
+            end_date_us: claim_us.map(|_| status.end_date_us.unwrap_or(0)),
         })
     }
 }

@@ -15,6 +15,7 @@ mod description;
 mod discard;
 mod files;
 mod forwarder;
+mod handover;
 mod health;
 mod input;
 mod metadata;
@@ -22,6 +23,7 @@ mod monitor;
 mod pacing;
 mod part;
 mod paths;
+mod peers;
 mod period;
 mod reader;
 mod receipt;
@@ -72,6 +74,10 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let services = registry.services.clone();
     let _config_task = AbortOnDropHandle::new(tokio::spawn(async move {
         services.follow_config(configs).await
+    }));
+    let services = registry.services.clone();
+    let _peer_task = AbortOnDropHandle::new(tokio::spawn(async move {
+        services.peers.poll_gateways(&services.context).await
     }));
     let router = routes::build_router(registry.clone());
     context.set_ready(true);

@@ -13,21 +13,27 @@ use livetier_publisher::{
 use livetier_synthetic::compute_hash;
 
 use crate::{
-    acquisition::estimate_start_time_us,
+    acquisition::{estimate_start_time_us, parse_open_claim_us},
     definition,
     discard::DiscardReason,
-    forwarder::{Batch, ForwarderContext, POLL_INTERVAL_US, Request, RequestError},
+    forwarder::{
+        Batch, ForwarderContext, POLL_INTERVAL_US, RECOVERY_SKEW_US, Request, RequestError,
+    },
+    handover::HandoverPause,
     health::FailureReason,
     pacing::{BatchSizer, Pacer},
     part::SegmentKey,
     segmenter::PartInfo,
     spool::{Spool, SpooledPart},
+    standby::OVERLAP_TOLERANCE_US,
 };
 
 /// A larger body is among the first that an origin refuses when it is short of memory.
 const MAX_BATCH_BYTES: usize = 2 << 20;
 /// A batch of this size is acknowledged about as fast as one part, so its duration is not limited.
 const SMALL_BATCH_BYTES: usize = 256 << 10;
+/// A backlog without a track stops before each segment for a poll and a request of a standby.
+const MAX_BACKLOG_HOLD_US: i64 = 500_000;
 const MAX_BATCH_PARTS: usize = 256;
 const MIN_SILENCE_US: i64 = 6_000_000;
 /// Beyond a part and this long between two acknowledgements, all tracks have stalled.
@@ -49,9 +55,14 @@ pub(crate) struct PeriodForwarder {
     date_us: Option<i64>,
     /// The period's dates minus this gateway's clock, if this process dated the period.
     pub date_offset_us: Option<i64>,
+    /// The period's dates minus its media times, from its first acknowledgement on.
+    media_offset_us: Option<i64>,
     tracks: BTreeMap<String, TrackProgress>,
     pacer: Pacer,
     acknowledged_at_us: i64,
+    pause: HandoverPause,
+    /// A whole segment fits between the published media and `first_segment`.
+    pub follows_hole: bool,
 }
 
 #[derive(Default)]
@@ -75,6 +86,9 @@ struct TrackProgress {
     /// For how long the other tracks have advanced since the part `newest_sequence` left the spool.
     silence_us: i64,
     newest_sequence: Option<u64>,
+    /// No standby took over while the other tracks waited for this one. They wait again only after
+    /// its next part is published.
+    is_skipped: bool,
 }
 
 /// Returns for how long the other tracks must advance before a track without input is silent.
@@ -95,27 +109,59 @@ impl TrackProgress {
 
 impl PeriodForwarder {
     /// `first_key` is the segment that the writer of `status` names.
-    pub fn new(
-        spool: &Spool,
-        status: &StreamStatus,
-        first_key: SegmentKey,
-        context: ForwarderContext,
-    ) -> Self {
-        let start_time_us = estimate_start_time_us(spool, first_key);
-        let end_date_us = status.end_date_us.unwrap_or(i64::MIN);
-        let compute_date_us = |time_us: i64| end_date_us.max(time_us + context.date_offset_us);
+    pub fn new(status: &StreamStatus, first_key: SegmentKey, now_us: i64) -> Self {
+        let min_hole_us = definition::get_durations(status).nominal_us - OVERLAP_TOLERANCE_US;
+        let follows_hole = parse_open_claim_us(status)
+            .is_some_and(|claim_us| status.end_date_us < Some(claim_us - min_hole_us));
         Self {
             status: status.clone(),
             period: first_key.0,
             first_segment: first_key.1,
             end_segment: i64::MAX,
             sent_segment_end: first_key.1,
-            date_us: start_time_us.map(compute_date_us),
-            date_offset_us: start_time_us.map(|time_us| compute_date_us(time_us) - time_us),
+            date_us: None,
+            date_offset_us: None,
+            media_offset_us: None,
             tracks: BTreeMap::new(),
             pacer: Pacer::default(),
-            acknowledged_at_us: context.now_us,
+            acknowledged_at_us: now_us,
+            pause: HandoverPause::default(),
+            follows_hole,
         }
+    }
+
+    /// Lets the first segment begin without a pause, unless an outage has just ended.
+    pub fn skip_pause(&mut self, now_us: i64) {
+        self.pause = HandoverPause::ended_at(now_us);
+    }
+
+    /// Must be called when another writer has the lease. Refuses the segments that this period has
+    /// passed in a track without input, because the takeover has declared them gaps.
+    pub fn close_skipped_segments(&self, spool: &mut Spool) {
+        let next_segments = self.tracks.values().map(TrackProgress::get_next_segment);
+        let end_segment = next_segments.fold(self.first_segment, i64::max);
+        for (name, track) in &self.tracks {
+            if track.get_next_segment() < end_segment && spool.list_parts(name).next().is_none() {
+                spool.close_segments(Some(name), (self.period, end_segment), &DiscardReason::Late);
+            }
+        }
+    }
+
+    /// Dates the period, once the spool has a part of its first segment.
+    pub fn assign_date(&mut self, spool: &Spool, context: ForwarderContext) {
+        if self.date_us.is_none()
+            && self.find_first_unused_segment() == self.first_segment
+            && let Some(time_us) = estimate_start_time_us(spool, (self.period, self.first_segment))
+        {
+            let end_date_us = self.status.end_date_us.unwrap_or(i64::MIN);
+            let date_us = end_date_us.max(time_us + context.date_offset_us);
+            (self.date_us, self.date_offset_us) = (Some(date_us), Some(date_us - time_us));
+        }
+    }
+
+    /// Whether a standby may have taken over while this period waits for it.
+    pub fn allows_takeover(&self, context: ForwarderContext) -> bool {
+        self.pause.allows_takeover(context)
     }
 
     /// Whether `status` has this period's epoch and tracks.
@@ -164,9 +210,11 @@ impl PeriodForwarder {
     pub fn poll_requests(
         &mut self,
         spool: &mut Spool,
-        now_us: i64,
+        context: ForwarderContext,
+        recovered_at_us: i64,
         requests: &mut Vec<Request>,
     ) -> bool {
+        let now_us = context.now_us;
         spool.discard_parts(&DiscardReason::AlreadyPublished, |part| {
             self.is_published(part)
         });
@@ -179,6 +227,7 @@ impl PeriodForwarder {
             };
             self.discard_segment(spool, head.info(), &reason);
         }
+        let held_segment = self.find_held_segment(spool, context, recovered_at_us);
         let mut can_continue = false;
         for name in Vec::from_iter(self.tracks.keys().cloned()) {
             let (gap_end, head) = (
@@ -196,7 +245,10 @@ impl PeriodForwarder {
             }
             let request = match (gap_end, head) {
                 (Some(segment), _) => self.create_gap_request(spool, &name, segment),
-                (None, Some(head)) if self.is_due(spool, &head, now_us) => {
+                (None, Some(head))
+                    if Some(head.info().segment) != held_segment
+                        && self.is_due(spool, &head, now_us) =>
+                {
                     Request::UploadParts(self.create_batch(spool, &head))
                 }
                 _ => continue,
@@ -341,6 +393,63 @@ impl PeriodForwarder {
             self.end_segment = info.segment;
         }
         Ok(())
+    }
+
+    /// Returns the segment that no track may begin yet. A takeover pads each track up to the leading
+    /// one, so a segment waits until all tracks can begin it, or until a standby has had its turn.
+    fn find_held_segment(
+        &mut self,
+        spool: &Spool,
+        context: ForwarderContext,
+        recovered_at_us: i64,
+    ) -> Option<i64> {
+        let mut pause = std::mem::take(&mut self.pause);
+        let key @ (_, segment) = (self.period, self.find_first_unused_segment());
+        let arrived_at_us = spool
+            .list_heads()
+            .filter(|head| head.get_segment_key() == key && self.contains_part(head.info()))
+            .map(|head| head.info().received_at_us)
+            .min()
+            .filter(|_| context.may_have_standby)?;
+        let max_lag_us = get_silence_limit_us(&self.status);
+        let is_awaited = |(name, track): &(&String, &mut TrackProgress)| {
+            let head = spool.list_parts(name).next();
+            let is_too_late = head.is_none()
+                && spool
+                    .get_newest_part(name)
+                    .is_some_and(|part| part.info().received_at_us - arrived_at_us >= max_lag_us);
+            let is_uploading = head.is_some() && track.request_started_at_us.is_some();
+            (is_uploading || !track.is_skipped)
+                && !is_too_late
+                && head.is_none_or(|head| head.get_segment_key() != key)
+        };
+        let awaited_tracks = Vec::from_iter(self.tracks.iter_mut().filter(is_awaited));
+        if awaited_tracks.is_empty() && !(self.follows_hole && segment == self.first_segment) {
+            // A standby may have the skipped track from any later segment of a backlog on.
+            let has_backlog = arrived_at_us < self.acknowledged_at_us;
+            let hold_us =
+                (definition::get_durations(&self.status).nominal_us / 4).min(MAX_BACKLOG_HOLD_US);
+            let is_held = has_backlog
+                && self.tracks.values().any(|track| track.is_skipped)
+                && context.now_us - self.acknowledged_at_us < hold_us;
+            return is_held.then_some(segment);
+        }
+        // A standby replaces a later claim at once, but lets a writer with parts recover first.
+        let recovered_at_us =
+            recovered_at_us + i64::from(segment > self.first_segment) * RECOVERY_SKEW_US;
+        // A request in flight ends by itself, and its duration may be that of an outage.
+        if awaited_tracks
+            .iter()
+            .any(|(_, track)| track.request_started_at_us.is_some())
+            || !pause.poll_end(&self.status, recovered_at_us, context)
+        {
+            self.pause = pause;
+            return Some(segment);
+        }
+        for (_, track) in awaited_tracks {
+            track.is_skipped = true;
+        }
+        None
     }
 
     /// Returns the first segment for which no track has sent a part.
@@ -489,10 +598,15 @@ impl PeriodForwarder {
     ) {
         let (info, part_target_us) = (part.info(), self.status.definition.part_target_us());
         spool.acknowledge_part(part);
+        // The parts that dated the period may have arrived with more delay than later ones.
+        if let Some((date_us, clock_offset_us)) = self.date_us.zip(part.header.clock_offset_us) {
+            let media_offset_us = *self.media_offset_us.get_or_insert(date_us - info.start_us);
+            self.date_offset_us = Some(media_offset_us - clock_offset_us);
+        }
         self.pacer.record_acknowledgement(info, now_us);
         let interval_us =
             (now_us - self.acknowledged_at_us).min(part_target_us + MAX_COMMIT_JITTER_US);
-        self.acknowledged_at_us = now_us;
+        (self.acknowledged_at_us, self.pause) = (now_us, HandoverPause::default());
         self.tracks
             .values_mut()
             .for_each(|track| track.silence_us += interval_us);
@@ -504,7 +618,7 @@ impl PeriodForwarder {
             (info.segment, info.part + 1)
         };
         track.next_position = track.next_position.max(next_position);
-        (track.silence_us, track.is_truncated) = (0, false);
+        (track.silence_us, track.is_truncated, track.is_skipped) = (0, false, false);
         track.sent_init = info.init.clone().or(track.sent_init.take());
         track.excess_us += info.duration_us - i64::from(upload.duration_us);
         if track.excess_us > part_target_us {

@@ -17,6 +17,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::{
     health::{Failure, FailureReason, Health},
+    peers::Peers,
     stream::Stream,
     uploader::forward_stream,
 };
@@ -36,6 +37,7 @@ pub(crate) struct Services {
     pub context: NodeContext,
     pub client: IngestClient,
     pub health: Health,
+    pub peers: Peers,
     /// One permit per byte of `buffer_limit_mib`.
     pub buffer_permits: Arc<Semaphore>,
     /// The tasks that make received media durable.
@@ -64,6 +66,7 @@ impl Registry {
                 context: context.clone(),
                 client,
                 health: Health::register(context),
+                peers: Peers::default(),
                 buffer_permits: Arc::new(Semaphore::new(
                     (config.gateway.buffer_limit_mib as usize) << 20,
                 )),

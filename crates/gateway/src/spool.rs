@@ -363,11 +363,14 @@ impl Spool {
         let previous_part_count = previous
             .filter(|previous| previous.info().segment + 1 == info.segment)
             .map(|previous| previous.info().part + 1);
-        let max_offset_us = previous
-            .and_then(|previous| previous.header.clock_offset_us)
-            .map_or(i64::MAX, |offset_us| {
-                offset_us + info.duration_us / CLOCK_DRIFT_DIVISOR
-            });
+        // All tracks of a period share one media clock, so a late track takes the others' offset.
+        let max_offset_us = (self.newest_parts.values())
+            .filter(|other| other.info().period == info.period)
+            .filter_map(|other| {
+                let elapsed_us = (info.start_us - other.info().start_us).max(0);
+                Some(other.header.clock_offset_us? + elapsed_us / CLOCK_DRIFT_DIVISOR)
+            })
+            .fold(i64::MAX, i64::min);
         let bound_run_id = self
             .metadata
             .tracks

@@ -6,19 +6,24 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use livetier_publisher::api::StreamStatus;
+use livetier_publisher::api::{StreamStatus, TrackStatus};
 
 use crate::{
+    acquisition::{
+        compute_claim_us, has_all_tracks, parse_claim, parse_open_claim_us, plan_period,
+    },
+    definition,
     discard::DiscardReason,
-    forwarder::POLL_INTERVAL_US,
+    forwarder::{ForwarderContext, POLL_INTERVAL_US, RECOVERY_SKEW_US},
+    handover::get_pause_duration_us,
     part::SegmentKey,
-    spool::{CLOCK_DRIFT_DIVISOR, Spool, compute_arrival_offset_us},
+    spool::{CLOCK_DRIFT_DIVISOR, Spool, SpooledPart, compute_arrival_offset_us},
 };
 
 /// The error of a comparison between this gateway's media and the other writer's.
-const OVERLAP_TOLERANCE_US: i64 = 200_000;
+pub(crate) const OVERLAP_TOLERANCE_US: i64 = 200_000;
 /// The origins' clock advances in ticks, so `idle_ms` can exceed the true time by this much.
-pub(crate) const IDLE_RESOLUTION_US: i64 = 1_000_000;
+const IDLE_RESOLUTION_US: i64 = 1_000_000;
 /// A writer whose delay changes by less than this within a target duration has no backlog.
 const STEADY_DELAY_TOLERANCE_US: i64 = 250_000;
 /// With slower polls, the origins may delay the writer too, which would look like a clock error.
@@ -36,14 +41,26 @@ pub(crate) struct WriterObserver {
     /// The usual time between the writer's uploads, once it has been measured.
     upload_interval_us: Option<i64>,
     /// The stream's dates minus this gateway's clock, for media that is published without delay.
-    date_offset_us: i64,
+    pub date_offset_us: i64,
     /// `date_offset_us` was measured in the writer's current period.
     is_offset_measured: bool,
-    /// The latest arrival time of this gateway's own input.
-    input_at_us: Option<i64>,
+    /// The latest arrival time of this gateway's own input, for each track of `status`.
+    input_times_us: Vec<Option<i64>>,
     pub has_advanced: bool,
+    /// This gateway's wall clock agrees with the origins'.
+    pub is_synchronized: bool,
+    /// The upload interval plus the takeover delay.
+    timeout_us: i64,
     /// The writer's next upload is overdue by the takeover delay.
-    pub is_overdue: bool,
+    is_overdue: bool,
+    /// The time by which the writer's requests have ended, if it shared this gateway's latest outage.
+    recovered_at_us: i64,
+    /// The tracks that have not advanced since the first status after that outage.
+    recovering_tracks: Vec<TrackStatus>,
+    /// Since this time, the writer has continued without a track, while this gateway has had all.
+    incomplete_since_us: Option<i64>,
+    /// That has lasted for `timeout_us`.
+    is_incomplete: bool,
 }
 
 impl WriterObserver {
@@ -58,9 +75,15 @@ impl WriterObserver {
             upload_interval_us: None,
             date_offset_us,
             is_offset_measured: false,
-            input_at_us: None,
+            input_times_us: Vec::new(),
             has_advanced: false,
+            is_synchronized: false,
+            timeout_us: 0,
+            recovered_at_us: i64::MIN,
+            recovering_tracks: Vec::new(),
             is_overdue: false,
+            incomplete_since_us: None,
+            is_incomplete: false,
         }
     }
 
@@ -68,16 +91,17 @@ impl WriterObserver {
         &mut self,
         spool: &Spool,
         status: &StreamStatus,
-        now_us: i64,
-        takeover_delay_us: i64,
+        recovered_at_us: i64,
+        context: ForwarderContext,
     ) {
+        let (now_us, takeover_delay_us) = (context.now_us, context.takeover_delay_us);
         let part_target_us = status.definition.part_target_us();
         let target_us = i64::from(status.definition.target_duration_s) * 1_000_000;
         let previous = std::mem::replace(&mut self.status, status.clone());
         let is_new_period = previous.writer_term != status.writer_term;
         // A long interval means that the origins were unavailable, perhaps to the writer too.
         if is_new_period || now_us - self.polled_at_us >= part_target_us + takeover_delay_us {
-            self.unchanged_since_us = now_us;
+            (self.unchanged_since_us, self.incomplete_since_us) = (now_us, None);
             self.advances.clear();
         }
         if now_us - std::mem::replace(&mut self.polled_at_us, now_us) > MAX_FAST_POLL_INTERVAL_US {
@@ -103,29 +127,83 @@ impl WriterObserver {
             .min(target_us)
             .max(part_target_us);
         let timeout_us = interval_us + takeover_delay_us;
-        let newest_parts = status
-            .definition
-            .tracks
-            .iter()
-            .filter_map(|track| spool.get_newest_part(&track.definition.name));
-        let input_at_us = newest_parts.map(|part| part.info().received_at_us).max();
+        let input_times_us = Vec::from_iter(status.definition.tracks.iter().map(|track| {
+            Some(
+                spool
+                    .get_newest_part(&track.definition.name)?
+                    .info()
+                    .received_at_us,
+            )
+        }));
         // The writer may share a pause of this gateway's input, so it gets the delay to resume too.
-        if input_at_us
-            .zip(self.input_at_us)
-            .is_some_and(|(time_us, previous_us)| time_us - previous_us >= timeout_us)
+        if (input_times_us.iter().zip(&self.input_times_us))
+            .filter_map(|(time_us, previous_us)| time_us.zip(*previous_us))
+            .any(|(time_us, previous_us)| time_us - previous_us >= timeout_us)
         {
             self.unchanged_since_us = self.unchanged_since_us.max(now_us - interval_us);
         }
-        self.input_at_us = input_at_us;
+        (self.input_times_us, self.timeout_us) = (input_times_us, timeout_us);
         self.is_overdue = now_us - self.unchanged_since_us >= timeout_us;
+        if std::mem::replace(&mut self.recovered_at_us, recovered_at_us) != recovered_at_us {
+            self.recovering_tracks.clone_from(&status.definition.tracks);
+        }
+        self.recovering_tracks
+            .retain(|track| status.definition.tracks.contains(track));
+        let has_all_input = (self
+            .estimate_input_end_us(spool)
+            .zip(self.get_covered_end_us()))
+        .is_some_and(|(input_us, covered_us)| covered_us - input_us < timeout_us);
+        self.incomplete_since_us = (self.incomplete_since_us.or(Some(now_us)))
+            .filter(|_| has_all_input && has_skipped_track(status));
+        self.is_incomplete = self
+            .incomplete_since_us
+            .is_some_and(|since_us| now_us - since_us >= timeout_us);
+    }
+
+    /// Whether [`Self::plan_takeover`] can have a result, depending on the spool.
+    pub fn is_replaceable(&self) -> bool {
+        self.is_overdue
+            || has_skipped_track(&self.status)
+            || parse_open_claim_us(&self.status).is_some()
+    }
+
+    /// Returns the segment at which this gateway takes over, if it does so now.
+    pub fn plan_takeover(&self, spool: &Spool, context: ForwarderContext) -> Option<SegmentKey> {
+        let status = &self.status;
+        if spool.count_parts() == 0 {
+            return self.find_next_segment(spool).filter(|_| self.is_incomplete);
+        }
+        let key = plan_period(spool, status, context.now_us)?;
+        let claim_us = compute_claim_us(spool, status, key, self.date_offset_us)?;
+        let pause_us = get_pause_duration_us(status, context.takeover_delay_us);
+        let nominal_us = definition::get_durations(status).nominal_us;
+        let unchanged_us = context.now_us - self.unchanged_since_us;
+        // A writer that may be pausing gets the time to resume, unless this gateway has more media.
+        let is_due = match parse_open_claim_us(status) {
+            Some(other_us) => {
+                // A claim in the future shows that the clocks differ.
+                let comparable_us = claim_us + OVERLAP_TOLERANCE_US
+                    ..context.now_us + self.date_offset_us + nominal_us;
+                comparable_us.contains(&other_us) || unchanged_us >= 2 * pause_us
+            }
+            None if has_all_tracks(spool, status, key) => {
+                (self.is_overdue && !self.may_interrupt_recovery(claim_us, context))
+                    || (has_skipped_track(status)
+                        && has_reached_date(status, claim_us)
+                        && spool.list_heads().all(|head| {
+                            context.now_us - head.info().received_at_us >= context.takeover_delay_us
+                        }))
+            }
+            None => unchanged_us >= self.timeout_us + pause_us,
+        };
+        is_due.then_some(key)
     }
 
     /// Discards each segment that starts at a time which the writer has published.
     pub fn discard_covered_segments(&self, spool: &mut Spool) {
-        let Some(end_date_us) = self.status.end_date_us else {
+        let Some(covered_until_us) = self.get_covered_end_us() else {
             return;
         };
-        let covered_until_us = end_date_us - self.date_offset_us;
         // A segment that is shorter than the tolerance may still grow, until the writer is overdue.
         let is_covered = |times_us: Range<i64>| {
             times_us.start < covered_until_us - OVERLAP_TOLERANCE_US
@@ -136,6 +214,65 @@ impl WriterObserver {
         {
             spool.close_segments(None, (period, segment + 1), &DiscardReason::Covered);
         }
+    }
+
+    /// Whether a period from `claim_us` on would skip media that the writer may be about to publish,
+    /// because its request has outlasted an outage. `idle_ms` excludes the time without a quorum.
+    fn may_interrupt_recovery(&self, claim_us: i64, context: ForwarderContext) -> bool {
+        let is_aligned = (self.status.definition.tracks.windows(2)).all(|pair| {
+            (pair[0].next_msn, pair[0].next_part) == (pair[1].next_msn, pair[1].next_part)
+        });
+        let is_lossless =
+            is_aligned && self.status.end_date_us > Some(claim_us - OVERLAP_TOLERANCE_US);
+        !is_lossless
+            && !self.recovering_tracks.is_empty()
+            && context.now_us < self.recovered_at_us + context.takeover_delay_us
+            && (self.status.idle_ms as i64 * 1000) < RECOVERY_SKEW_US + self.timeout_us
+    }
+
+    /// Returns the end of the published media, by this gateway's clock.
+    fn get_covered_end_us(&self) -> Option<i64> {
+        Some(self.status.end_date_us? - self.date_offset_us)
+    }
+
+    /// Returns the newest part of each track, if each has one.
+    fn list_newest_parts<'a>(&self, spool: &'a Spool) -> Option<Vec<&'a SpooledPart>> {
+        (self.status.definition.tracks.iter())
+            .map(|track| Some(&**spool.get_newest_part(&track.definition.name)?))
+            .collect()
+    }
+
+    /// Returns the capture time up to which this gateway has received all tracks.
+    fn estimate_input_end_us(&self, spool: &Spool) -> Option<i64> {
+        let parts = self.list_newest_parts(spool)?;
+        let period = parts.first()?.info().period;
+        let offset_us = parts.iter().map(|part| get_clock_offset_us(part)).min()?;
+        let end_us = parts
+            .iter()
+            .map(|part| part.info().start_us + part.info().duration_us)
+            .min()?;
+        parts
+            .iter()
+            .all(|part| part.info().period == period)
+            .then_some(end_us + offset_us)
+    }
+
+    /// Returns the segment that this gateway receives next, if the writer has published up to its
+    /// start. A writer that keeps up covers each segment before its first part arrives here, so
+    /// this is the only moment at which a takeover skips nothing.
+    fn find_next_segment(&self, spool: &Spool) -> Option<SegmentKey> {
+        let parts = self.list_newest_parts(spool)?;
+        let key @ (period, segment) = parts.first()?.get_segment_key();
+        let min_duration_us =
+            definition::get_durations(&self.status).nominal_us - OVERLAP_TOLERANCE_US;
+        let ends_segment = |part: &&SpooledPart| {
+            let info = part.info();
+            part.get_segment_key() == key
+                && (info.last || i64::from(info.part + 1) * info.duration_us > min_duration_us)
+        };
+        let is_covered =
+            self.estimate_input_end_us(spool)? < self.get_covered_end_us()? + OVERLAP_TOLERANCE_US;
+        (is_covered && parts.iter().all(ends_segment)).then_some((period, segment + 1))
     }
 
     /// Measures the upload interval and the date offset, so that the gateways' clocks need not agree.
@@ -171,21 +308,53 @@ impl WriterObserver {
         if (earlier_us - later_us).abs() < STEADY_DELAY_TOLERANCE_US {
             self.is_offset_measured = true;
             let offset_us = earlier_us.max(later_us);
-            if self.date_offset_us - offset_us >= MIN_CLOCK_ERROR_US {
+            // Between synchronized clocks, a steady delay beyond the encoder's drift is a real one.
+            let max_error_us = match parse_claim(&self.status) {
+                Some((claim_us, true)) if self.is_synchronized => {
+                    end_date_us.saturating_sub(claim_us) / CLOCK_DRIFT_DIVISOR
+                }
+                _ => i64::MAX,
+            };
+            if (MIN_CLOCK_ERROR_US..max_error_us).contains(&(self.date_offset_us - offset_us)) {
                 self.date_offset_us = offset_us;
             }
         }
     }
 }
 
+/// Whether a track ends with a gap, or is more than one segment behind another.
+fn has_skipped_track(status: &StreamStatus) -> bool {
+    let tracks = &status.definition.tracks;
+    let get_next_segment = |track: &TrackStatus| track.next_msn + u64::from(track.next_part > 0);
+    let leading_msn = tracks.iter().map(get_next_segment).max();
+    (tracks.iter()).any(|track| track.in_gap || Some(get_next_segment(track) + 1) < leading_msn)
+}
+
+/// Whether the published media ends at `date_us`, or at the last segment boundary before it.
+fn has_reached_date(status: &StreamStatus, date_us: i64) -> bool {
+    let is_at_boundary = status
+        .definition
+        .tracks
+        .iter()
+        .all(|track| track.next_part == 0);
+    let distance_us = if is_at_boundary {
+        definition::get_durations(status).nominal_us - OVERLAP_TOLERANCE_US
+    } else {
+        OVERLAP_TOLERANCE_US
+    };
+    status.end_date_us > Some(date_us - distance_us)
+}
+
+fn get_clock_offset_us(part: &SpooledPart) -> i64 {
+    part.header
+        .clock_offset_us
+        .unwrap_or(compute_arrival_offset_us(part.info()))
+}
+
 /// Returns the interval in which the encoder captured the spooled parts of segment `key`.
 fn estimate_capture_times_us(spool: &Spool, key: SegmentKey) -> Option<Range<i64>> {
     let parts = spool.list_segment_parts(key);
-    let offsets_us = parts.clone().map(|part| {
-        part.header
-            .clock_offset_us
-            .unwrap_or(compute_arrival_offset_us(part.info()))
-    });
+    let offsets_us = parts.clone().map(|part| get_clock_offset_us(part));
     let (offset_us, infos) = (offsets_us.min()?, parts.map(|part| part.info()));
     let start_us = infos.clone().map(|info| info.start_us).min()?;
     let end_us = infos.map(|info| info.start_us + info.duration_us).max()?;

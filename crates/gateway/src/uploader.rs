@@ -6,7 +6,6 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use livetier_node::Role;
 use livetier_publisher::IngestError;
 use tokio::sync::watch;
 
@@ -16,6 +15,8 @@ use crate::{
     forwarder::{Batch, Forwarder, ForwarderContext, POLL_INTERVAL_US, Request, RequestError},
     health::FailureReason,
     monitor::Monitor,
+    period::get_silence_limit_us,
+    spool::Spool,
     stream::Stream,
 };
 
@@ -49,7 +50,7 @@ async fn send_requests(stream: &Stream, versions: &watch::Sender<MetadataVersion
         let (was_standby, period_count) = (forwarder.is_standby(), forwarder.period_count);
         let (report, is_active) = {
             let state = &mut *stream.state.lock();
-            let context = read_context(stream);
+            let context = read_context(stream, &state.spool);
             let has_input = state
                 .get_idle_us()
                 .is_some_and(|idle_us| idle_us < ACTIVE_US);
@@ -145,11 +146,15 @@ async fn store_metadata(stream: &Stream, versions: &watch::Sender<MetadataVersio
     }
 }
 
-fn read_context(stream: &Stream) -> ForwarderContext {
+fn read_context(stream: &Stream, spool: &Spool) -> ForwarderContext {
+    let max_idle_us = spool.get_status().map_or(ACTIVE_US, get_silence_limit_us);
     let config = stream.services.context.config();
     ForwarderContext {
         now_us: get_time_us(),
-        has_other_gateways: config.nodes_with_role(Role::Gateway).count() > 1,
+        may_have_standby: stream
+            .services
+            .peers
+            .may_have_standby(&stream.name, max_idle_us),
         date_offset_us: convert_to_date_us(0),
         takeover_delay_us: i64::from(config.gateway.takeover_delay_ms) * 1000,
     }
@@ -192,9 +197,10 @@ async fn send_request(stream: &Stream, request: &Request) -> Result<(), RequestE
             epoch,
             request_id,
             writer,
+            end_date_us,
         } => client
             .bind_epoch(epoch)
-            .insert_discontinuity(&stream.name, *request_id, Some(writer), true)
+            .insert_discontinuity(&stream.name, *request_id, Some(writer), true, *end_date_us)
             .await
             .map(drop),
         Request::InsertGaps {

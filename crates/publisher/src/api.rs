@@ -70,6 +70,9 @@ pub struct StreamStatus {
     pub end_date_us: Option<i64>,
     /// The time since the stream's creation, last part or end, while the origins had a quorum.
     pub idle_ms: u64,
+    /// The wall clock of the origin that answered, from the `Livetier-Time` header.
+    #[serde(skip)]
+    pub time_us: Option<i64>,
 }
 
 /// What the origins know about a stream name.
@@ -88,6 +91,9 @@ pub struct TrackStatus {
     pub definition: TrackDefinition,
     pub next_msn: u64,
     pub next_part: u32,
+    /// The track's newest segment is a gap.
+    #[serde(default)]
+    pub in_gap: bool,
 }
 
 /// One part and the parameters of its upload.

@@ -30,6 +30,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const HISTORY_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const EPOCH_HEADER: &str = "livetier-epoch";
+const TIME_HEADER: &str = "livetier-time";
 const REVISION_HEADER: &str = "livetier-revision";
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -186,7 +187,10 @@ impl IngestClient {
             .fetch_reply(Request::new(Method::GET, stream.into(), Bytes::new()))
             .await?;
         if reply.status != StatusCode::NOT_FOUND {
-            return reply.check_status()?.parse_json().map(StreamLookup::Found);
+            return Ok(StreamLookup::Found(StreamStatus {
+                time_us: reply.time_us,
+                ..reply.check_status()?.parse_json()?
+            }));
         }
         Ok(match reply.parse_error().deleted_epoch {
             Some(_) => StreamLookup::Deleted,
@@ -225,12 +229,14 @@ impl IngestClient {
     /// Returns the number of the segment at which all tracks continue. Of the requests with one
     /// `request_id`, only the first takes effect. A `writer` excludes all others from then on.
     /// With `explicit_gaps`, the origins pad no silent track until the next discontinuity.
+    /// With `end_date_us`, fails unless the stream's media still ends at that date.
     pub async fn insert_discontinuity(
         &self,
         stream: &str,
         request_id: u64,
         writer: Option<&str>,
         explicit_gaps: bool,
+        end_date_us: Option<i64>,
     ) -> Result<u64, IngestError> {
         #[derive(Deserialize)]
         struct Discontinuity {
@@ -243,6 +249,7 @@ impl IngestClient {
         )
         .add_parameter("request_id", Some(request_id))
         .add_parameter("explicit_gaps", explicit_gaps.then_some(true))
+        .add_parameter("end_date_us", end_date_us)
         .add_parameter("writer", writer);
         Ok(self
             .send_request(request)
@@ -446,6 +453,8 @@ impl IngestClient {
         let reply = Reply {
             status,
             location,
+            time_us: (response.headers().get(TIME_HEADER))
+                .and_then(|value| value.to_str().ok()?.parse().ok()),
             body: response.bytes().await?,
         };
         attempt.locations = reply.list_locations();

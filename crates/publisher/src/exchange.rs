@@ -48,6 +48,7 @@ pub(crate) struct Request {
 pub(crate) struct Reply {
     pub status: StatusCode,
     pub location: Option<String>,
+    pub time_us: Option<i64>,
     pub body: Bytes,
 }
 

@@ -246,8 +246,13 @@ impl StreamPublisher {
     async fn insert_discontinuity(&self) -> Result<u64> {
         let (stream, request_id) = (&self.name, rand::random());
         let next_msn = retry_while_unavailable(stream, || {
-            self.get_client()
-                .insert_discontinuity(stream, request_id, Some(&self.writer), false)
+            self.get_client().insert_discontinuity(
+                stream,
+                request_id,
+                Some(&self.writer),
+                false,
+                None,
+            )
         })
         .await?;
         self.uploader.record_event(&UploadEvent::Discontinuity {

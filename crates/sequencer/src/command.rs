@@ -85,6 +85,12 @@ pub enum Command {
         from_msn: Option<u64>,
         writer: String,
     },
+    /// Has no effect, but is rejected unless the stream's media ends at `end_date_us`, which is 0
+    /// before the first part. The later commands of its request then have none either.
+    CheckEndDate {
+        stream: String,
+        end_date_us: i64,
+    },
 }
 
 impl Command {
@@ -99,6 +105,7 @@ impl Command {
             | Self::EndStream { stream }
             | Self::DeleteStream { stream }
             | Self::ResumeTrack { stream, .. }
+            | Self::CheckEndDate { stream, .. }
             | Self::InsertGaps { stream, .. } => Some(stream),
             Self::Steer { .. } | Self::ReportFullDisks | Self::Tick { .. } => None,
         }
@@ -187,6 +194,8 @@ pub enum Conflict {
     MissingInit,
     #[error("the stream has ended")]
     StreamEnded,
+    #[error("the stream's media does not end at end_date_us")]
+    OtherEndDate,
 }
 
 impl From<DefinitionError> for Rejection {

@@ -250,6 +250,7 @@ fn create_setting(command: &Command, written_at: u64) -> Option<Setting> {
         | Command::Tick { .. }
         | Command::ReportFullDisks
         | Command::ResumeTrack { .. }
+        | Command::CheckEndDate { .. }
         | Command::InsertGaps { .. } => return None,
     };
     Some(Setting {

@@ -24,7 +24,9 @@ use editor::{Recorder, StreamEditor, StreamState};
 pub use gaps::is_in_final_gap;
 use identity::NameTable;
 pub use identity::Precondition;
-use livetier_timeline::{Epoch, Record, Stream, StreamDefinition, Timeline, validate_name};
+use livetier_timeline::{
+    Epoch, Record, Stream, StreamDefinition, Timeline, TrackId, validate_name,
+};
 pub use parts::{MAX_MSN, get_next_position};
 pub use recovery::derive_identifier;
 use serde::{Deserialize, Serialize};
@@ -176,6 +178,16 @@ impl Sequencer {
             } => self
                 .edit_stream(stream, records)?
                 .insert_gaps(track, *next_msn, writer),
+            Command::CheckEndDate {
+                stream,
+                end_date_us,
+            } => {
+                let editor = self.edit_stream(stream, records)?;
+                if editor.state.get_end_date(editor.stream()).unwrap_or(0) != *end_date_us {
+                    return Err(editor.create_rejection(TrackId(0), Conflict::OtherEndDate));
+                }
+                Ok(Outcome::Unchanged)
+            }
         }
     }
 

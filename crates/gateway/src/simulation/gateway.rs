@@ -1,6 +1,6 @@
 //! One gateway's spool and forwarder, with the requests that they have in flight.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
 
 use livetier_publisher::{
     IngestError,
@@ -10,7 +10,8 @@ use rand::{RngExt, rngs::StdRng};
 use tempfile::TempDir;
 
 use super::{
-    Tag,
+    START_DATE_US, Tag,
+    losses::REQUEST_TIMEOUT_US,
     origins::{Origins, STREAM},
 };
 use crate::{
@@ -24,11 +25,14 @@ use crate::{
 pub struct Gateway {
     name: String,
     root: TempDir,
+    has_peer: bool,
     pub process: Option<Process>,
     /// The error of the gateway's clocks.
     pub clock_offset_us: i64,
     /// The reply to each part, as if it had a request of its own.
     pub replies: Vec<(Tag, Result<(), FailureReason>)>,
+    /// Since the start of the event.
+    pub arrival_times_us: BTreeMap<Tag, i64>,
     pub failures: Vec<FailureReason>,
 }
 
@@ -58,7 +62,7 @@ struct Exchange {
 }
 
 impl Gateway {
-    pub fn new(index: usize) -> Self {
+    pub fn new(index: usize, has_peer: bool) -> Self {
         // A sync on a disk would take most of the simulation's time.
         let root = tempfile::tempdir_in("/dev/shm")
             .or_else(|_| tempfile::tempdir())
@@ -66,9 +70,11 @@ impl Gateway {
         let gateway = Self {
             name: format!("gateway-{index}"),
             root,
+            has_peer,
             process: None,
             clock_offset_us: 0,
             replies: Vec::new(),
+            arrival_times_us: BTreeMap::new(),
             failures: Vec::new(),
         };
         fs::create_dir(gateway.get_directory()).unwrap();
@@ -104,6 +110,7 @@ impl Gateway {
 
     pub fn push_part(&mut self, tag: Tag, info: PartInfo, now_us: i64) {
         if let Some(process) = &mut self.process {
+            self.arrival_times_us.insert(tag, now_us - START_DATE_US);
             let info = PartInfo {
                 received_at_us: now_us + self.clock_offset_us,
                 ..info
@@ -123,7 +130,7 @@ impl Gateway {
             now_us: now_us + self.clock_offset_us,
             date_offset_us: 0,
             takeover_delay_us: 700_000,
-            has_other_gateways: true,
+            may_have_standby: self.has_peer,
         };
         for mut exchange in std::mem::take(&mut process.exchanges) {
             if exchange.due_at_us <= now_us && exchange.reply.is_none() {
@@ -131,7 +138,7 @@ impl Gateway {
                 let max_delay_us = if link.delivers_replies {
                     link.max_delay_us
                 } else {
-                    5_000_000
+                    REQUEST_TIMEOUT_US
                 };
                 exchange.due_at_us += rng.random_range(0..max_delay_us);
             }
@@ -209,7 +216,11 @@ impl Exchange {
         let result = result
             .filter(|_| link.delivers_replies)
             .unwrap_or(Err(IngestError::Unavailable("timeout".into())));
-        let lookup = matches!(self.request, Request::FetchStatus).then(|| origins.lookup_stream());
+        let mut lookup =
+            matches!(self.request, Request::FetchStatus).then(|| origins.lookup_stream());
+        if let Some(StreamLookup::Found(status)) = &mut lookup {
+            status.time_us = Some(now_us);
+        }
         self.reply = Some(result.map(|()| lookup).map_err(RequestError::Origin));
     }
 }

@@ -4,6 +4,7 @@
 //! capture one event, and a part's index is its position in that event.
 
 mod gateway;
+mod losses;
 mod origins;
 mod tests;
 
@@ -71,6 +72,8 @@ struct Encoder {
     run: u8,
     /// The first segment of the current period. `None` from a break until the next segment.
     period_start: Option<i64>,
+    /// The constant delay of each track.
+    lag_us: [i64; 2],
     unsent_parts: [VecDeque<(Tag, PartInfo)>; 2],
 }
 
@@ -118,7 +121,9 @@ impl Simulation {
             time_us: 0,
             faults: faults.collect(),
             origins: Origins::default(),
-            gateways: (0..gateway_count).map(Gateway::new).collect(),
+            gateways: (0..gateway_count)
+                .map(|index| Gateway::new(index, gateway_count > 1))
+                .collect(),
             encoders: (0..gateway_count).map(|_| Encoder::default()).collect(),
             rng: StdRng::seed_from_u64(0),
         };
@@ -209,7 +214,13 @@ impl Simulation {
             || self.time_us % SEGMENT_US == index as i64 * PART_US;
         for track in 0..TRACKS.len() {
             if is_sending && !self.has_fault(Fault::TrackDelay(index, track)) {
-                for (tag, info) in self.encoders[index].unsent_parts[track].drain(..) {
+                let encoder = &mut self.encoders[index];
+                let end_us = self.time_us - encoder.lag_us[track];
+                while let Some((tag, info)) =
+                    encoder.unsent_parts[track].pop_front_if(|(_, info)| {
+                        info.start_us + PART_US <= end_us || encoder.lag_us[track] == 0
+                    })
+                {
                     self.gateways[index].push_part(tag, info, now_us);
                 }
             }

@@ -8,10 +8,10 @@ use livetier_publisher::{
     api::{self, ConflictReason, StreamLookup},
 };
 use livetier_sequencer::{Command, PartUpload, Rejection, Sequencer, get_next_position};
-use livetier_timeline::{Checksum, Epoch, Part, Position};
+use livetier_timeline::{Checksum, Epoch, Part, Position, Segment};
 use serde_json::{Value, json};
 
-use super::{TRACKS, Tag};
+use super::{START_DATE_US, TRACKS, Tag};
 use crate::forwarder::Request;
 
 pub const STREAM: &str = "final";
@@ -21,8 +21,10 @@ pub struct Origins {
     sequencer: Sequencer,
     tags: BTreeMap<Checksum, Tag>,
     is_deleted: bool,
-    /// For each track at each takeover: its last part, and the highest segment of any track.
-    pub interruptions: Vec<(Tag, i64)>,
+    /// Since the start of the event.
+    pub commit_times_us: BTreeMap<Tag, i64>,
+    /// For each new writer: its name, and the highest published segment at that time.
+    pub leases: Vec<(String, i64)>,
 }
 
 #[derive(Debug)]
@@ -49,6 +51,8 @@ impl Origins {
             let next = get_next_position(stream, id).unwrap_or_default();
             let track = &mut definition["tracks"][usize::from(id)];
             (track["next_msn"], track["next_part"]) = (json!(next.msn), json!(next.part));
+            let newest_segment = stream.tracks[usize::from(id)].segments().back();
+            track["in_gap"] = json!(newest_segment.is_some_and(Segment::is_gap));
         }
         StreamLookup::Found(api::StreamStatus {
             definition: serde_json::from_value(definition).unwrap(),
@@ -60,6 +64,7 @@ impl Origins {
             original_epoch: progress.original_epoch.to_string(),
             end_date_us: progress.end_date_us,
             idle_ms: progress.idle_ms,
+            time_us: None,
         })
     }
 
@@ -82,9 +87,18 @@ impl Origins {
                 epoch,
                 request_id,
                 writer,
+                end_date_us,
             } => {
                 self.check_epoch(epoch)?;
-                self.record_interruptions(writer);
+                if let &Some(end_date_us) = end_date_us {
+                    self.apply_command(Command::CheckEndDate {
+                        stream: stream.clone(),
+                        end_date_us,
+                    })?;
+                }
+                let newest_tag = self.commit_times_us.keys().next_back();
+                self.leases
+                    .extend(newest_tag.map(|tag| (writer.clone(), tag.get_segment())));
                 self.apply_command(Command::Discontinuity {
                     stream,
                     request_id: Some(*request_id),
@@ -168,22 +182,6 @@ impl Origins {
         segments.collect()
     }
 
-    fn record_interruptions(&mut self, writer: &str) {
-        let find_last_tag = |track| {
-            self.list_segments(track)
-                .iter()
-                .rev()
-                .find_map(|segment| segment.tags.last().copied())
-        };
-        let tags = Vec::from_iter((0..TRACKS.len()).filter_map(find_last_tag));
-        if let Some(newest) = tags.iter().max()
-            && !writer.starts_with(&format!("gateway-{}.", newest.gateway))
-        {
-            self.interruptions
-                .extend(tags.iter().map(|tag| (*tag, newest.get_segment())));
-        }
-    }
-
     fn check_epoch(&self, epoch: &str) -> Result<(), IngestError> {
         match self.lookup_stream() {
             StreamLookup::Found(status) if status.original_epoch == epoch => Ok(()),
@@ -196,7 +194,8 @@ impl Origins {
 
     fn put_part(&mut self, upload: &api::PartUpload, now_us: i64) -> Result<(), IngestError> {
         let checksum = Checksum::compute(&upload.bytes);
-        self.tags.insert(checksum, Tag::from_bytes(&upload.bytes));
+        let tag = Tag::from_bytes(&upload.bytes);
+        self.tags.insert(checksum, tag);
         self.apply_command(Command::PutPart {
             stream: STREAM.into(),
             track: upload.track.clone(),
@@ -217,7 +216,11 @@ impl Origins {
                 decode_time_us: upload.decode_time_us,
                 received_at_us: now_us,
             },
-        })
+        })?;
+        self.commit_times_us
+            .entry(tag)
+            .or_insert(now_us - START_DATE_US);
+        Ok(())
     }
 }
 

@@ -1,23 +1,19 @@
 use std::{collections::BTreeSet, fs, ops::Range};
 
+use livetier_publisher::api::StreamLookup;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     Fault::{self, *},
     PARTS_PER_SEGMENT, SECOND_US, STEP_US, Simulation, TRACKS, Tag,
 };
-use crate::{health::FailureReason, segmenter::PartInfo};
+use crate::{forwarder::Request, health::FailureReason, segmenter::PartInfo};
 
 const VIDEO: usize = 0;
 const AUDIO: usize = 1;
 const END_S: f64 = 1e6;
 
 impl Simulation {
-    fn list_published_tags(&self) -> BTreeSet<Tag> {
-        let segments = (0..TRACKS.len()).flat_map(|track| self.origins.list_segments(track));
-        segments.flat_map(|segment| segment.tags).collect()
-    }
-
     /// Returns for example `a0-4 a5(2) | _ b7-9`: the gateway and its segments, the part count of an
     /// incomplete one, `_` for a gap and `|` for a discontinuity.
     fn format_track(&self, track: usize) -> String {
@@ -102,28 +98,11 @@ impl Simulation {
         Ok(())
     }
 
-    /// Checks that each confirmed part is published, unless the other gateway has its segment, or
-    /// takes over before the part's track continues.
+    /// Checks that each confirmed part is published, unless its loss has a `LossCause`.
     fn check_confirmed_parts(&self) -> anyhow::Result<()> {
-        let published = self.list_published_tags();
-        for (tag, reply) in self.gateways.iter().flat_map(|gateway| &gateway.replies) {
-            let is_interrupted = |(last, segment): &(Tag, i64)| {
-                last.track == tag.track && last.index < tag.index && tag.get_segment() <= *segment
-            };
-            if reply.is_err()
-                || published.contains(tag)
-                || self.origins.interruptions.iter().any(is_interrupted)
-            {
-                continue;
-            }
-            let next = published
-                .iter()
-                .find(|other| match other.gateway == tag.gateway {
-                    true => other.track == tag.track && other.index > tag.index,
-                    false => other.get_segment() >= tag.get_segment(),
-                });
+        for (tag, cause) in self.list_losses() {
             anyhow::ensure!(
-                next.is_some_and(|next| next.gateway != tag.gateway),
+                cause.is_some(),
                 "{tag:?} was confirmed and is not published"
             );
         }
@@ -132,12 +111,10 @@ impl Simulation {
 
     /// Checks that either gateway has published the `track` and `index` of each confirmed part.
     fn check_confirmed_parts_strictly(&self) -> anyhow::Result<()> {
-        let published = self.list_published_tags();
-        let positions = BTreeSet::from_iter(published.iter().map(|tag| (tag.track, tag.index)));
-        for (tag, reply) in self.gateways.iter().flat_map(|gateway| &gateway.replies) {
-            anyhow::ensure!(
-                reply.is_err() || positions.contains(&(tag.track, tag.index)),
-                "no gateway published the track and index of the confirmed part {tag:?}"
+        if let Some((tag, cause)) = self.list_losses().first() {
+            anyhow::bail!(
+                "no gateway published the track and index of the confirmed part {tag:?}: {cause:?}, {:?}",
+                [VIDEO, AUDIO].map(|track| self.format_track(track))
             );
         }
         Ok(())
@@ -554,13 +531,117 @@ fn standby_does_not_repeat_a_short_final_segment() {
 
 #[test]
 fn standby_fills_a_hole_in_the_backlog_of_the_active_gateway() {
-    for seed in 0..20 {
-        let faults = [(10.0..40.0, Outage), (24.1..33.0, EncoderDown(0))];
-        let mut simulation = Simulation {
-            rng: StdRng::seed_from_u64(seed),
-            ..Simulation::new(2, &faults)
-        };
-        simulation.finish_at(60);
+    let faults = [(10.0..40.0, Outage), (24.1..33.0, EncoderDown(0))];
+    for simulation in simulate_delays(20, &faults) {
         simulation.assert_segment_count(30);
     }
+}
+
+/// Runs `faults` with two gateways and each of `seed_count` sequences of request delays.
+fn simulate_delays(
+    seed_count: u64,
+    faults: &[(Range<f64>, Fault)],
+) -> impl Iterator<Item = Simulation> {
+    (0..seed_count).map(|seed| {
+        let mut simulation = Simulation {
+            rng: StdRng::seed_from_u64(seed),
+            ..Simulation::new(2, faults)
+        };
+        simulation.finish_at(60);
+        simulation
+    })
+}
+
+#[test]
+fn standby_takes_over_before_the_writer_skips_a_track() {
+    for faults in [
+        &[(10.0..16.0, TrackLoss(0, AUDIO))][..],
+        &[
+            (10.1..15.1, TrackDelay(0, AUDIO)),
+            (14.2..30.0, Partition(0)),
+        ],
+        &[(10.0..16.0, TrackLoss(0, AUDIO)), (10.2..30.0, Outage)],
+    ] {
+        for simulation in simulate_delays(10, faults) {
+            simulation.assert_tracks("a0-4 | b5-29", "a0-4 | b5-29");
+        }
+    }
+}
+
+#[test]
+fn track_that_both_gateways_lack_causes_no_takeover() {
+    let faults = [0, 1].map(|gateway| (10.0..30.0, TrackLoss(gateway, AUDIO)));
+    for simulation in simulate_delays(10, &faults) {
+        simulation.assert_tracks("a0-29", &format!("a0-4 {}a15-29", "_ ".repeat(10)));
+    }
+}
+
+#[test]
+fn returning_standby_replaces_a_writer_that_lacks_a_track() {
+    let faults = [
+        (10.0..END_S, TrackLoss(0, AUDIO)),
+        (8.0..29.0, GatewayDown(1)),
+    ];
+    for simulation in simulate_delays(10, &faults) {
+        simulation.assert_tracks(
+            "a0-15 | b16-29",
+            &format!("a0-4 {}| b16-29", "_ ".repeat(11)),
+        );
+    }
+}
+
+#[test]
+fn outage_alone_loses_no_part_of_two_gateways() {
+    for outage_s in [0.0..12.0, 10.7..13.0, 11.2..30.0] {
+        for simulation in simulate_delays(50, &[(outage_s, Outage)]) {
+            simulation.check_timeline().unwrap();
+            simulation.check_confirmed_parts_strictly().unwrap();
+        }
+    }
+}
+
+#[test]
+fn gateway_with_the_earliest_media_continues_after_a_hole() {
+    for encoder_faults in [
+        [(20.1..21.0, EncoderDown(0)), (0.0..0.0, EncoderDown(1))],
+        [(14.1..33.0, EncoderDown(0)), (14.1..21.0, EncoderDown(1))],
+        [(14.1..21.0, EncoderDown(0)), (14.1..33.0, EncoderDown(1))],
+    ] {
+        let faults = [&encoder_faults[..], &[(10.0..40.0, Outage)]].concat();
+        for simulation in simulate_delays(20, &faults) {
+            simulation.check_timeline().unwrap();
+            simulation.check_confirmed_parts_strictly().unwrap();
+        }
+    }
+}
+
+#[test]
+fn takeover_that_the_writer_overtakes_has_no_effect() {
+    let mut simulation = Simulation::new(2, &[]);
+    simulation.run_until(10);
+    let StreamLookup::Found(status) = simulation.origins.lookup_stream() else {
+        panic!("the stream does not exist");
+    };
+    simulation.run_until(11);
+    let request = Request::BeginPeriod {
+        epoch: status.original_epoch,
+        request_id: 0,
+        writer: "standby".into(),
+        end_date_us: status.end_date_us,
+    };
+    assert!(simulation.origins.handle_request(&request, &[], 0).is_err());
+    simulation.finish_at(60);
+    simulation.assert_tracks("a0-29", "a0-29");
+}
+
+#[test]
+fn steady_delay_of_the_writer_is_not_taken_for_a_clock_error() {
+    let mut simulation = Simulation::new(
+        2,
+        &[(0.0..14.0, GatewayDown(1)), (34.2..END_S, Partition(0))],
+    );
+    simulation.run_until(4);
+    simulation.encoders[0].lag_us = [0, 4 * SECOND_US];
+    simulation.run_until(60);
+    simulation.assert_tracks("a0-14 | b15-28 b29(3)", "a0-14 | b15-28 b29(3)");
 }

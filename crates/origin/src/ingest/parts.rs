@@ -69,7 +69,7 @@ pub(super) async fn put_init(mut request: IngestRequest) -> IngestResult {
         bytes,
     };
     request
-        .commit_command(command)
+        .commit_request(vec![command])
         .await
         .map(build_creation_response)
 }
@@ -159,7 +159,7 @@ async fn resume_padded_track(proposer: &Proposer, path: &PartPath) -> IngestResu
             track: path.track.clone(),
             msn: path.msn,
         };
-        proposer.commit_command(command).await?;
+        proposer.commit_request(vec![command]).await?;
     }
     Ok(())
 }

@@ -190,9 +190,14 @@ impl IngestRequest {
     }
 
     pub async fn commit_command(self, command: Command) -> IngestResult<Outcome> {
+        self.commit_request(vec![command]).await
+    }
+
+    /// Applies `commands` in order, up to the first rejection.
+    pub async fn commit_request(self, commands: Vec<Command>) -> IngestResult<Outcome> {
         let proposer = self.create_proposer()?;
         proposer.wait_for_close().await;
-        proposer.commit_command(command).await
+        proposer.commit_request(commands).await
     }
 }
 
@@ -217,12 +222,12 @@ impl Proposer {
         }
     }
 
-    pub async fn commit_command(&self, command: Command) -> IngestResult<Outcome> {
+    pub async fn commit_request(&self, commands: Vec<Command>) -> IngestResult<Outcome> {
         let id = self
             .origin
             .require_quorum(self.origin.log.create_proposal_id())
             .await?;
-        let outcome = self.commit_commands(id, vec![command]).await??;
+        let outcome = self.commit_commands(id, commands).await??;
         if outcome == Outcome::Applied {
             let revision = Observation::from_origin(&self.origin).revision;
             self.history

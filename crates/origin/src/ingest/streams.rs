@@ -11,7 +11,7 @@ use http::{StatusCode, header::CONTENT_TYPE};
 use livetier_control::ControlClient;
 use livetier_node::{Permission, Role};
 use livetier_sequencer::{Command, Outcome, Rejection, Sequencer, get_next_position};
-use livetier_timeline::{Epoch, Stream, TrackDefinition, TrackId};
+use livetier_timeline::{Epoch, Segment, Stream, TrackDefinition, TrackId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -38,13 +38,17 @@ pub(super) async fn create_stream(mut request: IngestRequest) -> IngestResult {
         .map(build_creation_response)
 }
 
-pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
+pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult {
     let name = request.parse_stream_name().await?;
     request.check_read_permission(&name)?;
     request.origin.require_current_state().await?;
     let sequencer = &request.origin.log.read_state().sequencer;
     let stream = sequencer.find_incarnation(&name, request.parse_epoch()?)?;
-    Ok(Json(describe_stream(sequencer, stream)))
+    let headers = [(
+        "livetier-time",
+        jiff::Timestamp::now().as_microsecond().to_string(),
+    )];
+    Ok((headers, Json(describe_stream(sequencer, stream))).into_response())
 }
 
 pub(super) async fn list_streams(
@@ -91,22 +95,26 @@ pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestRe
         writer: Option<String>,
         #[serde(default, deserialize_with = "deserialize_flag")]
         explicit_gaps: bool,
+        end_date_us: Option<i64>,
     }
     let stream = request.authorize_publisher().await?;
     let DiscontinuityQuery {
         request_id,
         writer,
         explicit_gaps,
+        end_date_us,
     } = request.parse_query()?;
-    request
-        .commit_command(Command::Discontinuity {
-            stream,
-            request_id,
-            writer,
-            explicit_gaps,
-        })
-        .await
-        .map(describe_outcome)
+    let mut commands = Vec::from_iter(end_date_us.map(|end_date_us| Command::CheckEndDate {
+        stream: stream.clone(),
+        end_date_us,
+    }));
+    commands.push(Command::Discontinuity {
+        stream,
+        request_id,
+        writer,
+        explicit_gaps,
+    });
+    request.commit_request(commands).await.map(describe_outcome)
 }
 
 pub(super) async fn put_track(mut request: IngestRequest) -> IngestResult {
@@ -266,6 +274,8 @@ fn describe_stream(sequencer: &Sequencer, stream: &Stream) -> Value {
         let track = &mut description["tracks"][usize::from(id)];
         track["next_msn"] = json!(next.msn);
         track["next_part"] = json!(next.part);
+        let newest_segment = stream.tracks[usize::from(id)].segments().back();
+        track["in_gap"] = json!(newest_segment.is_some_and(Segment::is_gap));
         remove_unset_fields(track, &[Value::Null, json!(false), json!([])]);
     }
     remove_unset_fields(&mut description, &[Value::Null]);
