@@ -360,6 +360,9 @@ impl Forwarder {
             return None;
         }
         let status = spool.get_status().cloned();
+        if status.as_ref().is_some_and(|status| status.ended) {
+            return None;
+        }
         discard_unusable_segments(spool, status.as_ref());
         let Some(status) = status else {
             return (spool.count_parts() > 0).then_some(Request::CreateStream);

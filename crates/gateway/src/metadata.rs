@@ -12,6 +12,9 @@ pub(crate) struct SpoolMetadata {
     /// The `original_epoch` of the stream to which encoder runs are bound.
     pub epoch: Option<String>,
     pub status: Option<StreamStatus>,
+    /// The stream `epoch` had already ended when a forced recovery brought it back.
+    #[serde(default)]
+    pub is_earlier_stream: bool,
     /// Applies to all tracks.
     pub lower_bound: Option<LowerBound>,
     pub tracks: BTreeMap<String, TrackMetadata>,

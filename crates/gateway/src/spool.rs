@@ -280,14 +280,25 @@ impl Spool {
             return;
         }
         self.applied_request_number = request.number;
-        // A stream that the origins have lost in a forced recovery is created again.
-        let is_lost = matches!(lookup, StreamLookup::Unknown);
+        let is_recovered = (self.get_status().and_then(|status| status.revision))
+            .is_some_and(|revision| lookup.follows_recovery(revision));
+        self.is_metadata_changed |= is_recovered;
+        // A forced recovery can lose the stream, and bring back an earlier one of its name or that one's deletion.
+        let is_lost = match &lookup {
+            StreamLookup::Unknown => true,
+            StreamLookup::Deleted { original_epoch, .. } => {
+                is_recovered && self.metadata.epoch.as_ref() != Some(original_epoch)
+            }
+            StreamLookup::Found(_) => is_recovered,
+        };
         let status = match lookup {
             StreamLookup::Found(status) => Some(status),
-            StreamLookup::Deleted | StreamLookup::Unknown => None,
+            StreamLookup::Deleted { .. } | StreamLookup::Unknown => None,
         };
         let epoch = status.as_ref().map(|status| status.original_epoch.clone());
         if self.metadata.epoch != epoch {
+            self.metadata.is_earlier_stream =
+                is_lost && status.as_ref().is_some_and(|status| status.ended);
             self.metadata.epoch = epoch;
             self.epoch_change_count += 1;
             self.unbind_runs(!is_lost);
@@ -296,6 +307,8 @@ impl Spool {
         self.is_metadata_changed |= self.get_status().map(|status| status.ended) != is_ended;
         self.metadata.status = status;
         match is_ended {
+            // The parts of a lost stream wait until the operator has deleted the earlier one.
+            Some(true) if self.metadata.is_earlier_stream => {}
             Some(true) => self.discard_parts(&DiscardReason::StreamEnded, |_| true),
             Some(false) => request
                 .run_ids

@@ -73,6 +73,8 @@ pub struct StreamStatus {
     /// The wall clock of the origin that answered, from the `Livetier-Time` header.
     #[serde(skip)]
     pub time_us: Option<i64>,
+    /// From the `Livetier-Revision` header.
+    pub revision: Option<u64>,
 }
 
 /// What the origins know about a stream name.
@@ -80,7 +82,10 @@ pub struct StreamStatus {
 pub enum StreamLookup {
     Found(StreamStatus),
     /// The stream has been deleted, or has ended and expired.
-    Deleted,
+    Deleted {
+        original_epoch: String,
+        revision: Option<u64>,
+    },
     Unknown,
 }
 
@@ -137,6 +142,18 @@ impl<Track> StreamDefinition<Track> {
     /// The longest part that the origin accepts.
     pub fn part_target_us(&self) -> i64 {
         (self.part_target_s * 1e6).round() as i64
+    }
+}
+
+impl StreamLookup {
+    /// Whether a forced recovery lies between the reply with `earlier_revision` and this one. It adds
+    /// 2^40 to the revision of the state from which it starts, which may be an old backup.
+    pub fn follows_recovery(&self, earlier_revision: u64) -> bool {
+        let (Self::Found(StreamStatus { revision, .. }) | Self::Deleted { revision, .. }) = self
+        else {
+            return false;
+        };
+        revision.is_some_and(|revision| revision.wrapping_sub(earlier_revision) >= 1 << 39)
     }
 }
 

@@ -177,7 +177,7 @@ impl IngestClient {
     pub async fn get_stream(&self, stream: &str) -> Result<Option<StreamStatus>, IngestError> {
         Ok(match self.lookup_stream(stream).await? {
             StreamLookup::Found(status) => Some(status),
-            StreamLookup::Deleted | StreamLookup::Unknown => None,
+            StreamLookup::Deleted { .. } | StreamLookup::Unknown => None,
         })
     }
 
@@ -189,11 +189,15 @@ impl IngestClient {
         if reply.status != StatusCode::NOT_FOUND {
             return Ok(StreamLookup::Found(StreamStatus {
                 time_us: reply.time_us,
+                revision: reply.revision,
                 ..reply.check_status()?.parse_json()?
             }));
         }
         Ok(match reply.parse_error().deleted_epoch {
-            Some(_) => StreamLookup::Deleted,
+            Some(original_epoch) => StreamLookup::Deleted {
+                original_epoch,
+                revision: reply.revision,
+            },
             None => StreamLookup::Unknown,
         })
     }
@@ -443,7 +447,8 @@ impl IngestClient {
             .map_err(reqwest::Error::without_url)?;
         let status = response.status();
         let revision = response.headers().get(REVISION_HEADER);
-        if let Some(revision) = revision.and_then(|value| value.to_str().ok()?.parse().ok()) {
+        let revision = revision.and_then(|value| value.to_str().ok()?.parse().ok());
+        if let Some(revision) = revision {
             self.shared.revision.fetch_max(revision, Ordering::Relaxed);
         }
         let location = response.headers().get(header::LOCATION);
@@ -453,6 +458,7 @@ impl IngestClient {
         let reply = Reply {
             status,
             location,
+            revision,
             time_us: (response.headers().get(TIME_HEADER))
                 .and_then(|value| value.to_str().ok()?.parse().ok()),
             body: response.bytes().await?,

@@ -20,7 +20,6 @@ pub const STREAM: &str = "final";
 pub struct Origins {
     sequencer: Sequencer,
     tags: BTreeMap<Checksum, Tag>,
-    is_deleted: bool,
     /// Since the start of the event.
     pub commit_times_us: BTreeMap<Tag, i64>,
     /// For each new writer: its name, and the highest published segment at that time.
@@ -37,12 +36,16 @@ pub struct PublishedSegment {
 
 impl Origins {
     pub fn lookup_stream(&self) -> StreamLookup {
-        let Some(stream) = self.sequencer.timeline().find_stream(STREAM) else {
-            return if self.is_deleted {
-                StreamLookup::Deleted
-            } else {
-                StreamLookup::Unknown
-            };
+        let revision = Some(self.sequencer.revision());
+        let stream = match self.sequencer.find_incarnation(STREAM, None) {
+            Ok(stream) => stream,
+            Err(Rejection::DeletedStream(_, tombstone)) => {
+                return StreamLookup::Deleted {
+                    original_epoch: tombstone.epoch.to_string(),
+                    revision,
+                };
+            }
+            Err(_) => return StreamLookup::Unknown,
         };
         let lease = self.sequencer.get_writer_lease(stream.epoch).unwrap();
         let progress = self.sequencer.get_progress(stream.epoch).unwrap();
@@ -65,6 +68,7 @@ impl Origins {
             end_date_us: progress.end_date_us,
             idle_ms: progress.idle_ms,
             time_us: None,
+            revision,
         })
     }
 
@@ -81,7 +85,7 @@ impl Origins {
             Request::CreateStream => self.apply_command(Command::CreateStream {
                 stream,
                 definition: serde_json::from_value(create_definition()).unwrap(),
-                epoch: Epoch(1),
+                epoch: Epoch(now_us as u64),
             }),
             Request::BeginPeriod {
                 epoch,
@@ -139,8 +143,13 @@ impl Origins {
         }
     }
 
+    /// Continues from the state `backup`, as `livetier recover` does.
+    pub fn force_recovery(&mut self, backup: Self) {
+        *self = backup;
+        self.sequencer.renew_epochs(0);
+    }
+
     pub fn delete_stream(&mut self) {
-        self.is_deleted = true;
         self.apply_command(Command::DeleteStream {
             stream: STREAM.into(),
         })

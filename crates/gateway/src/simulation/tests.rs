@@ -1,11 +1,13 @@
 use std::{collections::BTreeSet, fs, ops::Range};
 
 use livetier_publisher::api::StreamLookup;
+use livetier_sequencer::Command;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
     Fault::{self, *},
     PARTS_PER_SEGMENT, SECOND_US, STEP_US, Simulation, TRACKS, Tag,
+    origins::STREAM,
 };
 use crate::{forwarder::Request, health::FailureReason, segmenter::PartInfo};
 
@@ -644,4 +646,39 @@ fn steady_delay_of_the_writer_is_not_taken_for_a_clock_error() {
     simulation.encoders[0].lag_us = [0, 4 * SECOND_US];
     simulation.run_until(60);
     simulation.assert_tracks("a0-14 | b15-28 b29(3)", "a0-14 | b15-28 b29(3)");
+}
+
+#[test]
+fn earlier_stream_that_a_recovery_brings_back_does_not_discard_the_spool() {
+    let stream = || String::from(STREAM);
+    for (command, expected) in [
+        (Command::DeleteStream { stream: stream() }, "a10-29"),
+        (Command::Tick { elapsed_ms: 0 }, "a0-1 | a10-29"),
+        (Command::EndStream { stream: stream() }, "a10-14 | a23-29"),
+    ] {
+        let is_ended = matches!(command, Command::EndStream { .. });
+        let end_s = if is_ended { 45.0 } else { 0.0 };
+        let mut simulation = Simulation::new(
+            1,
+            &[
+                (4.1..9.0, EncoderDown(0)),
+                (20.2..31.0, Outage),
+                (30.1..end_s, EncoderDown(0)),
+            ],
+        );
+        simulation.run_until(6);
+        let mut backup = simulation.origins.clone();
+        backup.apply_command(command).unwrap();
+        simulation.origins.delete_stream();
+        simulation.run_until(25);
+        simulation.origins.force_recovery(backup);
+        if is_ended {
+            simulation.run_until(40);
+            simulation.kill_gateway(0);
+            simulation.run_until(42);
+            simulation.origins.delete_stream();
+        }
+        simulation.finish_at(60);
+        simulation.assert_tracks(expected, expected);
+    }
 }
