@@ -8,11 +8,14 @@ discarded.
 **Cause.** The origins knew nothing of the spool.
 
 **Fix.** The origin asks the gateways for their status, and waits while a backlog shrinks. This comes from an
-earlier fix that was never released. That one also refused while the writing gateway did not answer, unless the
-request had `force`. That is left out: an origin may be unable to reach a gateway beside an encoder at all, and
-`end` would never succeed.
+earlier fix that was never released.
 
-**Cost.** `end` takes as long as the backlog, or 2 s if a gateway hangs. The spool of an unreachable gateway is
-still discarded.
+The first version ignored a gateway that did not answer, and so still discarded its spool. If a gateway writes the
+stream, `end` now gets 503 until every gateway answers. A standby counts too, because it can hold media that follows
+the writer's. No origin can tell a lost gateway from one that is cut off, so the operator decides with `force=true`.
 
-**Tests.** `gateway_faults::end_request_waits_for_the_backlog_of_an_outage`.
+**Cost.** `end` takes as long as the backlog. It needs `force=true` while a gateway is stopped, and always if the
+origins cannot reach a gateway's admin listener.
+
+**Tests.** `gateway_faults::end_request_waits_for_the_backlog_of_an_outage`,
+`gateway_faults::end_request_is_refused_while_a_gateway_does_not_answer`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use livetier_node::{Role, status::EncoderStatus};
 use tokio::time::{Instant, sleep};
@@ -16,12 +16,30 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl ControlClient {
-    /// Waits until no gateway that answers has a backlog of the stream `name`.
-    pub async fn wait_for_spools(&self, name: &str, track_count: usize) -> Result<()> {
+    /// Waits until no gateway that answers has a backlog of the stream `name`. With `requires_all`,
+    /// fails if a gateway does not answer.
+    pub async fn wait_for_spools(
+        &self,
+        name: &str,
+        track_count: usize,
+        requires_all: bool,
+    ) -> Result<()> {
         let gateways = Vec::from_iter(self.config.nodes_with_role(Role::Gateway));
         let (mut min_count, mut progressed_at) = (u64::MAX, Instant::now());
         loop {
             let statuses = join_all(gateways.iter().map(|node| self.fetch_status(node))).await;
+            for (node, status) in gateways.iter().zip(&statuses) {
+                if let Err(error) = status
+                    && requires_all
+                {
+                    bail!(
+                        "stream {name:?} has not ended, because {} may have spooled parts and does not answer ({}); \
+                         add ?force=true to end the stream without them",
+                        node.name,
+                        error.root_cause()
+                    );
+                }
+            }
             let has_backlog = |encoder: &&EncoderStatus| {
                 // Only input since the previous poll shows that the encoder has not just stopped.
                 let is_running = min_count < u64::MAX
@@ -48,7 +66,7 @@ impl ControlClient {
             ensure!(
                 progressed_at.elapsed() < PROGRESS_TIMEOUT,
                 "stream {name:?} has not ended, because a gateway cannot publish {part_count} spooled parts; \
-                 see livetier status, or stop that gateway to end the stream without them"
+                 see livetier status, or stop that gateway and add ?force=true to end the stream without them"
             );
             sleep(POLL_INTERVAL).await;
         }

@@ -420,6 +420,52 @@ async fn end_request_waits_for_the_backlog_of_an_outage() {
 }
 
 #[tokio::test]
+async fn end_request_is_refused_while_a_gateway_does_not_answer() {
+    let fixture = Fixture::start().await;
+    let send_end = async |query: &str| {
+        let url = fixture.node("origin-3").http_url().unwrap();
+        let request = fixture
+            .client()
+            .post(format!("{url}/v1/streams/{STREAM}/end{query}"));
+        let response = request
+            .bearer_auth(fixture.read_token(TokenScope::Ingest))
+            .send()
+            .await
+            .unwrap();
+        (response.status().as_u16(), response.text().await.unwrap())
+    };
+    let wait_for_refusal = async |gateway: &str| {
+        wait_until("the refusal names the gateway", async || {
+            let (status, body) = send_end("").await;
+            assert_eq!(status, 503, "{body}");
+            body.contains(&format!("{gateway} may have spooled parts"))
+        })
+        .await
+    };
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    signal_two_origins(&fixture, Signal::STOP);
+    encoder.send_segments(ALL_TRACKS, 2..6).await;
+    fixture.signal_node(GATEWAY, Signal::STOP).unwrap();
+    signal_two_origins(&fixture, Signal::CONT);
+    wait_for_refusal(GATEWAY).await;
+    fixture.signal_node(GATEWAY, Signal::CONT).unwrap();
+    fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+
+    fixture.signal_node(STANDBY_GATEWAY, Signal::STOP).unwrap();
+    wait_for_refusal(STANDBY_GATEWAY).await;
+    wait_until("the stream ends", async || {
+        send_end("?force=true").await.0 == 200
+    })
+    .await;
+    fixture.signal_node(STANDBY_GATEWAY, Signal::CONT).unwrap();
+    assert_timeline(
+        &fixture.download_stream(STREAM).await,
+        &[0, 2, 4, 6, 8, 10],
+        &[],
+    );
+}
+
+#[tokio::test]
 async fn running_gateway_uses_changed_addresses_of_the_origins() {
     let mut fixture = Fixture::create(|_| {});
     let (config, unused_port) = (

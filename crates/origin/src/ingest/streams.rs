@@ -170,9 +170,15 @@ pub(super) async fn insert_gaps(mut request: IngestRequest) -> IngestResult<Json
 }
 
 pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct EndQuery {
+        #[serde(default, deserialize_with = "deserialize_flag")]
+        force: bool,
+    }
     let stream = request.authorize_publisher().await?;
-    request.reject_query()?;
-    wait_for_gateways(&request.origin, &stream, request.parse_epoch()?).await?;
+    let EndQuery { force } = request.parse_query()?;
+    wait_for_gateways(&request.origin, &stream, request.parse_epoch()?, force).await?;
     request
         .commit_command(Command::EndStream { stream })
         .await
@@ -180,24 +186,33 @@ pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<
 }
 
 /// A gateway has confirmed its spooled media to the encoder, so the stream must not end without it.
-async fn wait_for_gateways(origin: &Origin, name: &str, epoch: Option<Epoch>) -> IngestResult<()> {
+async fn wait_for_gateways(
+    origin: &Origin,
+    name: &str,
+    epoch: Option<Epoch>,
+    is_forced: bool,
+) -> IngestResult<()> {
     let config = origin.context.config();
     if config.nodes_with_role(Role::Gateway).next().is_none() {
         return Ok(());
     }
     origin.require_current_state().await?;
-    let track_count = match origin
-        .log
-        .read_state()
-        .sequencer
-        .find_incarnation(name, epoch)
-    {
-        Ok(stream) if !stream.ended => stream.tracks.len(),
-        _ => return Ok(()),
+    let (track_count, may_be_spooled) = {
+        let sequencer = &origin.log.read_state().sequencer;
+        let stream = match sequencer.find_incarnation(name, epoch) {
+            Ok(stream) if !stream.ended => stream,
+            _ => return Ok(()),
+        };
+        // Every period of a gateway has explicit gaps.
+        let lease = sequencer.get_writer_lease(stream.epoch);
+        (
+            stream.tracks.len(),
+            lease.is_some_and(|lease| lease.explicit_gaps),
+        )
     };
     let client = ControlClient::new(config).map_err(IngestError::PendingSpool)?;
     client
-        .wait_for_spools(name, track_count)
+        .wait_for_spools(name, track_count, may_be_spooled && !is_forced)
         .await
         .map_err(IngestError::PendingSpool)
 }
