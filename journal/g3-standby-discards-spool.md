@@ -81,6 +81,10 @@ track takes over 3.7 s later than one that has all. Gateways poll each other's a
 | The gateway that has the media is down, cut off or without its disk during the pause | 38 | The writer cannot tell it from one that never returns, so it must go on, and the media then cannot be published in order. |
 | That gateway lacked a track in that segment or in the one before | 3 | All tracks of a period share one encoder's timestamps. Media that arrives after the stream has passed it gets 200, because the standby knows only where the stream ends. |
 
+That test passes seeds 0 to 999. Of the seeds 10,000 to 19,999, ten lose media for another cause, and none repeats any:
+10162, 12590, 13811, 14838, 15308, 17538, 17780, 17811, 19018 and 19613. By their timelines, each loses segments of one track that
+the writer skipped, mostly because a standby that had just returned took over a segment or two late. They are not fixed.
+
 **Expected-failure test.** `simulation::tests::every_confirmed_track_and_index_is_published_under_random_faults` applies
 the strict rule to the same seeds in virtual time, and stops at the first failure. Remove its `should_panic` when all
 seeds pass.
