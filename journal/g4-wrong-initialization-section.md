@@ -38,7 +38,8 @@ cases in which the requests hold no evidence.
 **Cost.** After a restart with a changed section, the segments at the old run's final timestamps are up to
 `reorder_timeout_ms` late.
 
-**Open.** Of the unused seeds 14,000 to 22,000, 10 failed before the last two fixes and 8 after them, for any reason.
+**Open.** Of the unused seeds 14,000 to 22,000, 10 failed before the last two fixes and 8 after them. One
+of those has a wrong section. In seven, a retry across a crash is cut differently or published twice.
 In seed 11542, a run's first request is 12 s late and claims the next run's section. In seed 10747, the backlog of
 a run that began while the gateway was down arrives out of order, and the track keeps getting 412. Accepting that
 fragment would also accept an old repetition of the previous run.

@@ -12,4 +12,6 @@ duration. The rest is an ordinary hole, which also admits dropouts of over 30 s.
 
 **Cost.** A frame that is meant to last that long is followed by a discontinuity or by gaps.
 
+**Open.** dash.js still freezes after the 404 for a segment that has become a gap, as with 0.1.0.
+
 **Test.** `grid::sample_that_spans_a_dropout_leaves_the_tracks_aligned`.

@@ -12,7 +12,7 @@ segment if another interval would not fit and all renditions have it. A request'
 a reply must not confirm samples that are only in memory.
 
 **Cost.** A cut fragment gets a new `moof` without sample groups. A part next to a frame that is too long to fit can
-still be under 85% of the target.
+still be under 85% of the target: no cut between samples meets both limits, so a fix would have to misstate a duration.
 
 **Tests.** `grid::fragment_with_dropped_frames_is_cut_to_the_part_target`, `grid::fragments_of_one_frame_are_joined`,
 `grid::extra_key_frame_of_all_renditions_starts_a_segment`.

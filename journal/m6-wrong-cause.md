@@ -11,4 +11,5 @@ names them and the expected paths.
 
 **Cost.** None. Those file names are still not supported.
 
-**Tests.** `gateway_input::invalid_input_is_refused_with_its_cause_and_harms_no_stream`.
+**Tests.** `gateway_input::invalid_input_is_refused_with_its_cause_and_harms_no_stream`,
+`gateway_input::segment_whose_name_matches_no_section_gets_the_expected_names`.

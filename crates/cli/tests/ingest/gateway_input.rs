@@ -504,3 +504,18 @@ async fn changed_start_time_in_the_manifest_shows_an_identical_restart_after_one
     let renditions = fixture.finish_stream(STREAM).await;
     assert_eq!(count_samples(&renditions[0]), 3 * 60);
 }
+
+#[tokio::test]
+async fn segment_whose_name_matches_no_section_gets_the_expected_names() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    encoder
+        .send_file("init.mp4", encoder.get_init(0).into())
+        .await;
+    let body = encoder.create_parts(0, 0).concat();
+    let (status, message) = encoder.send_file("index0.m4s", body).await;
+    assert!(
+        status == 412 && message.contains("TRACK/init.mp4") && !message.contains("restart"),
+        "{status} {message}"
+    );
+}
