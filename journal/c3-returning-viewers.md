@@ -18,8 +18,8 @@ video and audio. A segment request moves that position, so that a player keeps i
 request before the playlist's start is a rewind and moves nothing, because `EXT-X-MEDIA-SEQUENCE` must not fall.
 
 A retry can come on a new connection. Each thread therefore remembers the live segment at which it became stale or was
-paused, until 10 s after the outage. A restarted edge takes its downtime from the time of a file that it rewrites each
-second.
+paused, until 10 s after the outage. A restarted edge reads that segment from a file that it rewrites each
+second (`c3-restarted-edge.md`).
 
 A plain reload on a new connection to an edge that saw no outage still gets 30 s. Nothing in it differs from a new
 viewer's first request.

@@ -1,6 +1,6 @@
 # U1: the player that `up` printed died with its edge
 
-Found by a model auditor that acted as a new user. The dead player also showed 0 stalls.
+Found by a model tester. The dead player also showed 0 stalls.
 
 ## Cause
 

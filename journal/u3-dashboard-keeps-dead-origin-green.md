@@ -1,6 +1,6 @@
 # U3: the dashboard kept a dead origin green
 
-Found by a model auditor that acted as a new user. That origin served the open page.
+Found by a model tester. That origin served the open page.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # U4: "drained" hid "unready"
 
-Found by a model auditor that acted as a new user. The summary also stayed green with every edge drained.
+Found by a model tester. The summary also stayed green with every edge drained.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # U5: the offline player's instructions did not work
 
-Found by a model auditor that acted as a new user. The setting had no effect.
+Found by a model tester. The setting had no effect.
 
 ## Cause
 

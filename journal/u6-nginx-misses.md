@@ -1,6 +1,6 @@
 # U6: most live requests missed in nginx
 
-Found by a model auditor that acted as a new user. The documentation said that a stock cache needs no rules.
+Found by a model tester. The documentation said that a stock cache needs no rules.
 
 ## Cause
 

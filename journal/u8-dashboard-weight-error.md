@@ -1,6 +1,6 @@
 # U8: an out-of-range weight showed a JSON syntax error
 
-Found by a model auditor that acted as a new user. The weight exceeded 32 bits.
+Found by a model tester. The weight exceeded 32 bits.
 
 ## Cause
 

@@ -19,6 +19,9 @@ The dynamic manifest first had the duration too. A model tester of the fix found
 then repeated the last half second for ever. Without the duration it ends. If the end comes over 6 s after the last
 part, it can still report an error for a predicted segment.
 
+Holding the request for that segment for 6 s before its 404 let dash.js end without an error. It went on retrying after
+the end, so the error would only have come later, and the change was not kept.
+
 ## Cost
 
 One more reload.

@@ -19,7 +19,11 @@ A model tester of the fix found that dash.js then froze for twice the outage. Th
 - A low maximum latency makes it seek across the hole, but freezes it for good after a stall (`r24-dash-after-stall.md`).
 - Withholding the new period from one reload, tried inside the player, cut the freeze to 21.5 s. Withholding it from two
   froze the player for good, so the result depends on timing, and it was not built.
-- Periods without holes need each period's track time in the timeline. That was not tried.
+- Periods without holes need each period's track time in the timeline. That was not tried. dash.js would take the outage
+  for latency until its next clock synchronization, and play faster into an empty buffer, unless `availabilityStartTime`
+  moved too, which DASH forbids.
+- One reload with a short `timeShiftBufferDepth` would make a stalled dash.js seek. It was not built, because it would
+  also move rewound viewers to the live edge.
 
 ## Cost
 

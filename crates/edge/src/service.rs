@@ -130,7 +130,7 @@ impl Edge {
         };
         tokio::select! {
             result = serve_and_drain => result,
-            never = record_readiness(&context, &shared.downtime) => match never {},
+            never = record_readiness(&context, &shared.downtime, &shared.relay) => match never {},
             () = publish_listings(&shared, &server, events) => bail!("the relay has stopped"),
         }
     }

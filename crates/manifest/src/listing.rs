@@ -172,12 +172,15 @@ impl TrackListing {
 
     /// Whether `track` has gained history that this listing lacks, or has lost listed segments.
     pub fn needs_rebuild(&self, track: &Track, definition: &StreamDefinition) -> bool {
+        if self.is_missing_history
+            && track.get_missing_history().map(|msns| msns.end) != self.missing_end_msn
+        {
+            return true;
+        }
         let Some(last) = self.tail.back() else {
             return false;
         };
-        (self.is_missing_history
-            && track.get_missing_history().map(|msns| msns.end) != self.missing_end_msn)
-            || track.get_segment(last.header.msn).is_none()
+        track.get_segment(last.header.msn).is_none()
             || track.first_listed_msn() > Some(self.find_window(definition.window_us()).start)
     }
 
@@ -224,20 +227,6 @@ impl TrackListing {
         if *self.period_starts != *starts {
             self.period_starts = starts.into();
         }
-    }
-
-    /// Returns the number of the segment that was live `duration_us` ago. Segments that are not
-    /// listed count as half as long as the listed ones, so the result errs towards earlier numbers.
-    pub fn estimate_earlier_msn(&self, duration_us: u64) -> Option<u64> {
-        let window = self.find_window(duration_us);
-        let first = self.get_entry(window.start)?;
-        let listed_us = self.end_us() - first.end_us + u64::from(first.duration_us);
-        let missing_count = 2 * duration_us.saturating_sub(listed_us) * (window.end - window.start);
-        Some(
-            window
-                .start
-                .saturating_sub(missing_count.div_ceil(listed_us.max(1))),
-        )
     }
 
     /// Returns the numbers of the segments that overlap the last `duration_us` of media.

@@ -13,7 +13,7 @@ use livetier_timeline::TrackId;
 use super::{
     Worker,
     documents::{DocumentRequest, is_dash_reload},
-    resume::PlaybackPositions,
+    resume::{Outages, PlaybackPositions},
     tracks::{Target, TrackRequest, push_waiter},
     view::StreamView,
 };
@@ -37,8 +37,6 @@ pub struct RequestContext {
     pub first_reload_at: Instant,
     /// The thread's utilization exceeds [`super::BUSY_UTILIZATION`].
     pub is_thread_busy: bool,
-    /// See [`crate::downtime::Downtime::get_absence`].
-    pub viewer_absence: Option<Duration>,
 }
 
 /// A copy of a request that could not be routed yet.
@@ -153,7 +151,10 @@ impl Worker {
                         request,
                         context,
                         positions,
-                        self.tracks.confirmation,
+                        Outages {
+                            confirmation: self.tracks.confirmation,
+                            downtime: &self.shared.downtime,
+                        },
                     )
                     .map(|request| {
                         if let TrackFile::Media(file) = file {
@@ -259,7 +260,7 @@ fn parse_track_request(
     request: &Request,
     context: RequestContext,
     positions: &mut PlaybackPositions,
-    confirmation: Confirmation,
+    outages: Outages,
 ) -> Result<TrackRequest, Refusal> {
     let epoch = stream.listing.epoch;
     let position =
@@ -282,7 +283,7 @@ fn parse_track_request(
                 Ok(Some(directive)) => {
                     Some(position.record_blocking_reload(epoch, directive.to_position()))
                 }
-                _ => position.record_plain_reload(stream, track, confirmation, context),
+                _ => position.record_plain_reload(stream, track, outages, context),
             };
             let directive = if stream.listing.has_track_ended(track) {
                 None

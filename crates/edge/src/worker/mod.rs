@@ -128,7 +128,6 @@ pub struct Worker {
     timer_fired_at: Instant,
     is_busy: bool,
     round_trip_estimator: RoundTripEstimator,
-    viewer_absence: Option<Duration>,
 }
 
 pub struct Connection {
@@ -168,7 +167,6 @@ impl Worker {
             timer_fired_at: now,
             is_busy: false,
             round_trip_estimator: RoundTripEstimator::default(),
-            viewer_absence: shared.downtime.get_absence(now),
             shared,
         }
     }
@@ -257,7 +255,6 @@ impl Worker {
             is_first_reload,
             first_reload_at: connection.first_reload_at.unwrap_or(now),
             is_thread_busy: self.is_busy,
-            viewer_absence: self.viewer_absence,
         };
         self.dispatch_or_defer(
             request,
@@ -448,7 +445,6 @@ impl Handler for Worker {
         self.detect_pause(now);
         self.timer_fired_at = now;
         self.tracks.confirmation.is_closing = self.shared.is_closing.load(Ordering::Relaxed);
-        self.viewer_absence = self.shared.downtime.get_absence(now);
         self.lingering_sessions
             .remove_expired(&self.shared.sessions, now);
         self.active_connections

@@ -10,7 +10,10 @@ use livetier_manifest::{PlaylistVariant, ResumePoint, Span};
 use livetier_timeline::{Epoch, Position, TrackId, TrackKind};
 
 use super::{dispatch::RequestContext, view::StreamView};
-use crate::{downtime::MAX_RETRY_DELAY, rules::Confirmation};
+use crate::{
+    downtime::{Downtime, MAX_RETRY_DELAY},
+    rules::Confirmation,
+};
 
 /// A player's downloads trail the end of its last playlist by up to this many segments.
 const DOWNLOAD_LAG_SEGMENTS: u64 = 3;
@@ -18,6 +21,13 @@ const LIVE_PLAYLIST: PlaylistVariant = PlaylistVariant {
     span: Span::Live,
     is_delta: false,
 };
+
+/// Whether the edge is cut off now, and whether it was down before this process.
+#[derive(Clone, Copy)]
+pub struct Outages<'a> {
+    pub confirmation: Confirmation,
+    pub downtime: &'a Downtime,
+}
 
 /// A connection's position in the video and in the audio, whose playlists are reloaded separately.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,14 +82,12 @@ impl PlaybackPosition {
         &mut self,
         stream: &StreamView,
         track: TrackId,
-        confirmation: Confirmation,
+        outages: Outages,
         context: RequestContext,
     ) -> Option<ResumePoint> {
         let (listing, now) = (&stream.listing, context.arrived_at);
         let view = &stream.tracks[usize::from(track)];
-        let restart_msn = context.viewer_absence.and_then(|absence| {
-            listing.tracks[usize::from(track)].estimate_earlier_msn(absence.as_micros() as u64)
-        });
+        let restart_msn = outages.downtime.get_resume_msn(listing.epoch, track, now);
         let outage_msns = restart_msn
             .into_iter()
             .chain(view.outage_position.get_msn(now));
@@ -94,7 +102,7 @@ impl PlaybackPosition {
             ..first
         });
         let live_point = create_point(view.progress.incomplete_msn);
-        let situation = stream.get_situation(track, confirmation, now, now);
+        let situation = stream.get_situation(track, outages.confirmation, now, now);
         if view.progress.last_listed.is_some()
             && situation.is_listing_fresh()
             && let Some(extent) =

@@ -1,6 +1,7 @@
 //! An in-process edge whose stream `final` has the tracks `v0` and `v1`.
 
 use std::{
+    io::Write,
     ops::Range,
     time::{Duration, SystemTime},
 };
@@ -43,7 +44,7 @@ impl TestEdge {
         Self::start_after_downtime(version, part_count, None).await
     }
 
-    /// Like [`Self::start`], for an edge whose previous process was last ready `downtime` ago.
+    /// Like [`Self::start`], for an edge whose previous process was last ready `downtime` ago, at segment 100.
     pub async fn start_after_downtime(
         version: Version,
         part_count: u64,
@@ -70,7 +71,8 @@ impl TestEdge {
         if let Some(downtime) = downtime {
             let directory = &context.node().data_dir;
             std::fs::create_dir_all(directory).unwrap();
-            let marker = std::fs::File::create(directory.join("last-ready")).unwrap();
+            let mut marker = std::fs::File::create(directory.join("last-ready")).unwrap();
+            write!(marker, "[[[{},0],100]]", epoch.0).unwrap();
             marker.set_modified(SystemTime::now() - downtime).unwrap();
         }
         let (relay, events) = Relay::start(build_relay_options(

@@ -107,11 +107,12 @@ async fn plain_reload_on_a_new_connection_continues_where_an_outage_began(versio
 }
 
 async fn plain_reload_after_a_restart_continues_where_the_edge_stopped(version: Version) {
-    let downtime = std::time::Duration::from_secs(100);
+    let downtime = std::time::Duration::from_secs(10);
+    // A backlog of 200 s was published during the downtime.
     let edge = TestEdge::start_after_downtime(version, 6 * 200, Some(downtime)).await;
     let text = edge.fetch_text("live.m3u8").await;
     assert!(
-        text.contains("\ns149.m4s") && !text.contains("\ns50.m4s"),
+        text.contains("\ns97.m4s") && !text.contains("\ns96.m4s"),
         "{text}"
     );
     let marker = edge.context.node().data_dir.join("last-ready");
@@ -120,6 +121,9 @@ async fn plain_reload_after_a_restart_continues_where_the_edge_stopped(version: 
         age.is_ok_and(|age| age < downtime)
     })
     .await;
+    let text = std::fs::read_to_string(marker).unwrap();
+    let format_marker = |msn| format!("[[[{},0],{msn}]]", edge.epoch.0);
+    assert!([100, 200].map(format_marker).contains(&text), "{text}");
 }
 
 async fn returning_viewer_gets_the_remaining_parts_of_its_segment(version: Version) {

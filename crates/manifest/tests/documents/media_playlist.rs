@@ -141,6 +141,20 @@ fn discontinuity_sequence_survives_the_expiry_of_all_segments() {
 }
 
 #[test]
+fn cold_listing_of_unlisted_segments_is_rebuilt_when_its_history_arrives() {
+    let mut fixture = Fixture::new(&["v0"], 100);
+    fixture.publish_parts("v0", 100);
+    fixture.advance_clock(120);
+    fixture.extend_listing(0);
+    let tail = fixture.sequencer.timeline().to_tail();
+    let listing = fixture.create_listing(tail.streams().next().unwrap());
+    assert_eq!(listing.tracks[0].last_position(), None);
+    assert_eq!(render_playlist(&listing, Span::Dvr, false), None);
+    let stream = fixture.stream();
+    assert!(listing.tracks[0].needs_rebuild(&stream.tracks[0], &stream.definition));
+}
+
+#[test]
 fn idle_stream_lists_no_segment_before_it_expires_or_after_the_stream_resumes() {
     let mut fixture = Fixture::new(&["v0"], 20);
     fixture.publish_parts("v0", 4);

@@ -1,0 +1,23 @@
+# C3: viewers who retried at a restarted edge still skipped media
+
+Found by a model tester of the fix. After a downtime of 38 s, 6 to 8 of 200 plain reloads started after their viewer.
+After 11 s in which a backlog was published at four times real time, all 200 did.
+
+## Cause
+
+The edge stored only the time at which it was last ready, and went back that far in its listing. A reload that arrived
+before the first listing got no position, and a backlog has more media than the downtime has seconds.
+
+## Fix
+
+The file holds each track's live segment, which needs neither a listing nor a rate. It is the oldest of the last 11
+samples, which begin with the loaded ones, so that a second restart keeps the position of viewers who have not retried yet.
+
+## Cost
+
+The file has one entry for each track. Playlists in the 10 s after a restart reach up to 10 s further back than needed.
+A missing or unreadable file means that no position is known.
+
+## Test
+
+`plain_reload_after_a_restart_continues_where_the_edge_stopped`, and `restarted_edge_skips_early_reloads.py`.
