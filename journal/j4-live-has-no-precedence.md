@@ -7,5 +7,16 @@
 
 **Cause:** Live parts and rewinds use separate connections, which share the link equally.
 
-**Not fixed:** An edge could start no rewind while its live connection is sending but not keeping up. That was not built,
-because it refuses rewinds when only an origin is slow, and the overload scenarios could not run at full load.
+**Failed attempt:** The edge starts no rewind while rewinds have put its live connection 100 ms behind real time, until
+that connection has caught up (`experiments/edge-variants/rewinds-yield-to-live.patch`, on b5ad235). Single runs:
+
+| Rule | Longest delay of a live part in virtual time, four links | Live reloads refused in the script, of 40 |
+|---|---|---|
+| None | 14 to 21 s | Not recorded |
+| Only the deficit since the oldest open part | 3.6 to 5.9 s: a constant lag has no deficit | Not recorded |
+| Also any rewind bytes while a part behind | Under 3 parts | 32 |
+| Also stay closed until it has caught up | Not run | 15 |
+
+The probable cause of the rest is that all waiting segments start together, and cannot be paused afterwards. It was not
+landed: the promise still breaks, it adds a reason to refuse rewinds, and the overload scenarios could not run at full load.
+The next step is to limit the rewind bytes in flight, or to stop reading their connection.
