@@ -60,6 +60,32 @@ async fn lost_part_in_the_live_tail_delays_readiness_only_for_some_seconds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rewind_leaves_the_region_only_after_its_shields_have_refused_it() {
+    let upstreams = [create_upstream(1, 600), create_upstream(1, 600)];
+    let last_key = upstreams
+        .each_ref()
+        .map(|upstream| publish_parts(upstream, 1))[0];
+    let mut options = build_relay_options(RelayRole::Edge, &upstreams);
+    options.upstreams[1].is_remote = true;
+    let (relay, _) = Relay::start(options);
+    wait_for_timeline(&relay, &upstreams[0]).await;
+    for (index, is_refused) in [(0, false), (1, true)] {
+        let key = PartKey { index, ..last_key };
+        if is_refused {
+            let retry_after = Duration::from_secs(1);
+            upstreams[0].script_refusal(key, FetchError::Unavailable { retry_after });
+        }
+        let fill = relay.get_part(key, Priority::Rewind);
+        wait_until("the fill ends", || fill.get_result().is_some()).await;
+        assert!(
+            relay.get_complete_part(key).is_some(),
+            "is_refused={is_refused}"
+        );
+        assert_eq!(upstreams[1].count_fetches(key), usize::from(is_refused));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn history_is_loaded_within_one_second_although_the_best_upstream_withholds_it() {
     let upstreams = [create_upstream(1, 6 * 3600), create_upstream(1, 6 * 3600)];
     let mut options = build_relay_options(RelayRole::Edge, &upstreams);

@@ -90,13 +90,21 @@ impl Job {
             })
         };
         let prefers_peers = self.has_used_origin || origin_attempt.is_some();
-        // A region's overload must not spread to the others.
+        // A region's overload must not spread to the others. Without one, a shield that refuses may have
+        // no origin, and its peers fetch a part a second time only for an edge.
+        let is_spread = self.is_rewind_in_overload(upstreams, environment);
+        let has_refused = |id| {
+            !environment.is_shield()
+                && !is_spread
+                && self.attempts.is_empty()
+                && self.tried_upstreams.contains(&id)
+        };
         let may_use_remote = self.priority != Priority::Rewind
             || self.has_used_origin
             || (origin_attempt.is_some() && self.is_impaired(upstreams))
-            || upstreams
-                .iter_ranked()
-                .all(|(_, upstream)| upstream.spec.is_remote || upstream.is_impaired());
+            || upstreams.iter_ranked().all(|(id, upstream)| {
+                upstream.spec.is_remote || upstream.is_impaired() || has_refused(id)
+            });
         let candidates = upstreams.iter_ranked().filter(|(id, upstream)| {
             let is_allowed = match upstream.spec.is_peer {
                 true => self.may_use_peers,
@@ -110,7 +118,6 @@ impl Job {
                 && (may_use_remote || !upstream.spec.is_remote)
                 && self.attempts.iter().all(|attempt| attempt.upstream != *id)
         });
-        let is_spread = self.is_rewind_in_overload(upstreams, environment);
         let best = candidates.min_by_key(|(id, upstream)| {
             (
                 self.tried_upstreams.contains(id) || upstream.health >= Health::Failing,
