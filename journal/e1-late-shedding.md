@@ -39,6 +39,7 @@ scenarios at light load passed; the others were not run.
 
 The cases of `edge_under_pressure.py` leave this machine's edge about a fifth of the time that it needs. Retries then take
 about half of the thread. Only the first two versions ran them, and failed: 8 to 31% never stalled, against 0 to 20% before.
+Three of those five runs had gaps, as did one of six with the old admission.
 
 ## Why it was not landed
 
