@@ -143,6 +143,30 @@ async fn origin_that_a_forced_recovery_left_out_adopts_the_new_history() {
 }
 
 #[tokio::test]
+async fn origin_that_a_forced_recovery_left_out_can_take_part_in_the_next() {
+    let [stale, wiped, absent] = NAMES;
+    let mut origins = start_with_loss(stale).await;
+    wait_for_stored_commit(&origins, absent).await;
+    origins.kill_node(absent).await.unwrap();
+    origins.kill_and_wipe(wiped).await;
+    start_waiting_origin(&origins, stale).await;
+    start_waiting_origin(&origins, wiped).await;
+    force_recovery(&origins).await;
+    origins.update_epoch(stale).await;
+    origins.publish_parts(&[stale, wiped], 0..2).await;
+    wait_for_stored_commit(&origins, stale).await;
+
+    origins.kill_node(wiped).await.unwrap();
+    stop_machine(&origins, stale).await;
+    start_waiting_origin(&origins, stale).await;
+    start_waiting_origin(&origins, absent).await;
+    force_recovery(&origins).await;
+    origins.update_epoch(stale).await;
+    origins.publish_parts(&[stale, absent], 2..8).await;
+    origins.assert_parts_served(&[stale, absent], 0..8).await;
+}
+
+#[tokio::test]
 async fn forced_recovery_without_the_third_origin_counts_the_lost_parts() {
     let [survivor, wiped, absent] = NAMES;
     let origins = start_with_loss(absent).await;

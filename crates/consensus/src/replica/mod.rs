@@ -101,6 +101,8 @@ pub struct ReplicaStatus {
     /// A forced recovery has dropped entries that this replica has committed. The driver must pass
     /// the snapshot of `snapshot_source` to [`Replica::replace_state`].
     pub is_fenced: bool,
+    /// The generation of the log's last entry.
+    pub log_generation: u32,
     /// All three disks are old, as after a restore from backups. No newer one is left to wait for,
     /// so the driver calls [`Replica::force_recovery`].
     pub are_all_disks_old: bool,
@@ -124,10 +126,9 @@ pub struct ReplicaStatus {
 
 impl ReplicaStatus {
     /// Whether a peer's snapshot up to `last` may be stored. A fenced replica needs one that has
-    /// every entry that the recovery kept.
+    /// each of its entries that a recovery has kept, as one of any later generation does.
     pub fn accepts_snapshot(&self, last: LogId) -> bool {
-        last > self.applied
-            && !(self.is_fenced && get_generation(last.term) < get_generation(self.term))
+        last > self.applied && !(self.is_fenced && get_generation(last.term) <= self.log_generation)
     }
 
     /// Whether neither peer answers.
@@ -411,6 +412,7 @@ impl Replica {
                 - self.log.count_bytes_after(self.applied.index),
             snapshot_source,
             is_fenced: self.is_fenced,
+            log_generation: get_generation(self.log.last().term),
             is_disk_old: self.summarize_log().lost.is_some(),
             are_all_disks_old: self.are_all_disks_old(),
             election_timeout: self.get_election_timeout(),
