@@ -68,6 +68,8 @@ pub(crate) enum Request {
 #[derive(Clone)]
 pub(crate) struct Batch {
     pub epoch: String,
+    /// The revision of the status from which the positions follow.
+    pub status_revision: Option<u64>,
     /// Must be sent before the parts.
     pub init: Option<Bytes>,
     /// The `bytes` of each upload are only those that precede the part's, and `stream` is empty.

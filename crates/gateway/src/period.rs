@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use bytes::Bytes;
 use livetier_publisher::{
     IngestError,
-    api::{PartUpload, StreamStatus},
+    api::{PartUpload, StreamStatus, has_recovery_between},
 };
 use livetier_synthetic::compute_hash;
 
@@ -179,6 +179,12 @@ impl PeriodForwarder {
 
     /// Adopts the tracks and positions of `status`. They move back after a forced recovery.
     pub fn set_positions(&mut self, status: &StreamStatus) {
+        if (self.status.revision.zip(status.revision))
+            .is_some_and(|(earlier, later)| has_recovery_between(earlier, later))
+        {
+            // The origins refuse every upload that was sent before the recovery.
+            self.sent_segment_end = self.first_segment;
+        }
         self.status.clone_from(status);
         self.tracks.retain(|name, _| {
             status
@@ -227,6 +233,7 @@ impl PeriodForwarder {
             };
             self.discard_segment(spool, head.info(), &reason);
         }
+        self.end_version_1_period(spool);
         let held_segment = self.find_held_segment(spool, context, recovered_at_us);
         let mut can_continue = false;
         for name in Vec::from_iter(self.tracks.keys().cloned()) {
@@ -395,6 +402,32 @@ impl PeriodForwarder {
         Ok(())
     }
 
+    /// The origins pad silent tracks in a period that version 1 began, whatever the spool holds. So
+    /// that period ends as soon as a track lacks a segment.
+    fn end_version_1_period(&mut self, spool: &Spool) {
+        let mapping = spool.get_metadata().stored_mapping.as_ref();
+        if mapping.is_none_or(|mapping| self.status.writer.as_ref() != Some(&mapping.writer)) {
+            return;
+        }
+        let unused_segment = self.find_first_unused_segment();
+        if self
+            .status
+            .definition
+            .tracks
+            .iter()
+            .any(|track| track.in_gap)
+            || spool.list_heads().map(|head| head.info()).any(|head| {
+                head.period == self.period
+                    && self
+                        .tracks
+                        .get(&head.track)
+                        .is_some_and(|track| head.segment > track.get_next_segment())
+            })
+        {
+            self.end_segment = self.end_segment.min(unused_segment);
+        }
+    }
+
     /// Returns the segment that no track may begin yet. A takeover pads each track up to the leading
     /// one, so a segment waits until all tracks can begin it, or until a standby has had its turn.
     fn find_held_segment(
@@ -555,6 +588,7 @@ impl PeriodForwarder {
         let init = first.init.clone().filter(|_| first.init != track.sent_init);
         Batch {
             epoch: self.get_epoch().into(),
+            status_revision: self.status.revision,
             init,
             parts,
         }

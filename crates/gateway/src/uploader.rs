@@ -251,7 +251,11 @@ async fn upload_batch(stream: &Stream, batch: &Batch) -> Result<(), RequestError
         files::run_blocking(move || batch.read_uploads(&name)).await
     };
     let uploads = uploads.map_err(RequestError::Spool)?;
-    let client = stream.services.client.bind_epoch(&batch.epoch);
+    let client = stream
+        .services
+        .client
+        .bind_epoch(&batch.epoch)
+        .bind_status(batch.status_revision);
     stream
         .update_description(batch)
         .await

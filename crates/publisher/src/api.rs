@@ -145,15 +145,20 @@ impl<Track> StreamDefinition<Track> {
     }
 }
 
+/// Whether a forced recovery lies between two revisions. It adds 2^40 to the revision of the state
+/// from which it starts, which may be an old backup.
+pub fn has_recovery_between(earlier_revision: u64, later_revision: u64) -> bool {
+    later_revision.wrapping_sub(earlier_revision) >= 1 << 39
+}
+
 impl StreamLookup {
-    /// Whether a forced recovery lies between the reply with `earlier_revision` and this one. It adds
-    /// 2^40 to the revision of the state from which it starts, which may be an old backup.
+    /// Whether a forced recovery lies between the reply with `earlier_revision` and this one.
     pub fn follows_recovery(&self, earlier_revision: u64) -> bool {
         let (Self::Found(StreamStatus { revision, .. }) | Self::Deleted { revision, .. }) = self
         else {
             return false;
         };
-        revision.is_some_and(|revision| revision.wrapping_sub(earlier_revision) >= 1 << 39)
+        revision.is_some_and(|revision| has_recovery_between(earlier_revision, revision))
     }
 }
 

@@ -44,6 +44,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct IngestClient {
     shared: Arc<SharedState>,
     epoch: Option<Arc<str>>,
+    status_revision: Option<u64>,
 }
 
 /// The reason for which a request did not succeed.
@@ -115,6 +116,7 @@ impl IngestClient {
         Ok(Self {
             shared,
             epoch: None,
+            status_revision: None,
         })
     }
 
@@ -124,7 +126,23 @@ impl IngestClient {
         Self {
             shared: self.shared.clone(),
             epoch: Some(epoch.into()),
+            status_revision: self.status_revision,
         }
+    }
+
+    /// Returns a client whose changes get a conflict if a forced recovery has followed the status with
+    /// `status_revision`, because the positions in that status may be lost.
+    pub fn bind_status(self, status_revision: Option<u64>) -> Self {
+        Self {
+            status_revision,
+            ..self
+        }
+    }
+
+    /// Returns `status_revision` if a forced recovery lies between it and `revision`.
+    fn find_superseded_revision(&self, revision: u64) -> Option<u64> {
+        self.status_revision
+            .filter(|earlier| crate::api::has_recovery_between(*earlier, revision))
     }
 
     /// Replaces the trust anchors and the base URLs for the later requests of all clones.
@@ -341,6 +359,17 @@ impl IngestClient {
             };
             match result {
                 Ok(reply) if reply.is_stale() => {
+                    if reply
+                        .revision
+                        .and_then(|revision| self.find_superseded_revision(revision))
+                        .is_some()
+                    {
+                        return Err(IngestError::Conflict {
+                            reason: ConflictReason::StaleRequest,
+                            message: "a forced recovery has followed the stream's latest status"
+                                .into(),
+                        });
+                    }
                     attempts.push(self.spawn_attempt(endpoints.clone(), origin, request.clone()));
                 }
                 // An origin may have missed a change of tokens, so only a majority's 401 is final.
@@ -391,6 +420,7 @@ impl IngestClient {
         let (client, start_time) = (self.clone(), Instant::now());
         // The task may first run after the request has ended and later ones have been answered.
         let revision = self.get_revision();
+        let revision = self.find_superseded_revision(revision).unwrap_or(revision);
         let task = self.shared.attempts.spawn(async move {
             client
                 .shared

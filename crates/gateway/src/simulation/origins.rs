@@ -126,6 +126,14 @@ impl Origins {
             }
             Request::UploadParts(batch) => {
                 self.check_epoch(&batch.epoch)?;
+                if batch.status_revision.is_some_and(|revision| {
+                    api::has_recovery_between(revision, self.sequencer.revision())
+                }) {
+                    return Err(IngestError::Conflict {
+                        reason: ConflictReason::StaleRequest,
+                        message: Rejection::StaleRequest.to_string(),
+                    });
+                }
                 if let Some(bytes) = batch.init.clone() {
                     let (track, writer) =
                         (uploads[0].track.clone(), uploads[0].writer.clone().unwrap());

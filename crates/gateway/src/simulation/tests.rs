@@ -682,3 +682,50 @@ fn earlier_stream_that_a_recovery_brings_back_does_not_discard_the_spool() {
         simulation.assert_tracks(expected, expected);
     }
 }
+
+#[test]
+fn recovery_at_a_segment_boundary_declares_the_lost_parts() {
+    let mut simulation = Simulation::new(1, &[(10.3..20.0, Outage)]);
+    simulation.run_until(9);
+    let backup = simulation.origins.clone();
+    simulation.run_until(15);
+    simulation.origins.force_recovery(backup);
+    simulation.finish_at(60);
+    simulation.assert_tracks("a0-3 a4(1) | a5-29", "a0-3 a4(1) | a5-29");
+}
+
+#[test]
+fn track_that_rejoins_inside_a_period_of_version_1_loses_nothing() {
+    let faults = [
+        (0.0..50.0, Outage),
+        (4.0..40.0, TrackLoss(0, AUDIO)),
+        (50.0..END_S, SlowCommits),
+    ];
+    for seed in 0..20 {
+        let mut simulation = Simulation {
+            rng: StdRng::seed_from_u64(seed),
+            ..Simulation::new(1, &faults)
+        };
+        simulation.run_until(49);
+        let origins = &mut simulation.origins;
+        origins
+            .handle_request(&Request::CreateStream, &[], 0)
+            .unwrap();
+        let command = Command::Discontinuity {
+            stream: STREAM.into(),
+            request_id: None,
+            writer: Some("version-1".into()),
+            explicit_gaps: false,
+        };
+        origins.apply_command(command).unwrap();
+        simulation.kill_gateway(0);
+        let mapping = serde_json::json!({ "writer": "version-1", "period": 0, "first_segment": 0, "init_hashes": {} });
+        let path = simulation.gateways[0]
+            .get_directory()
+            .join("current.period");
+        crate::files::write_file(&path, &mapping, &[]).unwrap();
+        simulation.finish_at(60);
+        simulation.check_timeline().unwrap();
+        simulation.check_confirmed_parts_strictly().unwrap();
+    }
+}
