@@ -10,13 +10,17 @@ before the first listing got no position, and a backlog has more media than the 
 
 ## Fix
 
-The file holds each track's live segment, which needs neither a listing nor a rate. It is the oldest of the last 11
-samples, which begin with the loaded ones, so that a second restart keeps the position of viewers who have not retried yet.
+The file holds each track's live segment, which needs neither a listing nor a rate. For 10 s after a start or an
+outage it keeps the earlier value, so that a second restart keeps the position of viewers who have not retried yet.
+
+## Other attempts
+
+The first version always stored the segment of 10 s ago. After a burst in that time, new viewers waited 1.5 s for history
+that nobody needed, which `restarted_edge_holds_joins_for_history.py` showed.
 
 ## Cost
 
-The file has one entry for each track. Playlists in the 10 s after a restart reach up to 10 s further back than needed.
-A missing or unreadable file means that no position is known.
+The file has one entry for each track. A missing or unreadable file means that no position is known.
 
 ## Test
 
