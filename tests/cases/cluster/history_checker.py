@@ -860,7 +860,7 @@ class Checker:
             )
             if "mpd" in name and 'type="dynamic"' in text:
                 track = self.tracks[epoch[1], "v0"]
-                periods = re.findall(r'<Period id="(\d+)-(\d+)" start="PT([\d.]+)S"', text)
+                periods = re.findall(r'<Period id="\w+-(\d+)-(\d+)" start="PT([\d.]+)S"', text)
                 for discontinuity, msn, start_s in periods:
                     self.check(
                         "PB-20",
@@ -1118,7 +1118,7 @@ class Checker:
         for (promise, known, _), entries in sorted(groups.items()):
             print(f"== {promise} [{known}] {len(entries)} times: {entries[0][0]}")
             episodes = []
-            for _, record in sorted(entries, key=lambda entry: entry[1]["end"]) if known == "new" else ():
+            for _, record in sorted(entries, key=lambda entry: entry[1]["end"]):
                 if episodes and record["end"] < episodes[-1][-1]["end"] + 2.5:
                     episodes[-1].append(record)
                 else:

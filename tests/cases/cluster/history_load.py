@@ -629,14 +629,15 @@ class Player:
                 or "mediaPresentationDuration" in response.text
             ):
                 return await self.change_edge(response)
-            period, query = response.text.rpartition("<Period ")[2], "?reload=true"
-            templates = re.findall(r'duration="(\d+)" startNumber="(\d+)".*? media="([^"]+)"', period)
-            if not templates:
-                return await asyncio.sleep(1)
-            duration_us, first_number, media = self.rng.choice(templates)
-            published_s = datetime.fromisoformat(re.search(r'publishTime="([^"]+)"', response.text)[1]).timestamp()
-            live_number = int(first_number) + max(
-                0, int((published_s - float(re.search(r'start="PT([\d.]+)S', period)[1])) * 1e6 // int(duration_us))
+            period = response.text.rpartition("<Period ")[2]
+            query = re.search(r"manifest.mpd([^<]*)</Location>", response.text)[1].replace("&amp;", "&")
+            first_number, media, timeline = self.rng.choice(
+                re.findall(r'startNumber="(\d+)".*? media="([^"]+)"(.*?)</SegmentTimeline>', period)
+            )
+            live_number = (
+                int(first_number)
+                - 1
+                + sum(1 + int(r or 0) for r in re.findall(r'<S (?:t="\d+" )?d="\d+"(?: r="(\d+)")?/>', timeline))
             )
             number = live_number if number is None or abs(number - live_number) > 2 else number
             segment, _ = await asyncio.gather(

@@ -331,7 +331,7 @@ class Http2Client:
                 if data := session.data_to_send():
                     writer.write(data)
             reason = "closed"
-        except (OSError, RuntimeError, h2.exceptions.H2Error) as error:
+        except (OSError, RuntimeError, AttributeError, h2.exceptions.H2Error) as error:
             reason = type(error).__name__
         writer.close()
         if self.writer is writer:
@@ -380,7 +380,7 @@ class Http2Client:
                 response.is_complete = not response.error
         except TimeoutError:
             response.error = "timeout"
-        except (OSError, RuntimeError, h2.exceptions.H2Error) as error:
+        except (OSError, RuntimeError, AttributeError, h2.exceptions.H2Error) as error:
             response.error = type(error).__name__
             self.close()
         finally:
@@ -388,7 +388,7 @@ class Http2Client:
                 try:
                     session.reset_stream(stream_id, 8)
                     writer.write(session.data_to_send())
-                except (OSError, RuntimeError, KeyError, h2.exceptions.H2Error):
+                except (OSError, RuntimeError, AttributeError, KeyError, h2.exceptions.H2Error):
                     pass
         response.body, response.finished_at = b"".join(chunks), get_time()
         return response
