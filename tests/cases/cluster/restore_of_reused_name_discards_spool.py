@@ -1,0 +1,55 @@
+"""After a restore or `recover`, a gateway takes an earlier stream's deletion or end for that of its own stream.
+
+Promise: docs/gateway.md: spooled media is published; "A stream that was lost whole is created again".
+Trigger: a rehearsal uses the name `final`, and origin-1 is backed up. The rehearsal's stream is `deleted` (default),
+`ended` or `idle` in the backup. The name is then used for a new stream. The origins are lost and restored as
+docs/origin.md says: one backup, two empty directories and `livetier recover`. `--control` rehearses under another name.
+Expected: each segment that got 200 after the origins stopped is published, and the encoder is not refused.
+"""
+
+from operator_procedure_support import *
+
+BACKUP_STATE = next((word for word in sys.argv[1:] if word[0] != "-"), "deleted")
+
+
+def find_violations(deployment: Deployment) -> list[str]:
+    deployment.start_cluster()
+    rehearsal_name = "rehearsal" if IS_CONTROL else "final"
+
+    def change_rehearsal(method: str, suffix: str, scope: str) -> None:
+        path, token = f"/v1/streams/{rehearsal_name}{suffix}", deployment.read_token(scope)
+        response = deployment.send_cleartext("origin-1", path, method=method, token=token, timeout_s=20)
+        require_condition(response.status == 200, f"{method} {path} got {response}")
+
+    rehearsal = TaggedEncoder(deployment, rehearsal_name)
+    time.sleep(5)
+    rehearsal.stop()
+    time.sleep(1)
+    if BACKUP_STATE == "deleted":
+        change_rehearsal("DELETE", "", "admin")
+    elif BACKUP_STATE == "ended":
+        change_rehearsal("POST", "/end", "ingest")
+    time.sleep(1)
+    shutil.copytree(get_data_directory(deployment, "origin-1"), deployment.directory / "backup")
+    if BACKUP_STATE != "deleted":
+        change_rehearsal("DELETE", "", "admin")
+    encoder = TaggedEncoder(deployment, "final", "b")
+    time.sleep(9)
+    stop_nodes(deployment, ORIGINS, signal.SIGKILL)
+    first_spooled_segment = max(segment for _, segment in encoder.statuses) + 2
+    for name in ORIGINS:
+        shutil.rmtree(get_data_directory(deployment, name))
+    shutil.copytree(deployment.directory / "backup", get_data_directory(deployment, "origin-1"))
+    time.sleep(8)
+    start_nodes(deployment, ORIGINS)
+    time.sleep(2)
+    deployment.run_command("recover", "--accept-data-loss", *CONFIG_ARGUMENTS)
+    time.sleep(12)
+    log_command(deployment, "status", "--check")
+    encoder.stop()
+    time.sleep(3)
+    encoder.statuses = {key: status for key, status in encoder.statuses.items() if key[1] >= first_spooled_segment}
+    return check_encoders(deployment, [encoder]) + [f"the encoder got {error}" for error in encoder.errors]
+
+
+run_case(find_violations, has_gateway=True)
