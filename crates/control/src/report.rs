@@ -6,6 +6,18 @@ use livetier_node::{NodeConfig, Role, status::NodeStatus};
 use livetier_timeline::SteeringPolicy;
 use serde::{Deserialize, Serialize};
 
+type ChecksumGetter = fn(&NodeStatus) -> Option<&String>;
+
+/// The access rules that must be equal on all nodes that report them.
+const ACCESS_CHECKSUMS: [(&str, ChecksumGetter); 2] = [
+    ("tokens or protected_streams", |status| {
+        Some(&status.access_checksum)
+    }),
+    ("playback keys", |status| {
+        status.playback_keys_checksum.as_ref()
+    }),
+];
+
 /// One poll of every node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterReport {
@@ -98,37 +110,40 @@ impl ClusterReport {
             .clone()
             .flat_map(|status| &status.encoders)
             .any(|encoder| encoder.is_degraded);
-        let checksums: BTreeSet<_> = statuses
-            .clone()
-            .map(|status| &status.access_checksum)
-            .collect();
+        let has_equal_access = ACCESS_CHECKSUMS.iter().all(|(_, get_checksum)| {
+            let checksums: BTreeSet<_> = statuses.clone().filter_map(get_checksum).collect();
+            checksums.len() <= 1
+        });
         self.nodes
             .iter()
             .all(|node| matches!(node.health, Health::Ready | Health::Drained))
             && statuses.into_iter().all(|status| !status.has_reload_failed)
-            && checksums.len() <= 1
+            && has_equal_access
             && !has_degraded_stream
     }
 }
 
-/// Adds a problem to each node whose tokens or protected streams are not those of most nodes.
+/// Adds a problem to each node whose access rules are not those of most nodes.
 fn report_access_differences(nodes: &mut [NodeReport]) {
-    let mut counts = BTreeMap::<String, usize>::new();
-    for status in nodes.iter().flat_map(|node| &node.status) {
-        *counts.entry(status.access_checksum.clone()).or_default() += 1;
-    }
-    let (expected, _) = counts
-        .into_iter()
-        .max_by_key(|&(_, count)| count)
-        .unwrap_or_default();
-    for node in nodes {
-        if node
-            .status
+    for (subject, get_checksum) in ACCESS_CHECKSUMS {
+        let mut counts = BTreeMap::<String, usize>::new();
+        for checksum in nodes
             .iter()
-            .any(|status| status.access_checksum != expected)
+            .flat_map(|node| &node.status)
+            .filter_map(get_checksum)
         {
-            node.problems
-                .push("its tokens or protected_streams differ from those of other nodes".into());
+            *counts.entry(checksum.clone()).or_default() += 1;
+        }
+        let (expected, _) = counts
+            .into_iter()
+            .max_by_key(|&(_, count)| count)
+            .unwrap_or_default();
+        for node in &mut *nodes {
+            let checksum = node.status.as_ref().and_then(get_checksum);
+            if checksum.is_some_and(|checksum| *checksum != expected) {
+                node.problems
+                    .push(format!("its {subject} differ from those of other nodes"));
+            }
         }
     }
 }
@@ -204,10 +219,19 @@ mod tests {
 
     #[test]
     fn node_with_other_tokens_fails_the_check() {
+        assert_difference_fails_the_check("access_checksum");
+    }
+
+    #[test]
+    fn edge_with_other_playback_keys_fails_the_check() {
+        assert_difference_fails_the_check("playback_keys_checksum");
+    }
+
+    fn assert_difference_fails_the_check(field: &str) {
         let create_node = |checksum| {
             let node = json!({
                 "name": "node", "role": "origin", "region": "default", "health": "ready",
-                "problems": [], "status": {"access_checksum": checksum},
+                "problems": [], "status": {field: checksum},
             });
             serde_json::from_value(node).unwrap()
         };

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use livetier_http::{DeliveryLoad, Statistics};
 use livetier_node::{Config, NodeContext};
 use livetier_relay::Relay;
+use parking_lot::Mutex;
 
 use crate::{
     link::{LinkMeter, LinkSample},
@@ -30,7 +31,7 @@ const MAX_TABLE_AGE: Duration = Duration::from_secs(5);
 pub struct Monitor {
     context: NodeContext,
     relay: Relay,
-    keys: Arc<PlaybackKeys>,
+    keys: Arc<Mutex<Arc<PlaybackKeys>>>,
     keys_loaded_at: Instant,
     health: Health,
     traffic_meter: TrafficMeter,
@@ -46,8 +47,14 @@ impl Monitor {
     /// Fails if a stream is protected and the playback keys cannot be read.
     pub fn new(context: NodeContext, relay: Relay) -> Result<Self> {
         let now = Instant::now();
+        let keys = PlaybackKeys::load_required(&context.config())?;
+        let keys = Arc::new(Mutex::new(Arc::new(keys)));
+        let reported_keys = keys.clone();
+        context.add_status_source(move |status| {
+            status.playback_keys_checksum = Some(reported_keys.lock().compute_checksum());
+        });
         Ok(Self {
-            keys: Arc::new(PlaybackKeys::load_required(&context.config())?),
+            keys,
             context,
             relay,
             keys_loaded_at: now,
@@ -112,7 +119,7 @@ impl Monitor {
         let directory = Directory::build(&config, &policy, &reports);
         Arc::new(Environment {
             config,
-            keys: self.keys.clone(),
+            keys: self.keys.lock().clone(),
             directory,
             link_viewer_limits: self.link_viewer_limits.clone(),
             shedding_count: self.shedding_count,
@@ -234,10 +241,10 @@ impl Monitor {
         self.context
             .record_reload("playback keys", result.as_ref().err());
         if let Ok(keys) = result
-            && keys.to_text() != self.keys.to_text()
+            && keys.to_text() != self.keys.lock().to_text()
         {
             tracing::info!("playback keys loaded");
-            self.keys = Arc::new(keys);
+            *self.keys.lock() = Arc::new(keys);
         }
     }
 }

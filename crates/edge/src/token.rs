@@ -36,6 +36,16 @@ impl PlaybackKeys {
             .collect()
     }
 
+    /// Identifies the keys, whatever their order, without revealing them.
+    pub(crate) fn compute_checksum(&self) -> String {
+        let tags = self.0.iter().map(|(_, key)| hmac::sign(key, b"checksum"));
+        let mut tags: Vec<_> = tags
+            .map(|tag| BASE64_URL_SAFE_NO_PAD.encode(&tag.as_ref()[..6]))
+            .collect();
+        tags.sort_unstable();
+        tags.concat()
+    }
+
     /// Appends a random key.
     pub fn add_key(&mut self) -> Result<()> {
         self.push_secret(&BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()))

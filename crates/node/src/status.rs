@@ -15,6 +15,8 @@ pub struct NodeStatus {
     pub has_reload_failed: bool,
     /// Equal on nodes that accept the same tokens and protect the same streams.
     pub access_checksum: String,
+    /// Equal on edges that accept the same playback tokens.
+    pub playback_keys_checksum: Option<String>,
     pub uptime_ms: u64,
     /// The sequence number of the newest timeline record that the node has applied.
     pub sequence: Option<u64>,

@@ -54,6 +54,8 @@ pub(crate) async fn update_readiness(origin: Arc<Origin>) {
             .metrics
             .stored_bytes
             .set(origin.parts.store.get_usage().disk_bytes as i64);
+        let corruption_count = origin.parts.store.take_scan_corruption_count();
+        origin.metrics.corrupt_parts.inc_by(corruption_count);
         sleep(READINESS_INTERVAL).await;
     }
 }

@@ -47,6 +47,11 @@ impl Store {
         self.index.lock().files.has_unloaded_files()
     }
 
+    /// Returns the number of corrupt ranges that scans of unsealed files found since the last call.
+    pub fn take_scan_corruption_count(&self) -> u64 {
+        std::mem::take(&mut self.scan_corruption_count.lock())
+    }
+
     fn load_file(&self, file: FileId) {
         let is_first_attempt = self.index.lock().files.begin_loading(file);
         let mut entries = Vec::new();
@@ -64,7 +69,10 @@ impl Store {
             }
         }
         match result {
-            Ok(()) => self.index.lock().files.finish_loading(file),
+            Ok(corruption_count) => {
+                *self.scan_corruption_count.lock() += corruption_count;
+                self.index.lock().files.finish_loading(file);
+            }
             Err(error) if is_first_attempt => {
                 tracing::warn!(%file, %error, "cannot load a part file; retrying");
             }

@@ -106,11 +106,14 @@ pub(crate) fn is_header_intact(file: &File, checksum: Checksum, location: Locati
 
 /// Fills `entries` from the index file of `file`. Without an intact one, it scans and seals the data
 /// file. After an I/O error, `entries` has those that could be read, and the file is not sealed.
+///
+/// Returns the number of corrupt ranges that a scan found before an intact entry. One at the end of
+/// the file does not count, because a crash leaves such a range.
 pub(crate) fn load_entries(
     directory: &Path,
     file: FileId,
     entries: &mut Vec<Entry>,
-) -> io::Result<()> {
+) -> io::Result<u64> {
     let data = File::open(file.to_data_path(directory))?;
     let data_bytes = data.metadata()?.len();
     let encoded = match fs::read(file.to_index_path(directory)) {
@@ -124,7 +127,7 @@ pub(crate) fn load_entries(
     {
         *entries = indexed;
         entries.retain(|(_, location)| location.get_end_offset() <= data_bytes);
-        return Ok(());
+        return Ok(0);
     }
     // After a process crash, bytes that are readable may still be only in the page cache.
     data.sync_data()?;
@@ -136,7 +139,12 @@ pub(crate) fn load_entries(
         encoded?;
     }
     write_index(directory, file, entries);
-    Ok(())
+    let (mut end_offset, mut corruption_count) = (0, 0);
+    for (_, location) in entries {
+        corruption_count += u64::from(location.offset != end_offset + HEADER_BYTES as u64);
+        end_offset = location.get_end_offset();
+    }
+    Ok(corruption_count)
 }
 
 /// An index file only saves a scan, so it is not synced and a failure is not an error.

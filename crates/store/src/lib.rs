@@ -71,6 +71,7 @@ pub struct Store {
     refused_bytes: AtomicU64,
     reserved_bytes: AtomicU64,
     log_reserve_bytes: AtomicU64,
+    scan_corruption_count: Mutex<u64>,
     live_writer: Writer,
     /// Has its own file, so that the fsync of a live part never includes bulk data.
     bulk_writer: Writer,
@@ -104,6 +105,7 @@ impl Store {
             refused_bytes: AtomicU64::default(),
             reserved_bytes: AtomicU64::default(),
             log_reserve_bytes: AtomicU64::default(),
+            scan_corruption_count: Mutex::default(),
             live_writer: Writer::default(),
             bulk_writer: Writer::default(),
         };

@@ -111,6 +111,18 @@ fn torn_write_is_dropped_on_opening() {
     let store = create_store(directory.path(), 0);
     assert_stored(&store, 0..2);
     assert!(!store.contains(compute_checksum(2)));
+    assert_eq!(store.take_scan_corruption_count(), 0);
+}
+
+#[test]
+fn corrupt_entry_before_an_intact_one_is_counted_on_opening() {
+    let directory = tempdir().unwrap();
+    create_store(directory.path(), 3);
+    edit_file(&list_paths(directory.path())[1], |bytes| bytes[1500] ^= 1);
+    let store = create_store(directory.path(), 0);
+    assert_stored(&store, [0, 2]);
+    assert_eq!(store.take_scan_corruption_count(), 1);
+    assert_eq!(store.take_scan_corruption_count(), 0);
 }
 
 #[test]
