@@ -44,7 +44,7 @@ def find_bug(directory):
                 )
 
         result = run_scenario(mode_directory, SCENARIO.format(fault_count=fault_count), "--light", on_start=stop_fleet)
-        error_text = result.stderr.rpartition("error: ")[2]
+        error_text = result.stderr.rpartition("error: ")[2] if "error: " in result.stderr else ""
         if not result.report and not any(word in error_text for word in ("fault[", "fleet")):
             raise SetupError(result.stderr)
         if result.exit_status == 0:
