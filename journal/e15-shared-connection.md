@@ -6,10 +6,13 @@
 
 **Cause:** Admission decided once for each connection, and the link's limit applied only from 50 connections.
 
-**Fix:** A full thread refuses an unsteered multivariant playlist on an admitted connection, since that request starts a
+**Failed attempt:** A full thread refuses an unsteered multivariant playlist on an admitted connection, since that request starts a
 viewer. The link's limit also applies once the request rate is that of 50 viewers.
 
-**Cost:** A viewer who reloads the page at a full edge counts as new. Viewers that start with a media playlist, a DASH
-manifest or a steered playlist still cannot be told from the connection's others.
+It passed the script, and was undone. A model tester of the change found that one busy proxy connection then set the
+limit to 4 connections, so that 15 of 20 new viewers were refused on a link at 25%. Its suggestion is untried: below 50
+connections, limit only while the link is near 80%. The attempt also missed viewers that start with a media playlist, a
+DASH manifest or a steered playlist.
 
-**Test:** `link_limits_a_few_connections_that_carry_many_viewers` and `shared_connection_bypasses_admission.py`.
+**Test:** `shared_connection_bypasses_admission.py`, an expected failure. `idle_link_refuses_viewers.py` shows the
+attempt's regression.

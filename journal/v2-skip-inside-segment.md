@@ -13,22 +13,26 @@ is read from its source: the script did not show that skip before the fix.
 
 ## Fix
 
-A begun response with `hold=true` waits 60 s for its next part. Its player has no other edge to try.
-
 A blocking reload that names a part inside an older segment gets the parts from two segments before that one.
 `shouldLoadParts` of hls.js needs that margin.
 
+## Failed attempt
+
+For dash.js, which is still open, a begun response with `hold=true` waited 60 s for its next part. That passed the script,
+and was undone. A model tester of the change found that the held reader kept a segment's assembly alive after
+`extend_segments` had dropped it, so that all other viewers got a reset for a listed segment
+(`held_segment_blocks_other_viewers.py`). It also held a request for longer than P3b allows.
+
 ## Limits
 
-A steered dash.js still gets the reset, because it must change provider. Parts are listed only for the last 30 s, which
+Parts are listed only for the last 30 s, which
 every edge has. A plain reload gets no older parts: after an outage, every such reload would need its own rendering.
 
 ## Cost
 
-An unsteered dash.js keeps a response open on a stale edge. A blocking reload that is 3 segments behind is rendered for
+A blocking reload that is 3 segments behind is rendered for
 that request.
 
 ## Test
 
-`begun_segment_of_a_player_without_another_pathway_survives_an_outage` and
 `returning_viewer_gets_the_remaining_parts_of_its_segment`.

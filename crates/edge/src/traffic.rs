@@ -18,8 +18,6 @@ const JOIN_MEDIA_S: f64 = 2.0;
 
 /// A smaller audience says little about the bitrate, because steering requests can outweigh it.
 const MIN_MEASURED_VIEWERS: u32 = 50;
-/// The requests per second of a low-latency viewer with separate audio and 3 parts per second.
-const VIEWER_REQUEST_RATE: f64 = 12.0;
 
 /// One reading of an edge's counters.
 #[derive(Clone, Copy, Debug)]
@@ -28,18 +26,16 @@ pub struct TrafficSample {
     pub request_total: u64,
     pub steering_request_total: u64,
     pub sent_bytes_total: u64,
-    /// The admitted connections.
     pub viewer_count: u32,
 }
 
 /// Rates over the last [`WINDOW`].
 #[derive(Clone, Copy, Debug)]
 pub struct Traffic {
+    pub requests_per_s: f64,
     pub steering_requests_per_s: f64,
     pub bits_per_s: f64,
-    /// Exceeds the admitted connections behind a proxy, where one carries many viewers.
-    pub viewer_count: u32,
-    /// The bitrate of one connection, without the bursts of joins.
+    /// The bitrate of one viewer, without the bursts of joins.
     viewer_bits_per_s: f64,
 }
 
@@ -71,15 +67,12 @@ impl TrafficMeter {
         // The highest recent estimate counts: viewers who have only just joined have loaded nothing yet.
         self.estimates
             .retain(|&(taken_at, _)| last.taken_at <= taken_at + WINDOW / 2);
-        let request_count = (last.request_total - first.request_total) as f64;
-        let requesting_count = request_count / (VIEWER_REQUEST_RATE * WINDOW.as_secs_f64());
-        let viewer_count = last.viewer_count.max(requesting_count as u32);
-        if viewer_count >= MIN_MEASURED_VIEWERS {
+        if last.viewer_count >= MIN_MEASURED_VIEWERS {
             self.estimates
                 .push_back((last.taken_at, bits / media_s.max(1.0)));
         }
         Traffic {
-            viewer_count,
+            requests_per_s: (last.request_total - first.request_total) as f64 / duration_s,
             steering_requests_per_s: (last.steering_request_total - first.steering_request_total)
                 as f64
                 / duration_s,
@@ -108,7 +101,7 @@ impl Traffic {
         (1.0 - self.bits_per_s / (MAX_LINK_UTILIZATION * link_bits_per_s)).max(0.0)
     }
 
-    /// Returns the number of connections like the present ones that a link can carry.
+    /// Returns the number of viewers like the present ones that a link can carry.
     pub fn compute_viewer_limit(self, link_bits_per_s: f64) -> u32 {
         (MAX_LINK_UTILIZATION * link_bits_per_s / self.viewer_bits_per_s).ceil() as u32
     }
@@ -148,26 +141,9 @@ mod tests {
     }
 
     #[test]
-    fn link_limits_a_few_connections_that_carry_many_viewers() {
-        let (mut meter, start) = (TrafficMeter::default(), Instant::now());
-        // 200 viewers of 0.5 Mbit/s on 2 connections.
-        let [.., traffic] = [0, 1, 2, 3, 4].map(|elapsed_s| {
-            meter.record_sample(TrafficSample {
-                taken_at: start + Duration::from_secs(elapsed_s),
-                request_total: 2400 * elapsed_s,
-                steering_request_total: 0,
-                sent_bytes_total: 12_500_000 * elapsed_s,
-                viewer_count: 2,
-            })
-        });
-        assert_eq!(traffic.compute_viewer_limit(120e6), 2);
-        assert_eq!(traffic.compute_viewer_limit(130e6), 3);
-    }
-
-    #[test]
     fn playlist_rate_follows_the_configured_or_measured_link() {
         let traffic = Traffic {
-            viewer_count: 0,
+            requests_per_s: 0.0,
             steering_requests_per_s: 0.0,
             bits_per_s: 8e8,
             viewer_bits_per_s: 0.0,

@@ -492,7 +492,7 @@ async fn running_gateway_uses_changed_addresses_of_the_origins() {
         .await;
     wait_until("the gateway has reached an origin", async || {
         let body = encoder.create_parts(0, 0).concat();
-        encoder.send_file("chunk-stream0-00001.m4s", body).await.0 != 503
+        encoder.send_file("chunk-stream0-00001.m4s", body).await.0 == 200
     })
     .await;
     encoder.send_segments(&[0], 0..2).await;

@@ -289,7 +289,7 @@ impl Admission {
         true
     }
 
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.viewer_count() >= self.viewer_limit
     }
 

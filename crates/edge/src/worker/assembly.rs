@@ -12,10 +12,7 @@ use bytes::Bytes;
 use livetier_http::{Chunk, RequestId, Responder, ResponseHead};
 use livetier_relay::{Fill, FillError, FillReader};
 
-use super::{
-    refusals::Refusals,
-    tracks::{Target, TrackRequest},
-};
+use super::{refusals::Refusals, tracks::TrackRequest};
 use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal};
 
 /// How long a thread keeps its references to a complete file.
@@ -23,9 +20,6 @@ const RETENTION: Duration = Duration::from_secs(1);
 /// The head of an old segment waits this long for all its parts to start, so that a part that a
 /// shield sheds causes a 503 rather than a reset.
 const PART_START_TIMEOUT: Duration = Duration::from_millis(600);
-/// How long a begun response with `hold=true` waits for its next part. After a reset, dash.js appends
-/// the segment's first parts again, and the browser then skips to the next key frame.
-const HELD_BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A last byte position from this value on asks for the rest of a growing segment (RFC 8673).
 const OPEN_ENDED_POSITION: u64 = u32::MAX as u64;
 
@@ -61,8 +55,6 @@ struct Reader {
     /// See [`TrackRequest::get_due_time`].
     due_at: Instant,
     range: Option<ByteRange>,
-    /// See [`HELD_BODY_TIMEOUT`].
-    holds_while_stale: bool,
     /// The bytes that are still to be sent. Absent until the head is sent.
     unsent: Option<Range<u64>>,
 }
@@ -153,13 +145,6 @@ impl Assembly {
             arrived_at: request.arrived_at,
             due_at: request.get_due_time(),
             range,
-            holds_while_stale: matches!(
-                request.target,
-                Target::Media {
-                    holds_while_stale: true,
-                    ..
-                }
-            ),
             unsent: None,
         };
         if self.advance_reader(&mut reader, responder) {
@@ -225,13 +210,7 @@ impl Assembly {
             } else {
                 Refusal::HoldTimeout
             };
-            let can_hold = now < self.progress_at + HELD_BODY_TIMEOUT;
-            let is_held = |reader: &mut Reader| {
-                can_hold && reader.holds_while_stale && reader.unsent.is_some()
-            };
-            let held_readers = self.readers.extract_if(.., is_held).collect();
             self.abort_readers(refusal, responder);
-            self.readers = held_readers;
         }
         let has_start_timeout = !self.is_live && !self.fills.is_empty();
         self.readers.retain(|reader| {

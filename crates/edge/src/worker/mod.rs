@@ -217,15 +217,7 @@ impl Worker {
             Resource::Track { .. } => true,
             Resource::Document(DocumentKind::Multivariant(_)) => {
                 self.admission.record_new_session();
-                let is_steered = documents::is_steered(request.query);
-                // A further viewer of an admitted connection can be told from the others only here.
-                if !is_steered
-                    && self.admission.is_full()
-                    && self.admission.is_viewer(connection.ticket)
-                {
-                    return Err(Refusal::Overloaded);
-                }
-                self.admission.is_in_surge() && !is_steered
+                self.admission.is_in_surge() && !documents::is_steered(request.query)
             }
             Resource::Document(_) => false,
         };

@@ -3,7 +3,7 @@
 use livetier_relay::testing::ProbeMode;
 use reqwest::Version;
 
-use crate::fixture::{TestEdge, join_parts, send_request};
+use crate::fixture::{TestEdge, send_request};
 
 test_both_versions!(
     edge_that_lacks_a_committed_part_refuses_the_manifest,
@@ -13,7 +13,6 @@ test_both_versions!(
     reload_gets_the_final_segments_before_it_turns_static,
     time_source_of_a_reloaded_manifest_runs_on_during_an_outage,
     gstreamer_gets_a_nominal_duration_while_the_stream_is_live,
-    begun_segment_of_a_player_without_another_pathway_survives_an_outage,
 );
 
 /// Returns the text between the first `prefix` and the next `terminator`.
@@ -140,16 +139,4 @@ async fn gstreamer_gets_a_nominal_duration_while_the_stream_is_live(version: Ver
             .await
             .contains("<SegmentTimeline>")
     );
-}
-
-async fn begun_segment_of_a_player_without_another_pathway_survives_an_outage(version: Version) {
-    let edge = TestEdge::start(version, 1).await;
-    let held_response = edge.fetch_response("s0.m4s?hold=true").await;
-    let plain_response = edge.fetch_response("s0.m4s").await;
-    edge.upstream.set_running(false);
-    edge.wait_until_refused("live.m3u8").await;
-    assert!(plain_response.bytes().await.is_err());
-    edge.publish_parts(1..7);
-    edge.upstream.set_running(true);
-    assert_eq!(held_response.bytes().await.unwrap(), join_parts(0..6));
 }
