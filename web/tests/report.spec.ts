@@ -1,6 +1,6 @@
 // The page that `livetier scenario` writes.
 
-import { writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { pathToFileURL } from "node:url";
 import { expect, test } from "@playwright/test";
 import { BINARY } from "./support/cluster";
@@ -20,7 +20,9 @@ test("the report shows every verdict, and plots with the faults marked", async (
   await writeFile(path, SCENARIO);
   const run = runProgram(BINARY, ["scenario", path, "--output-dir", info.outputPath("run")]);
   // The missed gate fails the run, unless a busy machine voids it.
-  expect([1, 3]).toContain(await run.catch((error: { code: number }) => error.code));
+  const exitStatus = await run.catch((error: { code: number }) => error.code);
+  const { verdict } = JSON.parse(await readFile(info.outputPath("run/report.json"), "utf8"));
+  expect(exitStatus).toBe(verdict === "void" ? 3 : 1);
 
   const url = pathToFileURL(info.outputPath("run/report.html")).href;
   const requestedUrls: string[] = [];
