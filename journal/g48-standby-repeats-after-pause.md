@@ -1,12 +1,27 @@
-# G48: a standby repeats media after an encoder's pause
+# G48: a standby repeated media after an encoder's pause
 
-**Found by** a model tester of the fix of G3, which caused it. It is open.
+**Found by** a model tester of the fix of G3, which caused it.
 
-**Symptom.** An encoder pauses for 6 s, and a standby starts later. At its takeover, viewers get the last 6 s twice.
+**Symptom.** An encoder paused for 6 s, and a standby started later. At its takeover, viewers got the last 6 s twice.
 
-**Cause.** Read: `record_advance` in `standby.rs` takes a steady delay between synchronized clocks for a backlog. Here
-only the writer's dates are late.
+**Cause.** `record_advance` in `standby.rs` took a steady delay between synchronized clocks for a backlog. Here only
+the writer's dates were late. The stream's status cannot distinguish the two.
 
-**Untried.** Count the delay only while the writer reports pending parts.
+**Fix.** The writer reports for how long it held the newest published media (`publish_delay_ms`). The standby subtracts
+that from the steady delay, and takes the rest for a date offset. It also subtracts the delay of its own input: if it
+saw the pause, its capture times are as late as the dates.
 
-**Test.** `tests/cases/run G48`, an expected failure.
+**Rejected without a run.** Counting the delay only while the writer has pending parts. A pause and a trailing track
+can coincide, and a healthy writer has parts in flight.
+
+**Cost.** One optional field in a gateway's status.
+
+**Limits,** from the code and not reproduced:
+
+- The repetition remains if the takeover precedes the measurement, if the standby cannot poll the other gateways, or if
+  the pause is under 1 s. The offset is measured once in each period of the writer.
+- A delay of all tracks before they reach the writer looks like a pause. If it is steady during the measurement, a
+  takeover skips that much media.
+
+**Tests.** `simulation::tests::standby_that_starts_after_an_encoder_pause_publishes_each_segment_once` failed before.
+`tests/cases/run G48`.

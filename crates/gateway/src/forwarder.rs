@@ -40,6 +40,8 @@ pub(crate) struct ForwarderContext {
     pub takeover_delay_us: i64,
     /// Another gateway may be receiving the stream.
     pub may_have_standby: bool,
+    /// The result of [`Forwarder::get_publish_delay_us`] on the writer, if another gateway reports one.
+    pub writer_delay_us: Option<i64>,
 }
 
 /// Each one must be answered with one call of [`Forwarder::handle_reply`].
@@ -158,6 +160,11 @@ impl Forwarder {
         self.observer
             .as_ref()
             .is_some_and(|observer| observer.has_advanced)
+    }
+
+    /// Returns for how long this gateway held the newest published media, if it is the writer.
+    pub fn get_publish_delay_us(&self) -> Option<i64> {
+        self.period.as_ref()?.publish_delay_us
     }
 
     /// Makes the next request one for the status.

@@ -1,5 +1,5 @@
 //! Asks the other gateways which streams they receive, so that a stream without a standby does not
-//! pause for one.
+//! pause for one, and a standby knows the writer's publish delay.
 
 use std::{sync::Arc, time::Duration};
 
@@ -30,6 +30,15 @@ impl Peers {
         encoders
             .as_ref()
             .is_none_or(|encoders| encoders.iter().any(is_standby))
+    }
+
+    /// Returns the highest publish delay that another gateway reports for `stream`.
+    pub fn get_writer_delay_us(&self, stream: &str) -> Option<i64> {
+        let encoders = self.encoders.lock();
+        (encoders.iter().flatten())
+            .filter(|encoder| encoder.stream == stream)
+            .filter_map(|encoder| Some(i64::from(encoder.publish_delay_ms?) * 1000))
+            .max()
     }
 
     /// Runs until it is dropped.

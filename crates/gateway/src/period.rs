@@ -24,7 +24,7 @@ use crate::{
     pacing::{BatchSizer, Pacer},
     part::SegmentKey,
     segmenter::PartInfo,
-    spool::{Spool, SpooledPart},
+    spool::{Spool, SpooledPart, compute_arrival_offset_us},
     standby::OVERLAP_TOLERANCE_US,
 };
 
@@ -57,6 +57,10 @@ pub(crate) struct PeriodForwarder {
     pub date_offset_us: Option<i64>,
     /// The period's dates minus its media times, from its first acknowledgement on.
     media_offset_us: Option<i64>,
+    /// The latest media time that the origins have acknowledged in any track.
+    published_end_us: i64,
+    /// The time from the arrival of `published_end_us` in the leading track to that acknowledgement.
+    pub publish_delay_us: Option<i64>,
     tracks: BTreeMap<String, TrackProgress>,
     pacer: Pacer,
     acknowledged_at_us: i64,
@@ -122,6 +126,8 @@ impl PeriodForwarder {
             date_us: None,
             date_offset_us: None,
             media_offset_us: None,
+            published_end_us: i64::MIN,
+            publish_delay_us: None,
             tracks: BTreeMap::new(),
             pacer: Pacer::default(),
             acknowledged_at_us: now_us,
@@ -636,6 +642,13 @@ impl PeriodForwarder {
         if let Some((date_us, clock_offset_us)) = self.date_us.zip(part.header.clock_offset_us) {
             let media_offset_us = *self.media_offset_us.get_or_insert(date_us - info.start_us);
             self.date_offset_us = Some(media_offset_us - clock_offset_us);
+        }
+        let end_us = info.start_us + info.duration_us;
+        if end_us > self.published_end_us {
+            self.published_end_us = end_us;
+            self.publish_delay_us = spool.find_leading_part(self.period).map(|leading| {
+                (now_us - end_us - compute_arrival_offset_us(leading.info())).max(0)
+            });
         }
         self.pacer.record_acknowledgement(info, now_us);
         let interval_us =

@@ -199,6 +199,16 @@ impl Spool {
         self.newest_parts.get(track)
     }
 
+    /// Returns the part of `period` with the latest media time, even if it has left the spool.
+    pub fn find_leading_part(&self, period: u64) -> Option<&Arc<SpooledPart>> {
+        (self.newest_parts.values())
+            .filter(|part| part.info().period == period)
+            .max_by_key(|part| {
+                let info = part.info();
+                (info.start_us + info.duration_us, -info.received_at_us)
+            })
+    }
+
     pub fn count_parts(&self) -> usize {
         self.list_queues().map(VecDeque::len).sum()
     }

@@ -31,13 +31,25 @@ const MAX_FAST_POLL_INTERVAL_US: i64 = 250_000;
 /// A smaller delay is taken for the writer's latency, and not for a difference between the clocks.
 const MIN_CLOCK_ERROR_US: i64 = 1_000_000;
 
+/// A poll at which a track had advanced.
+struct Advance {
+    time_us: i64,
+    end_date_us: i64,
+    /// The part of `time_us - end_date_us` that is not a date offset, if the writer reports its delay.
+    known_delay_us: Option<i64>,
+}
+
 pub(crate) struct WriterObserver {
     status: StreamStatus,
     polled_at_us: i64,
     slow_poll_at_us: i64,
     unchanged_since_us: i64,
-    /// The time and end date at each recent advance. Polls were uninterrupted since the first.
-    advances: VecDeque<(i64, i64)>,
+    /// The recent advances. Polls were uninterrupted since the first.
+    advances: VecDeque<Advance>,
+    /// For each track of `status`, the time and end date of the first poll with its current position.
+    track_advances: Vec<(i64, Option<i64>)>,
+    /// A track ends with a gap, or has stopped more than one segment behind another.
+    has_skipped_track: bool,
     /// The usual time between the writer's uploads, once it has been measured.
     upload_interval_us: Option<i64>,
     /// The stream's dates minus this gateway's clock, for media that is published without delay.
@@ -59,7 +71,7 @@ pub(crate) struct WriterObserver {
     recovering_tracks: Vec<TrackStatus>,
     /// Since this time, the writer has continued without a track, while this gateway has had all.
     incomplete_since_us: Option<i64>,
-    /// That has lasted for `timeout_us`.
+    /// That has lasted for `timeout_us`, and `has_skipped_track` is set.
     is_incomplete: bool,
 }
 
@@ -72,6 +84,8 @@ impl WriterObserver {
             slow_poll_at_us: now_us,
             unchanged_since_us: now_us,
             advances: VecDeque::new(),
+            track_advances: Vec::new(),
+            has_skipped_track: false,
             upload_interval_us: None,
             date_offset_us,
             is_offset_measured: false,
@@ -113,7 +127,15 @@ impl WriterObserver {
                 let advance_us = end_date_us - previous.end_date_us.unwrap_or(end_date_us);
                 self.date_offset_us += advance_us.clamp(0, target_us) / CLOCK_DRIFT_DIVISOR;
                 (self.unchanged_since_us, self.has_advanced) = (now_us, true);
-                self.record_advance(now_us, end_date_us, target_us);
+                let known_delay_us = context
+                    .writer_delay_us
+                    .map(|delay_us| delay_us + compute_input_delay_us(spool).unwrap_or(0));
+                let advance = Advance {
+                    time_us: now_us,
+                    end_date_us,
+                    known_delay_us,
+                };
+                self.record_advance(advance, target_us);
             }
             // The writer cannot have published a time later than that of its last commit.
             let committed_at_us =
@@ -149,22 +171,25 @@ impl WriterObserver {
         }
         self.recovering_tracks
             .retain(|track| status.definition.tracks.contains(track));
+        // A trailing track may arrive in whole segments, whatever the upload interval of the others.
+        self.detect_skipped_track(&previous, now_us, target_us + takeover_delay_us);
         let has_all_input = (self
             .estimate_input_end_us(spool)
             .zip(self.get_covered_end_us()))
         .is_some_and(|(input_us, covered_us)| covered_us - input_us < timeout_us);
+        let has_track_behind =
+            (status.definition.tracks.iter()).any(|track| is_track_behind(status, track));
         self.incomplete_since_us = (self.incomplete_since_us.or(Some(now_us)))
-            .filter(|_| has_all_input && has_skipped_track(status));
-        self.is_incomplete = self
-            .incomplete_since_us
-            .is_some_and(|since_us| now_us - since_us >= timeout_us);
+            .filter(|_| has_all_input && has_track_behind);
+        self.is_incomplete = self.has_skipped_track
+            && self
+                .incomplete_since_us
+                .is_some_and(|since_us| now_us - since_us >= timeout_us);
     }
 
     /// Whether [`Self::plan_takeover`] can have a result, depending on the spool.
     pub fn is_replaceable(&self) -> bool {
-        self.is_overdue
-            || has_skipped_track(&self.status)
-            || parse_open_claim_us(&self.status).is_some()
+        self.is_overdue || self.has_skipped_track || parse_open_claim_us(&self.status).is_some()
     }
 
     /// Returns the segment at which this gateway takes over, if it does so now.
@@ -188,7 +213,7 @@ impl WriterObserver {
             }
             None if has_all_tracks(spool, status, key) => {
                 (self.is_overdue && !self.may_interrupt_recovery(claim_us, context))
-                    || (has_skipped_track(status)
+                    || (self.has_skipped_track
                         && has_reached_date(status, claim_us)
                         && spool.list_heads().all(|head| {
                             context.now_us - head.info().received_at_us >= context.takeover_delay_us
@@ -275,42 +300,73 @@ impl WriterObserver {
         (is_covered && parts.iter().all(ends_segment)).then_some((period, segment + 1))
     }
 
+    /// Updates `has_skipped_track`. While a trailing track advances, the writer will publish the
+    /// segments that a takeover would replace with gaps. It has stopped after `timeout_us`, or once
+    /// the stream has advanced by more than a segment without it, which is sooner in a backlog.
+    /// A track without a part in the current period has not advanced, so it needs no timeout.
+    fn detect_skipped_track(&mut self, previous: &StreamStatus, now_us: i64, timeout_us: i64) {
+        let status = &self.status;
+        let tracks = &status.definition.tracks;
+        self.track_advances = Vec::from_iter(tracks.iter().map(|track| {
+            (previous.definition.tracks.iter().zip(&self.track_advances))
+                .find(|(previous_track, _)| *previous_track == track)
+                .map_or((now_us, status.end_date_us), |(_, advance)| *advance)
+        }));
+        let nominal_us = definition::get_durations(status).nominal_us;
+        let min_date_us = status.end_date_us.map(|date_us| date_us - nominal_us);
+        self.has_skipped_track =
+            (tracks.iter().zip(&self.track_advances)).any(|(track, &(time_us, date_us))| {
+                let has_no_parts =
+                    (Some(track.next_msn), track.next_part) == (status.writer_first_msn, 0);
+                let is_stopped = now_us - time_us >= timeout_us || date_us < min_date_us;
+                is_track_behind(status, track) && (track.in_gap || has_no_parts || is_stopped)
+            });
+    }
+
     /// Measures the upload interval and the date offset, so that the gateways' clocks need not agree.
-    fn record_advance(&mut self, now_us: i64, end_date_us: i64, target_us: i64) {
-        self.advances.push_back((now_us, end_date_us));
+    fn record_advance(&mut self, advance: Advance, target_us: i64) {
+        let (now_us, end_date_us) = (advance.time_us, advance.end_date_us);
+        self.advances.push_back(advance);
         while self
             .advances
             .get(1)
-            .is_some_and(|(time_us, _)| now_us - time_us >= 3 * target_us)
+            .is_some_and(|advance| now_us - advance.time_us >= 3 * target_us)
         {
             self.advances.pop_front();
         }
         let advances = &*self.advances.make_contiguous();
-        let span_us = now_us - advances[0].0;
+        let span_us = now_us - advances[0].time_us;
         if span_us >= target_us {
-            let intervals_us = advances.windows(2).map(|pair| pair[1].0 - pair[0].0);
+            let intervals_us = advances
+                .windows(2)
+                .map(|pair| pair[1].time_us - pair[0].time_us);
             self.upload_interval_us = intervals_us
                 .max()
                 .map(|interval_us| interval_us - POLL_INTERVAL_US);
         }
         if self.is_offset_measured
             || span_us < 2 * target_us
-            || self.slow_poll_at_us > advances[0].0
+            || self.slow_poll_at_us > advances[0].time_us
         {
             return;
         }
         let (earlier, later) = advances.split_at(advances.len() / 2);
         let [earlier_us, later_us] = [earlier, later].map(|half| {
             half.iter()
-                .map(|(time_us, date_us)| date_us - time_us)
+                .map(|advance| advance.end_date_us - advance.time_us)
                 .fold(i64::MIN, i64::max)
         });
         if (earlier_us - later_us).abs() < STEADY_DELAY_TOLERANCE_US {
             self.is_offset_measured = true;
-            let offset_us = earlier_us.max(later_us);
-            // Between synchronized clocks, a steady delay beyond the encoder's drift is a real one.
+            // The writer's reports lag, so those in `earlier` may precede the steady interval.
+            let known_delay_us = later
+                .iter()
+                .filter_map(|advance| advance.known_delay_us)
+                .min();
+            let offset_us = earlier_us.max(later_us) + known_delay_us.unwrap_or(0);
+            // Between synchronized clocks, an unreported delay beyond the encoder's drift is a real one.
             let max_error_us = match parse_claim(&self.status) {
-                Some((claim_us, true)) if self.is_synchronized => {
+                Some((claim_us, true)) if self.is_synchronized && known_delay_us.is_none() => {
                     end_date_us.saturating_sub(claim_us) / CLOCK_DRIFT_DIVISOR
                 }
                 _ => i64::MAX,
@@ -322,12 +378,18 @@ impl WriterObserver {
     }
 }
 
-/// Whether a track ends with a gap, or is more than one segment behind another.
-fn has_skipped_track(status: &StreamStatus) -> bool {
-    let tracks = &status.definition.tracks;
+/// Whether `track` ends with a gap, or is more than one segment behind another track of `status`.
+fn is_track_behind(status: &StreamStatus, track: &TrackStatus) -> bool {
     let get_next_segment = |track: &TrackStatus| track.next_msn + u64::from(track.next_part > 0);
-    let leading_msn = tracks.iter().map(get_next_segment).max();
-    (tracks.iter()).any(|track| track.in_gap || Some(get_next_segment(track) + 1) < leading_msn)
+    let leading_msn = status.definition.tracks.iter().map(get_next_segment).max();
+    track.in_gap || Some(get_next_segment(track) + 1) < leading_msn
+}
+
+/// Returns how long after its estimated capture time this gateway's newest media arrived. That
+/// includes each pause of the encoder that this gateway has seen in the current period.
+fn compute_input_delay_us(spool: &Spool) -> Option<i64> {
+    let part = spool.find_leading_part(spool.find_newest_period()?)?;
+    Some(compute_arrival_offset_us(part.info()) - get_clock_offset_us(part))
 }
 
 /// Whether the published media ends at `date_us`, or at the last segment boundary before it.

@@ -46,6 +46,8 @@ pub(crate) struct StreamState {
     pub spool: Spool,
     /// The spool does not advance, or a track is silent.
     pub is_degraded: bool,
+    /// Present while this gateway is the writer.
+    pub publish_delay_us: Option<i64>,
     /// An origin has told this process whether the stream exists.
     pub has_lookup_result: bool,
     pub checkpoints: Checkpoints,
@@ -77,6 +79,7 @@ impl Stream {
             segmenter,
             spool,
             is_degraded: false,
+            publish_delay_us: None,
             has_lookup_result: false,
             checkpoints,
             declarations: Declarations::new(),
@@ -151,6 +154,9 @@ impl Stream {
             .get_idle_us()
             .map(|idle_us| idle_us.max(0) as u64 / 1000);
         status.is_degraded = state.is_degraded;
+        status.publish_delay_ms = state
+            .publish_delay_us
+            .and_then(|delay_us| u32::try_from(delay_us / 1000).ok());
         status.pending_parts = state.spool.count_parts() as u64;
     }
 }

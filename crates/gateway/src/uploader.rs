@@ -76,6 +76,7 @@ async fn send_requests(stream: &Stream, versions: &watch::Sender<MetadataVersion
                 .failures
                 .extend(monitor.check_spool(spool, context.now_us));
             state.is_degraded = is_active && monitor.is_degraded;
+            state.publish_delay_us = forwarder.get_publish_delay_us().filter(|_| is_active);
             (report, is_active)
         };
         match (std::mem::replace(&mut was_active, is_active), is_active) {
@@ -155,6 +156,7 @@ fn read_context(stream: &Stream, spool: &Spool) -> ForwarderContext {
             .services
             .peers
             .may_have_standby(&stream.name, max_idle_us),
+        writer_delay_us: stream.services.peers.get_writer_delay_us(&stream.name),
         date_offset_us: convert_to_date_us(0),
         takeover_delay_us: i64::from(config.gateway.takeover_delay_ms) * 1000,
     }

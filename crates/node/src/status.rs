@@ -93,4 +93,7 @@ pub struct EncoderStatus {
     pub last_error: Option<String>,
     /// A gateway's spool does not advance, or one track is silent while others continue.
     pub is_degraded: bool,
+    /// For how long the gateway held the newest published media. Only the stream's writer reports it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub publish_delay_ms: Option<u32>,
 }

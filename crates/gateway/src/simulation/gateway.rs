@@ -25,7 +25,9 @@ use crate::{
 pub struct Gateway {
     name: String,
     root: TempDir,
-    has_peer: bool,
+    pub has_peer: bool,
+    /// The other gateway's publish delay at the latest poll.
+    pub writer_delay_us: Option<i64>,
     pub process: Option<Process>,
     /// The error of the gateway's clocks.
     pub clock_offset_us: i64,
@@ -71,6 +73,7 @@ impl Gateway {
             name: format!("gateway-{index}"),
             root,
             has_peer,
+            writer_delay_us: None,
             process: None,
             clock_offset_us: 0,
             replies: Vec::new(),
@@ -79,6 +82,10 @@ impl Gateway {
         };
         fs::create_dir(gateway.get_directory()).unwrap();
         gateway
+    }
+
+    pub fn get_publish_delay_us(&self) -> Option<i64> {
+        self.process.as_ref()?.forwarder.get_publish_delay_us()
     }
 
     pub fn get_directory(&self) -> PathBuf {
@@ -131,6 +138,7 @@ impl Gateway {
             date_offset_us: 0,
             takeover_delay_us: 700_000,
             may_have_standby: self.has_peer,
+            writer_delay_us: self.writer_delay_us,
         };
         for mut exchange in std::mem::take(&mut process.exchanges) {
             if exchange.due_at_us <= now_us && exchange.reply.is_none() {

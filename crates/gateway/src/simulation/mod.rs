@@ -24,6 +24,7 @@ const TRACKS: [&str; 2] = ["video", "audio"];
 const SECOND_US: i64 = 1_000_000;
 const STEP_US: i64 = 50_000;
 const PART_US: i64 = 500_000;
+const PEER_POLL_INTERVAL_US: i64 = 500_000;
 const PARTS_PER_SEGMENT: i64 = 4;
 const SEGMENT_US: i64 = PARTS_PER_SEGMENT * PART_US;
 const START_DATE_US: i64 = 1_800_000_000 * SECOND_US;
@@ -52,6 +53,10 @@ enum Fault {
     WholeSegments(usize),
     /// A new run with another initialization section follows.
     EncoderDown(usize),
+    /// The encoder continues with contiguous timestamps, and does not catch up.
+    EncoderPause(usize),
+    /// The gateways cannot poll each other.
+    PeerPartition,
     GatewayDown(usize),
     DiskError(usize),
 }
@@ -141,6 +146,9 @@ impl Simulation {
                     .apply_command(Command::Tick { elapsed_ms: 500 })
                     .unwrap();
             }
+            if self.time_us % PEER_POLL_INTERVAL_US == 0 {
+                self.poll_peers();
+            }
             (0..self.gateways.len()).for_each(|index| self.run_gateway(index));
             self.time_us += STEP_US;
         }
@@ -192,6 +200,22 @@ impl Simulation {
             .any(|(range, other)| *other == fault && range.contains(&time_us))
     }
 
+    fn poll_peers(&mut self) {
+        for index in 0..self.gateways.len() {
+            self.gateways[index].writer_delay_us = (self.gateways.get(1 - index))
+                .filter(|_| !self.has_fault(Fault::PeerPartition))
+                .and_then(Gateway::get_publish_delay_us);
+        }
+    }
+
+    /// Returns `time_us` minus the time for which the encoder of `gateway` has paused.
+    fn get_media_time_us(&self, gateway: usize) -> i64 {
+        let pauses_us = (self.faults.iter())
+            .filter(|(_, fault)| *fault == Fault::EncoderPause(gateway))
+            .map(|(range, _)| self.time_us.clamp(range.start, range.end) - range.start);
+        self.time_us - pauses_us.sum::<i64>()
+    }
+
     fn run_gateway(&mut self, index: usize) {
         let fault = Fault::EncoderDown(index);
         self.encoders[index].run +=
@@ -214,8 +238,9 @@ impl Simulation {
             || self.time_us % SEGMENT_US == index as i64 * PART_US;
         for track in 0..TRACKS.len() {
             if is_sending && !self.has_fault(Fault::TrackDelay(index, track)) {
+                let media_time_us = self.get_media_time_us(index);
                 let encoder = &mut self.encoders[index];
-                let end_us = self.time_us - encoder.lag_us[track];
+                let end_us = media_time_us - encoder.lag_us[track];
                 while let Some((tag, info)) =
                     encoder.unsent_parts[track].pop_front_if(|(_, info)| {
                         info.start_us + PART_US <= end_us || encoder.lag_us[track] == 0
@@ -245,10 +270,14 @@ impl Simulation {
             self.encoders[gateway].period_start = None;
             return;
         }
-        let index = self.time_us / PART_US - 1;
+        if self.has_fault(Fault::EncoderPause(gateway)) {
+            return;
+        }
+        let media_time_us = self.get_media_time_us(gateway);
+        let index = media_time_us / PART_US - 1;
         let (segment, part) = (index / PARTS_PER_SEGMENT, index % PARTS_PER_SEGMENT);
         for (track, name) in TRACKS.into_iter().enumerate() {
-            let is_sent = self.time_us % PART_US == 0
+            let is_sent = media_time_us % PART_US == 0
                 && !self.has_fault_at(Fault::TrackLoss(gateway, track), segment * SEGMENT_US);
             let encoder = &mut self.encoders[gateway];
             let Some(period_start) = encoder.period_start.filter(|_| is_sent) else {
@@ -276,10 +305,10 @@ impl Simulation {
             };
             encoder.unsent_parts[track].push_back((tag, info));
         }
-        if self.time_us % SEGMENT_US == 0 {
+        if media_time_us % SEGMENT_US == 0 {
             self.encoders[gateway]
                 .period_start
-                .get_or_insert(self.time_us / SEGMENT_US);
+                .get_or_insert(media_time_us / SEGMENT_US);
         }
     }
 }

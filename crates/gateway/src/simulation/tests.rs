@@ -649,6 +649,61 @@ fn steady_delay_of_the_writer_is_not_taken_for_a_clock_error() {
 }
 
 #[test]
+fn steady_delay_that_the_writer_cannot_report_is_not_taken_for_a_clock_error() {
+    let mut simulation = Simulation::new(
+        2,
+        &[
+            (0.0..END_S, PeerPartition),
+            (0.0..14.0, GatewayDown(1)),
+            (34.2..END_S, Partition(0)),
+        ],
+    );
+    simulation.run_until(4);
+    simulation.encoders[0].lag_us = [0, 4 * SECOND_US];
+    simulation.run_until(60);
+    simulation.assert_segment_count(30);
+}
+
+#[test]
+fn standby_that_starts_after_an_encoder_pause_publishes_each_segment_once() {
+    // With `Partition`, the standby has input from before the pause, but no status.
+    for standby_fault in [GatewayDown(1), Partition(1)] {
+        for audio_lag_s in [0, 4] {
+            let mut simulation = Simulation::new(
+                2,
+                &[
+                    (8.1..14.1, EncoderPause(0)),
+                    (8.1..14.1, EncoderPause(1)),
+                    (0.0..20.0, standby_fault),
+                    (40.2..END_S, GatewayDown(0)),
+                ],
+            );
+            simulation.run_until(4);
+            simulation.encoders[0].lag_us = [0, audio_lag_s * SECOND_US];
+            simulation.finish_at(66);
+            simulation.assert_segment_count(30);
+        }
+    }
+}
+
+#[test]
+fn starting_standby_does_not_replace_a_writer_whose_trailing_track_advances() {
+    for audio_lag_s in 3..=5 {
+        for start_s in [18, 20, 22] {
+            let mut simulation = Simulation::new(2, &[(0.0..start_s as f64, GatewayDown(1))]);
+            simulation.gateways[0].has_peer = false;
+            simulation.run_until(6);
+            simulation.encoders[0].lag_us = [0, audio_lag_s * SECOND_US];
+            simulation.run_until(start_s);
+            simulation.gateways[0].has_peer = true;
+            simulation.finish_at(60);
+            simulation.run_until(70);
+            simulation.assert_tracks("a0-29", "a0-29");
+        }
+    }
+}
+
+#[test]
 fn earlier_stream_that_a_recovery_brings_back_does_not_discard_the_spool() {
     let stream = || String::from(STREAM);
     for (command, expected) in [
