@@ -9,3 +9,10 @@ idle 32 vCPU AMD EPYC VM. That is 2,000 viewers per core for 60 s. All six runs 
 | 00b9b0b | 110.1, 117.5, 117.2 | 446, 451, 459 | 63.5, 71.7, 72.7 |
 
 The CPU time is within the earlier range. The median join is 9 ms slower; a join now waits for the read barrier (C4).
+
+A later comparison by the same method found no difference beyond the spread of the runs:
+
+| Commit | µs per viewer and part | Join, ms |
+|---|---|---|
+| a62ee36 | 129.7, 126.7, 113.8 | 85.0, 102, 67.6 |
+| ee12fb8 | 123.0, 124.7, 129.4 | 88.1, 74.8, 85.0 |
