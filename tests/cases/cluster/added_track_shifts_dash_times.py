@@ -19,11 +19,11 @@ async def run_scenario(cluster, is_control):
     await add_track(cluster, "match", "v1")
     await publish_parts(cluster, "match", ["v0", "v1"], range(150, 159))
     manifest = (await cluster.fetch_from_edge("edge-1", "/live/match/manifest.mpd")).get_text()
-    entries = re.findall(r'startNumber="(\d+)".*?/(v\d)/.*?<S t="(\d+)"', manifest)
+    entries = re.findall(r'/(v\d)/.*?startNumber="(\d+)".*?<S t="(\d+)"', manifest)
     assert entries, "the manifest lists no segment"
     return [
         f"segment {msn} of {track} is listed at {time_us} us, not at {int(msn) * 1_999_998} us"
-        for msn, track, time_us in entries
+        for track, msn, time_us in entries
         if abs(int(time_us) - int(msn) * 1_999_998) > 1000
     ]
 
