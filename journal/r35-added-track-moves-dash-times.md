@@ -1,13 +1,16 @@
-# R35: an added video track moves DASH times back
+# R35: an added video track moved DASH times back
 
-**Found by** a model tester of the core. It is open.
+**Found by** a model tester of the core.
 
-**Symptom.** Without `decode_time_us`, a track that is added after segments have expired moves segment 25 from 50 s to
+**Symptom.** Without `decode_time_us`, a track that was added after segments had expired moved segment 25 from 50 s to
 26 s in all tracks.
 
-**Cause.** Read: `record_period_start` in `timeline/src/track.rs` counts from the first gap of the new track, and not
+**Cause.** `record_period_start` in `timeline/src/track.rs` counted from the first gap of the new track, and not
 from the discontinuity.
 
-**Attempts.** None.
+**Fix.** If a track's first run begins after its discontinuity, `Stream::apply_track_change` infers its decode time from
+the earliest retained run of another track.
 
-**Test.** `tests/cases/run R35`, an expected failure.
+**Cost.** No format changes. A snapshot that already has the wrong time keeps it.
+
+**Test.** `track_added_after_expiry_preserves_media_times_without_decode_times`, and `tests/cases/run R35`.

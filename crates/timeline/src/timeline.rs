@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Epoch, Part, PartKey, PartLookup, Record, SteeringPolicy, StreamDefinition, SupersededTrack,
-    Track, TrackId,
+    Track, TrackChange, TrackId, TrackKind, track::infer_decode_time,
 };
 
 /// All streams and the steering policy, as of one sequence.
@@ -154,9 +154,10 @@ impl Timeline {
                 track,
                 change,
             } => {
-                self.get_track_mut(*epoch, *track)
+                self.streams
+                    .get_mut(epoch)
                     .ok_or(ApplyError::UnknownTarget(*epoch))?
-                    .apply_change(change)?;
+                    .apply_track_change(*track, change)?;
             }
             Record::SteeringChanged(policy) => self.steering = policy.clone(),
             Record::DefinitionChanged {
@@ -195,6 +196,29 @@ impl Timeline {
 }
 
 impl Stream {
+    fn apply_track_change(&mut self, id: TrackId, change: &TrackChange) -> Result<(), ApplyError> {
+        let index = usize::from(id);
+        let track = (self.tracks.get_mut(index)).ok_or(ApplyError::UnknownTarget(self.epoch))?;
+        let was_empty = track.period_starts.is_empty();
+        track.apply_change(change)?;
+        // An added track can begin after the discontinuity from which unstated decode times count.
+        if was_empty && let Some(&first) = track.period_starts.first() {
+            let origin = (self.tracks.iter().zip(&self.definition.tracks))
+                .filter_map(|(other, definition)| {
+                    let start = other.period_starts.iter().find(|start| {
+                        start.discontinuity_sequence == first.discontinuity_sequence
+                            && start.msn < first.msn
+                    })?;
+                    Some((*start, definition.kind))
+                })
+                .min_by_key(|(start, kind)| (start.msn, *kind != TrackKind::Video));
+            if let Some((origin, _)) = origin {
+                infer_decode_time(&mut self.tracks[index].period_starts[0], &origin);
+            }
+        }
+        Ok(())
+    }
+
     /// Iterates over the tracks with their identifiers.
     pub fn iter_tracks(&self) -> impl Iterator<Item = (TrackId, &Track)> {
         self.definition.track_ids().zip(&self.tracks)

@@ -374,12 +374,7 @@ impl Track {
                 return;
             }
             // Unstated decode times count from the discontinuity, whose run expires before this one.
-            let elapsed_us = start.date_us.saturating_sub(previous.date_us);
-            let time_us = previous
-                .decode_time_us
-                .unwrap_or(0)
-                .saturating_add_signed(elapsed_us);
-            start.decode_time_us.get_or_insert(time_us);
+            infer_decode_time(&mut start, previous);
         }
         self.period_starts.push(start);
     }
@@ -402,4 +397,14 @@ impl Track {
         self.first_msn = Some(first_msn);
         self.part_indices.start = first_part_index;
     }
+}
+
+/// Sets an unstated decode time of `start` from `earlier`, a run start of the same discontinuity.
+pub(crate) fn infer_decode_time(start: &mut SegmentHeader, earlier: &SegmentHeader) {
+    let elapsed_us = start.date_us.saturating_sub(earlier.date_us);
+    let time_us = earlier
+        .decode_time_us
+        .unwrap_or(0)
+        .saturating_add_signed(elapsed_us);
+    start.decode_time_us.get_or_insert(time_us);
 }

@@ -199,6 +199,29 @@ fn media_time_without_decode_times_survives_expiry_and_the_end() {
 }
 
 #[test]
+fn track_added_after_expiry_preserves_media_times_without_decode_times() {
+    for earlier_segment_count in [0, 2] {
+        let mut fixture = Fixture::new(&["v0", "a0"], 20);
+        fixture.has_decode_times = false;
+        fixture.publish_segments(&["v0", "a0"], earlier_segment_count);
+        fixture.insert_discontinuity();
+        fixture.publish_segments(&["v0", "a0"], 60);
+        let discontinuity_msn = 100 + earlier_segment_count as u64;
+        assert!(fixture.stream().tracks[0].first_msn() > Some(discontinuity_msn));
+        fixture.add_track("v1");
+        for _ in 0..60 {
+            fixture.publish_segments(&["v0", "a0", "v1"], 1);
+            let periods = list_periods(&mut fixture, true);
+            assert_eq!(periods.last().unwrap().representations.len(), 3);
+            for track in periods.iter().flat_map(|period| &period.representations) {
+                let first = track.segments[0];
+                assert_eq!(first.time_us, (first.msn - discontinuity_msn) * 2_000_000);
+            }
+        }
+    }
+}
+
+#[test]
 fn steered_manifest_has_a_location_for_each_pathway_in_the_order_of_the_schema() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_parts("v0", 1);

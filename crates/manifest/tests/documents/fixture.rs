@@ -75,6 +75,20 @@ impl Fixture {
         self.sequencer.timeline().find_stream(STREAM).unwrap()
     }
 
+    /// Adds a track with the definition of the first one.
+    pub fn add_track(&mut self, name: &str) {
+        let mut description = Box::new(self.stream().definition.tracks[0].clone());
+        description.name = name.into();
+        self.apply_command(Command::PutTrack {
+            stream: STREAM.into(),
+            description,
+            from_msn: None,
+            writer: String::new(),
+        });
+        self.listings.push(Arc::default());
+        self.put_init(name, "first");
+    }
+
     pub fn put_init(&mut self, track: &str, content: &str) {
         let (stream, track, bytes) = (STREAM.into(), track.into(), content.to_owned().into());
         self.apply_command(Command::PutInit {
