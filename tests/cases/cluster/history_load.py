@@ -631,8 +631,8 @@ class Player:
                 return await self.change_edge(response)
             period = response.text.rpartition("<Period ")[2]
             query = re.search(r"manifest.mpd([^<]*)</Location>", response.text)[1].replace("&amp;", "&")
-            first_number, media, timeline = self.rng.choice(
-                re.findall(r'startNumber="(\d+)".*? media="([^"]+)"(.*?)</SegmentTimeline>', period)
+            media, first_number, timeline = self.rng.choice(
+                re.findall(r' media="([^"]+)" startNumber="(\d+)"(.*?)</SegmentTimeline>', period)
             )
             live_number = (
                 int(first_number)
