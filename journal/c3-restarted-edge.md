@@ -25,3 +25,11 @@ The file has one entry for each track. A missing or unreadable file means that n
 ## Test
 
 `plain_reload_after_a_restart_continues_where_the_edge_stopped`, and `restarted_edge_skips_early_reloads.py`.
+
+## A restart after a pause
+
+Another model tester paused an edge for 42 s, and restarted it 4 s after it had resumed. In 3 of 5 runs, the file had the
+live segment instead of the viewers'. An outage counted only if the edge was unready at the next check, which is a race
+after SIGCONT. Now more than 3 s between two samples is an outage too. Whether an outage continues the previous one is
+decided by its start, because a pause is noticed only at its end. The test is
+`pause_is_an_outage_even_if_the_edge_seems_ready_afterwards`, and the script `restart_after_outage_skips_segments.py pause`.

@@ -18,6 +18,8 @@ pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// After a longer downtime, nearly all viewers of the edge are new ones.
 const MAX_DOWNTIME: Duration = Duration::from_secs(1800);
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer time between two samples is a pause of the process, after which it may seem ready at once.
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The number of each track's live segment.
@@ -53,6 +55,7 @@ impl Downtime {
 struct ViewerPositions {
     /// Viewers trail the timeline, so a sample counts only from the next one on.
     previous_sample: LiveSegments,
+    sampled_at: Instant,
     /// The positions of the viewers that the last outage refused.
     refused: LiveSegments,
     retry_deadline: Instant,
@@ -62,13 +65,15 @@ impl ViewerPositions {
     fn new(refused: LiveSegments, now: Instant) -> Self {
         Self {
             previous_sample: refused.clone(),
+            sampled_at: now,
             refused,
             retry_deadline: now + MAX_RETRY_DELAY,
         }
     }
 
+    /// Records an outage from the previous sample until `now`.
     fn record_outage(&mut self, now: Instant) {
-        if now >= self.retry_deadline {
+        if self.sampled_at >= self.retry_deadline {
             self.refused = self.previous_sample.clone();
         }
         self.retry_deadline = now + MAX_RETRY_DELAY;
@@ -76,6 +81,10 @@ impl ViewerPositions {
 
     /// Returns the positions to store.
     fn record_sample(&mut self, mut sample: LiveSegments, now: Instant) -> LiveSegments {
+        if now > self.sampled_at + MAX_SAMPLE_INTERVAL {
+            self.record_outage(now);
+        }
+        self.sampled_at = now;
         let previous_sample = std::mem::replace(&mut self.previous_sample, sample.clone());
         sample.extend(previous_sample);
         if now < self.retry_deadline {
@@ -139,26 +148,44 @@ fn get_marker_path(context: &NodeContext) -> PathBuf {
 mod tests {
     use super::*;
 
+    /// Samples once in each of `seconds`, when the live segment is 100 plus that number. The edge was
+    /// unready just before `outage_end_s`. Returns the last stored segment.
+    fn simulate_samples(seconds: impl Iterator<Item = u64>, outage_end_s: Option<u64>) -> u64 {
+        let (start, key) = (Instant::now(), (Epoch(1), TrackId(0)));
+        let mut positions = ViewerPositions::new([(key, 5)].into(), start);
+        seconds.fold(0, |_, second| {
+            let now = start + Duration::from_secs(second);
+            if Some(second) == outage_end_s {
+                positions.record_outage(now);
+            }
+            positions.record_sample([(key, 100 + second)].into(), now)[&key]
+        })
+    }
+
     #[test]
     fn stored_position_trails_by_one_sample_except_while_refused_viewers_may_retry() {
-        let start = Instant::now();
-        let get_time = |seconds| start + Duration::from_secs(seconds);
-        let create_sample = |msn| LiveSegments::from([((Epoch(1), TrackId(0)), msn)]);
-        let mut positions = ViewerPositions::new(create_sample(5), start);
-        for (seconds, follows_outage, msn, expected_msn) in [
-            (0, false, 20, 5),
-            (9, false, 30, 5),
-            (10, false, 900, 30),
-            (11, false, 901, 900),
-            (40, true, 950, 901),
-            (49, false, 955, 901),
-            (50, false, 956, 955),
+        for (end_s, expected_msn) in [
+            (0, 5),
+            (9, 5),
+            (10, 109),
+            (11, 110),
+            (40, 139),
+            (49, 139),
+            (50, 149),
         ] {
-            if follows_outage {
-                positions.record_outage(get_time(seconds));
-            }
-            let stored = positions.record_sample(create_sample(msn), get_time(seconds));
-            assert_eq!(stored, create_sample(expected_msn), "seconds={seconds}");
+            let msn = simulate_samples(0..=end_s, Some(40));
+            assert_eq!(msn, expected_msn, "end_s={end_s}");
+        }
+    }
+
+    #[test]
+    fn pause_is_an_outage_even_if_the_edge_seems_ready_afterwards() {
+        for (pause_start_s, end_s, expected_msn) in [(20, 71, 120), (20, 72, 171), (4, 71, 5)] {
+            let msn = simulate_samples((0..=pause_start_s).chain(62..=end_s), None);
+            assert_eq!(
+                msn, expected_msn,
+                "pause_start_s={pause_start_s} end_s={end_s}"
+            );
         }
     }
 }
