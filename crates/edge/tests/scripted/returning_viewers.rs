@@ -19,6 +19,15 @@ fn parse_segment_numbers(playlist: &str) -> Vec<u64> {
     playlist.lines().filter_map(parse_line).collect()
 }
 
+fn format_part_line(index: u64) -> String {
+    let suffix = if index.is_multiple_of(6) {
+        ",INDEPENDENT=YES"
+    } else {
+        ""
+    };
+    format!("#EXT-X-PART:DURATION=0.333333,URI=\"p{index}.m4s\"{suffix}\n")
+}
+
 async fn reload_that_names_an_old_segment_gets_every_segment_from_there(version: Version) {
     let edge = TestEdge::start(version, 1800).await;
     let rewind_playlist = edge.fetch_text("dvr.m3u8").await;
@@ -36,14 +45,18 @@ async fn reload_that_names_an_old_segment_gets_every_segment_from_there(version:
         let expected: Vec<u64> = (expected_first_msn..300).collect();
         assert_eq!(parse_segment_numbers(&playlist), expected, "{path}");
         // Segment 284 is in the short playlist, so a viewer inside it also gets older parts.
-        let is_common_line = |line: &&str| {
-            !(path.contains("=284&") && line.starts_with("#EXT-X-PART:"))
-                || rewind_playlist.contains(line)
-        };
-        let playlist: String = playlist
+        let first_part_index = 6 * if path.contains("=284&") { 284 } else { 296 };
+        let part_lines = playlist
             .split_inclusive('\n')
-            .filter(is_common_line)
-            .collect();
+            .filter(|line| line.starts_with("#EXT-X-PART:"));
+        assert_eq!(
+            Vec::from_iter(part_lines),
+            Vec::from_iter((first_part_index..1800).map(format_part_line)),
+            "{path}"
+        );
+        let playlist = (first_part_index..6 * 296).fold(playlist, |text, index| {
+            text.replace(&format_part_line(index), "")
+        });
         let first_uri_offset = playlist
             .find(&format!("s{expected_first_msn}.m4s"))
             .unwrap();
