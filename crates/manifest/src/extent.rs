@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use livetier_timeline::TrackId;
+use livetier_timeline::{Position, TrackId};
 
 use crate::{PlaylistVariant, Span, StreamListing};
 
@@ -28,14 +28,15 @@ pub struct ResumePoint {
     pub download_msn: u64,
     /// The oldest segment that the viewer's previous playlist did not show as complete.
     pub incomplete_msn: u64,
-    /// The viewer has some parts of `incomplete_msn`, so it must not load that segment whole.
-    pub is_inside_segment: bool,
+    /// The number of parts of `incomplete_msn` that the viewer knows. With any, it must not load that
+    /// segment whole.
+    pub known_part_count: u32,
 }
 
 impl ResumePoint {
     /// hls.js loads parts only if the list of parts starts in a segment before its own.
     fn lacks_parts(self, first_msn_with_parts: u64) -> bool {
-        self.is_inside_segment && self.incomplete_msn.max(1) <= first_msn_with_parts
+        self.known_part_count > 0 && self.incomplete_msn.max(1) <= first_msn_with_parts
     }
 }
 
@@ -62,13 +63,38 @@ impl StreamListing {
             true => listing.find_window(kept_us).start.max(msns.start),
             false => msns.start,
         };
+        let first_msn_with_parts = match self.has_unplayable_last_part(track) {
+            true => msns.end,
+            false => {
+                listing
+                    .find_window(PART_WINDOW * definition.target_duration_us())
+                    .start
+            }
+        };
         Extent {
             msns,
             first_written_msn,
-            first_msn_with_parts: listing
-                .find_window(PART_WINDOW * definition.target_duration_us())
-                .start,
+            first_msn_with_parts,
         }
+    }
+
+    /// Whether `track` has ended, and a track of the other kind has ended before the middle of its last part.
+    /// If parts are listed, hls.js ends only when both kinds have buffered that time.
+    /// See `journal/v11-hls-js-end.md`.
+    fn has_unplayable_last_part(&self, track: TrackId) -> bool {
+        let listing = &self.tracks[usize::from(track)];
+        let find_midpoint_us = || {
+            let segment = listing.get_recent_segment(listing.last_position()?.msn)?;
+            Some(listing.presentation_end_us()? - i64::from(segment.parts.last()?.duration_us / 2))
+        };
+        let get_kind = |id| self.definition.tracks[usize::from(id)].kind;
+        let ends_earlier = |other| {
+            let end_us = self.tracks[usize::from(other)].presentation_end_us();
+            self.has_track_ended(other) && end_us.is_some() && end_us <= find_midpoint_us()
+        };
+        self.has_track_ended(track)
+            && (self.definition.track_ids())
+                .any(|other| get_kind(other) != get_kind(track) && ends_earlier(other))
     }
 
     /// Extends [`Self::find_extent`] back to `point`, or as far as the rewind window reaches.
@@ -88,14 +114,22 @@ impl StreamListing {
         let first_msn = point.download_msn.clamp(oldest_msn, extent.msns.start);
         // Only the segments of the short playlist have their parts on every edge.
         let recent_msn = listing.find_window(self.definition.live_window_us()).start;
-        let (first_msn_with_parts, first_needed_msn) =
-            if point.lacks_parts(extent.first_msn_with_parts) && recent_msn <= point.incomplete_msn
-            {
-                let msn = point.incomplete_msn.saturating_sub(2).max(recent_msn);
-                (msn, msn)
-            } else {
-                (extent.first_msn_with_parts, point.incomplete_msn)
-            };
+        let next_position = Position {
+            msn: point.incomplete_msn,
+            part: point.known_part_count,
+        };
+        let knows_all_parts =
+            self.has_track_ended(track) && Some(next_position) > listing.last_position();
+        let (first_msn_with_parts, first_needed_msn) = if point
+            .lacks_parts(extent.first_msn_with_parts)
+            && !knows_all_parts
+            && recent_msn <= point.incomplete_msn
+        {
+            let msn = point.incomplete_msn.saturating_sub(2).max(recent_msn);
+            (msn, msn)
+        } else {
+            (extent.first_msn_with_parts, point.incomplete_msn)
+        };
         Some(Extent {
             msns: first_msn..extent.msns.end,
             first_written_msn: match variant.is_delta {

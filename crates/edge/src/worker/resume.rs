@@ -58,7 +58,7 @@ impl PlaybackPosition {
             first_listed_msn: None,
         };
         ResumePoint {
-            is_inside_segment: position.part > 0,
+            known_part_count: position.part,
             ..point
         }
     }
@@ -121,7 +121,7 @@ fn create_point(incomplete_msn: u64) -> ResumePoint {
     ResumePoint {
         download_msn: incomplete_msn.saturating_sub(DOWNLOAD_LAG_SEGMENTS),
         incomplete_msn,
-        is_inside_segment: false,
+        known_part_count: 0,
     }
 }
 

@@ -1,5 +1,5 @@
 use jiff::{SignedDuration, Timestamp};
-use livetier_manifest::{Encoding, PlaylistVariant, Span};
+use livetier_manifest::{Encoding, PlaylistVariant, ResumePoint, Span};
 use livetier_timeline::{InitId, TrackId};
 use proptest::{prelude::*, test_runner::RngSeed};
 
@@ -244,6 +244,42 @@ fn merge_delta(delta: &str, full: &str) -> String {
         .and_then(|map| kept.strip_prefix(map))
         .unwrap_or(kept);
     [header].into_iter().chain(skipped).chain([kept]).collect()
+}
+
+#[test]
+fn ended_track_that_outlasts_the_other_kind_has_parts_only_for_a_viewer_who_lacks_some() {
+    let variant = PlaylistVariant {
+        span: Span::Live,
+        is_delta: false,
+    };
+    for video_part_count in [5, 6] {
+        let mut fixture = Fixture::new(&["a0", "v0"], 7200);
+        fixture.publish_parts("a0", 6);
+        fixture.publish_parts("v0", video_part_count);
+        fixture.end_stream();
+        let listing = fixture.extend_listing(0);
+        let text = render_playlist(&listing, Span::Live, false).unwrap();
+        assert_eq!(
+            text.contains("#EXT-X-PART:"),
+            video_part_count == 6,
+            "{text}"
+        );
+        assert!(text.ends_with("s102.m4s\n#EXT-X-ENDLIST\n"), "{text}");
+        for known_part_count in 0..=2 {
+            let point = ResumePoint {
+                download_msn: 100,
+                incomplete_msn: 102,
+                known_part_count,
+            };
+            let extent = listing
+                .find_resumed_extent(TrackId(0), variant, point)
+                .unwrap();
+            assert_eq!(
+                extent.first_msn_with_parts <= 102,
+                video_part_count == 6 || known_part_count == 1
+            );
+        }
+    }
 }
 
 proptest! {
