@@ -1,13 +1,24 @@
-# V20: dash.js freezes on a predicted segment that becomes a gap
+# V20: dash.js froze on a predicted segment that became a gap
 
-**Found by** a model tester of the clients. It is open.
+**Found by** a model tester of the clients.
 
-**Symptom.** After an encoder restart that leaves one gap segment, unsteered dash.js gets 404 on every retry, and is
-still frozen 40 s later. If the gap comes from a late video start, 0.1.0 played on, so that case is a regression.
+**Symptom.** After an encoder restart that left one gap segment, dash.js got 404 on every retry, and was
+still frozen 40 s later. If the gap came from a late video start, 0.1.0 played on, so that case was a regression.
 
-**Cause.** `manifest/src/dash/forecast.rs` predicts the next numbers, and the edge answers a number that became a gap
-with 404. dash.js appears to use up its retries on it.
+**Cause.** `manifest/src/dash/forecast.rs` predicts the next numbers, and a number that became a gap gets 404. In dash.js
+5.3.0, `HTTPLoader._retriggerRequest` repeats the URL regardless of later manifests. After the last attempt,
+`FragmentController` blacklists the request's service location. Without another one, the next request of any period raises
+`URL_RESOLUTION_FAILED`, which stops every scheduler.
 
-**Attempts.** None.
+**Fix.** A manifest with predictions has a `BaseURL` whose service location contains the manifest's version, so the
+blacklisted name is no longer in use. A steered manifest has it after its pathways, as a last resort. A track that ends
+with a declared gap gets no predictions.
 
-**Test.** `tests/cases/run V20`, an expected failure.
+**Other attempts.** An empty 200 for the gap let unsteered dash.js play on. It was not kept, because P1b calls an empty
+200 a violation. Status 204 and a redirect to the next segment are other content too, and were not built. The predictions
+must stay, because dash.js needs them after a failed reload.
+
+**Cost.** One line in the manifest. dash.js still sends 16 requests for the gap, and can raise error 27 while it plays on.
+
+**Test.** `manifest_after_a_gap_has_a_service_location_that_did_not_predict_it`, `declared_gap_is_not_predicted`, and
+`tests/cases/run V20`.

@@ -8,6 +8,6 @@ then on.
 **Cause.** Inferred: the first segments after the discontinuity start at different media times, and Shaka aligns each
 track by itself.
 
-**Attempts.** None. A declared gap gave equal offsets in one run, but causes V20.
+**Attempts.** None. A declared gap gave equal offsets in one run.
 
 **Test.** `tests/cases/run V21`, an expected failure.

@@ -11,8 +11,20 @@ old period's.
 
 The timeline of `m2-dash-timeline.md`, in which a period with a successor has a duration.
 
-A model tester of the fix found that dash.js then froze for twice the outage. That is still open.
-`GapController._jumpGap` waits in real time through a hole between periods.
+A model tester of the fix found that dash.js then froze for twice the outage.
+`GapController._jumpGap` waits in real time through a hole before a buffered range. Without such a range, it seeks to the
+period's end as soon as it has noticed the stall, which takes 1 to 2 s. So dash.js must not preload a period that follows
+a longer hole, and it preloads only after it has requested or buffered all of the previous one.
+
+- The period before the hole ends 0.25 s after its media, and has one more predicted segment beyond that end.
+- After the seek, `getValidTimeAheadOfTargetTime` searches 30 s, or to the period's end if it has one. So a growing period
+  after a hole of over 20 s has a duration, which ends 90 s after its media.
+- The seek needs a stall within 1.5 s of the period's end. A period with a track that ends over 1 s early is left as it
+  was, so dash.js still waits through that hole. That is open. It needs parts of about a second or more, or a dead track.
+
+After an outage of 45 s, dash.js froze for 43.0 s and hls.js for 42.4 s.
+
+## Other attempts
 
 - The first guess was the time source, which stood still during the outage. That of a reloaded manifest now runs on
   (`time_source_of_a_reloaded_manifest_runs_on_during_an_outage`), but an outage of 20 s still froze dash.js for 44 s.
@@ -27,8 +39,9 @@ A model tester of the fix found that dash.js then froze for twice the outage. Th
 
 ## Cost
 
-That of the timeline.
+That of the timeline, and a last period whose duration grows with each reload.
 
 ## Test
 
 `ended_stream_is_static_for_new_players_and_keeps_its_timing_for_others` checks the duration.
+`period_before_an_outage_cannot_be_buffered_to_its_end` and `tests/cases/run V3` check the seek.

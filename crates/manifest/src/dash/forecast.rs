@@ -5,6 +5,7 @@
 //! can go on, and has expiry events throughout them. See `journal/m2-dash-timeline.md`.
 
 use super::periods::{Period, TrackRun};
+use crate::format::XmlText;
 
 /// The time of each expiry event, from the end of the listed media. A player whose reloads succeed
 /// has a newer manifest before it gets to the first.
@@ -13,6 +14,9 @@ const EXPIRY_OFFSETS_MS: [i64; 12] = [
 ];
 /// Reaches past the last expiry event by more than a browser needs to have buffered.
 const FORECAST_DURATION_US: u32 = 45_000_000;
+/// After a seek, dash.js searches the next 30 s for a segment, unless the period has a duration.
+const OPEN_PERIOD_SEARCH_US: i64 = 20_000_000;
+const NAMESPACE: &str = "urn:livetier:forecast";
 
 /// How a manifest prepares its player for a failure of the edge.
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +56,38 @@ pub(super) fn write_predicted_segments(text: &mut String, run: &TrackRun) {
     for (duration_us, repeat_count) in [(duration_us * 5 / 3, 0), (duration_us, repeat_count)] {
         append!(
             text,
-            "<next:S xmlns:next=\"urn:livetier:forecast\" d=\"{duration_us}\" r=\"{repeat_count}\"/>"
+            "<next:S xmlns:next=\"{NAMESPACE}\" d=\"{duration_us}\" r=\"{repeat_count}\"/>"
         );
     }
+}
+
+/// Adds a segment after the end of `period`, which dash.js therefore never requests.
+///
+/// That keeps it from preloading the next period, after which it would wait through the outage in real
+/// time. It stalls and seeks instead. See `journal/v3-dash-js-encoder-outage.md`.
+pub(super) fn write_unreachable_segment(text: &mut String, period: &Period) {
+    let time_us = period.decode_time_us + period.duration_us + i64::from(FORECAST_DURATION_US);
+    append!(
+        text,
+        "<next:S xmlns:next=\"{NAMESPACE}\" t=\"{time_us}\" d=\"{FORECAST_DURATION_US}\"/>"
+    );
+}
+
+/// Returns a duration for the growing `period` if dash.js needs one to find it from `previous`.
+/// It reaches beyond the predicted segments, so that playback never gets to it.
+pub(super) fn find_provisional_duration_us(previous: &Period, period: &Period) -> Option<i64> {
+    (previous.skipped_outage_us > OPEN_PERIOD_SEARCH_US)
+        .then(|| period.duration_us + 2 * i64::from(FORECAST_DURATION_US))
+}
+
+/// Names `url` with a service location that changes with the manifest's `version`.
+///
+/// A predicted segment that becomes a gap gets 404. dash.js then blacklists the service location, and
+/// stops loading if it has no other. See `journal/v20-dash-js-freezes-on-predicted-gap.md`.
+pub(super) fn write_versioned_base_url(text: &mut String, url: &str, version: u128) {
+    append!(
+        text,
+        " <BaseURL serviceLocation=\"_version.{version}\">{}</BaseURL>\n",
+        XmlText(url)
+    );
 }

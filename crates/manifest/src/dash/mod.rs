@@ -80,6 +80,7 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
         periods: periods.as_ref()?,
         segment_duration_us,
         is_static: is_replay || (stream.ended && options.has_seen_end),
+        predicts_segments: recovery != Recovery::None,
     };
     let mut root = String::new();
     writer.write_root(&mut root);
@@ -101,7 +102,14 @@ fn render_periods(
     for (index, period) in periods.iter().enumerate() {
         let next = periods.get(index + 1);
         let recovery = next.map_or(recovery, |_| Recovery::None);
-        write_period_start(&mut text, stream, period, next);
+        let duration_us = match (next, periods[..index].last()) {
+            (Some(_), _) => Some(period.duration_us),
+            (None, Some(previous)) if presentation == Presentation::Live && !stream.ended => {
+                forecast::find_provisional_duration_us(previous, period)
+            }
+            (None, _) => None,
+        };
+        write_period_start(&mut text, stream, period, duration_us);
         if recovery != Recovery::None {
             forecast::write_expiry_events(&mut text, period);
         }
@@ -118,7 +126,7 @@ fn write_period_start(
     text: &mut String,
     stream: &StreamListing,
     period: &Period,
-    next: Option<&Period>,
+    duration_us: Option<i64>,
 ) {
     let (sequence, msn) = (period.first.discontinuity_sequence, period.first.msn);
     append!(
@@ -127,12 +135,8 @@ fn write_period_start(
         stream.epoch,
         Seconds(period.start_us as u64)
     );
-    if next.is_some() {
-        append!(
-            text,
-            " duration=\"PT{}S\"",
-            Seconds(period.duration_us as u64)
-        );
+    if let Some(duration_us) = duration_us {
+        append!(text, " duration=\"PT{}S\"", Seconds(duration_us as u64));
     }
     text.push_str(">\n");
 }
@@ -143,6 +147,7 @@ struct ManifestWriter<'a> {
     periods: &'a RenderedPeriods,
     segment_duration_us: u64,
     is_static: bool,
+    predicts_segments: bool,
 }
 
 impl ManifestWriter<'_> {
@@ -223,7 +228,21 @@ impl ManifestWriter<'_> {
             Delivery::Direct { base_url } => base_url.as_str(),
             Delivery::Steered { .. } => "",
         };
-        write_pathways(text, "BaseURL", base_url, "");
+        write_pathways(
+            text,
+            "BaseURL",
+            if self.predicts_segments { "" } else { base_url },
+            "",
+        );
+        if self.predicts_segments {
+            let url = match self.options.delivery {
+                Delivery::Steered { pathways, .. } if let Some(first) = pathways.first() => {
+                    &first.base_url
+                }
+                _ => self.options.stream_path,
+            };
+            forecast::write_versioned_base_url(text, url, get_dash_version(self.stream));
+        }
         if self.is_static {
             return;
         }

@@ -11,6 +11,10 @@ use crate::{StreamListing, TrackListing, listing::Entry};
 const DEAD_TRACK_GAP_COUNT: u64 = 3;
 /// dash.js leaves a period only if its audio and its video both end this close to the period's end.
 const MAX_END_DIFFERENCE_US: i64 = 250_000;
+/// dash.js takes up to this long to notice a stall, so it crosses a shorter outage sooner by waiting.
+const STALL_DETECTION_US: i64 = 2_000_000;
+/// A stalled dash.js seeks to the next period only if it is within 1.5 s of its period's end.
+const MAX_STALL_DISTANCE_US: i64 = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Presentation {
@@ -32,6 +36,8 @@ pub(super) struct Period<'a> {
     pub omitted_us: i64,
     /// The decode time of `first`.
     pub decode_time_us: i64,
+    /// The time until the next period, if dash.js is to seek across it. Otherwise 0.
+    pub skipped_outage_us: i64,
     pub tracks: Vec<TrackRun<'a>>,
 }
 
@@ -95,6 +101,7 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
             start_us: first.date_us.max(0) / 1000 * 1000,
             duration_us: 0,
             omitted_us: 0,
+            skipped_outage_us: 0,
             decode_time_us: get_decode_time_us(first).unwrap_or(elapsed_us).max(0),
             tracks: tracks
                 .filter_map(|id| find_run(stream, id, first.msn..end_msn))
@@ -249,6 +256,14 @@ fn trim_periods(periods: &mut Vec<Period>) {
                 .duration_us
                 .min(playable_us)
                 .min(next_start_us - period.start_us);
+            let outage_us = next_start_us - period.start_us - playable_us;
+            if outage_us > STALL_DETECTION_US
+                && (period.iter_track_durations())
+                    .all(|track_us| playable_us - track_us <= MAX_STALL_DISTANCE_US)
+            {
+                // A period that dash.js has buffered to its end would make it preload the next one.
+                (period.duration_us, period.skipped_outage_us) = (playable_us, outage_us);
+            }
         }
         next_start_us = next_start_us.min(period.start_us);
     }
@@ -300,11 +315,14 @@ impl Period<'_> {
             .unwrap_or(0)
     }
 
-    /// Whether `run` trails the others by at most the segment that they have just begun.
+    /// Whether `run` has its track's newest segment, and trails the others by at most the one that they
+    /// have just begun.
     pub fn is_live_media(&self, run: &TrackRun) -> bool {
-        self.tracks
-            .iter()
-            .all(|other| other.msns.end <= run.msns.end + 1)
+        run.listing.get_entry(run.msns.end).is_none()
+            && self
+                .tracks
+                .iter()
+                .all(|other| other.msns.end <= run.msns.end + 1)
     }
 
     /// Returns the decode times that `entry` of `run` is listed with.

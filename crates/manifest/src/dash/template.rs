@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{
-    forecast::{Recovery, write_predicted_segments},
+    forecast::{Recovery, write_predicted_segments, write_unreachable_segment},
     periods::{Period, Presentation, TrackRun},
 };
 use crate::{MediaFile, StreamListing, format::Seconds};
@@ -74,7 +74,9 @@ pub(super) fn write_segment_template(
         text,
         ranges.map(|range| range.start as u64..range.end as u64),
     );
-    if recovery != Recovery::None && period.is_live_media(run) {
+    if period.skipped_outage_us > 0 && !stream.ended {
+        write_unreachable_segment(text, period);
+    } else if recovery != Recovery::None && period.is_live_media(run) {
         write_predicted_segments(text, run);
     }
     text.push_str("</SegmentTimeline></SegmentTemplate>\n");

@@ -241,8 +241,91 @@ fn steered_manifest_has_a_location_for_each_pathway_in_the_order_of_the_schema()
         .filter(|node| node.is_element());
     assert_eq!(
         Vec::from_iter(elements.map(|node| node.tag_name().name())).join(" "),
-        "BaseURL BaseURL Location Location ServiceDescription Period UTCTiming UTCTiming ContentSteering"
+        "BaseURL BaseURL BaseURL Location Location ServiceDescription Period UTCTiming UTCTiming ContentSteering"
     );
+}
+
+fn render_direct_reload(fixture: &mut Fixture) -> String {
+    let delivery = Delivery::Direct {
+        base_url: String::new(),
+    };
+    render_manifest(&fixture.extend_listing(0), &delivery, true).unwrap()
+}
+
+#[test]
+fn manifest_after_a_gap_has_a_service_location_that_did_not_predict_it() {
+    let direct = Delivery::Direct {
+        base_url: String::new(),
+    };
+    let steered = Delivery::Steered {
+        server_uri: "https://a/steering.json".into(),
+        pathways: vec![Pathway {
+            id: "a".into(),
+            base_url: "https://a/".into(),
+        }],
+    };
+    for (delivery, expected_url) in [(direct, "/live/final/"), (steered, "https://a/")] {
+        let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+        let [before, after] = [&["v0", "a0"][..], &["v0"]].map(|tracks| {
+            fixture.publish_segments(tracks, 4);
+            let text = render_manifest(&fixture.extend_listing(0), &delivery, true).unwrap();
+            let document = roxmltree::Document::parse(&text).unwrap();
+            let last = document
+                .descendants()
+                .rfind(|node| node.has_tag_name("BaseURL"))
+                .unwrap();
+            assert_eq!(last.text(), Some(expected_url));
+            last.attribute("serviceLocation").map(str::to_owned)
+        });
+        assert_ne!(before, after);
+    }
+}
+
+#[test]
+fn declared_gap_is_not_predicted() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 2);
+    fixture.publish_parts("v0", 1);
+    let predicts_audio =
+        |text: String| text.split_once(r#"id="a0""#).unwrap().1.contains("<next:S");
+    assert!(predicts_audio(render_direct_reload(&mut fixture)));
+    fixture.insert_discontinuity();
+    assert!(
+        fixture.stream().tracks[1]
+            .get_segment(102)
+            .unwrap()
+            .is_gap()
+    );
+    assert!(!predicts_audio(render_direct_reload(&mut fixture)));
+}
+
+#[test]
+fn period_before_an_outage_cannot_be_buffered_to_its_end() {
+    for (outage_s, expected_durations_s, expected_unreachable_count) in [
+        (1, [Some(4.0), None], 0),
+        (10, [Some(4.25), None], 2),
+        (45, [Some(4.25), Some(92.0)], 2),
+    ] {
+        let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+        fixture.publish_segments(&["v0", "a0"], 2);
+        fixture.insert_discontinuity();
+        fixture.received_at_us += (4 + outage_s) * 1_000_000;
+        fixture.publish_segments(&["v0", "a0"], 1);
+        let periods = list_periods(&mut fixture, true);
+        assert_eq!(
+            Vec::from_iter(periods.iter().map(|period| period.duration_s)),
+            expected_durations_s
+        );
+        let text = render_direct_reload(&mut fixture);
+        assert_eq!(
+            text.matches(r#"forecast" t="49250000""#).count(),
+            expected_unreachable_count,
+            "{text}"
+        );
+        fixture.end_stream();
+        assert!(!render_direct_reload(&mut fixture).contains("<next:S"));
+        assert_eq!(list_periods(&mut fixture, true)[1].duration_s, None);
+    }
 }
 
 #[test]

@@ -16,6 +16,7 @@ pub struct Fixture {
     pub first_msn: u64,
     pub part_duration_us: u32,
     pub has_decode_times: bool,
+    pub received_at_us: i64,
     /// Extended by every call of [`Self::extend_listing`], as on a running edge.
     listings: Vec<Arc<TrackListing>>,
 }
@@ -57,6 +58,7 @@ impl Fixture {
             first_msn: 100,
             part_duration_us: 1_000_000,
             has_decode_times: true,
+            received_at_us: START_DATE_US,
             listings,
         };
         let definition = serde_json::from_value(definition).unwrap();
@@ -123,7 +125,7 @@ impl Fixture {
                 decode_time_us: self
                     .has_decode_times
                     .then(|| self.stream().tracks[usize::from(id)].end_us()),
-                received_at_us: START_DATE_US,
+                received_at_us: self.received_at_us,
             };
             self.apply_command(Command::PutPart {
                 stream: STREAM.into(),
