@@ -62,6 +62,7 @@ impl Edge {
             downtime: Downtime::load(&context),
             is_closing: false.into(),
             sessions: Sessions::default(),
+            downloads: Default::default(),
             audience: Audience::default(),
             inboxes: (0..config.thread_count).map(|_| Arc::default()).collect(),
         });

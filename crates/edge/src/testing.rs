@@ -21,6 +21,8 @@ const BATCH_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// The real lister and one real worker, which the caller drives.
 pub struct ManualEdge {
+    /// Whether the next connections use HTTP/1.1.
+    pub uses_http1: bool,
     lister: Lister,
     worker: Worker,
     sender: InboxSender,
@@ -56,6 +58,7 @@ impl ManualEdge {
             player: Default::default(),
             downtime: Default::default(),
             is_closing: Default::default(),
+            downloads: Default::default(),
             audience: Default::default(),
             sessions: Default::default(),
             access_log: tokio::sync::mpsc::channel(1).0,
@@ -65,6 +68,7 @@ impl ManualEdge {
         });
         let inbox = shared.inboxes[0].clone();
         Self {
+            uses_http1: false,
             lister: Lister::new(relay, now),
             worker: Worker::new(0, shared, mailbox.clone(), now),
             sender: InboxSender { inbox, mailbox },
@@ -119,7 +123,7 @@ impl ManualEdge {
         let info = ConnectionInfo {
             peer_address: ([127, 0, 0, 1], 1).into(),
             is_tls: true,
-            is_http1: false,
+            is_http1: self.uses_http1,
         };
         let connection = self.connections.entry(id.connection);
         let connection = connection.or_insert_with(|| self.worker.open_connection(&info));
@@ -139,6 +143,12 @@ impl ManualEdge {
         self.server.open.insert(id, ManualResponse::default());
         self.worker
             .handle_request(connection, &request, &mut self.server);
+    }
+
+    pub fn close_connection(&mut self, connection: u64) {
+        if let Some(connection) = self.connections.remove(&connection) {
+            self.worker.close_connection(connection);
+        }
     }
 
     /// Takes a response that has ended.

@@ -13,6 +13,7 @@ use livetier_timeline::TrackId;
 use super::{
     Worker,
     documents::{DocumentRequest, is_dash_reload},
+    downloads::DownloadTracker,
     resume::{Outages, PlaybackPositions},
     tracks::{Target, TrackRequest, push_waiter},
     view::StreamView,
@@ -62,6 +63,7 @@ impl Worker {
         route: &Route,
         context: RequestContext,
         positions: &mut PlaybackPositions,
+        downloads: Option<&mut DownloadTracker>,
         responder: &mut dyn Responder,
     ) {
         if self
@@ -69,7 +71,7 @@ impl Worker {
                 request,
                 route,
                 context,
-                positions,
+                (positions, downloads),
                 context.arrived_at,
                 responder,
             )
@@ -113,7 +115,7 @@ impl Worker {
                     &request,
                     &route,
                     deferred.context,
-                    &mut deferred.positions,
+                    (&mut deferred.positions, None),
                     now,
                     responder,
                 )
@@ -129,7 +131,7 @@ impl Worker {
         request: &Request,
         route: &Route,
         context: RequestContext,
-        positions: &mut PlaybackPositions,
+        (positions, downloads): (&mut PlaybackPositions, Option<&mut DownloadTracker>),
         now: Instant,
         responder: &mut dyn Responder,
     ) -> Poll<()> {
@@ -156,7 +158,10 @@ impl Worker {
                             downtime: &self.shared.downtime,
                         },
                     )
-                    .map(|request| {
+                    .map(|mut request| {
+                        if let Some(downloads) = downloads {
+                            downloads.handle_request(stream, &mut request, &self.shared.relay);
+                        }
                         if let TrackFile::Media(file) = file {
                             let interval = stream.limits.get_media_interval(file);
                             self.admission.record_media_interval(interval);

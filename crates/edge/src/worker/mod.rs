@@ -4,6 +4,7 @@ mod access;
 mod assembly;
 mod dispatch;
 mod documents;
+mod downloads;
 mod inbox;
 mod media;
 mod pacing;
@@ -30,16 +31,20 @@ use livetier_timeline::TrackId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-pub use self::inbox::{Inbox, InboxSender, Message};
 use self::{
     access::{Authorizer, Grant},
     dispatch::{DeferredRequest, RequestContext},
+    downloads::{ClosedViewers, DownloadTracker},
     media::MediaStore,
     refusals::Refusals,
     resume::PlaybackPositions,
     seek::SeekDetector,
     tracks::TrackService,
     view::View,
+};
+pub use self::{
+    downloads::DownloadTable,
+    inbox::{Inbox, InboxSender, Message},
 };
 use crate::{
     access_log::{self, Sampler},
@@ -79,6 +84,7 @@ pub struct Shared {
     /// One for each worker thread.
     pub inboxes: Vec<Arc<Inbox>>,
     pub sessions: Sessions,
+    pub downloads: DownloadTable,
     pub audience: Audience,
     pub downtime: Downtime,
     /// See [`crate::rules::Confirmation::is_closing`].
@@ -119,6 +125,7 @@ pub struct Worker {
     deferred: Vec<DeferredRequest>,
     admission: Admission,
     lingering_sessions: LingeringSessions,
+    closed_viewers: ClosedViewers,
     active_connections: ActiveConnections,
     report: WorkerReport,
     authorizer: Authorizer,
@@ -137,6 +144,8 @@ pub struct Connection {
     is_http1: bool,
     seek_detector: SeekDetector,
     positions: PlaybackPositions,
+    /// Absent until the first request for a track.
+    downloads: Option<DownloadTracker>,
     ticket: Ticket,
     activity: Activity,
     membership: Option<Membership>,
@@ -158,6 +167,7 @@ impl Worker {
             deferred: Vec::new(),
             admission: Admission::new(now),
             lingering_sessions: LingeringSessions::default(),
+            closed_viewers: ClosedViewers::default(),
             active_connections: ActiveConnections::default(),
             report: WorkerReport::default(),
             authorizer: Authorizer::default(),
@@ -214,7 +224,12 @@ impl Worker {
         // Steered documents are always served: they send the viewer to an edge that has capacity.
         // Any other leads only to a refusal during a surge, which is cheaper without it.
         let needs_admission = match route.resource {
-            Resource::Track { .. } => true,
+            Resource::Track { .. } => {
+                if connection.downloads.is_none() {
+                    connection.downloads = Some(self.create_tracker(connection, request, &route));
+                }
+                true
+            }
             Resource::Document(DocumentKind::Multivariant(_)) => {
                 self.admission.record_new_session();
                 self.admission.is_in_surge() && !documents::is_steered(request.query)
@@ -225,6 +240,7 @@ impl Worker {
             responder.record_join(request.id);
         }
         if needs_admission && !self.admit_request(connection, request, &route) {
+            self.record_refused_position(connection, &route, now);
             responder.defer_retry(request.id);
             return Err(Refusal::Overloaded);
         }
@@ -253,9 +269,38 @@ impl Worker {
             &route,
             context,
             &mut connection.positions,
+            connection.downloads.as_mut(),
             responder,
         );
         Ok(())
+    }
+
+    fn create_tracker(
+        &self,
+        connection: &Connection,
+        request: &Request,
+        route: &Route,
+    ) -> DownloadTracker {
+        let key = (self.shared.sessions).compute_key(connection.client, request, route);
+        // One HTTP/2 connection has all requests of a viewer, and its address may have many viewers.
+        match connection.is_http1 || key.has_session_id {
+            true => self.shared.downloads.create_tracker(key),
+            false => DownloadTracker::default(),
+        }
+    }
+
+    fn record_refused_position(&self, connection: &mut Connection, route: &Route, now: Instant) {
+        if let Resource::Track {
+            epoch,
+            track_name,
+            file,
+        } = route.resource
+            && let Some(stream) = self.view.streams.get(&epoch)
+            && let Some(track) = stream.find_track(track_name)
+            && let Some(downloads) = &mut connection.downloads
+        {
+            downloads.record_position(stream, track, file, &self.shared.relay, now);
+        }
     }
 
     #[inline]
@@ -377,6 +422,7 @@ impl Handler for Worker {
             is_http1: info.is_http1,
             seek_detector: SeekDetector::default(),
             positions: PlaybackPositions::default(),
+            downloads: None,
             ticket: Ticket::default(),
             activity: Activity::default(),
             membership: None,
@@ -388,6 +434,13 @@ impl Handler for Worker {
         self.admission.release_ticket(connection.ticket);
         self.active_connections
             .remove_connection(&self.shared.audience, connection.activity);
+        if let Some(tracker) = connection.downloads {
+            self.closed_viewers.close_connection(
+                &self.shared.downloads,
+                tracker,
+                self.timer_fired_at,
+            );
+        }
         if let Some(membership) = connection.membership {
             self.lingering_sessions.close_connection(
                 &self.shared.sessions,
@@ -441,6 +494,8 @@ impl Handler for Worker {
             .remove_expired(&self.shared.sessions, now);
         self.active_connections
             .remove_expired(&self.shared.audience, now);
+        self.closed_viewers
+            .remove_expired(&self.shared.downloads, now);
         self.is_busy = responder.get_load().utilization > BUSY_UTILIZATION;
         responder.set_timer(now + TIMER_INTERVAL);
         self.update_environment();

@@ -16,8 +16,8 @@ use crate::{
 };
 
 /// A player's downloads trail the end of its last playlist by up to this many segments.
-const DOWNLOAD_LAG_SEGMENTS: u64 = 3;
-const LIVE_PLAYLIST: PlaylistVariant = PlaylistVariant {
+pub const DOWNLOAD_LAG_SEGMENTS: u64 = 3;
+pub const LIVE_PLAYLIST: PlaylistVariant = PlaylistVariant {
     span: Span::Live,
     is_delta: false,
 };
@@ -117,7 +117,7 @@ impl PlaybackPosition {
     }
 }
 
-fn create_point(incomplete_msn: u64) -> ResumePoint {
+pub fn create_point(incomplete_msn: u64) -> ResumePoint {
     ResumePoint {
         download_msn: incomplete_msn.saturating_sub(DOWNLOAD_LAG_SEGMENTS),
         incomplete_msn,

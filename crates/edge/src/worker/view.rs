@@ -1,7 +1,6 @@
 //! One worker thread's copy of the published state.
 
 use std::{
-    borrow::Cow,
     cell::Cell,
     sync::Arc,
     time::{Duration, Instant},
@@ -12,7 +11,10 @@ use livetier_manifest::{Document, Encoding, Extent, PlaylistVariant, ResumePoint
 use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
 
-use super::{resume::OutagePosition, tracks::TrackRequest};
+use super::{
+    resume::{LIVE_PLAYLIST, OutagePosition},
+    tracks::TrackRequest,
+};
 use crate::{
     heads::{Caching, PLAYLIST_TYPE, Response},
     lister::StreamUpdate,
@@ -44,6 +46,8 @@ pub struct StreamView {
 #[derive(Default)]
 pub struct TrackView {
     pub progress: TrackProgress,
+    /// The first segment of the short playlist.
+    pub first_live_msn: u64,
     /// When `progress.last_listed` last changed.
     listed_at: Option<Instant>,
     /// The requests that wait for the track to change.
@@ -55,7 +59,8 @@ pub struct TrackView {
     playlists: [[[Option<CachedPlaylist>; 2]; 2]; PlaylistVariant::COUNT],
 }
 
-type CachedPlaylist = Box<(Extent, Response)>;
+/// The shared playlist, and the last one that was extended to a resume point.
+type CachedPlaylist = Box<(Extent, Response, Option<(Extent, Response)>)>;
 
 impl View {
     pub fn find_stream(&self, name: &str) -> Option<&StreamView> {
@@ -131,6 +136,15 @@ impl StreamView {
             if is_new_listing {
                 track.playlists = Default::default();
             }
+        }
+        for track in self
+            .listing
+            .definition
+            .track_ids()
+            .filter(|_| is_new_listing)
+        {
+            let extent = self.listing.find_extent(track, LIVE_PLAYLIST);
+            self.tracks[usize::from(track)].first_live_msn = extent.msns.start;
         }
         has_released
     }
@@ -237,7 +251,7 @@ impl StreamView {
         encoding: Encoding,
         is_blocking: bool,
         resume_point: Option<ResumePoint>,
-    ) -> Option<Cow<'_, Response>> {
+    ) -> Option<&Response> {
         let listing = &self.listing;
         let variant = PlaylistVariant {
             is_delta: variant.is_delta && !listing.has_track_ended(track),
@@ -257,16 +271,24 @@ impl StreamView {
             &mut playlists[variant.to_index()][encoding as usize][usize::from(is_cacheable)];
         if cached.is_none() {
             let response = create_response(listing.get_playlist(track, variant)?);
-            *cached = Some(Box::new((listing.find_extent(track, variant), response)));
+            *cached = Some(Box::new((
+                listing.find_extent(track, variant),
+                response,
+                None,
+            )));
         }
-        let (extent, response) = cached.as_deref()?;
+        let (extent, response, resumed) = cached.as_deref_mut()?;
         if let Some(point) = resume_point.filter(|&point| !extent.covers_point(point)) {
             let resumed_extent = listing.find_resumed_extent(track, variant, point)?;
             if resumed_extent != *extent {
-                let document = listing.render_playlist(track, variant.span, &resumed_extent);
-                return Some(Cow::Owned(create_response(&document)));
+                resumed.take_if(|(extent, _)| *extent != resumed_extent);
+                let (_, response) = resumed.get_or_insert_with(|| {
+                    let document = listing.render_playlist(track, variant.span, &resumed_extent);
+                    (resumed_extent, create_response(&document))
+                });
+                return Some(response);
             }
         }
-        Some(Cow::Borrowed(response))
+        Some(response)
     }
 }

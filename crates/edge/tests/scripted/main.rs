@@ -26,3 +26,4 @@ mod playlists;
 mod returning_viewers;
 mod stream_end;
 mod tokens;
+mod trailing_viewers;

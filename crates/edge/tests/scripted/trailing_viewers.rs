@@ -1,0 +1,179 @@
+//! The playlist of a viewer that is refused, or whose downloads trail, has no gap. Time is virtual.
+
+use std::{sync::Arc, time::Duration};
+
+use livetier_edge::testing::{Load, ManualEdge, ManualResponse, RequestId};
+use livetier_relay::{
+    Event, Relay, RelayRole, read_clock,
+    testing::{ScriptedUpstream, build_definition, build_relay_options},
+};
+use livetier_timeline::Epoch;
+use tokio::{sync::mpsc, time::sleep};
+
+use crate::fixture::{STREAM, create_part};
+
+/// An edge whose stream starts with 20 segments of 6 parts.
+struct Playback {
+    upstream: Arc<ScriptedUpstream>,
+    edge: ManualEdge,
+    events: mpsc::Receiver<Event>,
+    epoch: Epoch,
+}
+
+#[tokio::test(start_paused = true)]
+async fn reload_at_the_live_edge_keeps_the_segment_that_its_viewer_is_loading() {
+    for (uses_http1, download_connection) in [(false, 0), (true, 1)] {
+        let mut playback = Playback::start(uses_http1).await;
+        // The viewer loads at a third of real time, and alternates between parts and segments.
+        for msn in 16..36 {
+            let file = [format!("p{}.m4s", 6 * msn), format!("s{msn}.m4s")];
+            let response = playback.fetch_file(download_connection, &file[msn as usize % 2]);
+            assert_eq!(response.await.status, Some(200));
+            playback.publish_segments(3).await;
+            let live_msn = 3 * msn - 26;
+            let file = format!("live.m3u8?_HLS_msn={live_msn}&_HLS_part=5");
+            assert_eq!(
+                playback.fetch_first_msn(0, &file).await,
+                msn.min(live_msn - 15)
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn viewer_that_was_refused_from_its_first_request_continues_where_it_was() {
+    for (uses_http1, refused_file) in [
+        (false, "live.m3u8"),
+        (false, "p100.m4s"),
+        (true, "s16.m4s"),
+        (true, "live.m3u8"),
+    ] {
+        let mut playback = Playback::start(uses_http1).await;
+        for connection in 100..200 {
+            playback.fetch_file(connection, "live.m3u8").await;
+        }
+        playback.edge.set_load(Load {
+            are_joins_starved: true,
+            ..Load::default()
+        });
+        for _ in 0..30 {
+            for connection in 100..200 {
+                playback.fetch_file(connection, "s0.m4s").await;
+            }
+            assert_eq!(playback.fetch_file(0, refused_file).await.status, Some(503));
+            playback.publish_segments(1).await;
+        }
+        playback.edge.set_load(Load::default());
+        playback.publish_segments(1).await;
+        for file in ["live.m3u8", "live.m3u8?_HLS_msn=50&_HLS_part=5"] {
+            let first_msn = playback.fetch_first_msn(uses_http1.into(), file).await;
+            assert!(
+                (16..=17).contains(&first_msn),
+                "{refused_file}, {file}: {first_msn}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_reload_of_a_viewer_from_another_edge_may_precede_its_first_download() {
+    let mut playback = Playback::start(false).await;
+    playback.publish_segments(30).await;
+    for file in ["live.m3u8?_HLS_msn=10", "live.m3u8?_HLS_msn=48"] {
+        assert_eq!(playback.fetch_first_msn(0, file).await, 7);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn position_outlives_the_connections_of_a_viewer_for_the_time_of_a_retry() {
+    for (uses_http1, query) in [(true, ""), (false, "?CMCD=sid%3D%22a%22")] {
+        let mut playback = Playback::start(uses_http1).await;
+        playback.fetch_file(0, &format!("s16.m4s{query}")).await;
+        playback.publish_segments(30).await;
+        for (connection, segment_count, expected_msn) in [(1, 4, 16), (2, 6, 44)] {
+            playback.edge.close_connection(connection - 1);
+            playback.publish_segments(segment_count).await;
+            let file = format!("live.m3u8{query}");
+            assert_eq!(
+                playback.fetch_first_msn(connection, &file).await,
+                expected_msn
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn playlist_stays_short_for_a_paused_viewer_after_a_rewind_and_beside_a_trailing_viewer() {
+    let mut playback = Playback::start(false).await;
+    playback.fetch_file(0, "s17.m4s").await;
+    for live_msn in 19..60 {
+        playback.fetch_file(0, "s0.m4s").await;
+        playback.fetch_file(1, "s17.m4s").await;
+        assert_eq!(
+            playback.fetch_first_msn(0, "live.m3u8").await,
+            live_msn - 15
+        );
+        playback.publish_segments(1).await;
+    }
+}
+
+impl Playback {
+    async fn start(uses_http1: bool) -> Self {
+        let upstream = ScriptedUpstream::new();
+        let epoch = upstream.create_stream(STREAM, build_definition(1));
+        let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&upstream));
+        let (relay, events) = Relay::start(options);
+        let mut edge = ManualEdge::new(relay, read_clock());
+        edge.uses_http1 = uses_http1;
+        let mut playback = Self {
+            upstream,
+            edge,
+            events,
+            epoch,
+        };
+        playback.publish_segments(20).await;
+        playback
+    }
+
+    /// Publishes in real time.
+    async fn publish_segments(&mut self, segment_count: u64) {
+        for _ in 0..6 * segment_count {
+            self.upstream
+                .publish_next_part(STREAM, "v0", create_part(0));
+            for _ in 0..9 {
+                self.advance_time(37).await;
+            }
+        }
+    }
+
+    async fn advance_time(&mut self, duration_ms: u64) {
+        sleep(Duration::from_millis(duration_ms)).await;
+        while let Ok(event) = self.events.try_recv() {
+            self.edge.handle_event(event, read_clock());
+        }
+        self.edge.advance_to(read_clock());
+    }
+
+    async fn fetch_file(&mut self, connection: u64, file: &str) -> ManualResponse {
+        let target = format!("/live/{STREAM}/{}/v0/{file}", self.epoch);
+        let id = RequestId {
+            connection,
+            stream: 1,
+        };
+        self.edge.send_request(id, &target, read_clock());
+        loop {
+            self.advance_time(1).await;
+            if let Some((_, response)) = self.edge.poll_response() {
+                return response;
+            }
+        }
+    }
+
+    async fn fetch_first_msn(&mut self, connection: u64, file: &str) -> u64 {
+        let playlist = String::from_utf8(self.fetch_file(connection, file).await.body).unwrap();
+        let value = playlist
+            .lines()
+            .find_map(|line| line.strip_prefix("#EXT-X-MEDIA-SEQUENCE:"));
+        value.expect(&playlist).parse().unwrap()
+    }
+}
