@@ -61,8 +61,9 @@ impl Disk {
             let name = entry?.file_name().to_string_lossy().into_owned();
             let version = name
                 .strip_prefix("log.v")
-                .or(name.strip_prefix("snapshot.v"));
-            if version.is_some_and(|version| !["1", "2"].contains(&version)) {
+                .or(name.strip_prefix("snapshot.v"))
+                .and_then(|version| version.parse::<u64>().ok());
+            if version.is_some_and(|version| ![1, 2].contains(&version)) {
                 let message = format!("file {name} does not have format version 1 or 2");
                 return Err(io::Error::new(ErrorKind::Unsupported, message));
             }
@@ -310,6 +311,16 @@ mod tests {
             Disk::open(directory.path()).unwrap_err().kind(),
             ErrorKind::Unsupported
         );
+    }
+
+    #[test]
+    fn copies_with_a_suffix_are_ignored_and_kept() {
+        let (directory, names) = (tempfile::tempdir().unwrap(), ["log.v1.bak", "snapshot.v2~"]);
+        for name in names {
+            fs::write(directory.path().join(name), "copy").unwrap();
+        }
+        Disk::open(directory.path()).unwrap();
+        assert_eq!(list_names(directory.path()), names);
     }
 
     #[test]
