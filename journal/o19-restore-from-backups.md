@@ -17,5 +17,32 @@ shields reconnected.
 without any reachable cache cannot be told from a power cut. Renewing the epochs after every power cut would cover it,
 but would give all viewers 404 in a fault that loses nothing.
 
-**Test.** `two_old_disks_beside_an_empty_one_wait_for_the_operator`, `restore_of_all_disks_is_detected`, the three
+**Tests.** `two_old_disks_beside_an_empty_one_wait_for_the_operator`, `restore_of_all_disks_is_detected`, the three
 `restore_that_only_*_can_detect_reuses_no_uri`, and `caches_get_time_to_report_a_restore_only_after_a_reboot`.
+
+## A restore with a reboot and without a cache
+
+A model tester uploaded before the shields reconnected, and 12 of 18 parts got the URIs of lost ones.
+
+| Option | Verdict |
+|---|---|
+| Wait for every shield | A dead shield stops ingest, and a restarted one knows nothing |
+| New epochs after every reboot of two origins | Complete, but every viewer gets 404 after a short power cut |
+| Store a file's inode number or birth time | Misses a restore that overwrites the files in place |
+| Store a file's change time in that file (chosen) | No program can set it, so every copy of the files shows |
+| Distrust a disk that has been unused for 5 minutes (chosen too) | Covers snapshots of volumes, which keep change times |
+
+**Fix.** An origin without a position reports such a disk to its peers. If two disks may be old, the recovery begins a
+generation, which renews the epochs before any upload. The stamp is rewritten only once the origin has caught up, so a
+restart in between hides nothing.
+
+**Cost.** One more fsync a second, and one more field between origins. Players must load the stream again when two
+machines were down for 5 minutes, or rebooted with copied directories, although nothing was lost.
+
+**What no fix can reach.** A snapshot of the volumes that boots within 5 minutes of being taken. A power cut at the instant
+of that snapshot leaves the same disks, clock and peers, and there the promises require the same URIs to continue. So one
+of the two cases must fail, and the limit only selects which. `restore_after_reboot_reuses_uris.py --snapshot` is an
+expected failure. Backups of 0.1.0 have no stamp.
+
+**Tests.** `restore_that_only_the_stamps_can_detect_reuses_no_uri`, `two_possible_backups_begin_a_generation_and_one_does_not`
+and the unit tests of `log/stamp.rs`. `reboot_of_all_origins_keeps_the_epoch` guards the other side.

@@ -1,4 +1,4 @@
-//! The high half of a term is its *generation*, which only a forced recovery raises.
+//! The high half of a term is its *generation*, which only a forced recovery or a restore raises.
 //!
 //! A generation may lack entries that were committed before it. As it is part of each entry's
 //! identifier, no crash can separate that fact from the recovery.

@@ -125,6 +125,8 @@ pub(crate) struct LogSummary {
     pub last: LogId,
     /// The last entry that an earlier process had synced, if the disk has lost it since.
     pub lost: Option<LogId>,
+    /// The disk may be a backup of unknown age, and `term` does not account for that yet.
+    pub may_be_backup: bool,
 }
 
 /// Entries from the leader. Without entries it is a heartbeat.

@@ -43,15 +43,21 @@ pub async fn run(context: NodeContext) -> Result<()> {
     configure_allocator();
     let data_dir = context.node().data_dir.clone();
     let host = Arc::new(context.clone());
-    let (origin, driver) =
+    let (origin, mut driver) =
         tokio::task::spawn_blocking(|| Origin::open(context, host, Options::default()))
             .await?
             .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
+    match log::detect_restore(&data_dir, origin.host.get_unix_time_s()) {
+        Ok(None) => {}
+        Ok(Some(reason)) => driver.mark_possible_backup(reason),
+        Err(error) => driver.mark_possible_backup(&format!("cannot read its stamp: {error}")),
+    }
     status::register_reports(&origin);
 
     let mut tasks = JoinSet::new();
     let replication = bind_listener(origin.context.node().replication.as_ref())?;
     tasks.spawn(peers::serve_peers(origin.clone(), replication));
+    tasks.spawn(log::update_stamp(origin.clone()));
     for task in origin.create_background_tasks() {
         tasks.spawn(task);
     }

@@ -1,10 +1,11 @@
 """All origins are restored from backups on rebooted machines, and an encoder uploads before the first probe.
 
-Usage: restore_after_reboot_reuses_uris.py [PART_COUNT] [--control]
+Usage: restore_after_reboot_reuses_uris.py [PART_COUNT] [--control] [--snapshot]
 Promise: P1a and P1c for parts that are acknowledged after the restore (O19, O20).
 Trigger: the backups lack 12 parts. The position files are removed, as a reboot does. A restarted encoder reads the
 position as soon as an origin answers, and sends its backlog of PART_COUNT parts. Then the shields reconnect.
-`--control` keeps the position files.
+`--control` keeps the position files. `--snapshot` leaves `log/stamp.v2` in place, with its change time, as the restore
+of a volume's snapshot of the last 5 minutes does.
 Expected: no URI is acknowledged twice, and the edge returns the bytes of the new parts.
 """
 
@@ -32,8 +33,13 @@ async def run_scenario(cluster) -> None:
     position_files = [path for name in cluster.origins for path in list_position_files(cluster, name)]
     for name in cluster.origins:
         cluster.kill_node(name)
-        cluster.wipe_disk(name)
-        shutil.copytree(cluster.directory / "backup" / name, cluster.get_data_directory(name))
+        data_directory = cluster.get_data_directory(name)
+        kept_names = ["stamp.v2"] * ("--snapshot" in sys.argv)
+        for path in list(data_directory.rglob("*")):
+            if path.is_file() and path.name not in kept_names:
+                path.unlink()
+        backup = cluster.directory / "backup" / name
+        shutil.copytree(backup, data_directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns(*kept_names))
     for path in [] if IS_CONTROL else position_files:
         os.remove(path)
     cluster.set_links(cluster.shields, cluster.origins, LINK_RESET)

@@ -288,6 +288,8 @@ async fn assert_directory_is_refused(origins: Origins, directory: &Path) {
 enum Rollback {
     ForcedRecovery,
     Restore,
+    /// Only the stamps show it. The following kinds have none, and so stand for recent snapshots.
+    RestoreWithRebootAndNewCaches,
     RestoreWithReboot,
     RestoreWithRebootAndNewShield,
     /// The origins have more records than the edge by the time that it reaches them.
@@ -339,6 +341,8 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
         );
     }
 
+    // No real backup is restored within the precision of its stamp.
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
     for name in NAMES {
         match rollback {
             Rollback::ForcedRecovery | Rollback::Restore => origins.kill_node(name).await.unwrap(),
@@ -347,10 +351,13 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
         origins.wipe_data(name).unwrap();
         if rollback != Rollback::ForcedRecovery || name == NAMES[0] {
             copy_directory(&directory.join(name), &origins.node(name).data_dir).unwrap();
+            if rollback != Rollback::RestoreWithRebootAndNewCaches {
+                fs::remove_file(origins.node(name).data_dir.join("log/stamp.v2")).unwrap();
+            }
         }
     }
     let restarted_caches: &[&str] = match rollback {
-        Rollback::Restore => &["shield-1", "edge-1"],
+        Rollback::Restore | Rollback::RestoreWithRebootAndNewCaches => &["shield-1", "edge-1"],
         Rollback::RestoreWithRebootAndNewShield | Rollback::RestoreWithRebootAndLateShield => {
             &["shield-1"]
         }
@@ -436,4 +443,27 @@ async fn restore_that_only_an_edge_can_detect_reuses_no_uri() {
 #[tokio::test]
 async fn restore_is_detected_after_the_origins_have_passed_the_lost_sequence() {
     assert_no_uri_is_reused(Rollback::RestoreWithRebootAndLateShield).await;
+}
+
+#[tokio::test]
+async fn restore_that_only_the_stamps_can_detect_reuses_no_uri() {
+    assert_no_uri_is_reused(Rollback::RestoreWithRebootAndNewCaches).await;
+}
+
+#[tokio::test]
+async fn reboot_of_all_origins_keeps_the_epoch() {
+    let mut origins = Origins::create(OriginSettings::default())
+        .start_nodes()
+        .await;
+    origins.publish_parts(&NAMES, 0..2).await;
+    let expected = origins.epoch;
+    for name in NAMES {
+        wait_for_stored_commit(&origins, name).await;
+    }
+    for name in NAMES {
+        stop_machine(&origins, name).await;
+    }
+    origins.restart_origins(&NAMES).await;
+    origins.update_epoch(NAMES[0]).await;
+    assert_eq!(origins.epoch, expected);
 }

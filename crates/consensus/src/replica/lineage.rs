@@ -27,8 +27,9 @@ pub(super) struct DiskProof {
 impl Replica {
     /// Numbers a new lineage from `unix_time_s` on. It then follows the lineages that the peers have
     /// forgotten in a reboot, which would otherwise cause a needless recovery when one reappears.
+    /// It is also the lowest generation after [`Self::mark_possible_backup`].
     pub fn set_start_time(&mut self, unix_time_s: u32) {
-        self.min_lineage_number = unix_time_s.into();
+        self.start_time_s = unix_time_s;
     }
 
     /// Returns whether the disk reaches `position`. Call it after [`Self::set_cluster`] and before
@@ -142,7 +143,7 @@ impl Replica {
         }
         proof.is_valid = false;
         self.lineages[self.id.index()] = Lineage {
-            number: self.min_lineage_number.max(latest.number + 1),
+            number: u64::from(self.start_time_s).max(latest.number + 1),
             incarnation: self.incarnation,
         };
         self.request_reports();

@@ -56,7 +56,7 @@ pub struct Replica {
     /// `None` once this replica holds everything that it may have confirmed before its start.
     recovery: Option<Recovery>,
     lineages: [Lineage; 3],
-    min_lineage_number: u64,
+    start_time_s: u32,
     is_fenced: bool,
     reads: Reads,
     links: [Link; 3],
@@ -186,7 +186,7 @@ impl Replica {
             persistence: Persistence::default(),
             recovery: Some(Recovery::default()),
             lineages: Default::default(),
-            min_lineage_number: 0,
+            start_time_s: 0,
             is_fenced: false,
             reads: Reads::default(),
             links: Default::default(),

@@ -27,6 +27,7 @@ pub(super) struct Recovery {
     /// The lowest generation that a forced recovery may begin, and when that permission expires.
     forced_generation: Option<(u32, Duration)>,
     is_validated: bool,
+    may_be_backup: bool,
     pub proof: DiskProof,
 }
 
@@ -41,6 +42,17 @@ impl Replica {
         if let Some(recovery) = &mut self.recovery {
             recovery.forced_generation = Some((min_generation, expires_at));
         }
+    }
+
+    /// Reports that the disk may be a backup. If a peer's may be old too, entries may be lost without
+    /// a trace, so the recovery begins a generation. Call it after [`Self::prove_disk`]. Returns
+    /// false, and has no effect, if a position shows what the disk must have.
+    pub fn mark_possible_backup(&mut self) -> bool {
+        let may_be_backup = self.get_disk_position().is_none();
+        if let Some(recovery) = &mut self.recovery {
+            recovery.may_be_backup = may_be_backup;
+        }
+        may_be_backup
     }
 
     /// Whether this replica may vote and accept entries.
@@ -77,6 +89,8 @@ impl Replica {
             term: self.term,
             last: self.log.last(),
             lost: recovery.and_then(|recovery| recovery.proof.lost_entry),
+            may_be_backup: recovery
+                .is_some_and(|recovery| recovery.may_be_backup && !recovery.is_validated),
         }
     }
 
@@ -100,7 +114,11 @@ impl Replica {
         let is_complete = self.iter_reports().count() == 2 && !self.is_majority_lost();
         let highest_term = self.get_highest_term();
         let term = match forced_generation {
-            _ if is_complete || self.is_validated() => highest_term,
+            _ if self.is_validated() => highest_term,
+            _ if is_complete && self.may_majority_be_old() => {
+                begin_generation(highest_term, self.start_time_s)
+            }
+            _ if is_complete => highest_term,
             // Even by force, two empty replicas must not form a new cluster without the third.
             Some((minimum, expires_at))
                 if self.now < expires_at && self.get_newest_entry().index > 0 =>
@@ -132,6 +150,13 @@ impl Replica {
     fn is_majority_lost(&self) -> bool {
         self.has_lost_entries(&self.summarize_log())
             && self.iter_reports().any(|log| self.has_lost_entries(&log))
+    }
+
+    /// Whether the disks of a quorum may all lack an entry, although no position proves it.
+    fn may_majority_be_old(&self) -> bool {
+        let may_be_old = |log: &LogSummary| log.may_be_backup || self.has_lost_entries(log);
+        self.iter_logs().any(|log| log.may_be_backup)
+            && self.iter_logs().filter(may_be_old).count() >= 2
     }
 
     /// Whether the replica of `log` may have confirmed entries that no known log has, and whose loss

@@ -261,6 +261,47 @@ fn two_old_disks_beside_an_empty_one_wait_for_the_operator() {
 }
 
 #[test]
+fn two_possible_backups_begin_a_generation_and_one_does_not() {
+    // The second replica is empty in the last case.
+    for (backup_count, is_wiped) in [(1, false), (2, false), (3, false), (1, true)] {
+        let is_loss_expected = backup_count > 1 || is_wiped;
+        let mut cluster = Cluster::start_healthy();
+        cluster.network.cut_replica(ReplicaId::Third, true, true);
+        cluster.measure_requests(&ReplicaId::Third.peers()).unwrap();
+        let backups = match is_loss_expected {
+            true => create_outdated_backups(&mut cluster, &ReplicaId::Third.peers()),
+            false => (cluster.machines.each_ref()).map(|machine| machine.files.clone()),
+        };
+        for (machine, backup) in cluster.machines.iter_mut().zip(backups).take(backup_count) {
+            machine.cut_power(&mut cluster.random);
+            machine.files = backup;
+            machine.start_process(cluster.now_ms, &mut cluster.random);
+            let process = machine.process.as_mut().unwrap();
+            assert!(process.replica.mark_possible_backup());
+        }
+        if is_wiped {
+            restart_replica(&mut cluster, 1, true);
+        }
+        cluster.network.is_cut = Default::default();
+        cluster.run_until_healthy().unwrap();
+        assert_eq!(has_reported_loss(&cluster), is_loss_expected);
+    }
+}
+
+#[test]
+fn copied_disks_that_reach_their_positions_begin_no_generation() {
+    let mut cluster = Cluster::start_healthy();
+    for machine in &mut cluster.machines {
+        machine.kill_process(&mut cluster.random);
+        machine.start_process(cluster.now_ms, &mut cluster.random);
+        let process = machine.process.as_mut().unwrap();
+        assert!(!process.replica.mark_possible_backup());
+    }
+    cluster.run_until_healthy().unwrap();
+    assert!(!has_reported_loss(&cluster));
+}
+
+#[test]
 fn restore_of_all_disks_is_detected() {
     let mut cluster = Cluster::start_healthy();
     let backups = create_outdated_backups(&mut cluster, &ReplicaId::ALL);

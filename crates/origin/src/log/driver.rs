@@ -98,6 +98,16 @@ impl Driver {
         }
     }
 
+    /// See [`Replica::mark_possible_backup`].
+    pub fn mark_possible_backup(&mut self, reason: &str) {
+        if self.replica.mark_possible_backup() {
+            tracing::warn!(
+                reason,
+                "data_dir may be a backup; if that of a peer may be too, each live stream gets a new epoch"
+            );
+        }
+    }
+
     /// Returns only if a committed entry cannot be decoded, or the position file cannot be written.
     pub async fn run(mut self, origin: &Arc<Origin>) -> Result<()> {
         self.replica.set_start_time(origin.host.get_unix_time_s());

@@ -4,6 +4,7 @@ mod driver;
 mod position;
 mod proposals;
 mod snapshots;
+mod stamp;
 mod state;
 mod version_1;
 
@@ -21,6 +22,7 @@ use livetier_wire::Backlog;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use position::PositionFile;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+pub(crate) use stamp::{detect_restore, update_stamp};
 pub(crate) use state::{Operation, Proposal, ProposalId, ReplicatedState};
 use tokio::{
     sync::{SetOnce, mpsc, oneshot, watch},

@@ -1,0 +1,128 @@
+//! Tells a restored `data_dir` from one that has only lost power, after a reboot has erased the position.
+//!
+//! The stamp file contains its own change time. No program can set that time, so a copy of the file
+//! contradicts its content. A snapshot of the whole volume keeps it, and shows only by its age.
+
+use std::{
+    fs::{File, Metadata},
+    io::{self, ErrorKind, Read},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::Origin;
+
+const STAMP_PATH: &str = "log/stamp.v2";
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between the two changes of the file in [`write_stamp`].
+const MAX_WRITE_TIME_MS: i64 = 250;
+/// Longer than a reboot. After such an outage, players have stopped retrying their playlists.
+const MAX_DOWNTIME_S: u32 = 300;
+
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    /// By the file system's clock.
+    changed_at_ms: i64,
+    unix_time_s: u32,
+}
+
+/// Returns the reason for which `data_dir` may be a backup. Without a stamp there is none.
+pub(crate) fn detect_restore(
+    data_dir: &Path,
+    unix_time_s: u32,
+) -> io::Result<Option<&'static str>> {
+    let mut file = match File::open(data_dir.join(STAMP_PATH)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let mut encoded = Vec::new();
+    file.read_to_end(&mut encoded)?;
+    let stamp: Stamp = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
+    // After a power cut the change time can be the earlier one, because only the content is synced.
+    if get_change_time_ms(&file.metadata()?) > stamp.changed_at_ms.saturating_add(MAX_WRITE_TIME_MS)
+    {
+        return Ok(Some("another program has copied or changed its files"));
+    }
+    let downtime_s = unix_time_s.saturating_sub(stamp.unix_time_s);
+    Ok(
+        (downtime_s > MAX_DOWNTIME_S)
+            .then_some("it has been unused for longer than a reboot takes"),
+    )
+}
+
+/// Keeps the stamp current. It begins once the log is, so that a restart cannot hide a restore.
+pub(crate) async fn update_stamp(origin: Arc<Origin>) {
+    origin.log.wait_until_synchronized().await;
+    loop {
+        let write = |origin: &Origin| {
+            write_stamp(
+                &origin.context.node().data_dir,
+                origin.host.get_unix_time_s(),
+            )
+        };
+        // An outdated stamp can only cause needless new epochs.
+        if let Err(error) = origin.run_blocking(write).await {
+            tracing::debug!(%error, "cannot write {STAMP_PATH}");
+        }
+        sleep(WRITE_INTERVAL).await;
+    }
+}
+
+fn write_stamp(data_dir: &Path, unix_time_s: u32) -> io::Result<()> {
+    let file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(data_dir.join(STAMP_PATH))?;
+    file.set_modified(SystemTime::now())?;
+    let stamp = Stamp {
+        changed_at_ms: get_change_time_ms(&file.metadata()?),
+        unix_time_s,
+    };
+    file.write_all_at(&postcard::to_vec(&stamp).map_err(io::Error::other)?, 0)?;
+    file.sync_data()
+}
+
+fn get_change_time_ms(metadata: &Metadata) -> i64 {
+    metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// Returns a `data_dir` whose stamp states a change time `offset_ms` from the present.
+    fn create_directory(offset_ms: i64) -> tempfile::TempDir {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir(directory.path().join("log")).unwrap();
+        assert_eq!(detect_restore(directory.path(), 1000).unwrap(), None);
+        write_stamp(directory.path(), 1000).unwrap();
+        let path = directory.path().join(STAMP_PATH);
+        let mut stamp: Stamp = postcard::from_bytes(&fs::read(&path).unwrap()).unwrap();
+        stamp.changed_at_ms += offset_ms;
+        fs::write(path, postcard::to_vec(&stamp).unwrap()).unwrap();
+        directory
+    }
+
+    #[test]
+    fn file_that_changed_after_its_stamp_is_a_copy() {
+        let reason = detect_restore(create_directory(-1000).path(), 1000).unwrap();
+        assert!(reason.unwrap().contains("copied"));
+    }
+
+    #[test]
+    fn original_file_may_be_a_backup_only_after_a_long_downtime() {
+        let directory = create_directory(600_000);
+        for (unix_time_s, expected) in [(0, false), (1300, false), (1301, true)] {
+            let reason = detect_restore(directory.path(), unix_time_s).unwrap();
+            assert_eq!(reason.is_some(), expected, "unix_time_s={unix_time_s}");
+        }
+    }
+}
