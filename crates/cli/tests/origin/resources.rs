@@ -2,12 +2,14 @@
 
 use std::fs;
 
+use bytes::Bytes;
 use livetier_cluster::testing::wait_until;
+use livetier_node::TokenScope;
 use livetier_timeline::{PartKey, TrackId};
 use livetier_wire::{FetchRequest, Priority};
 use tokio::task::JoinSet;
 
-use crate::fixture::{NAMES, Origins, send_with_retries};
+use crate::fixture::{NAMES, Origins, STREAM_PATH, send_with_retries};
 
 const MAX_MEMORY_MIB: u64 = 512;
 
@@ -23,6 +25,34 @@ async fn flood_of_the_largest_uploads_stays_within_the_memory_limit() {
         );
     }
     origins.publish_parts(&NAMES, 0..3).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_that_wait_for_a_quorum_hold_no_receive_window() {
+    let origins = Origins::create(Default::default()).start_nodes().await;
+    for name in &NAMES[1..] {
+        origins.kill_node(name).await.unwrap();
+    }
+    let url = origins.node(NAMES[0]).http_url().unwrap() + STREAM_PATH + "/discontinuity";
+    let token = origins.read_token(TokenScope::Ingest);
+    let (body, mut requests) = (Bytes::from(vec![1; 2 << 20]), JoinSet::new());
+    for _ in 0..64 {
+        let builder = origins.config().create_client_builder().unwrap();
+        let client = builder.http2_prior_knowledge().build().unwrap();
+        for _ in 0..8 {
+            requests.spawn(
+                client
+                    .post(&url)
+                    .bearer_auth(&token)
+                    .body(body.clone())
+                    .send(),
+            );
+        }
+    }
+    let mut responses = requests.join_all().await.into_iter().flatten();
+    assert!(responses.any(|response| response.status() == 503));
+    let peak_mib = origins.read_peak_memory_mib(NAMES[0]);
+    assert!(peak_mib < MAX_MEMORY_MIB, "{peak_mib} MiB");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -82,6 +82,14 @@ impl UploadBody {
         }
     }
 
+    /// Reads the remainder in the background, and stores none of it.
+    pub fn discard_chunks(&mut self) {
+        if let Some(mut chunks) = self.chunks.take() {
+            let discard = async move { while let Some(Ok(_)) = chunks.next().await {} };
+            tokio::spawn(timeout(DRAIN_TIMEOUT, discard));
+        }
+    }
+
     async fn collect_chunks(&mut self, max_bytes: usize) -> Result<Bytes, IngestError> {
         self.reserve_memory(self.declared_bytes as usize)?;
         let mut bytes = Vec::with_capacity(self.declared_bytes as usize);
@@ -136,10 +144,7 @@ fn convert_body_error(error: axum::Error) -> IngestError {
 /// sent everything, and would see a connection reset in place of the error.
 impl Drop for UploadBody {
     fn drop(&mut self) {
-        if let Some(mut chunks) = self.chunks.take() {
-            let discard = async move { while let Some(Ok(_)) = chunks.next().await {} };
-            tokio::spawn(timeout(DRAIN_TIMEOUT, discard));
-        }
+        self.discard_chunks();
     }
 }
 

@@ -142,6 +142,12 @@ impl IngestRequest {
         Ok(bytes)
     }
 
+    /// A handler must read or discard the body before it waits. Otherwise the connection buffers a
+    /// whole receive window, outside the memory budget.
+    pub fn discard_body(&mut self) {
+        self.body.discard_chunks();
+    }
+
     pub async fn read_json<T: DeserializeOwned>(&mut self) -> IngestResult<T> {
         let bytes = self.read_body(MAX_JSON_BYTES).await?;
         let json = axum::Json::from_bytes(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes));
@@ -194,7 +200,8 @@ impl IngestRequest {
     }
 
     /// Applies `commands` in order, up to the first rejection.
-    pub async fn commit_request(self, commands: Vec<Command>) -> IngestResult<Outcome> {
+    pub async fn commit_request(mut self, commands: Vec<Command>) -> IngestResult<Outcome> {
+        self.discard_body();
         let proposer = self.create_proposer()?;
         proposer.wait_for_close().await;
         proposer.commit_request(commands).await

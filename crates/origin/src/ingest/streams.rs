@@ -41,6 +41,7 @@ pub(super) async fn create_stream(mut request: IngestRequest) -> IngestResult {
 pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult {
     let name = request.parse_stream_name().await?;
     request.check_read_permission(&name)?;
+    request.discard_body();
     request.origin.require_current_state().await?;
     let sequencer = &request.origin.log.read_state().sequencer;
     let stream = sequencer.find_incarnation(&name, request.parse_epoch()?)?;
@@ -53,9 +54,10 @@ pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult {
 
 pub(super) async fn list_streams(
     State(state): State<IngestState>,
-    request: IngestRequest,
+    mut request: IngestRequest,
 ) -> IngestResult {
     request.check_token()?;
+    request.discard_body();
     request.origin.require_current_state().await?;
     let mut names: BTreeSet<_> = {
         let sequencer = &request.origin.log.read_state().sequencer;
@@ -178,6 +180,7 @@ pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<
     }
     let stream = request.authorize_publisher().await?;
     let EndQuery { force } = request.parse_query()?;
+    request.discard_body();
     wait_for_gateways(&request.origin, &stream, request.parse_epoch()?, force).await?;
     request
         .commit_command(Command::EndStream { stream })
@@ -227,8 +230,9 @@ pub(super) async fn delete_stream(mut request: IngestRequest) -> IngestResult<Js
         .map(describe_outcome)
 }
 
-pub(super) async fn get_steering(request: IngestRequest) -> IngestResult {
+pub(super) async fn get_steering(mut request: IngestRequest) -> IngestResult {
     request.check_permission(Permission::Admin)?;
+    request.discard_body();
     request.origin.require_current_state().await?;
     Ok(build_steering_response(&request.origin))
 }
