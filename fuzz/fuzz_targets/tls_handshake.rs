@@ -24,11 +24,10 @@ static RUN_HANDSHAKE: LazyLock<Runner> = LazyLock::new(|| {
     let private_key = identity.signing_key.serialize_der().try_into().unwrap();
     let key = CertifiedKey::from_der(vec![identity.cert.into()], private_key, &default_provider())
         .unwrap();
-    Box::new(build_handshake_runner(&TlsConfig {
-        address: ([127, 0, 0, 1], 0).into(),
-        certificate_resolver: Arc::new(SingleCertAndKey::from(key)),
-        ticket_secret: Some(vec![0; 32]),
-    }))
+    Box::new(build_handshake_runner(&TlsConfig::new(
+        ([127, 0, 0, 1], 0).into(),
+        Arc::new(SingleCertAndKey::from(key)),
+    )))
 });
 
 /// The length of each read, and then the ClientHello.

@@ -24,6 +24,7 @@ mod sessions;
 mod steering;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod ticket_key;
 mod token;
 mod traffic;
 mod worker;

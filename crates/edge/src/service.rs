@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use livetier_http::{Server, ServerConfig, TlsConfig};
-use livetier_node::{NodeContext, read_text_file};
+use livetier_node::NodeContext;
 use livetier_relay::{Event, Relay};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::Receiver;
@@ -144,19 +144,9 @@ fn build_server_config(context: &NodeContext) -> Result<ServerConfig> {
         .threads
         .map_or_else(std::thread::available_parallelism, Ok)
         .map(NonZeroUsize::get)?;
-    let ticket_path = node
-        .provider
-        .as_deref()
-        .map(|provider| config.ticket_key_path(provider));
-    let ticket_secret = ticket_path
-        .filter(|path| path.exists())
-        .as_deref()
-        .map(read_text_file)
-        .transpose()?;
     let tls = node.https.as_ref().map(|listener| TlsConfig {
-        address: listener.bind,
-        certificate_resolver: Arc::new(context.tls().clone()),
-        ticket_secret: ticket_secret.map(|text| text.trim().into()),
+        ticketer: crate::ticket_key::start_rotation(context),
+        ..TlsConfig::new(listener.bind, Arc::new(context.tls().clone()))
     });
     Ok(ServerConfig {
         thread_count,

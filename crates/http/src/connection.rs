@@ -9,7 +9,7 @@ use mio::net::TcpStream;
 use crate::delivery::SocketProgress;
 use crate::exchange::MIN_PROGRESS_BYTES;
 use crate::session::{MAX_HEAD_BYTES, Session, SessionContext, SlowReader};
-use crate::tls::{Alert, Handshake, HandshakeConfigs, PeerState, RecordLayer, TlsError};
+use crate::tls::{Alert, Handshake, HandshakeConfigs, KeyState, PeerState, RecordLayer, TlsError};
 use crate::writer::{WriteBuffers, Writer};
 use crate::{Limits, http1, http2};
 
@@ -390,7 +390,10 @@ impl Connection {
             _ => None,
         };
         if let Some(record_layer) = &mut record_layer {
-            record_layer.update_key_if_due(&mut self.writer.encoded)?;
+            let key_state = record_layer.update_key_if_due(&mut self.writer.encoded)?;
+            if key_state == KeyState::Expiring {
+                self.session.start_drain();
+            }
         }
         let batch = &mut buffers.write.batch;
         let target_length = self.writer.start_batch(batch, burst_bytes);

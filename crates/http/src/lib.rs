@@ -40,4 +40,4 @@ pub use rejection::Rejection;
 pub use request::{Method, Request, RequestId};
 pub use response::{Chunk, ResponseHead};
 pub use server::{Mailbox, Server, ServerConfig, Statistics};
-pub use tls::TlsConfig;
+pub use tls::{SharedTicketer, TicketSecret, TlsConfig};

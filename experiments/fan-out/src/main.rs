@@ -46,11 +46,10 @@ fn main() {
     let provider = rustls::crypto::aws_lc_rs::default_provider();
     let key =
         CertifiedKey::from_der(vec![identity.cert.der().clone()], private_key, &provider).unwrap();
-    let tls = TlsConfig {
-        address: ([127, 0, 0, 1], 0).into(),
-        certificate_resolver: Arc::new(SingleCertAndKey::from(key)),
-        ticket_secret: None,
-    };
+    let tls = TlsConfig::new(
+        ([127, 0, 0, 1], 0).into(),
+        Arc::new(SingleCertAndKey::from(key)),
+    );
     pin_thread(arguments.server_cpu);
     let config = ServerConfig {
         tls: Some(tls),

@@ -44,7 +44,11 @@ impl Handshake {
                 Ok(Step::NeedsRecord) if self.offer_record(configs, input)? => {}
                 Ok(Step::NeedsRecord) => return Ok(None),
                 Ok(Step::Complete) => {
-                    return self.connection.take().map(RecordLayer::new).transpose();
+                    return self
+                        .connection
+                        .take()
+                        .map(|connection| RecordLayer::new(connection, configs.records_per_key))
+                        .transpose();
                 }
                 Err(error) => {
                     // rustls has queued an alert that names the cause.

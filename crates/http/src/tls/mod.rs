@@ -10,11 +10,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 pub use handshake::Handshake;
-pub use record::{Alert, PeerState, RecordLayer};
+pub use record::{Alert, KeyState, PeerState, RecordLayer};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
 use rustls::{ServerConfig, SupportedCipherSuite};
+pub use ticket::{SharedTicketer, TicketSecret};
 
 /// The TLS listener.
 #[derive(Clone)]
@@ -23,9 +24,12 @@ pub struct TlsConfig {
     pub address: SocketAddr,
     /// Consulted at each handshake, so a resolver that replaces its key reloads the certificate.
     pub certificate_resolver: Arc<dyn ResolvesServerCert>,
-    /// Servers with the same secret resume each other's sessions. It needs at least 128 bits of
-    /// entropy. Without one, sessions resume on this server only.
-    pub ticket_secret: Option<Vec<u8>>,
+    /// Servers whose ticketers have the same secret resume each other's sessions. Without one,
+    /// sessions resume on this server only.
+    pub ticketer: Option<Arc<SharedTicketer>>,
+    /// After this many records, TLS 1.3 changes its key and TLS 1.2 drains its connection. A
+    /// TLS 1.2 connection that reaches twice as many is closed.
+    pub records_per_key: u32,
 }
 
 /// Two configurations that differ only in the order of their cipher suites.
@@ -35,11 +39,15 @@ pub struct HandshakeConfigs {
     pub prefer_aes: Arc<ServerConfig>,
     /// For clients that list ChaCha20 first, which shows that they have no AES hardware.
     pub prefer_chacha: Arc<ServerConfig>,
+    pub records_per_key: u32,
 }
 
 /// The peer broke the TLS protocol, or a record failed authentication.
 #[derive(Debug, PartialEq, Eq)]
 pub struct TlsError;
+
+/// Half of the AES-GCM limit that rustls applies (RFC 8446, section 5.5).
+const DEFAULT_RECORDS_PER_KEY: u32 = 1 << 23;
 
 static AES_128_SUITES: [SupportedCipherSuite; 3] = [
     cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -57,10 +65,21 @@ static CHACHA_SUITES: [SupportedCipherSuite; 3] = [
     cipher_suite::TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
 ];
 
+impl TlsConfig {
+    pub fn new(address: SocketAddr, certificate_resolver: Arc<dyn ResolvesServerCert>) -> Self {
+        Self {
+            address,
+            certificate_resolver,
+            ticketer: None,
+            records_per_key: DEFAULT_RECORDS_PER_KEY,
+        }
+    }
+}
+
 impl HandshakeConfigs {
     pub fn new(tls: &TlsConfig) -> Result<Self, rustls::Error> {
-        let ticketer = match &tls.ticket_secret {
-            Some(secret) => Arc::new(ticket::SharedTicketer::new(secret)),
+        let ticketer = match &tls.ticketer {
+            Some(ticketer) => ticketer.clone(),
             None => rustls::crypto::aws_lc_rs::Ticketer::new()?,
         };
         let build_config = |suites: [[SupportedCipherSuite; 3]; 3]| {
@@ -90,6 +109,7 @@ impl HandshakeConfigs {
         Ok(Self {
             prefer_aes: build_config([AES_128_SUITES, AES_256_SUITES, CHACHA_SUITES])?,
             prefer_chacha: build_config([CHACHA_SUITES, AES_128_SUITES, AES_256_SUITES])?,
+            records_per_key: tls.records_per_key,
         })
     }
 }

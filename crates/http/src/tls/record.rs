@@ -23,8 +23,6 @@ const APPLICATION_DATA: u8 = 23;
 
 const KEY_UPDATE_NOT_REQUESTED: [u8; 5] = [24, 0, 0, 1, 0];
 
-/// Half of the AES-GCM limit that rustls applies (RFC 8446, section 5.5).
-const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
 /// The limit on consecutive records without application data, such as key updates.
 const MAX_EMPTY_RECORDS: u8 = 32;
 
@@ -32,6 +30,7 @@ pub struct RecordLayer {
     sender: Direction,
     receiver: Direction,
     key_schedule: Box<KernelConnection<ServerConnectionData>>,
+    records_per_key: u32,
     is_key_update_requested: bool,
     empty_record_count: u8,
     /// Whether ALPN selected HTTP/2.
@@ -45,6 +44,14 @@ pub struct RecordLayer {
 pub enum PeerState {
     Open,
     Closed,
+}
+
+/// Whether a connection may accept more requests.
+#[derive(Debug, PartialEq, Eq)]
+pub enum KeyState {
+    Usable,
+    /// The key is near its limit and cannot be changed, so the connection must drain.
+    Expiring,
 }
 
 /// The level and the description of an alert.
@@ -87,7 +94,10 @@ impl Alert {
 }
 
 impl RecordLayer {
-    pub fn new(connection: UnbufferedServerConnection) -> Result<Self, TlsError> {
+    pub fn new(
+        connection: UnbufferedServerConnection,
+        records_per_key: u32,
+    ) -> Result<Self, TlsError> {
         let is_http2 = connection.alpn_protocol() == Some(b"h2");
         let is_resumed = connection.handshake_kind() == Some(rustls::HandshakeKind::Resumed);
         let (secrets, key_schedule) = connection.dangerous_into_kernel_connection()?;
@@ -96,6 +106,7 @@ impl RecordLayer {
             sender: Direction::new(secrets.tx, version)?,
             receiver: Direction::new(secrets.rx, version)?,
             key_schedule: Box::new(key_schedule),
+            records_per_key,
             is_key_update_requested: false,
             empty_record_count: 0,
             is_http2,
@@ -164,11 +175,15 @@ impl RecordLayer {
     }
 
     /// Appends a KeyUpdate to `output` and changes the sending key, if the peer asked for that or
-    /// the key is near its limit. TLS 1.2 cannot change keys, so there the limit is an error.
-    pub fn update_key_if_due(&mut self, output: &mut Vec<u8>) -> Result<(), TlsError> {
-        if std::mem::take(&mut self.is_key_update_requested)
-            || self.sender.sequence >= MAX_RECORDS_PER_KEY
-        {
+    /// the key is near its limit. TLS 1.2 cannot change keys.
+    pub fn update_key_if_due(&mut self, output: &mut Vec<u8>) -> Result<KeyState, TlsError> {
+        let (record_count, limit) = (self.sender.sequence, u64::from(self.records_per_key));
+        if std::mem::take(&mut self.is_key_update_requested) || record_count >= limit {
+            match self.sender.format {
+                Format::Tls13 => {}
+                _ if record_count < 2 * limit => return Ok(KeyState::Expiring),
+                _ => return Err(TlsError),
+            }
             let next = Direction::new(
                 self.key_schedule.update_tx_secret()?,
                 ProtocolVersion::TLSv1_3,
@@ -181,7 +196,7 @@ impl RecordLayer {
             )?;
             self.sender = next;
         }
-        Ok(())
+        Ok(KeyState::Usable)
     }
 
     pub fn seal_alert(&mut self, alert: Alert, output: &mut Vec<u8>) -> Result<(), TlsError> {

@@ -52,11 +52,7 @@ impl TestServer {
         let provider = rustls::crypto::aws_lc_rs::default_provider();
         let key = CertifiedKey::from_der(vec![IDENTITY.cert.der().clone()], private_key, &provider)
             .unwrap();
-        let tls = TlsConfig {
-            address,
-            certificate_resolver: Arc::new(SingleCertAndKey::from(key)),
-            ticket_secret: Some(vec![7; 32]),
-        };
+        let tls = TlsConfig::new(address, Arc::new(SingleCertAndKey::from(key)));
         let mut config = ServerConfig {
             thread_count: 2,
             tls: Some(tls),

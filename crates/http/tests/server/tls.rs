@@ -1,5 +1,6 @@
 //! The record layer and the handshake, against the rustls client.
 
+use livetier_http::{SharedTicketer, TicketSecret};
 use rustls::crypto::aws_lc_rs::{ALL_CIPHER_SUITES, cipher_suite};
 use rustls::{HandshakeKind, SignatureAlgorithm};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -54,7 +55,12 @@ async fn session_resumes_only_on_servers_with_the_same_secret() {
             (2, HandshakeKind::Full),
         ] {
             let server = TestServer::start_with(|config| {
-                config.tls.as_mut().unwrap().ticket_secret = Some(vec![secret; 32])
+                let ticketer = SharedTicketer::default();
+                ticketer.rotate_keys(
+                    TicketSecret::from_seed(490_000, &[secret; 32]),
+                    std::time::SystemTime::now(),
+                );
+                config.tls.as_mut().unwrap().ticketer = Some(ticketer.into());
             });
             let mut stream = connect_tls(&server, &client_config).await;
             assert!(exchange_text(&mut stream, REQUEST).await.contains("/echo"));
@@ -148,4 +154,51 @@ async fn cleartext_request_to_the_tls_port_is_a_protocol_error() {
     server
         .wait_for_statistic(|statistics| statistics.protocol_errors, 1)
         .await;
+}
+
+#[tokio::test]
+async fn record_limit_changes_a_tls13_key_and_drains_a_tls12_connection() {
+    let server =
+        TestServer::start_with(|config| config.tls.as_mut().unwrap().records_per_key = 100);
+    let mut config = build_tls_config(&[cipher_suite::TLS13_AES_128_GCM_SHA256]);
+    let mut client = Client::from_stream(connect_tls(&server, &config).await, false).await;
+    for _ in 0..3 {
+        client.assert_pattern("/whole", 2_000_000).await;
+    }
+
+    config = build_tls_config(&[cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256]);
+    client = Client::from_stream(connect_tls(&server, &config).await, false).await;
+    client.assert_pattern("/whole", 2_500_000).await;
+    assert!(client.send_request("GET", "/echo", &[]).await.is_err());
+
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    let (mut sender, connection) = h2::client::handshake(connect_tls(&server, &config).await)
+        .await
+        .unwrap();
+    let connection = tokio::spawn(connection);
+    let build_request = || {
+        http::Request::get("https://localhost/whole?2000000")
+            .body(())
+            .unwrap()
+    };
+    let mut body = sender
+        .send_request(build_request(), true)
+        .unwrap()
+        .0
+        .await
+        .unwrap()
+        .into_body();
+    let mut length = 0;
+    while let Some(chunk) = body.data().await {
+        let count = chunk.unwrap().len();
+        body.flow_control().release_capacity(count).unwrap();
+        length += count;
+    }
+    assert_eq!(length, 2_000_000);
+    connection.await.unwrap().unwrap();
+    let error = sender.send_request(build_request(), true).unwrap_err();
+    assert!(
+        error.is_go_away() && error.reason() == Some(h2::Reason::NO_ERROR),
+        "{error}"
+    );
 }

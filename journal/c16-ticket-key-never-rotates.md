@@ -1,0 +1,23 @@
+# C16: the TLS ticket key never changed
+
+**Found by** a model that audited the TLS code. A TLS 1.2 ticket holds the session's master secret, so one stolen edge
+disk opened every recorded TLS 1.2 session of its provider. A TLS 1.2 connection was also cut at 2^23 records.
+
+| Option | Verdict |
+|---|---|
+| Derive an hourly key from the fixed secret | Gains nothing: the thief has the secret |
+| A random key in each process | Nothing resumes after a failover or a restart, which is when it matters |
+| Distribute random keys through the shields | Shields would hold viewers' secrets, and a cut-off edge would drift apart |
+| A hash chain, with the old link erased from memory and disk (chosen) | No messages. A stolen edge opens the last 7 hours, and later ones until the key is replaced. |
+
+**Fix.** That chain, from an earlier tree that never landed. A TLS 1.2 connection drains at its record limit.
+
+**Not changed.** The audit also noted that the record layer is not fuzzed, and reuses the sequence numbers of records that
+the socket refused. Their ciphertext never leaves the process, so no client can observe that.
+
+**Cost.** An edge needs write access to its secrets. Tickets of 0.1.0 cause one full handshake. The operator's copy is
+still the start of the chain.
+
+**Tests.** `stored_secret_cannot_open_an_expired_ticket_whatever_the_clock_says`,
+`generated_seed_is_erased_and_every_rotation_schedule_gives_the_same_file`,
+`record_limit_changes_a_tls13_key_and_drains_a_tls12_connection`; `ticket_key_never_rotates.py`.
