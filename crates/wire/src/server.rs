@@ -1,7 +1,8 @@
 //! The listener of an origin or a shield.
 
-use std::{future::poll_fn, io::ErrorKind, sync::Arc, time::Duration};
+use std::{future::poll_fn, io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use h2::{Ping, PingPong};
 use livetier_node::{Role, tls::NodeTls};
 use parking_lot::Mutex;
@@ -136,8 +137,19 @@ impl<S: Source> Server<S> {
             request_permits,
         });
         let requests = async {
+            let mut shutdown = pin!(session.server.shutdown.cancelled().fuse());
+            let mut is_draining = false;
             while let Some(accepted) = poll_fn(|context| {
-                monitor.poll_connection(context, |context| connection.poll_accept(context))
+                is_draining |= shutdown.as_mut().poll(context).is_ready();
+                let accepted =
+                    monitor.poll_connection(context, |context| connection.poll_accept(context));
+                // Without GOAWAY, an idle connection would last until the drain timeout.
+                if is_draining && !connection.has_streams() {
+                    is_draining = false;
+                    connection.graceful_shutdown();
+                    context.waker().wake_by_ref();
+                }
+                accepted
             })
             .await
             {

@@ -17,7 +17,7 @@ use livetier_relay::{
 };
 use livetier_shield::DiskCache;
 use livetier_timeline::{Checksum, PartKey};
-use livetier_wire::{CallerRole, FetchError, PartHeader, ProbeError};
+use livetier_wire::{CallerRole, FetchError, PartHeader, ProbeError, client::Connection};
 use path::{Path, PathSpec};
 use tokio::time::timeout;
 
@@ -231,6 +231,20 @@ async fn shutdown_refuses_held_fetches_and_finishes_transfers() {
     assert_eq!(held.await.err(), Some(FetchError::UNAVAILABLE));
     assert!(feed.read_message().await.is_err());
     assert!(read_body(response).await.unwrap() == fixture.bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_closes_a_connection_after_its_last_transfer() {
+    let fixture = Fixture::start(1, LARGE_PART_LENGTH, None).await;
+    let transport = connect_in_memory(&fixture.server, CallerRole::Edge, Default::default());
+    let (connection, driver) = Connection::perform_handshake(transport).await.unwrap();
+    let driver = tokio::spawn(driver);
+    let _feed = connection.open_feed(None).await.unwrap();
+    let response = fetch_part(&connection, fixture.key, Priority::Live).await;
+    fixture.shutdown.cancel();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert!(read_body(response.unwrap()).await.unwrap() == fixture.bytes);
+    assert!(timeout(Duration::from_millis(100), driver).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]
