@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use livetier_node::{Config, read_text_file};
+use livetier_node::{Config, Role, read_text_file};
 use toml::{Table, Value};
 use toml_edit::{DocumentMut, Item};
 
@@ -15,7 +15,8 @@ const HEADER: &str =
 /// Atomically writes `config` at `path`, without the settings that have their default value.
 ///
 /// In an existing file, each unchanged top-level key keeps its text and its comments. The nodes
-/// come last, so that a truncated copy is either invalid or has all tokens and settings.
+/// come last and end with the origins, all of which are required. So a truncated copy is either
+/// invalid or has all tokens, settings and nodes.
 pub fn write_config(path: &Path, config: &Config) -> Result<()> {
     let mut document = DocumentMut::new();
     let mut old_values = Table::new();
@@ -35,16 +36,21 @@ pub fn write_config(path: &Path, config: &Config) -> Result<()> {
         }
     }
     if let Some(nodes) = document["nodes"].as_array_of_tables_mut() {
-        nodes.iter_mut().for_each(move_to_end);
+        for node in nodes.iter_mut() {
+            let role = node
+                .get("role")
+                .and_then(|role| role.as_str()?.parse().ok());
+            set_table_position(node, isize::MAX - isize::from(role != Some(Role::Origin)));
+        }
     }
     write_private_file(path, document.to_string())
 }
 
 /// Tables with equal positions keep their order.
-fn move_to_end(table: &mut toml_edit::Table) {
-    table.set_position(Some(isize::MAX));
+fn set_table_position(table: &mut toml_edit::Table, position: isize) {
+    table.set_position(Some(position));
     let children = table.iter_mut().filter_map(|(_, item)| item.as_table_mut());
-    children.for_each(move_to_end);
+    children.for_each(|child| set_table_position(child, position));
 }
 
 /// Returns `config` with the keys in `overrides` replaced. Tables are merged recursively.
@@ -66,6 +72,8 @@ fn format_section(value: &Value) -> Result<Item> {
 }
 
 fn to_minimal_table(config: &Config) -> Result<Table> {
+    let mut config = config.clone();
+    config.move_origins_first();
     let mut table = Table::try_from(config)?;
     let defaults = Table::try_from(Config::default())?;
     table.retain(|section, value| {

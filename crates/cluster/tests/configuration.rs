@@ -29,12 +29,12 @@ fn errors_name_the_file_the_key_and_the_cause() {
         (
             "role = \"edge\"",
             "role = \"cache\"",
-            "nodes[5].role: unknown role \"cache\"",
+            "nodes[2].role: unknown role \"cache\"",
         ),
         (
             "provider = \"a\"",
             "",
-            "nodes[5].provider: required for role edge",
+            "nodes[2].provider: required for role edge",
         ),
         (
             "region = ",
@@ -44,12 +44,12 @@ fn errors_name_the_file_the_key_and_the_cause() {
         (
             "\"edge-2\"",
             "\"edge-1\"",
-            "nodes[6].name: \"edge-1\" is used twice",
+            "nodes[3].name: \"edge-1\" is used twice",
         ),
         (
             "\"edge-2\"",
             "\"../x\"",
-            "nodes[6].name: expected 1 to 63 lowercase letters",
+            "nodes[3].name: expected 1 to 63 lowercase letters",
         ),
         (
             "127.0.0.1",

@@ -114,6 +114,25 @@ fn no_prefix_of_the_configuration_unprotects_a_stream() {
 }
 
 #[test]
+fn each_prefix_of_the_configuration_is_invalid_or_has_all_nodes() {
+    let workspace = Workspace::new();
+    for script in ["true", INIT] {
+        workspace.require_success(script);
+        let text = fs::read_to_string(workspace.get_path("cluster/livetier.toml")).unwrap();
+        let expected = Config::parse(&text).unwrap().nodes.len();
+        for length in 0..text.len() {
+            let result = Config::parse(&text[..length]);
+            assert!(
+                result
+                    .ok()
+                    .is_none_or(|config| config.nodes.len() == expected),
+                "length={length}"
+            );
+        }
+    }
+}
+
+#[test]
 fn init_refuses_other_ports_for_an_origin() {
     let workspace = Workspace::new();
     workspace.require_success("sed -i '/^origin-2/s/$/ base_port=9000/' hosts.txt");

@@ -78,10 +78,16 @@ impl Config {
         };
         let deserializer =
             toml::Deserializer::parse(text).map_err(|error| anyhow!(describe_error(&error)))?;
-        let config: Self = serde_path_to_error::deserialize(deserializer)
+        let mut config: Self = serde_path_to_error::deserialize(deserializer)
             .map_err(|error| anyhow!("{}: {}", error.path(), describe_error(error.inner())))?;
         config.validate()?;
+        config.move_origins_first();
         Ok(config)
+    }
+
+    /// Restores the order of the tiers, which the file does not have. Other nodes keep their order.
+    pub fn move_origins_first(&mut self) {
+        self.nodes.sort_by_key(|node| node.role != Role::Origin);
     }
 
     /// Returns the node called `name`.
