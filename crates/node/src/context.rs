@@ -64,7 +64,7 @@ impl NodeContext {
         let (mut registry, reload_failed) = (Registry::with_prefix("livetier"), Gauge::default());
         registry.register(
             "config_reload_failed",
-            "Whether the files on disk differ from the configuration in use",
+            "Whether the files on disk are invalid, or change the entry of this node",
             reload_failed.clone(),
         );
         Ok(Self(Arc::new(SharedState {
@@ -195,8 +195,9 @@ impl NodeContext {
         self.0.admin_routes.lock().clone()
     }
 
-    pub(crate) fn publish_config(&self, config: Config) {
-        if config != *self.config() {
+    /// A client that was built from the configuration also depends on the content of `ca_certificate`.
+    pub(crate) fn publish_config(&self, config: Config, has_new_authorities: bool) {
+        if has_new_authorities || config != *self.config() {
             self.0.config.send_replace(Arc::new(config));
         }
     }

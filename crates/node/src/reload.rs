@@ -51,9 +51,11 @@ fn reload_files(context: &NodeContext) -> Result<()> {
     let config = Config::load(context.config_path())?;
     let running = context.node();
     let node = config.find_node(&running.name)?.clone();
+    let previous_authorities = context.tls().get_authorities();
     let https_result = context.tls().reload(&config, &node)?;
     let node_count = config.nodes.len();
-    context.publish_config(config);
+    let has_new_authorities = context.tls().get_authorities() != previous_authorities;
+    context.publish_config(config, has_new_authorities);
     https_result?;
     let static_keys = NodeConfig {
         https_certificate: running.https_certificate.clone(),

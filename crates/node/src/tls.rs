@@ -174,6 +174,10 @@ impl NodeTls {
         Ok(https_result)
     }
 
+    pub(crate) fn get_authorities(&self) -> Vec<CertificateDer<'static>> {
+        self.credentials.borrow().authorities.clone()
+    }
+
     /// The earliest expiry among the certificates in use, in seconds since the Unix epoch.
     pub(crate) fn expiry_timestamp(&self) -> i64 {
         let credentials = self.credentials.borrow();
@@ -247,6 +251,7 @@ struct Credentials {
     server: Arc<ServerConfig>,
     https: Option<HttpsCertificate>,
     members: Vec<Identity>,
+    authorities: Vec<CertificateDer<'static>>,
     /// Of the identity and the authority.
     expiry_timestamp: i64,
 }
@@ -290,8 +295,8 @@ impl Credentials {
             .map(|_| read_https_key(config, node))
             .transpose()?;
         let mut expiry_timestamp = i64::MAX;
-        let authority = read_certificates(&config.ca_certificate)?.swap_remove(0);
-        for certificate in [certificate, &authority] {
+        let authorities = read_certificates(&config.ca_certificate)?;
+        for certificate in [certificate, &authorities[0]] {
             let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
             expiry_timestamp = expiry_timestamp.min(certificate.validity().not_after.timestamp());
         }
@@ -309,6 +314,7 @@ impl Credentials {
             client: Arc::new(client),
             server: Arc::new(server),
             https,
+            authorities,
             expiry_timestamp,
             members: config.nodes.iter().map(NodeConfig::identity).collect(),
         })

@@ -9,4 +9,5 @@ mod gateway_faults;
 mod gateway_input;
 mod playback;
 mod publish;
+mod rotation;
 mod stored_formats;
