@@ -38,4 +38,19 @@ test("the report shows every verdict, and plots with the faults marked", async (
       expect(box?.width, title).toBeGreaterThan(20);
     }
   }
+
+  await page.setViewportSize({ width: 360, height: 740 });
+  const rightEdges = await page
+    .locator("td .status")
+    .evaluateAll((verdicts) => verdicts.map((item) => item.getBoundingClientRect().right));
+  expect.soft(Math.max(...rightEdges)).toBeLessThanOrEqual(360);
+  const labelSizes = await page
+    .locator("svg text")
+    .evaluateAll((labels: SVGTextElement[]) =>
+      labels.map(
+        (label) =>
+          Number.parseFloat(getComputedStyle(label).fontSize) * (label.getScreenCTM()?.a ?? 0),
+      ),
+    );
+  expect(Math.min(...labelSizes)).toBeGreaterThanOrEqual(9);
 });
