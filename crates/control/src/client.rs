@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{ClusterReport, NodeReport};
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const STEERING_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a steering update is retried, which covers an election.
 const STEERING_TIMEOUT: Duration = Duration::from_secs(10);

@@ -2,6 +2,7 @@
 
 mod client;
 mod dashboard;
+mod providers;
 mod report;
 mod spools;
 

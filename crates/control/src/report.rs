@@ -11,7 +11,8 @@ type ChecksumGetter = fn(&NodeStatus) -> Option<&String>;
 /// The access rules that must be equal on all nodes that report them.
 const ACCESS_CHECKSUMS: [(&str, ChecksumGetter); 2] = [
     ("tokens or protected_streams", |status| {
-        Some(&status.access_checksum)
+        // A node of release 0.1.0 reports none.
+        Some(&status.access_checksum).filter(|checksum| !checksum.is_empty())
     }),
     ("playback keys", |status| {
         status.playback_keys_checksum.as_ref()
@@ -227,14 +228,22 @@ mod tests {
         assert_difference_fails_the_check("playback_keys_checksum");
     }
 
+    #[test]
+    fn node_without_a_checksum_does_not_have_other_tokens() {
+        let nodes = ["a", ""].map(|checksum| create_ready_node("access_checksum", checksum));
+        assert!(ClusterReport::new(nodes.into()).is_healthy());
+    }
+
+    fn create_ready_node(field: &str, checksum: &str) -> NodeReport {
+        let node = json!({
+            "name": "node", "role": "origin", "region": "default", "health": "ready",
+            "problems": [], "status": {field: checksum},
+        });
+        serde_json::from_value(node).unwrap()
+    }
+
     fn assert_difference_fails_the_check(field: &str) {
-        let create_node = |checksum| {
-            let node = json!({
-                "name": "node", "role": "origin", "region": "default", "health": "ready",
-                "problems": [], "status": {field: checksum},
-            });
-            serde_json::from_value(node).unwrap()
-        };
+        let create_node = |checksum| create_ready_node(field, checksum);
         assert!(ClusterReport::new(["a", "a"].map(create_node).into()).is_healthy());
         let report = ClusterReport::new(["a", "b", "a"].map(create_node).into());
         assert!(!report.is_healthy());

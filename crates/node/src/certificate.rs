@@ -4,7 +4,11 @@ use std::{net::IpAddr, path::PathBuf, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use http::Uri;
-use rustls::{client::verify_server_name, pki_types::ServerName, sign::CertifiedKey};
+use rustls::{
+    client::verify_server_name,
+    pki_types::{CertificateDer, ServerName},
+    sign::CertifiedKey,
+};
 use x509_parser::{certificate::Validity, parse_x509_certificate, time::ASN1Time};
 
 use crate::{Config, NodeConfig};
@@ -31,10 +35,11 @@ impl HttpsCertificate {
         for certificate in key.cert.iter().take(2) {
             validities.push(parse_x509_certificate(certificate)?.1.validity().clone());
         }
-        let (certificate, hosts) = (key.end_entity_cert()?.try_into()?, list_hosts(config, node));
-        let has_match = (hosts.iter())
-            .filter_map(|host| ServerName::try_from(host.as_str()).ok())
-            .any(|name| verify_server_name(&certificate, &name).is_ok());
+        let (certificate, hosts) = (key.end_entity_cert()?, list_hosts(config, node));
+        let mut has_match = false;
+        for host in &hosts {
+            has_match |= is_host_in_certificate(host, certificate)?;
+        }
         Ok(Self {
             key,
             path,
@@ -93,6 +98,13 @@ impl HttpsCertificate {
         }
         Ok(())
     }
+}
+
+/// Whether the DER-encoded `certificate` names `host`.
+pub fn is_host_in_certificate(host: &str, certificate: &[u8]) -> Result<bool> {
+    let encoded = CertificateDer::from(certificate);
+    let parsed = (&encoded).try_into()?;
+    Ok(ServerName::try_from(host).is_ok_and(|name| verify_server_name(&parsed, &name).is_ok()))
 }
 
 /// Returns the advertised host, and those that steering uses in its place.

@@ -20,6 +20,7 @@ pub mod status;
 pub mod tls;
 mod tokens;
 
+pub use certificate::is_host_in_certificate;
 pub use client::ClusterAccess;
 pub use config::{
     CONFIG_FILE_NAME, CONFIG_VERSION, Config, Listener, NodeConfig, Role, read_text_file,
@@ -28,7 +29,8 @@ pub use context::NodeContext;
 pub use files::{Durability, inherit_owner, replace_file};
 pub use log_queue::flush_logs;
 pub use process::{
-    initialize_process, raise_open_file_limit, run_process, watch_termination_signals,
+    initialize_process, raise_open_file_limit, run_process, watch_hangup_signal,
+    watch_termination_signals,
 };
 pub use server::{CloseConnection, HttpServer, ServerLimits, build_error_response};
 pub use tokens::{InvalidToken, Permission, TokenEntry, TokenScope, extract_token};

@@ -115,6 +115,22 @@ pub fn watch_termination_signals(token: CancellationToken) -> Result<()> {
     Ok(())
 }
 
+/// Cancels `token` at the first SIGHUP, unless the parent has set it to be ignored, as `nohup` does.
+pub fn watch_hangup_signal(token: CancellationToken) -> Result<()> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored_signals = (status.lines())
+        .find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    let hangup_bit = 1 << (SignalKind::hangup().as_raw_value() - 1);
+    if ignored_signals.is_some_and(|mask| mask & hangup_bit == 0) {
+        let mut hangup = signal(SignalKind::hangup())?;
+        tokio::spawn(async move {
+            hangup.recv().await;
+            token.cancel();
+        });
+    }
+    Ok(())
+}
+
 async fn supervise_role(
     context: NodeContext,
     run_role: impl AsyncFnOnce(NodeContext) -> Result<()>,

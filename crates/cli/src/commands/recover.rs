@@ -25,6 +25,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const RISKS: &str = "\
 The cluster continues from the origins that answer now. The risks:
 - Parts that were acknowledged while only the lost disks held them are lost.
+- So are such deletions, ends, `steer` and `drain` commands. Repeat them afterwards.
 - Each live stream continues under new URIs, and its players must load it again.
 - An origin that does not answer now discards the lost records when it returns.";
 

@@ -29,9 +29,9 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
-    let report = ControlClient::new(arguments.location.load_access()?.config.into())?
-        .collect_report()
-        .await;
+    let client = ControlClient::new(arguments.location.load_access()?.config.into())?;
+    let mut report = client.collect_report().await;
+    client.check_provider_urls(&mut report).await;
     if arguments.json {
         print_json(&report)?;
     } else {

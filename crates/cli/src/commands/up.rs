@@ -15,7 +15,9 @@ use livetier_cluster::{
     DESCRIPTOR_FILE_NAME, LocalCluster, Process, ProcessSpec, Topology, check_listeners,
     inherit_settings, lock_configuration, write_private_file,
 };
-use livetier_node::{CONFIG_FILE_NAME, Config, NodeConfig, Role, watch_termination_signals};
+use livetier_node::{
+    CONFIG_FILE_NAME, Config, NodeConfig, Role, watch_hangup_signal, watch_termination_signals,
+};
 use tokio_util::sync::CancellationToken;
 
 use super::Outcome;
@@ -30,7 +32,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const DEMO_PREFILL_S: u32 = 8;
 const DEMO_STREAM: &str = "demo";
 
-/// Start a local cluster and a demo stream, and run until SIGINT or SIGTERM
+/// Start a local cluster and a demo stream, and run until SIGINT, SIGTERM or SIGHUP
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number of shields
@@ -64,6 +66,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let shutdown = CancellationToken::new();
     watch_termination_signals(shutdown.clone())?;
+    watch_hangup_signal(shutdown.clone())?;
     let _lock = lock_state_directory(&arguments.state_dir)?;
     let directory = arguments.state_dir.canonicalize()?;
     remove_descriptor(&directory)?;

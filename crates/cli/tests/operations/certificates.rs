@@ -4,9 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use livetier_cluster::{
     Authority, Topology,
-    testing::{TestCluster, wait_until},
-    write_private_file,
+    testing::{TEST_TIMEOUT, TestCluster, wait_until},
+    write_config, write_private_file,
 };
+use livetier_node::Config;
 
 use crate::{PROGRAM, create_stream, fetch_status_code};
 
@@ -55,6 +56,28 @@ async fn edge_with_an_unusable_certificate_is_unready_and_gets_no_viewers() {
         fetch_readiness(&cluster).await == 200
     })
     .await;
+}
+
+#[tokio::test]
+async fn status_reports_a_provider_url_whose_certificate_names_another_host() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(1, 2)).await;
+    cluster.kill_node("edge-1").await.unwrap();
+    let now = SystemTime::now();
+    write_certificate(&cluster, "localhost", now - DAY, now + DAY);
+    cluster.start_node("edge-1").unwrap();
+    cluster
+        .wait_until_ready("edge-1", TEST_TIMEOUT)
+        .await
+        .unwrap();
+    let mut config = Config::load_unresolved(&cluster.config_path()).unwrap();
+    let urls = ["edge-1", "edge-2"].map(|name| cluster.node(name).https_url().unwrap());
+    let providers = ["a", "b"].map(String::from).into_iter();
+    config.edge.provider_urls = providers.zip(urls.clone()).collect();
+    write_config(&cluster.config_path(), &config).unwrap();
+    let [mismatch, other] = urls.map(|url| format!("the certificate at {url},"));
+    wait_for_problem(&cluster, &mismatch, true).await;
+    let output = cluster.run_command(&["status"]).await;
+    assert!(!String::from_utf8_lossy(&output.stdout).contains(&other));
 }
 
 fn write_certificate(

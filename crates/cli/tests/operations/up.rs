@@ -134,6 +134,36 @@ async fn a_dead_node_restarts_from_its_command_and_a_second_run_keeps_the_stream
     stop_up(&up, Signal::TERM).await;
 }
 
+#[tokio::test]
+async fn sighup_stops_the_cluster_unless_the_parent_ignores_it() {
+    for (option, is_ignored) in [
+        ("--default-signal=HUP", false),
+        ("--ignore-signal=HUP", true),
+    ] {
+        let fixture = Fixture::new();
+        let mut spec = fixture.build_spec(&["--no-demo", "--edges=1"]);
+        spec.program = "env".into();
+        spec.arguments.splice(..0, [option.into(), PROGRAM.into()]);
+        let (up, descriptor, _) = fixture.start_spec(spec).await;
+        if is_ignored {
+            up.send_signal(Signal::HUP).unwrap();
+            tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+            assert!(descriptor.nodes.iter().all(is_running));
+        }
+        stop_up(
+            &up,
+            if is_ignored {
+                Signal::TERM
+            } else {
+                Signal::HUP
+            },
+        )
+        .await;
+        assert!(!fixture.descriptor_path().exists());
+        assert!(!descriptor.nodes.iter().any(is_running));
+    }
+}
+
 #[test]
 fn a_port_in_use_is_a_set_up_error() {
     let fixture = Fixture::new();
@@ -190,7 +220,10 @@ impl Fixture {
     }
 
     async fn start_up(&self, flags: &[&str]) -> (Process, ClusterDescriptor, Client) {
-        let spec = self.build_spec(flags);
+        self.start_spec(self.build_spec(flags)).await
+    }
+
+    async fn start_spec(&self, spec: ProcessSpec) -> (Process, ClusterDescriptor, Client) {
         let up = spec.spawn().unwrap();
         wait_until("cluster.json exists", async || {
             assert!(up.try_wait().unwrap().is_none(), "{}", spec.read_log_tail());
