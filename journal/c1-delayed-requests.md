@@ -34,3 +34,22 @@ first command waits 10 ms for a close. Each ingest listener polls its accept que
 version 2](format-versions.md).
 
 **Tests.** `crates/cli/tests/origin/identity.rs` and `crates/sequencer/tests/commands/requests.rs`.
+
+## Why the remainder has no fix
+
+Take two histories. In both, a client deletes a stream, creates it again and uploads a part. Then a connection opens and
+sends `DELETE /v1/streams/final` without further headers. In the first, that is a copy of the earlier deletion, which a
+proxy has held. In the second, it is an operator who wants the new stream deleted. The origins receive the same bytes at
+the same times, so they act alike. The public interface requires the deletion in the second history, and durability
+forbids it in the first. `request_held_by_proxy_reaches_next_stream.py` is both histories: it has no real proxy, and
+simply sends the request late. The same pair exists for an end, a section and a part.
+
+| Option, on paper | Why it fails |
+|---|---|
+| Answer 503 to the first such request, and accept its repetition | Two held copies, or a proxy that retries after 503, still delete the stream. Every script that deletes a reused name with one `curl` fails. |
+| Refuse such requests for some time after a creation | A longer delay still deletes the stream, and a correct deletion fails meanwhile |
+| Refuse a request that equals an earlier one | Every deletion of a name equals the previous one |
+| Trust only requests without `Via` or `Forwarded` | A TCP proxy adds no header |
+| Require `Livetier-Epoch` or `Livetier-Revision` | Exact, but it removes the documented requests from the public interface |
+
+Only the client can tell the histories apart, with either header.

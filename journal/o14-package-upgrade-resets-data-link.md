@@ -17,3 +17,8 @@ replaces the empty directory with the default link.
 
 **Found in the first fix, by a model tester:** A removal, or an upgrade with the media disk unmounted, still lost the
 link. `prerm` now saves it, and `postinst` restores it (`package_reinstall_resets_data_link.py`).
+
+**That script kept failing,** because it only unpacked the package, and so ran neither maintainer script. It now runs them
+in a chroot, and passes without a further change. It also checks that the directory that replaces the link until then
+belongs to root, so that no node starts empty in it. The package of 0.1.0 does not save the link, so its upgrade needs the
+media disk mounted.

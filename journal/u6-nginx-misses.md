@@ -19,3 +19,6 @@ None.
 ## Test
 
 `nginx_cache_lock_serializes_requests.py`, which still fails.
+
+`X-Accel-Expires` would release the queue, but makes nginx serve protected media after its token has expired or its key
+is removed. That trades a delay under a setting that the documents advise against for wrong access, so it was rejected.

@@ -1,9 +1,10 @@
-"""Going back to 0.1.0 with the copies of `log/` gives immutable URIs other bytes.
+"""Going back to 0.1.0 must not give immutable URIs other bytes.
 
-Promise: P1c; CHANGELOG.md, step 2: "To be able to go back, copy `log/` of each stopped origin's `data_dir` first."
+Promise: P1c; CHANGELOG.md, "Going back to 0.1.0".
 LIVETIER_PREVIOUS names a binary of 0.1.0.
-Trigger: upgrade, publish, put the copies back, start 0.1.0, and publish. `--control` publishes nothing in between.
-Expected: no URI is acknowledged for two bodies.
+Trigger: upgrade, publish, go back by the documented steps, and publish. `--control` publishes nothing in between.
+`--restore-logs` puts copies of `log/` back instead, which the document forbids, and fails.
+Expected: no URI is acknowledged for two bodies, and the edge serves the new parts.
 """
 
 from operator_procedure_support import *
@@ -40,10 +41,20 @@ def find_violations(deployment: Deployment) -> list[str]:
     use_previous_release(deployment)
     stop_nodes(deployment, ORIGINS)
     for name in ORIGINS:
-        shutil.rmtree(get_data_directory(deployment, name) / "log")
-        shutil.copytree(deployment.directory / f"log-{name}", get_data_directory(deployment, name) / "log")
+        data_directory = get_data_directory(deployment, name)
+        if "--restore-logs" in sys.argv:
+            shutil.rmtree(data_directory / "log")
+            shutil.copytree(deployment.directory / f"log-{name}", data_directory / "log")
+        else:
+            data_directory.rename(data_directory.with_suffix(".upgraded"))
     start_release()
-    publish_parts(18)
+    if "--restore-logs" not in sys.argv:
+        Publisher(deployment).stop()
+    new_bodies = publish_parts(18)
+    if count := len(new_bodies.keys() & upgraded_bodies.keys()):
+        return [f"{count} of 18 new parts have the URI of other bytes"]
+    if count := sum(fetch_from_edge(deployment, path).body != body for path, body in new_bodies.items()):
+        return [f"the edge does not serve {count} of 18 new parts"]
     responses = {path: fetch_from_edge(deployment, path) for path in upgraded_bodies}
     count = sum(reply.status == 200 and reply.body != upgraded_bodies[path] for path, reply in responses.items())
     return [f"{count} of 18 acknowledged URIs return other bytes with status 200"] * bool(count)
