@@ -8,11 +8,14 @@ use serde::{Deserialize, Serialize};
 
 type ChecksumGetter = fn(&NodeStatus) -> Option<&String>;
 
-/// The access rules that must be equal on all nodes that report them.
-const ACCESS_CHECKSUMS: [(&str, ChecksumGetter); 2] = [
+/// The access rules and addresses that must be equal on all nodes that report them.
+const ACCESS_CHECKSUMS: [(&str, ChecksumGetter); 3] = [
     ("tokens or protected_streams", |status| {
         // A node of release 0.1.0 reports none.
         Some(&status.access_checksum).filter(|checksum| !checksum.is_empty())
+    }),
+    ("addresses of the origins", |status| {
+        status.origin_addresses.as_ref()
     }),
     ("playback keys", |status| {
         status.playback_keys_checksum.as_ref()

@@ -163,6 +163,7 @@ impl NodeContext {
             uptime_ms: self.0.start_time.elapsed().as_millis() as u64,
             has_reload_failed: errors.keys().any(|&subject| subject != NODE_ENTRY_SUBJECT),
             access_checksum: self.config().compute_access_checksum(),
+            origin_addresses: Some(format_origin_addresses(&self.config())),
             warnings: errors.into_values().collect(),
             ..NodeStatus::default()
         };
@@ -201,4 +202,15 @@ impl NodeContext {
             self.0.config.send_replace(Arc::new(config));
         }
     }
+}
+
+/// Other listeners can be behind a different proxy for each node.
+fn format_origin_addresses(config: &Config) -> String {
+    let mut urls = Vec::from_iter(
+        config
+            .nodes_with_role(Role::Origin)
+            .map(NodeConfig::admin_url),
+    );
+    urls.sort_unstable();
+    urls.join(" ")
 }

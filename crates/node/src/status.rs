@@ -15,6 +15,8 @@ pub struct NodeStatus {
     pub has_reload_failed: bool,
     /// Equal on nodes that accept the same tokens and protect the same streams.
     pub access_checksum: String,
+    /// The admin URLs of the origins in the node's configuration, sorted and separated by spaces.
+    pub origin_addresses: Option<String>,
     /// Equal on edges that accept the same playback tokens.
     pub playback_keys_checksum: Option<String>,
     pub uptime_ms: u64,

@@ -2,12 +2,28 @@
 
 use livetier_cluster::{
     Signal, Topology,
-    testing::{TestCluster, wait_until},
+    testing::{TEST_TIMEOUT, TestCluster, wait_until},
 };
 use livetier_control::{ClusterReport, Health};
 use serde_json::json;
 
 use crate::{PROGRAM, assert_usage_error, parse_output};
+
+#[tokio::test]
+async fn node_that_missed_the_replacement_of_an_origin_fails_the_check() {
+    let mut cluster = TestCluster::create(PROGRAM, Topology::new(0, 0), |_| {});
+    let mut config = cluster.config().clone();
+    config.nodes[0].admin.bind.set_ip([127, 0, 0, 2].into());
+    cluster.set_node_config("gateway-1", &config).unwrap();
+    cluster.start_all(TEST_TIMEOUT).await.unwrap();
+    wait_for_report(&cluster, |report| {
+        let mut problems = report.nodes.iter().flat_map(|node| &node.problems);
+        (report.nodes.iter()).all(|node| node.health == Health::Ready)
+            && problems.any(|problem| problem.contains("addresses of the origins differ"))
+            && !report.is_healthy()
+    })
+    .await;
+}
 
 #[tokio::test]
 async fn steering_and_draining_work_with_one_origin_paused() {

@@ -1,8 +1,8 @@
 //! What uploads and rewinds may take from an origin.
 
-use std::fs;
+use std::{fs, future::poll_fn};
 
-use bytes::Bytes;
+use axum::http::Request;
 use livetier_cluster::testing::wait_until;
 use livetier_node::TokenScope;
 use livetier_timeline::{PartKey, TrackId};
@@ -35,24 +35,32 @@ async fn requests_that_wait_for_a_quorum_hold_no_receive_window() {
     }
     let url = origins.node(NAMES[0]).http_url().unwrap() + STREAM_PATH + "/discontinuity";
     let token = origins.read_token(TokenScope::Ingest);
-    let (body, mut requests) = (Bytes::from(vec![1; 2 << 20]), JoinSet::new());
-    for _ in 0..64 {
-        let builder = origins.config().create_client_builder().unwrap();
-        let client = builder.http2_prior_knowledge().build().unwrap();
-        for _ in 0..8 {
-            requests.spawn(
-                client
-                    .post(&url)
-                    .bearer_auth(&token)
-                    .body(body.clone())
-                    .send(),
-            );
+    let address = origins.node(NAMES[0]).http.as_ref().unwrap().bind;
+    wait_until("the origin reads the body before it answers", async || {
+        let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        let (mut client, connection) = h2::client::handshake(socket).await.unwrap();
+        tokio::spawn(connection);
+        let request = Request::post(&url).header("authorization", format!("Bearer {token}"));
+        let (response, mut body) = client
+            .send_request(request.body(()).unwrap(), false)
+            .unwrap();
+        let exceed_window = async {
+            let mut remaining_bytes = 3 << 20;
+            while remaining_bytes > 0 {
+                body.reserve_capacity(remaining_bytes);
+                let capacity = poll_fn(|context| body.poll_capacity(context)).await?.ok()?;
+                body.send_data(vec![1; capacity].into(), false).ok()?;
+                remaining_bytes -= capacity;
+            }
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            _ = response => false,
+            result = exceed_window => result.is_some(),
         }
-    }
-    let mut responses = requests.join_all().await.into_iter().flatten();
-    assert!(responses.any(|response| response.status() == 503));
-    let peak_mib = origins.read_peak_memory_mib(NAMES[0]);
-    assert!(peak_mib < MAX_MEMORY_MIB, "{peak_mib} MiB");
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
