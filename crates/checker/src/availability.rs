@@ -35,8 +35,8 @@ pub struct PathHistory {
     pub no_media_path: Vec<Interval>,
     /// When the node was halted or reached no origin of a quorum.
     pub no_live_path: Vec<Interval>,
-    /// When a shield had no link of its own to an origin of a quorum.
-    pub no_direct_live_path: Vec<Interval>,
+    /// When a shield had no link of its own to an origin that holds the data.
+    pub no_direct_path: Vec<Interval>,
     /// The one-way delay that faults added to its fastest live path.
     pub injected_delays: Vec<(Interval, u64)>,
 }
@@ -75,7 +75,7 @@ impl<'a> Availability<'a> {
             let snapshot = Snapshot::new(run, &faults, start_us);
             no_quorum.extend(snapshot.certainly_lacks_quorum().then_some(interval));
             no_ingest.extend((!snapshot.can_ingest()).then_some(interval));
-            let [media_delays, live_delays, live_links] = snapshot.find_paths();
+            let [media_delays, live_delays, media_links] = snapshot.find_paths();
             for node in run.nodes.iter().filter(|node| node.role != Role::Origin) {
                 let name = node.name.as_str();
                 let history = paths.entry(name).or_default();
@@ -83,8 +83,8 @@ impl<'a> Availability<'a> {
                     .no_media_path
                     .extend((!media_delays.contains_key(name)).then_some(interval));
                 history
-                    .no_direct_live_path
-                    .extend((!live_links.contains_key(name)).then_some(interval));
+                    .no_direct_path
+                    .extend((!media_links.contains_key(name)).then_some(interval));
                 match live_delays.get(name) {
                     None => history.no_live_path.push(interval),
                     Some(0) => {}
@@ -201,7 +201,7 @@ impl<'a> Snapshot<'a> {
     }
 
     /// Returns the paths to any origin that holds the data, those to an origin of a quorum, and
-    /// the shields' direct links to the latter.
+    /// the shields' direct links to the former.
     fn find_paths(&self) -> [Delays<'a>; 3] {
         let holds_data = |origin: &str| !self.refilling.contains(origin);
         let mut origins = self.list_running(Role::Origin);
@@ -213,7 +213,7 @@ impl<'a> Snapshot<'a> {
         [
             self.find_paths_from(&media_links),
             self.find_paths_from(&live_links),
-            live_links,
+            media_links,
         ]
     }
 

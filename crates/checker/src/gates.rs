@@ -13,7 +13,8 @@ pub type MetricValues = BTreeMap<Metric, f64>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Gates {
-    /// Default gates and predicates D1 to D5 that are reported but do not decide the verdict.
+    /// Default gates that are reported but do not decide the verdict. It may also name D3 and D4,
+    /// which takes effect only if a fault stopped ingest or every edge at once.
     pub waive: Vec<String>,
     /// Limits for the whole run. They replace the defaults.
     pub limits: MetricValues,
@@ -135,9 +136,9 @@ impl Gates {
             let lowercase = name.to_ascii_lowercase();
             let metric: Result<_, serde::de::value::Error> =
                 Metric::deserialize(lowercase.as_str().into_deserializer());
-            let is_known = metric.is_ok() || ["d1", "d2", "d3", "d4", "d5"].contains(&&*lowercase);
+            let is_known = metric.is_ok() || ["d3", "d4"].contains(&&*lowercase);
             let message = format!(
-                "{name:?} is neither a gate nor one of D1 to D5; P1a to P5b cannot be waived"
+                "{name:?} is neither a gate, D3 nor D4; the other predicates cannot be waived"
             );
             require(is_known, format!("gates.waive[{index}]"), message)?;
         }

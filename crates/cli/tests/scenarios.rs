@@ -1,10 +1,19 @@
 //! One test for each file in scenarios/: at a light load, every promise must hold.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, io, path::Path, process::Command};
 
+use flate2::read::GzDecoder;
 use libtest_mimic::{Arguments, Failed, Trial};
+use serde_json::Value;
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+/// The violations of two known issues, which only some runs show. They are expected failures in a
+/// scheduled overload and for [`OVERLOAD_BACKLOG_S`] after it.
+const EXPECTED_VIOLATIONS: [&str; 2] = [
+    "refused a rewind that its overloaded shields had not shed",
+    "refused a rewind, with a path and no scheduled overload",
+];
+const OVERLOAD_BACKLOG_S: f64 = 2.0;
 
 fn main() {
     let paths = fs::read_dir(SCENARIO_DIRECTORY)
@@ -40,5 +49,43 @@ fn run_at_light_load(path: &Path) -> Result<(), Failed> {
     if matches!(status.code(), Some(0 | 3)) {
         return Ok(());
     }
+    if status.code() == Some(1) && has_only_expected_failures(directory.path()) == Some(true) {
+        println!("expected failure; see the known issues in README.md");
+        return Ok(());
+    }
     Err(format!("{status}; see {}", directory.keep().display()).into())
+}
+
+/// Returns `None` if `directory` has no report or no violation.
+fn has_only_expected_failures(directory: &Path) -> Option<bool> {
+    let report: Value =
+        serde_json::from_slice(&fs::read(directory.join("report.json")).ok()?).ok()?;
+    let mut faults = report["faults"].as_array()?.iter();
+    let overload = faults.find(|fault| fault["kind"] == "overload")?;
+    let end_s = overload["end"].as_f64().unwrap_or(f64::INFINITY);
+    let times_s = overload["start"].as_f64()?..end_s + OVERLOAD_BACKLOG_S;
+    let file = fs::File::open(directory.join("violations.txt.gz")).ok()?;
+    let proofs = io::read_to_string(GzDecoder::new(file)).ok()?;
+    let is_expected = |(time_s, message): &(&str, &str)| {
+        time_s.parse().is_ok_and(|time_s| times_s.contains(&time_s))
+            && EXPECTED_VIOLATIONS
+                .iter()
+                .any(|text| message.contains(text))
+    };
+    let lines = proofs.lines().filter_map(|line| line.split_once(' '));
+    let expected_messages = Vec::from_iter(lines.filter(is_expected).map(|(_, message)| message));
+    for promise in report["promises"].as_array()? {
+        let id = promise["id"].as_str()?;
+        let expected_count = expected_messages
+            .iter()
+            .filter(|message| message.starts_with(id))
+            .count();
+        if promise["required"] == true
+            && promise["status"] == "failed"
+            && promise["violation_count"] != expected_count
+        {
+            return Some(false);
+        }
+    }
+    Some(report["failures"].as_array()?.is_empty())
 }

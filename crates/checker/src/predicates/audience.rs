@@ -8,7 +8,7 @@ use super::{Context, Findings};
 use crate::{
     gates::Metric,
     measurements::measure_cohort,
-    run::{FaultKind, Role},
+    run::FaultKind,
     time::{IntervalSet, SECOND},
 };
 
@@ -16,7 +16,7 @@ const WINDOW_SECONDS: u64 = 10;
 const MIN_TIMELY_PERCENT: f64 = 99.9;
 
 pub fn check_audience(context: &Context, findings: &mut Findings) {
-    let (groups, _) = context.split_cohorts();
+    let groups = context.merge_groups();
     check_timeliness(context, &groups, findings);
     check_smoothness(context, &groups, findings);
     check_provider_independence(context, findings);
@@ -84,32 +84,30 @@ fn check_timeliness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings
 /// Holds every group to the stall and join limits by itself, so that no large group hides a small one.
 fn check_smoothness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings: &mut Findings) {
     let events = context.availability.collect_intervals(|fault| {
-        let restarts_edge = fault.fault.kind.ends_process()
-            && fault
-                .targets
-                .iter()
-                .any(|name| context.has_role(name, Role::Edge));
-        restarts_edge
-            || matches!(
-                fault.fault.kind,
-                FaultKind::Evict | FaultKind::Steer | FaultKind::Drain
-            )
+        matches!(
+            fault.fault.kind,
+            FaultKind::Evict | FaultKind::Steer | FaultKind::Drain
+        )
     });
-    if !events.overlaps(context.span) {
+    let has_edge_outage = context
+        .list_edges()
+        .any(|edge| context.find_edge_outages(&edge.name).overlaps(context.span));
+    if !events.overlaps(context.span) && !has_edge_outage {
         return;
     }
     for (name, cohort) in groups {
         let values = measure_cohort(context, cohort);
-        findings.count_checks(Predicate::D4, cohort.joined_viewers);
         for metric in [
             Metric::StallFreePercent,
             Metric::JoinP50Ms,
             Metric::JoinP99Ms,
         ] {
             let limit = context.evidence.run.gates.get_limit(metric);
-            if let Some((&value, limit)) = values.get(&metric).zip(limit)
-                && !metric.meets_limit(value, limit)
-            {
+            let Some((&value, limit)) = values.get(&metric).zip(limit) else {
+                continue;
+            };
+            findings.count_checks(Predicate::D4, cohort.joined_viewers);
+            if !metric.meets_limit(value, limit) {
                 let message =
                     format!("group {name:?} has {metric} = {value:.2}; the limit is {limit}");
                 findings.add_timing_violation(Predicate::D4, context.span.end_us, message);
@@ -119,17 +117,10 @@ fn check_smoothness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings
 }
 
 fn check_provider_independence(context: &Context, findings: &mut Findings) {
-    let edges = || {
-        context
-            .evidence
-            .run
-            .nodes
-            .iter()
-            .filter(|node| node.role == Role::Edge)
-    };
-    let providers: BTreeSet<_> = edges().map(|edge| &edge.provider).collect();
+    let providers: BTreeSet<_> = context.list_edges().map(|edge| &edge.provider).collect();
     for &provider in providers.iter().filter(|_| providers.len() > 1) {
-        let reachable: IntervalSet = edges()
+        let reachable: IntervalSet = context
+            .list_edges()
             .filter(|edge| edge.provider == *provider)
             .flat_map(|edge| {
                 context
@@ -160,10 +151,9 @@ fn check_provider_independence(context: &Context, findings: &mut Findings) {
                 .proofs
                 .values()
                 .chain(findings.timing_violations.proofs.values());
-            let gates = &context.evidence.run.gates;
             let broken = proofs.flatten().find(|proof| {
                 (outage.start_us..=outage.end_us).contains(&proof.time_us)
-                    && !gates.is_waived(proof.predicate)
+                    && !context.is_waived(proof.predicate)
             });
             if let Some(proof) = broken {
                 let message = format!(

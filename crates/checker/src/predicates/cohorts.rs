@@ -1,4 +1,4 @@
-//! Separates the viewers whose own edge was faulty, who are judged by how fast they resume.
+//! Separates the viewers whose own edge was faulty, whom the gates judge by how fast they resume.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,21 @@ const BEFORE_FAULT_US: u64 = 2 * SECOND;
 const AFTER_FAULT_US: u64 = 5 * SECOND;
 
 impl<'a> Context<'a> {
+    /// Returns all judged viewers by group.
+    pub fn merge_groups(&self) -> BTreeMap<&'a str, Cohort> {
+        let mut groups = BTreeMap::<_, Cohort>::new();
+        let scheduled_seconds = self.evidence.publication.list_scheduled_seconds();
+        let cohorts = self.evidence.history.cohorts.iter();
+        for (key, cohort) in cohorts.filter(|(key, _)| key.judged) {
+            let group = groups.entry(key.group.as_str()).or_default();
+            group.merge_from(cohort.clone());
+        }
+        for group in groups.values_mut() {
+            remove_unproduced_parts(group, &scheduled_seconds);
+        }
+        groups
+    }
+
     /// Returns the judged viewers by group, and apart from them those whose own edge was faulty.
     pub fn split_cohorts(&self) -> (BTreeMap<&'a str, Cohort>, Cohort) {
         let (mut groups, mut displaced) = (BTreeMap::<_, Cohort>::new(), Cohort::default());
@@ -45,13 +60,10 @@ impl<'a> Context<'a> {
     }
 
     fn find_edge_fault_times(&self, edge: &str) -> IntervalSet {
-        let no_path = self
-            .availability
-            .get_paths(self.resolve_name(edge))
-            .no_live_path;
-        let unreachable = self.find_unreachable_times(edge);
-        let outages = no_path.into_iter().chain(unreachable.iter());
-        let outages = outages.map(|outage| outage.widen(BEFORE_FAULT_US, 0));
+        let outages = self.find_edge_outages(edge);
+        let outages = outages
+            .iter()
+            .map(|outage| outage.widen(BEFORE_FAULT_US, 0));
         self.widen_intervals(outages, AFTER_FAULT_US)
     }
 }

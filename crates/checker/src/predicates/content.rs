@@ -273,7 +273,8 @@ fn is_recorded(track: &Track, key: ObjectKey) -> bool {
     }
 }
 
-fn find_parts(track: &Track, key: ObjectKey) -> &[Part] {
+/// Returns the parts that make up the object `key`.
+pub fn find_parts(track: &Track, key: ObjectKey) -> &[Part] {
     match key {
         ObjectKey::Init(_) => &[],
         ObjectKey::Segment(msn) => track.find_segment(msn),

@@ -2,7 +2,7 @@
 
 use livetier_history::{EdgeFreshness, MAX_TRAIL_PARTS, Position, Predicate};
 
-use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US, shedding::RECOVERY_US};
+use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US};
 use crate::{
     publication::Track,
     selector::VIEWERS,
@@ -26,7 +26,9 @@ struct EdgeConditions {
     grace: Vec<Interval>,
     /// When it may leave a viewer without news.
     outages: Vec<Interval>,
-    /// When it may leave a viewer that it has refused without news, until the last Retry-After has passed.
+    /// When its viewers read nothing. That excuses their waits, but no answer of the edge.
+    viewer_cuts: IntervalSet,
+    /// When it may leave a viewer that it has refused without news.
     overloads: IntervalSet,
     base_delay_us: u64,
     path_delays: Vec<(Interval, u64)>,
@@ -156,20 +158,16 @@ impl EdgeConditions {
     fn new(context: &Context, edge: &str) -> Self {
         let name = context.resolve_name(edge);
         let paths = context.availability.get_paths(name);
-        let unreachable = context.find_unreachable_times(edge);
-        let outages: IntervalSet = paths
-            .no_live_path
-            .into_iter()
-            .chain(unreachable.iter())
-            .collect();
+        let halts = context.find_halted_times(edge);
+        let outages: IntervalSet = paths.no_live_path.into_iter().chain(halts.iter()).collect();
         let to_grace = |outage: Interval| Interval::new(outage.end_us, 0).widen(0, GRACE_US);
         let faults = context.availability.list_faults();
         let viewer_faults = faults.filter(|fault| fault.affects_link(name, VIEWERS));
         Self {
             grace: outages.iter().map(to_grace).collect(),
             outages: outages.iter().collect(),
-            overloads: context
-                .widen_intervals(context.find_overload_times(edge).iter(), RECOVERY_US),
+            viewer_cuts: context.find_viewer_cut_times(edge),
+            overloads: context.widen_intervals(context.find_overload_times(edge).iter(), 0),
             base_delay_us: context.get_origin_delay_us(edge)
                 + DELAY_ALLOWANCE_US
                 + context.clock_error_us,
@@ -188,6 +186,7 @@ impl EdgeConditions {
         let sent = context.widen_intervals(exceptions.clone(), 0);
         exceptions.extend(&self.outages);
         let waiting = context.widen_intervals(exceptions, 0);
+        let waiting: IntervalSet = waiting.iter().chain(self.viewer_cuts.iter()).collect();
         let refused = waiting.iter().chain(self.overloads.iter()).collect();
         [sent, waiting, refused]
     }

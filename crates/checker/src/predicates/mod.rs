@@ -5,6 +5,7 @@ mod cohorts;
 mod content;
 mod durability;
 mod freshness;
+mod holdings;
 mod requests;
 mod shedding;
 mod upstream;
@@ -32,6 +33,8 @@ use crate::{
 const GRACE_US: u64 = SECOND;
 /// The constant term of `d`.
 const DELAY_ALLOWANCE_US: u64 = 50 * MILLISECOND;
+/// Bytes that a link fault held back arrive just after the fault's recorded end.
+const RELEASE_MARGIN_US: u64 = 100 * MILLISECOND;
 
 /// The evidence, with the indexes that several predicates share.
 pub(crate) struct Context<'a> {
@@ -167,10 +170,11 @@ impl<'a> Context<'a> {
 
     /// Iterates over the requests that a shield refused although their parts existed.
     pub fn list_shed_transfers(&self) -> impl Iterator<Item = &'a Transfer> {
-        self.list_transfers_to(Role::Shield).filter(|transfer| {
-            let part = self.find_part(&transfer.part);
-            let exists = part.is_some_and(|part| part.ack_us < transfer.end_us);
-            transfer.is_refused() && exists
+        self.evidence.transfers.iter().filter(|transfer| {
+            let exists = |part: &PublishedPart| part.ack_us < transfer.end_us;
+            transfer.is_refused()
+                && self.has_role(&transfer.server, Role::Shield)
+                && self.find_part(&transfer.part).is_some_and(exists)
         })
     }
 
@@ -187,11 +191,53 @@ impl<'a> Context<'a> {
             .collect()
     }
 
-    /// Returns when `edge` was halted, or had no link to its viewers that could carry the ladder.
+    /// Returns when `edge` was halted.
+    pub fn find_halted_times(&self, edge: &str) -> IntervalSet {
+        let edge = self.resolve_name(edge);
+        self.availability
+            .collect_intervals(|fault| fault.halts(edge))
+    }
+
+    /// Returns when the viewers of `edge` read nothing, because their link to it was cut.
+    pub fn find_viewer_cut_times(&self, edge: &str) -> IntervalSet {
+        let edge = self.resolve_name(edge);
+        let cuts = self
+            .availability
+            .collect_intervals(|fault| fault.cuts_link(edge, VIEWERS));
+        self.widen_intervals(cuts.iter(), RELEASE_MARGIN_US)
+    }
+
+    /// Returns when `edge` was halted, or its link to its viewers was cut.
     pub fn find_unreachable_times(&self, edge: &str) -> IntervalSet {
         let edge = self.resolve_name(edge);
         self.availability
-            .collect_intervals(|fault| fault.halts(edge) || fault.blocks_link(edge, VIEWERS))
+            .collect_intervals(|fault| fault.halts(edge) || fault.cuts_link(edge, VIEWERS))
+    }
+
+    /// Returns when `edge` was unreachable or had no path for live playlists.
+    pub fn find_edge_outages(&self, edge: &str) -> IntervalSet {
+        let paths = self.availability.get_paths(self.resolve_name(edge));
+        let unreachable = self.find_unreachable_times(edge);
+        unreachable.iter().chain(paths.no_live_path).collect()
+    }
+
+    pub fn list_edges(&self) -> impl Iterator<Item = &'a Node> {
+        let nodes = self.evidence.run.nodes.iter();
+        nodes.filter(|node| node.role == Role::Edge)
+    }
+
+    /// Whether the run file waives `predicate`, and a fault stopped ingest or every edge at once, so
+    /// that no system could keep its viewers on time.
+    pub fn is_waived(&self, predicate: Predicate) -> bool {
+        let has_total_outage = || {
+            let serving_times: IntervalSet = self
+                .list_edges()
+                .flat_map(|edge| self.find_edge_outages(&edge.name).find_gaps(self.span))
+                .collect();
+            self.availability.no_ingest.overlaps(self.span)
+                || !serving_times.find_gaps(self.span).is_empty()
+        };
+        self.evidence.run.gates.is_waived(predicate) && has_total_outage()
     }
 
     /// Returns when an overload was scheduled on the node `key`, or on any node of a tier above it.

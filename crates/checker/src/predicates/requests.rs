@@ -1,20 +1,46 @@
 //! Decides which of the players' failed or slow requests a fault excuses: P2d, P3a and P3b.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use livetier_history::{FailureKey, FailureKind, Failures, Predicate, RequestClass};
+use livetier_history::{FailureKey, FailureKind, Failures, Predicate, RequestClass, RequestRecord};
 
-use super::{Context, Findings, GRACE_US, content::count_deliveries, create_violation};
+use super::{
+    Context, Findings, GRACE_US,
+    content::{count_deliveries, find_parts},
+    create_violation,
+    holdings::Holdings,
+    shedding::find_shedding_times,
+};
 use crate::{
-    publication::Track,
+    publication::{Part, Track},
+    run::{FaultKind, Role},
     time::{Interval, IntervalSet, SECOND},
 };
 
+/// The parts of each listed object, by its path.
+type ObjectIndex<'a> = HashMap<&'a str, (&'a Track, &'a [Part])>;
+
 /// When the failures of one edge are excused.
-struct Excuses {
+struct Excuses<'a> {
+    halted: IntervalSet,
+    /// Also the second after that.
+    halted_or_starting: IntervalSet,
+    /// Also while the link to its viewers was cut.
     unreachable: IntervalSet,
     no_path: IntervalSet,
-    overload: IntervalSet,
+    /// `None` if the edge never lost its path.
+    holdings: Option<Holdings<'a>>,
+    shield_overload: IntervalSet,
+    /// When a shield was shedding its rewinds, and when its other requests. `None` without a tap.
+    shedding: Option<[IntervalSet; 2]>,
+}
+
+/// The verdict on the failures of one [`FailureKey`].
+enum Verdict {
+    Excused,
+    /// Only a tap could tell whether a shield shed them.
+    Unknown,
+    Violation(Predicate, &'static str),
 }
 
 pub fn check_requests(context: &Context, findings: &mut Findings) {
@@ -36,13 +62,9 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
     }
     // Without the list of nodes the faults are unknown, so most failures prove nothing either way.
     let are_faults_known = !context.evidence.run.nodes.is_empty();
-    if are_faults_known || !history.failures.keys().any(FailureKey::is_named_media) {
-        let objects = history
-            .tracks
-            .values()
-            .flat_map(|track| track.objects.values());
-        findings.count_checks(Predicate::P3a, objects.map(count_deliveries).sum());
-    }
+    let mut is_p3a_checked =
+        are_faults_known || !history.failures.keys().any(FailureKey::is_named_media);
+    let objects = index_objects(context);
     let mut excuses_by_edge = BTreeMap::new();
     for (key, failures) in &history.failures {
         let to_violation = |(predicate, problem): (Predicate, &str)| {
@@ -78,30 +100,77 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
         let excuses = excuses_by_edge
             .entry(&key.edge)
             .or_insert_with(|| Excuses::new(context, &key.edge));
-        if let Some(verdict) = judge_failure(key, failures, excuses) {
-            // No delay makes a reset the right answer.
-            let violations = match key.kind {
-                FailureKind::ResetBeforeHeaders => &mut findings.violations,
-                _ => &mut findings.timing_violations,
-            };
-            violations.record(to_violation(verdict));
+        match judge_failure(key, failures, excuses, &objects) {
+            Verdict::Excused => {}
+            Verdict::Unknown => is_p3a_checked = false,
+            Verdict::Violation(predicate, problem) => {
+                // No delay makes a reset the right answer.
+                let violations = match key.kind {
+                    FailureKind::ResetBeforeHeaders => &mut findings.violations,
+                    _ => &mut findings.timing_violations,
+                };
+                violations.record(to_violation((predicate, problem)));
+            }
         }
+    }
+    if is_p3a_checked {
+        let objects = history
+            .tracks
+            .values()
+            .flat_map(|track| track.objects.values());
+        findings.count_checks(Predicate::P3a, objects.map(count_deliveries).sum());
+    } else {
+        findings.check_counts.remove(&Predicate::P3a);
     }
 }
 
-impl Excuses {
-    fn new(context: &Context, edge: &str) -> Self {
-        let paths = context.availability.get_paths(context.resolve_name(edge));
+impl<'a> Excuses<'a> {
+    fn new(context: &Context<'a>, edge: &str) -> Self {
+        let edge = context.resolve_name(edge);
+        let no_path = context.availability.get_paths(edge).no_media_path;
+        let halted = context.find_halted_times(edge);
+        let halted_or_starting = context.widen_intervals(halted.iter(), GRACE_US);
+        let viewer_cuts = context.find_viewer_cut_times(edge);
+        let shield_overload = context.availability.collect_intervals(|fault| {
+            let is_upstream = |name: &String| !context.has_role(name, Role::Edge);
+            fault.fault.kind == FaultKind::Overload && fault.targets.iter().any(is_upstream)
+        });
         Self {
-            unreachable: context
-                .widen_intervals(context.find_unreachable_times(edge).iter(), GRACE_US),
-            no_path: context.widen_intervals(paths.no_media_path, GRACE_US),
-            overload: context.widen_intervals(
-                context.find_overload_times(edge).iter(),
-                super::shedding::RECOVERY_US,
-            ),
+            halted: context.widen_intervals(halted.iter(), 0),
+            unreachable: halted_or_starting
+                .iter()
+                .chain(viewer_cuts.iter())
+                .collect(),
+            halted_or_starting,
+            holdings: (!no_path.is_empty()).then(|| Holdings::new(context, edge)),
+            no_path: context.widen_intervals(no_path, GRACE_US),
+            shield_overload: context.widen_intervals(shield_overload.iter(), 0),
+            shedding: find_shedding_times(context, edge),
         }
     }
+
+    /// Whether the edge certainly held every part of the object of `request`.
+    fn holds_object(&self, objects: &ObjectIndex, request: &RequestRecord) -> bool {
+        let interval = Interval::new(request.sent_us, request.end_us);
+        let object = objects.get(request.url.as_str());
+        let Some((holdings, (track, parts))) = self.holdings.as_ref().zip(object) else {
+            return false;
+        };
+        let mut ids = parts.iter().map(|part| part.to_part_id(track));
+        !parts.is_empty() && ids.all(|id| id.is_some_and(|id| holdings.holds_part(&id, interval)))
+    }
+}
+
+fn index_objects<'a>(context: &Context<'a>) -> ObjectIndex<'a> {
+    let mut index = HashMap::new();
+    for (id, track) in &context.evidence.publication.tracks {
+        let evidence = context.evidence.history.tracks.get(id);
+        for (&key, object) in evidence.iter().flat_map(|evidence| &evidence.objects) {
+            let paths = object.listings.iter().map(|listing| listing.path.as_str());
+            index.extend(paths.map(|path| (path, (track, find_parts(track, key)))));
+        }
+    }
+    index
 }
 
 fn denies_published_stream(context: &Context, key: &FailureKey, failures: &Failures) -> bool {
@@ -166,7 +235,8 @@ fn judge_failure(
     key: &FailureKey,
     failures: &Failures,
     excuses: &Excuses,
-) -> Option<(Predicate, &'static str)> {
+    objects: &ObjectIndex,
+) -> Verdict {
     let example = Interval::new(failures.example.sent_us, failures.example.end_us);
     let latest = Interval::new(failures.last_sent_us, (key.second + 1) * SECOND);
     let is_excused_by = |times: &IntervalSet| match key.track {
@@ -176,26 +246,57 @@ fn judge_failure(
             .iter()
             .any(|time| time.overlaps(example) && time.overlaps(latest)),
     };
-    if !key.is_judged(&failures.example) || is_excused_by(&excuses.unreachable) {
-        return None;
+    // A cut link can delay or lose a response, but a 503 or a stream's reset is the edge's own answer.
+    let outages = match key.kind {
+        FailureKind::ResetBeforeHeaders => &excuses.halted,
+        FailureKind::Refused => &excuses.halted_or_starting,
+        _ => &excuses.unreachable,
+    };
+    if !key.is_judged(&failures.example) || is_excused_by(outages) {
+        return Verdict::Excused;
     }
 
+    // A reset is the only way to shed a segment whose first parts were already sent.
+    let is_refusal = matches!(
+        key.kind,
+        FailureKind::Refused | FailureKind::ResetAfterHeaders
+    );
+    let is_shed = excuses.shedding.as_ref().map(|[rewinds, others]| {
+        let times = if key.class == RequestClass::Rewind {
+            rewinds
+        } else {
+            others
+        };
+        times.overlaps(example) && times.overlaps(latest)
+    });
     let problem = match key.kind {
         FailureKind::HeldTooLong => {
-            return Some((Predicate::P3b, "held a request past three target durations"));
+            return Verdict::Violation(
+                Predicate::P3b,
+                "held a request past three target durations",
+            );
         }
         FailureKind::ResetBeforeHeaders => {
-            return Some((Predicate::P2d, "reset a request instead of answering 503"));
+            return Verdict::Violation(Predicate::P2d, "reset a request instead of answering 503");
         }
-        _ if !key.is_named_media() || is_excused_by(&excuses.no_path) => return None,
-        // A reset is the only way to shed a segment whose first parts were already sent.
-        FailureKind::Refused | FailureKind::ResetAfterHeaders
-            if is_excused_by(&excuses.overload) =>
-        {
-            return None;
+        FailureKind::Status(_) | FailureKind::ForbiddenStatus(_) => return Verdict::Excused,
+        _ if !key.is_named_media() => return Verdict::Excused,
+        _ if is_excused_by(&excuses.no_path) => {
+            if !excuses.holds_object(objects, &failures.example) {
+                return Verdict::Excused;
+            }
+            "did not serve media that it had named and held, after losing its path"
         }
+        _ if is_refusal && is_shed == Some(true) => return Verdict::Excused,
+        _ if is_refusal && is_excused_by(&excuses.shield_overload) => match (is_shed, key.class) {
+            (None, _) => return Verdict::Unknown,
+            (_, RequestClass::Rewind) => {
+                "refused a rewind that its overloaded shields had not shed"
+            }
+            _ => "refused live media that its overloaded shields had not shed",
+        },
         FailureKind::Refused => {
-            "refused media that it had named, with a path and no scheduled overload"
+            "refused media that it had named, with a path and no scheduled overload of a shield"
         }
         FailureKind::ResetAfterHeaders | FailureKind::Connection => {
             "did not deliver media that it had named, although it had a path"
@@ -203,9 +304,6 @@ fn judge_failure(
         FailureKind::SlowStart | FailureKind::Timeout => {
             "took over 1 s to start media that it had named"
         }
-        FailureKind::Status(_) | FailureKind::ForbiddenStatus(_) => {
-            return None;
-        }
     };
-    Some((Predicate::P3a, problem))
+    Verdict::Violation(Predicate::P3a, problem)
 }

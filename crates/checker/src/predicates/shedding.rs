@@ -4,18 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 
 use livetier_history::Predicate;
 
-use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US};
+use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US, RELEASE_MARGIN_US};
 use crate::{
     observation::{Priority, Transfer, TransferOutcome},
     run::{FaultKind, Role},
     time::{Interval, IntervalSet, MILLISECOND, SECOND},
 };
 
-/// The queues of a scheduled overload may cause refusals for this long after its end.
-pub const RECOVERY_US: u64 = 2 * SECOND;
+/// The Retry-After of a shield's 503, which an edge may obey by refusing its viewers.
+const RETRY_AFTER_US: u64 = SECOND;
 const QUEUE_LIMIT_US: u64 = 1_500 * MILLISECOND;
-/// Bytes that a link fault held back pass the tap just after the fault's recorded end.
-const RELEASE_MARGIN_US: u64 = 100 * MILLISECOND;
 
 /// When the failures on one link to a shield are excused.
 struct Excuses {
@@ -23,7 +21,7 @@ struct Excuses {
     interrupted: IntervalSet,
     no_path: IntervalSet,
     no_quorum: IntervalSet,
-    /// The shield had no link of its own to an origin of a quorum.
+    /// The shield had no link of its own to an origin that holds the data.
     no_direct_path: IntervalSet,
     overload: IntervalSet,
 }
@@ -71,6 +69,27 @@ pub fn check_shedding(context: &Context, findings: &mut Findings) {
     check_priorities(context, findings);
 }
 
+/// Returns when the Retry-After of a shield in a scheduled overload applied to `edge`: for rewinds,
+/// and for other requests, which a shed rewind does not excuse. Returns `None` if no tap saw `edge`.
+pub fn find_shedding_times(context: &Context, edge: &str) -> Option<[IntervalSet; 2]> {
+    let is_own = |transfer: &&Transfer| transfer.client == edge;
+    context.evidence.transfers.iter().find(is_own)?;
+    let mut overloads = HashMap::new();
+    let (mut rewinds, mut others) = (Vec::new(), Vec::new());
+    for transfer in context.list_shed_transfers().filter(is_own) {
+        let overload = overloads.entry(&transfer.server).or_insert_with(|| {
+            context.widen_intervals(context.find_overload_times(&transfer.server).iter(), 0)
+        });
+        if overload.overlaps(transfer.to_interval()) {
+            let refusal = Interval::new(transfer.end_us, transfer.end_us);
+            rewinds.push(refusal);
+            others.extend((transfer.priority != Priority::Rewind).then_some(refusal));
+        }
+    }
+    let duration_us = RETRY_AFTER_US + context.get_origin_delay_us(edge);
+    Some([rewinds, others].map(|refusals| context.widen_intervals(refusals, duration_us)))
+}
+
 impl Excuses {
     fn new(context: &Context, client: &str, shield: &str) -> Self {
         let interrupted = context.availability.collect_intervals(|fault| {
@@ -80,10 +99,9 @@ impl Excuses {
         Self {
             interrupted: context.widen_intervals(interrupted.iter(), RELEASE_MARGIN_US),
             no_path: context.widen_intervals(paths.no_media_path, GRACE_US),
-            no_direct_path: context.widen_intervals(paths.no_direct_live_path, GRACE_US),
+            no_direct_path: context.widen_intervals(paths.no_direct_path, GRACE_US),
             no_quorum: context.widen_intervals(paths.no_live_path, 0),
-            overload: context
-                .widen_intervals(context.find_overload_times(shield).iter(), RECOVERY_US),
+            overload: context.widen_intervals(context.find_overload_times(shield).iter(), 0),
         }
     }
 }
@@ -141,7 +159,10 @@ fn judge_refusal(
         || is_during(&excuses.overload)
         || is_during(&excuses.no_path)
         || needs_third_shield();
-    (!is_excused).then_some("refused a request, with a path and no scheduled overload")
+    (!is_excused).then_some(match transfer.priority {
+        Priority::Rewind => "refused a rewind, with a path and no scheduled overload",
+        _ => "refused a request, with a path and no scheduled overload",
+    })
 }
 
 /// Whether a fault of the shield's disk could have destroyed the part. P5a forbids a second origin

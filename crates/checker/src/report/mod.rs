@@ -257,7 +257,7 @@ fn judge_promise(
         id,
         title,
         status,
-        required: id < Predicate::D1 || !(run.promises_only || run.gates.is_waived(id)),
+        required: id < Predicate::D1 || !(run.promises_only || context.is_waived(id)),
         check_count,
         violation_count: certain_count + timing_count,
         proofs: proofs.collect(),

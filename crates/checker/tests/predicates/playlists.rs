@@ -1,5 +1,5 @@
-use livetier_checker::run::FaultKind;
-use livetier_history::{FailureKind, Predicate::*, RequestClass};
+use livetier_checker::{observation::Priority, report::Status, run::FaultKind};
+use livetier_history::{FailureKind, Listing, ObjectKey, Predicate::*, RequestClass};
 
 use crate::fixture::*;
 
@@ -126,16 +126,18 @@ fn edge_without_a_path_must_not_serve_a_stale_playlist() {
 }
 
 #[test]
-fn refusal_of_named_media_needs_a_lost_path_or_an_overload() {
+fn refusal_of_named_media_that_no_shield_shed_needs_a_lost_path() {
     let cases = [
         (FaultKind::Kill, "shield-1", &[P3a][..]),
         (FaultKind::Kill, "origin-1, origin-2", &[P3a]),
         (FaultKind::Kill, "shields", &[]),
         (FaultKind::Overload, "edge-2", &[P3a]),
-        (FaultKind::Overload, "shield-1", &[]),
+        (FaultKind::Overload, "edge-1", &[P3a]),
+        (FaultKind::Overload, "shield-1", &[P3a]),
     ];
     for (kind, target, expected) in cases {
         let mut fixture = Fixture::new();
+        fixture.add_transfer("edge-1", "shield-1", [1010; 3]);
         fixture.add_failure(RequestClass::Named, FailureKind::Refused, 3);
         fixture.add_fault(kind, target, [4950, 5050]);
         fixture.assert_broken(expected);
@@ -197,13 +199,13 @@ fn multivariant_playlist_may_be_missing_only_for_an_unpublished_stream() {
 }
 
 #[test]
-fn rate_cap_on_viewers_is_an_excuse_only_below_the_rate_of_the_ladder() {
-    for (mbit_per_s, expected) in [(0.02, &[][..]), (0.03, &[P2d, P3a, P3b])] {
+fn rate_cap_on_viewers_is_no_excuse() {
+    for mbit_per_s in [0.02, 0.03] {
         let mut fixture = wait_at_part_ten(5000);
         fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
         fixture.add_failure(RequestClass::Named, FailureKind::ResetBeforeHeaders, 3);
         fixture.cap_viewer_link(mbit_per_s);
-        fixture.assert_broken(expected);
+        fixture.assert_broken(&[P2d, P3a, P3b]);
     }
 }
 
@@ -228,8 +230,8 @@ fn edge_with_a_path_may_fail_every_reload_for_three_parts_or_in_an_overload() {
 #[test]
 fn overload_excuses_a_stale_viewer_only_if_that_viewer_was_refused_in_it() {
     for (was_refused, end_ms, expected) in [
-        (true, 3510, &[][..]),
-        (true, 3490, &[P3b]),
+        (true, 5510, &[][..]),
+        (true, 5490, &[P3b]),
         (false, 5510, &[P3b]),
     ] {
         let mut fixture = wait_at_part_ten(5500);
@@ -239,6 +241,140 @@ fn overload_excuses_a_stale_viewer_only_if_that_viewer_was_refused_in_it() {
             let freshness = fixture.track_mut().freshness.get_mut("edge-1").unwrap();
             freshness.refused = std::mem::take(&mut freshness.waiting);
         }
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn edge_may_refuse_only_what_an_overloaded_shield_has_told_it_to_retry() {
+    let cases = [
+        (
+            "edge-1",
+            4000,
+            Priority::Rewind,
+            RequestClass::Rewind,
+            &[][..],
+        ),
+        (
+            "edge-1",
+            3999,
+            Priority::Rewind,
+            RequestClass::Rewind,
+            &[P3a],
+        ),
+        ("edge-1", 5010, Priority::Rewind, RequestClass::Rewind, &[]),
+        (
+            "edge-1",
+            5011,
+            Priority::Rewind,
+            RequestClass::Rewind,
+            &[P3a],
+        ),
+        (
+            "edge-2",
+            5000,
+            Priority::Rewind,
+            RequestClass::Rewind,
+            &[P3a],
+        ),
+        (
+            "edge-1",
+            5000,
+            Priority::Rewind,
+            RequestClass::Named,
+            &[P3a],
+        ),
+        ("edge-1", 5000, Priority::Join, RequestClass::Named, &[]),
+    ];
+    for (client, time_ms, priority, class, expected) in cases {
+        for kind in [FailureKind::Refused, FailureKind::ResetAfterHeaders] {
+            let mut fixture = Fixture::new();
+            fixture.add_fault(FaultKind::Overload, "shields", [3000, 6000]);
+            fixture.add_transfer("edge-1", "shield-1", [1010; 3]);
+            let refusal = fixture.add_refusal();
+            (refusal.client, refusal.priority) = (client.into(), priority);
+            (refusal.arrival_us, refusal.end_us) = (to_time_us(time_ms), to_time_us(time_ms));
+            fixture.add_failure(class, kind, 3);
+            fixture.assert_broken(expected);
+        }
+    }
+}
+
+#[test]
+fn refusal_by_an_untapped_edge_in_an_overload_leaves_p3a_not_checked() {
+    let mut fixture = create_refusal_of_listed_part();
+    fixture.add_fault(FaultKind::Overload, "shields", [3000, 6000]);
+    let promises = fixture.build_report().promises;
+    let promise = promises.iter().find(|promise| promise.id == P3a).unwrap();
+    assert_eq!(promise.status, Status::NotChecked);
+}
+
+#[test]
+fn edge_without_a_path_must_serve_the_media_that_it_holds() {
+    for (transfer_ms, evicted_edge, expected) in [
+        (2940, "edge-2", &[P3a][..]),
+        (2960, "edge-2", &[]),
+        (2940, "edge-1", &[]),
+    ] {
+        let mut fixture = create_refusal_of_listed_part();
+        fixture.add_transfer("edge-1", "shield-1", [transfer_ms; 3]);
+        fixture.add_fault(FaultKind::Kill, "shields", [3000, 6000]);
+        fixture.add_fault(FaultKind::Evict, evicted_edge, [4000, 4000]);
+        fixture.assert_broken(expected);
+    }
+}
+
+fn create_refusal_of_listed_part() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.add_failure(RequestClass::Named, FailureKind::Refused, 3);
+    let path = fixture.uploads[3].location.clone().unwrap();
+    for failures in fixture.evidence.history.failures.values_mut() {
+        failures.example.url = path.clone();
+    }
+    let objects = &mut fixture.track_mut().objects;
+    let object = objects.entry(ObjectKey::Part(to_position(3))).or_default();
+    object.listings.push(Listing {
+        path,
+        duration_us: 333_000,
+        date_us: None,
+        discontinuity: None,
+        gap: false,
+        first_named_us: to_time_us(1020),
+        edge: "edge-1".into(),
+    });
+    fixture
+}
+
+#[test]
+fn cut_viewer_link_excuses_a_wait_only_until_its_bytes_are_released() {
+    for (until_ms, expected) in [(5090, &[][..]), (5110, &[P3b])] {
+        let mut fixture = wait_at_part_ten(until_ms);
+        fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);
+        fixture.cut_link("edge-1", "viewers", [3000, 5000]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn cut_viewer_link_excuses_no_answer_of_the_edge() {
+    let mut fixture = wait_at_part_ten(5000);
+    let freshness = fixture.track_mut().freshness.get_mut("edge-1").unwrap();
+    freshness.sent = std::mem::take(&mut freshness.waiting);
+    fixture.add_failure(RequestClass::Named, FailureKind::Refused, 3);
+    fixture.add_failure(RequestClass::Named, FailureKind::ResetBeforeHeaders, 3);
+    fixture.cut_link("edge-1", "viewers", [3000, 6000]);
+    fixture.assert_broken(&[P2d, P3a, P3b, D5]);
+}
+
+#[test]
+fn edge_that_has_just_started_may_refuse_but_not_reset() {
+    for (kind, expected) in [
+        (FailureKind::Refused, &[][..]),
+        (FailureKind::ResetBeforeHeaders, &[P2d]),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::Kill, "edge-1", [3000, 4500]);
+        fixture.add_failure(RequestClass::Named, kind, 3);
         fixture.assert_broken(expected);
     }
 }

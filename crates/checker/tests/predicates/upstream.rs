@@ -171,3 +171,22 @@ fn slow_fetch_from_an_origin_that_lost_data_allows_another_until_it_is_ready() {
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn shield_must_not_refuse_a_request_that_arrives_after_the_overload() {
+    for (end_ms, expected) in [(5001, &[][..]), (4999, &[P5b])] {
+        let mut fixture = Fixture::new();
+        fixture.add_refusal();
+        fixture.add_fault(FaultKind::Overload, "shield-1", [4000, end_ms]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn loss_of_quorum_does_not_excuse_refusing_a_stored_part_to_a_peer() {
+    let mut fixture = Fixture::new();
+    fixture.uploads.truncate(10);
+    fixture.add_refusal().client = "shield-2".into();
+    fixture.add_fault(FaultKind::Pause, "origin-1, origin-2", [4000, 6000]);
+    fixture.assert_broken(&[P5b]);
+}

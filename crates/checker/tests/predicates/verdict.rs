@@ -1,7 +1,7 @@
 use std::fs;
 
 use livetier_checker::{
-    gates::Metric,
+    gates::{Gates, Metric},
     observation::{
         Observation, ObservationWriter, ResourceSample, Traffic, TransferOutcome, read_observations,
     },
@@ -384,4 +384,67 @@ fn page_starts_with_the_reasons_for_its_verdict_and_the_omitted_viewers() {
     ] {
         assert!(header.contains(expected_text), "{header}");
     }
+}
+
+#[test]
+fn only_d3_and_d4_can_be_waived() {
+    for name in ["P3a", "D1", "D2", "D3", "D4", "D5"] {
+        let gates = Gates {
+            waive: vec![name.into()],
+            ..Gates::default()
+        };
+        assert_eq!(
+            gates.validate().is_ok(),
+            matches!(name, "D3" | "D4"),
+            "{name}"
+        );
+    }
+}
+
+fn add_late_part(cohort: &mut Cohort) {
+    let counts = CohortSecond {
+        due_parts: 100,
+        on_time_parts: 99,
+        ..CohortSecond::default()
+    };
+    cohort.seconds.insert(to_time_us(3000) / 1_000_000, counts);
+}
+
+#[test]
+fn waiver_of_d3_needs_an_outage_of_ingest_or_of_every_edge() {
+    for (kind, target, expected) in [
+        (FaultKind::Kill, "shield-1", Status::Failed),
+        (FaultKind::Kill, "edge-1", Status::Failed),
+        (FaultKind::Kill, "edges", Status::Passed),
+        (FaultKind::Kill, "shields", Status::Passed),
+        (FaultKind::EncoderStall, "", Status::Passed),
+    ] {
+        let mut fixture = Fixture::new();
+        add_late_part(add_cohort(&mut fixture, "all", None, 100));
+        fixture.add_fault(kind, target, [3000, 4000]);
+        fixture.evidence.run.gates.waive = vec!["D3".into(), "on_time_percent".into()];
+        assert_eq!(fixture.build_report().verdict, expected, "{kind} {target}");
+    }
+}
+
+#[test]
+fn viewers_of_a_failed_edge_count_for_timeliness_and_smoothness() {
+    let mut fixture = Fixture::new();
+    add_cohort(&mut fixture, "all", None, 100);
+    let displaced = add_cohort(&mut fixture, "all", Some("edge-1"), 0);
+    displaced.stalled_viewers = 10;
+    add_late_part(displaced);
+    fixture.add_fault(FaultKind::Pause, "edge-1", [2500, 4000]);
+    fixture.assert_broken(&[D3, D4, D5]);
+}
+
+#[test]
+fn smoothness_without_any_limit_is_not_checked() {
+    let mut fixture = Fixture::new();
+    add_cohort(&mut fixture, "all", None, 100).stalled_viewers = 50;
+    fixture.add_fault(FaultKind::Evict, "edges", [3000, 3000]);
+    fixture.evidence.run.gates.waive = vec!["stall_free_percent".into()];
+    let promises = fixture.build_report().promises;
+    let promise = promises.iter().find(|promise| promise.id == D4).unwrap();
+    assert_eq!(promise.status, Status::NotChecked);
 }
