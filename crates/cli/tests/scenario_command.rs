@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use livetier_cluster::{Process, ProcessSpec, Signal, testing::wait_until};
+use rustix::process::{Pid, kill_process};
 use serde_json::Value;
 use tokio::process::Command;
 
@@ -45,11 +46,7 @@ async fn no_process_outlives_an_interrupted_or_killed_harness() {
         let directory = tempfile::tempdir().unwrap();
         let keys = "duration_s = 600\nfault = [{ kind = 'pause', target = 'shield-1', at_s = 1 }]";
         let harness = start_scenario(directory.path(), keys);
-        let read_log = || fs::read_to_string(directory.path().join("log")).unwrap();
-        wait_until("the shield is paused", async || {
-            read_log().contains("pause shield-1")
-        })
-        .await;
+        wait_for_log(directory.path(), "pause shield-1").await;
         assert!(has_processes(directory.path()));
         harness.send_signal(signal).unwrap();
         assert!(!harness.wait().await.unwrap().success());
@@ -88,14 +85,62 @@ async fn process_that_starts_during_a_pause_is_paused() {
     );
 }
 
+#[tokio::test]
+async fn fleet_that_stops_before_a_fault_fails_the_run() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = "duration_s = 600\nfault = [{ kind = 'evict', target = 'edge-1', at_s = 1, repeat = 2, every_s = 500 }]";
+    let harness = start_scenario(directory.path(), keys);
+    wait_for_log(directory.path(), "evict edge-1").await;
+    signal_child(&harness, "fleet", Signal::TERM);
+    assert_eq!(harness.wait().await.unwrap().code(), Some(1));
+    let failures = read_report(&directory.path().join("output"))["failures"].to_string();
+    for expected_text in ["The fleet stopped after", "evict"] {
+        assert!(failures.contains(expected_text), "{failures}");
+    }
+}
+
+#[tokio::test]
+async fn gateway_that_no_fault_killed_ends_the_run_with_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = "duration_s = 600\nstream = { prefill_s = 0, video_kbps = [200] }\ningest.encoders = 2\nfault = [{ kind = 'evict', target = 'edge-1', at_s = 1 }]";
+    let harness = spawn_harness(directory.path(), keys);
+    wait_for_log(directory.path(), "evict edge-1").await;
+    signal_child(&harness, "gateway-2", Signal::KILL);
+    signal_child(&harness, "fleet", Signal::TERM);
+    assert_eq!(harness.wait().await.unwrap().code(), Some(2));
+    wait_for_log(directory.path(), "the gateway has exited").await;
+}
+
+async fn wait_for_log(directory: &Path, expected_text: &str) {
+    wait_until(&format!("the log has {expected_text:?}"), async || {
+        let log = fs::read_to_string(directory.join("log")).unwrap();
+        log.contains(expected_text)
+    })
+    .await;
+}
+
+/// Sends `signal` to the child of `harness` whose command line has `argument`.
+fn signal_child(harness: &Process, argument: &str, signal: Signal) {
+    let threads = fs::read_dir(format!("/proc/{}/task", harness.pid())).unwrap();
+    let children: String = threads
+        .filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("children")).ok())
+        .collect();
+    let has_argument = |pid: &&str| {
+        let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        command.split('\0').any(|word| word == argument)
+    };
+    let pid = children.split_whitespace().find(has_argument).unwrap();
+    kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal).unwrap();
+}
+
 /// Starts a thin scenario with the top-level `keys`. Its files are all in `directory`.
 fn start_scenario(directory: &Path, keys: &str) -> Process {
+    spawn_harness(directory, &format!("{keys}\nstream.size_scale = 0.01"))
+}
+
+fn spawn_harness(directory: &Path, keys: &str) -> Process {
     let path = directory.join("test.toml");
-    fs::write(
-        &path,
-        format!("{keys}\nstream.size_scale = 0.01\n[[audience]]\nviewers = 4\n"),
-    )
-    .unwrap();
+    fs::write(&path, format!("{keys}\n[[audience]]\nviewers = 4\n")).unwrap();
     let spec = ProcessSpec {
         program: PROGRAM.into(),
         arguments: vec![

@@ -266,3 +266,25 @@ fn find_payload_problem(media: &AcceptedMedia) -> Option<(Predicate, String)> {
         )
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::site::ByteRange;
+
+    #[test]
+    fn init_key_depends_on_the_byte_range_but_not_on_the_query() {
+        let get_key = |target: &str, offset| {
+            get_init_key(&Resource {
+                site: None,
+                target: target.into(),
+                range: Some(ByteRange {
+                    offset,
+                    length: 500,
+                }),
+            })
+        };
+        assert_ne!(get_key("/init.mp4", 0), get_key("/init.mp4", 500));
+        assert_eq!(get_key("/init.mp4", 0), get_key("/init.mp4?token=1", 0));
+    }
+}

@@ -2,6 +2,7 @@
 
 mod behaviours;
 mod predicates;
+mod sequences;
 mod server;
 mod stream;
 

@@ -12,7 +12,7 @@ use crate::server::{AlterReply, Call, Kind, Reply, Server};
 use crate::stream::{PART_US, Stream};
 use crate::{create_config, create_group, play_until, play_without_violations};
 
-fn assert_proof(history: &History, predicate: Predicate, expected_text: &str) {
+pub fn assert_proof(history: &History, predicate: Predicate, expected_text: &str) {
     let mut proofs = history
         .violations
         .proofs
@@ -29,7 +29,7 @@ fn assert_proof(history: &History, predicate: Predicate, expected_text: &str) {
 }
 
 /// Plays one faulty server over both HTTP versions.
-fn assert_reported(
+pub fn assert_reported(
     group: Group,
     stream: Stream,
     expected: (Predicate, &str),

@@ -58,6 +58,8 @@ pub struct Reply {
     pub delay: Duration,
     /// Whether the stream or connection is reset after the body.
     pub is_aborted: bool,
+    /// Whether the stream or connection is closed after `delay`, without a response.
+    pub is_dropped: bool,
 }
 
 struct State {
@@ -206,6 +208,9 @@ async fn answer_request(
     }
     state.calls.lock().push(call);
     tokio::time::sleep(reply.delay).await;
+    if reply.is_dropped {
+        return Err(io::Error::other("dropped"));
+    }
     let abort = stream::iter(reply.is_aborted.then_some(())).then(async |()| {
         tokio::time::sleep(Duration::from_millis(50)).await;
         Err(io::Error::other("aborted"))
@@ -312,5 +317,6 @@ fn build_reply(call: &Call, stream: &Stream) -> Reply {
         body,
         delay: Duration::ZERO,
         is_aborted: false,
+        is_dropped: false,
     }
 }

@@ -15,7 +15,7 @@ use super::{MAX_SECONDS, Scenario};
 pub(super) const MIN_CPU_SHARE: f64 = 0.02;
 
 /// The terms of a selector that are resolved when the fault starts, with their candidates.
-const RUN_TIME_TERMS: [(&str, &str); 4] = [
+pub const RUN_TIME_TERMS: [(&str, &str); 4] = [
     ("leader", "origin"),
     ("follower", "origin"),
     ("busiest", "node"),

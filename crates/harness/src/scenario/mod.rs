@@ -18,7 +18,7 @@ use livetier_cluster::apply_overrides;
 use livetier_fleet::{Endpoint, Group};
 use serde::Deserialize;
 
-pub(crate) use self::fault::list_candidates;
+pub(crate) use self::fault::{RUN_TIME_TERMS, list_candidates};
 pub use self::{
     fault::{Direction, FaultSpec},
     ingest::{IngestFault, IngestFaultKind, IngestSpec},
