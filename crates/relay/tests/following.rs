@@ -474,6 +474,17 @@ async fn rewind_surge_is_bounded_upstream_and_does_not_delay_live_parts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rewinds_beyond_the_limit_complete_after_the_earlier_ones() {
+    let upstream = create_upstream(1, 0);
+    let newest = publish_parts(&upstream, 3000);
+    let relay = start_warm_edge(&[&upstream]).await;
+    let request_part = |index| relay.get_part(PartKey { index, ..newest }, Priority::Rewind);
+    for fill in Vec::from_iter((0..600).map(request_part)) {
+        assert!(fill.wait_for_result().await.is_ok());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn end_cancels_held_fills_and_deletion_drops_cached_parts() {
     let upstream = create_upstream(1, 0);
     let key = publish_parts(&upstream, 1);

@@ -1,9 +1,10 @@
 //! Request collapsing, streaming and failures of cache fills.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use livetier_cluster::testing::TEST_TIMEOUT;
 use livetier_relay::testing::BodyScript;
 use reqwest::{Response, Version};
 
@@ -23,6 +24,8 @@ test_both_versions!(
 
 /// Enough parts that part 0 is older than the live tail, so that it is fetched only on demand.
 const HISTORY_PART_COUNT: u64 = 120;
+/// An edge refuses no rewind miss until one has waited this long.
+const MAX_REWIND_WAIT: Duration = Duration::from_millis(400);
 
 /// An upstream body that the test ends.
 struct SlowBody {
@@ -209,9 +212,17 @@ async fn slow_live_part_streams_to_its_hint_but_is_listed_only_when_complete(ver
 
 async fn rewind_misses_beyond_the_limit_wait_for_their_turn(version: Version) {
     let edge = TestEdge::start(version, 900).await;
-    let fetch_segment = async |msn: u64| {
+    let start = Instant::now();
+    let fetch_segment = async |msn: u64| loop {
         let response = edge.fetch_response(&format!("s{msn}.m4s")).await;
-        assert!(response.bytes().await.unwrap() == join_parts(6 * msn..6 * msn + 6));
+        match response.bytes().await {
+            Ok(body) => return assert!(body == join_parts(6 * msn..6 * msn + 6)),
+            // On a busy machine a miss exceeds its wait, which resets a segment that has begun.
+            Err(error) => assert!(
+                (MAX_REWIND_WAIT..TEST_TIMEOUT).contains(&start.elapsed()),
+                "{error}"
+            ),
+        }
     };
     join_all((0..100).map(&fetch_segment)).await;
 }
