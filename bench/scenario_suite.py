@@ -21,9 +21,6 @@ MAX_TABLE_LENGTH = 1890
 CALIBRATION_PATH = Path(__file__).resolve().parent / "calibration.toml"
 # The viewers per edge thread for which the audiences of SCALED_SCENARIOS are written.
 REFERENCE_CAPACITY = 4000
-# An edge admits viewers until they take this share of a thread, so that is its capacity. Only
-# edge-overload is sized by the whole thread.
-MAX_EDGE_UTILIZATION = 0.9
 SCALED_SCENARIOS = {
     "cold-edge",
     "cold-start-storm",
@@ -154,8 +151,7 @@ class Run:
         ]
         command += [f"--output-dir={self.output_directory}"]
         if self.path.stem in SCALED_SCENARIOS:
-            share = 1 if self.path.stem == "edge-overload" else MAX_EDGE_UTILIZATION
-            scale = share * self.options.capacity / REFERENCE_CAPACITY
+            scale = self.options.capacity / REFERENCE_CAPACITY
             command += [f"--viewers={round(self.viewer_count * scale)}"]
         self.output_directory.mkdir(parents=True, exist_ok=True)
         (self.output_directory / "report.json").unlink(missing_ok=True)

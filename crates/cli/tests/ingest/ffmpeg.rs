@@ -2,6 +2,7 @@
 
 use livetier_node::TokenScope;
 use livetier_publisher::api::{Role, StreamDefinition, TrackStatus, VideoRange};
+use tokio::process::Command;
 
 use crate::{
     fixture::{Fixture, GATEWAY},
@@ -15,10 +16,13 @@ const DASH_MUXER: &str = "-f dash -streaming 1 -ldash 1 -seg_duration 2 -frag_ty
 const TRACK_MUXER: &str = "-f mp4 -frag_duration 333000 -method POST -auth_type basic \
     -movflags +cmaf+empty_moov+delay_moov+default_base_moof";
 
-/// Encodes 9 s at four times real time. A `~` in `outputs` stands for a space within an argument.
-async fn run_ffmpeg(frame_rate: &str, outputs: &str) {
-    let input = format!("testsrc2=s=160x96:r={frame_rate}:d=9[out0];sine=r=48000:d=9[out1]");
-    let output = tokio::process::Command::new("ffmpeg")
+/// Encodes at four times real time. A `~` in `outputs` stands for a space within an argument.
+fn build_ffmpeg_command(frame_rate: &str, duration_s: u32, outputs: &str) -> Command {
+    let input = format!(
+        "testsrc2=s=160x96:r={frame_rate}:d={duration_s}[out0];sine=r=48000:d={duration_s}[out1]"
+    );
+    let mut command = Command::new("ffmpeg");
+    command
         .args([
             "-nostdin",
             "-loglevel",
@@ -36,7 +40,12 @@ async fn run_ffmpeg(frame_rate: &str, outputs: &str) {
                 .map(|argument| argument.replace('~', " ")),
         )
         .env_remove("http_proxy")
-        .kill_on_drop(true)
+        .kill_on_drop(true);
+    command
+}
+
+async fn run_ffmpeg(frame_rate: &str, outputs: &str) {
+    let output = build_ffmpeg_command(frame_rate, 9, outputs)
         .output()
         .await
         .expect("ffmpeg must be installed");
@@ -152,6 +161,35 @@ async fn dash_muxer_is_published_at_every_frame_rate() {
             ]
         );
     }
+}
+
+#[tokio::test]
+async fn dash_muxer_is_published_over_persistent_connections() {
+    const SEGMENT_COUNT: usize = 5;
+    let fixture = Fixture::start_with_long_reorder_timeout().await;
+    let url = build_url_with_credentials(&fixture, "final");
+    let outputs = format!(
+        "-map 0:v -map 0:v -s:v:1 80x48 {H264} -g 100 -map 0:a -c:a aac {DASH_MUXER} \
+        -http_opts auth_type=basic -http_persistent 1 {url}/manifest.mpd"
+    );
+    // ffmpeg discards unsent media when it exits, so only the segments before that are checked.
+    let mut encoder = build_ffmpeg_command("50", 600, &outputs).spawn().unwrap();
+    fixture
+        .wait_for_position("final", (SEGMENT_COUNT as u64, 1))
+        .await;
+    let status = fixture.fetch_encoder_status(GATEWAY, "final").await;
+    assert_eq!(status.last_error, None);
+    encoder.kill().await.unwrap();
+
+    let mut renditions = fixture.finish_stream("final").await;
+    assert_eq!(renditions.len(), 3);
+    for rendition in &mut renditions {
+        rendition.segments.truncate(SEGMENT_COUNT);
+        assert!(rendition.segments.iter().all(|segment| !segment.is_gap));
+    }
+    assert_eq!(renditions[0].list_discontinuities(), [0; 0]);
+    assert_eq!(renditions[0].list_start_times(), [0, 2, 4, 6, 8]);
+    assert_aligned(&renditions);
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! The authority of an edge's secrets, and invalid input on every listener.
 
-use std::{fs, net::SocketAddr};
+use std::{fs, net::SocketAddr, time::Duration};
 
 use futures::future::join_all;
 use livetier_cluster::{
@@ -20,6 +20,8 @@ use crate::{PROGRAM, fetch_status_code, wait_until_playable};
 
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const FLOOD_CONNECTIONS_PER_LISTENER: usize = 300;
+/// An edge treats a silent cleartext connection as idle.
+const EDGE_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const MEMORY_CAP_KIB: u64 = 256 << 10;
 
 #[tokio::test]
@@ -116,10 +118,14 @@ async fn every_listener_closes_malformed_oversized_and_stalled_connections() {
                 .cycle()
                 .take(FLOOD_CONNECTIONS_PER_LISTENER),
         ) {
-            // An edge treats a silent cleartext connection as idle, and keeps it for 75 s.
-            if !input.is_empty() || *bind != cluster.node("edge-1").http.as_ref().unwrap().bind {
-                connections.push(send_bytes(*bind, input).await);
-            }
+            let is_idle =
+                input.is_empty() && *bind == cluster.node("edge-1").http.as_ref().unwrap().bind;
+            let idle_timeout = if is_idle {
+                EDGE_IDLE_TIMEOUT
+            } else {
+                Duration::ZERO
+            };
+            connections.push((send_bytes(*bind, input).await, idle_timeout));
         }
     }
 
@@ -130,10 +136,18 @@ async fn every_listener_closes_malformed_oversized_and_stalled_connections() {
         "final",
     )
     .await;
-    join_all(connections.into_iter().map(async |(address, mut stream)| {
-        let closure = timeout(TEST_TIMEOUT, stream.read_to_end(&mut Vec::new())).await;
-        assert!(closure.is_ok(), "{address} kept a connection open");
-    }))
+    join_all(
+        connections
+            .into_iter()
+            .map(async |((address, mut stream), idle_timeout)| {
+                let closure = timeout(
+                    idle_timeout + TEST_TIMEOUT,
+                    stream.read_to_end(&mut Vec::new()),
+                )
+                .await;
+                assert!(closure.is_ok(), "{address} kept a connection open");
+            }),
+    )
     .await;
     for node in nodes {
         let peak_kib = read_peak_memory_kib(cluster.process(&node.name).unwrap().pid());
