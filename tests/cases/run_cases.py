@@ -26,6 +26,7 @@ PROJECT_DIRECTORY = CASE_DIRECTORY.parents[1]
 PORTS_PER_JOB = 200
 MAX_DEFAULT_JOBS = 16
 TIMEOUT_S = 900
+PREVIOUS_VARIABLE = "LIVETIER_PREVIOUS"
 
 
 @dataclass(frozen=True)
@@ -37,7 +38,14 @@ class Case:
 
     def describe_result(self, status: int | None) -> str:
         names = {0: "xpass", 1: "xfail"} if self.is_open else {0: "pass", 1: "FAIL"}
-        return "TIMEOUT" if status is None else names.get(status, "ERROR")
+        return "TIMEOUT" if status is None else (names | {3: "void"}).get(status, "ERROR")
+
+    def find_unmet_requirement(self) -> str | None:
+        if self.needs_root and os.geteuid() != 0:
+            return "root"
+        if PREVIOUS_VARIABLE not in os.environ and PREVIOUS_VARIABLE in (CASE_DIRECTORY / self.command[0]).read_text():
+            return PREVIOUS_VARIABLE
+        return None
 
 
 def read_cases() -> list[Case]:
@@ -104,8 +112,10 @@ def main() -> int:
 
     def run_case(index: int) -> str:
         case = cases[index]
-        if case.needs_root and os.geteuid() != 0:
-            print(f"{case.identifier:4} skipped, because it needs root: {shlex.join(case.command)}", flush=True)
+        if requirement := case.find_unmet_requirement():
+            print(
+                f"{case.identifier:4} skipped, because it needs {requirement}: {shlex.join(case.command)}", flush=True
+            )
             return "skipped"
         base_port, start_time = base_ports.get(), time.monotonic()
         log_path = log_directory / f"{case.identifier}-{index}.log"

@@ -40,6 +40,10 @@ class SetupError(Exception):
     """The script could not produce its trigger."""
 
 
+class VoidRun(Exception):
+    """The test machine fell behind, so the run's times prove nothing."""
+
+
 @dataclass
 class Response:
     status: int
@@ -117,7 +121,7 @@ def run_command(*arguments, timeout_s=100) -> Result:
     return result
 
 
-def run_scenario(directory: Path, text: str, *arguments, on_start=lambda process: None) -> Result:
+def run_scenario(directory: Path, text: str, *arguments, on_start=lambda process: None, timeout_s=180) -> Result:
     """Runs the scenario `text`. `on_start` is called with the harness's process."""
     path, stdout_path, stderr_path = (directory / name for name in ("scenario.toml", "stdout", "stderr"))
     path.write_text(text)
@@ -129,7 +133,7 @@ def run_scenario(directory: Path, text: str, *arguments, on_start=lambda process
         process = subprocess.Popen(command, stdout=stdout, stderr=stderr)
     try:
         on_start(process)
-        process.wait(180)
+        process.wait(timeout_s)
     finally:
         stop_process(process)
     result = parse_result(process.returncode, stdout_path.read_text(), stderr_path.read_text())
@@ -355,11 +359,14 @@ def find_false_violation(*results: Result) -> str | None:
 
 
 def run_case(find_bug, has_cluster=True) -> None:
-    """Exits with 1 if `find_bug` returns a description, with 0 if it returns None, and with 2 if it raises."""
+    """Exits with 1 if `find_bug` returns a description, with 0 if it returns None, with 3 for `VoidRun`, and else with 2."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         with tempfile.TemporaryDirectory(prefix="livetier-audit-") as name, contextlib.ExitStack() as stack:
             description = find_bug(Cluster(Path(name), stack) if has_cluster else Path(name))
+    except VoidRun as error:
+        print(f"VOID: {error}")
+        sys.exit(3)
     except Exception:
         traceback.print_exc()
         sys.exit(2)

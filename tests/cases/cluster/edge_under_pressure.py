@@ -10,7 +10,7 @@ Trigger: the argument selects a file of tests/cases/edge/, which is scaled to ru
   failover-silent   one of two lightly loaded edges is paused. In the control it is killed.
   scattered-rewind  rewinders spread over a window that exceeds the caches. In the control the caches hold it.
 Expected: P2a, P3a and P3b hold, and at least 99% of the protected viewers never stall. These are the oldest, the
-moved or the rewinding viewers. A void run exits with 2.
+moved or the rewinding viewers. A void run exits with 3.
 """
 
 import json
@@ -18,7 +18,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from checker_support import BINARY, IS_CONTROL, Result, SetupError, run_case, run_scenario
+from checker_support import BINARY, IS_CONTROL, Result, SetupError, VoidRun, run_case, run_scenario
 
 MIN_STALL_FREE_PERCENT = 99
 CONSTANT_QUOTA = '[[fault]]\nkind = "cpu-limit"\ntarget = "edge-1"\nat_s = 11.5\ncpu_cores = 0.16\n'
@@ -82,8 +82,10 @@ def find_bug(directory):
         percent = report["groups"]["rewinders" if mode == "scattered-rewind" else "oldest-half"]["stall_free_percent"]
     counts = {predicate: result.count_violations(predicate) for predicate in ("P2a", "P3a", "P3b")}
     description = f"the protected viewers have stall_free_percent={percent:.1f}; violations={counts}"
-    if report["verdict"] == "void" or report["failures"]:
-        raise SetupError(f"void run: {report['failures'] + report['notes']}; {description}")
+    if report["failures"]:
+        raise SetupError(f"{report['failures']}; {description}")
+    if report["verdict"] == "void":
+        raise VoidRun(f"{report['notes']}; {description}")
     return description if percent < MIN_STALL_FREE_PERCENT or any(counts.values()) else None
 
 

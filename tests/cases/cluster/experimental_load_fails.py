@@ -1,21 +1,25 @@
-"""The loads that are kept outside scenarios/ must pass too. Usage: experimental_load_fails.py NAME
+"""A load that the scenario tests reduce or omit must pass too. Usage: experimental_load_fails.py NAME [OPTION]...
 
-Promise: every promise and gate of the scenario experiments/*/NAME.toml.
-Trigger: that scenario, at its full load.
-Expected: the verdict "passed". A void run proves nothing.
+Promise: every promise and gate of NAME.toml in scenarios/, bench/ or a directory of experiments/.
+Trigger: that scenario, at its full load. Each OPTION is passed to `livetier scenario`.
+Expected: the verdict "passed". A void run exits with 3.
 """
 
 import sys
 from pathlib import Path
 
-from checker_support import SetupError, run_case, run_scenario
+from checker_support import SetupError, VoidRun, run_case, run_scenario
+
+DIRECTORIES = ["scenarios", "bench", "experiments/*"]
 
 
 def find_bug(directory):
-    (path,) = Path("experiments").glob(f"*/{sys.argv[1]}.toml")
-    result = run_scenario(directory, path.read_text())
-    if not result.report or result.report["verdict"] == "void":
+    (path,) = (path for pattern in DIRECTORIES for path in Path().glob(f"{pattern}/{sys.argv[1]}.toml"))
+    result = run_scenario(directory, path.read_text(), *sys.argv[2:], timeout_s=800)
+    if not result.report:
         raise SetupError(result.describe())
+    if result.report["verdict"] == "void":
+        raise VoidRun(result.report["reasons"] + result.report["notes"])
     return " ".join(result.report["reasons"])
 
 

@@ -302,7 +302,7 @@ class Checker:
                 (
                     attempt
                     for attempt in group
-                    if attempt["status"] not in (0, 503) and attempt["end"] < stream["delete"][0]
+                    if attempt["status"] not in (0, 503, 507) and attempt["end"] < stream["delete"][0]
                 ),
                 key=lambda attempt: attempt["end"],
             )

@@ -695,7 +695,7 @@ class Player:
 def run_clients(role: str, index: int, context: dict) -> None:
     configure_streams(context["arguments"])
 
-    async def run_tasks() -> None:
+    async def run_tasks() -> bool:
         recorder = Recorder(Path(context["directory"]) / f"{role}-{index}.pickle")
         _lag_task = asyncio.create_task(recorder.record_lag(role))
         create_rng = lambda name: random.Random(f"{context['seed']}/{role}/{index}/{name}")
@@ -710,15 +710,17 @@ def run_clients(role: str, index: int, context: dict) -> None:
                 for number in range(context["viewers"])
             ]
         done, _ = await asyncio.wait(map(asyncio.create_task, tasks), timeout=context["end_at"] + 9 - get_time())
-        for task in done:
-            if task.exception():
-                sys.excepthook(type(task.exception()), task.exception(), task.exception().__traceback__)
+        errors = [task.exception() for task in done if task.exception()]
+        for error in errors:
+            sys.excepthook(type(error), error, error.__traceback__)
         for task in asyncio.all_tasks() - {asyncio.current_task()}:
             task.cancel()
         await asyncio.sleep(0.2)
         recorder.file.close()
+        return not errors
 
-    asyncio.run(run_tasks())
+    if not asyncio.run(run_tasks()):
+        sys.exit(2)
 
 
 class FaultInjector:
@@ -1061,6 +1063,8 @@ async def run_load(cluster, arguments) -> None:
     for at_time, name, status in cluster.crashes:
         recorder.write_record("crash", time=at_time, node=name, status=status)
     recorder.file.close()
+    if any(exit_codes := [process.exitcode for process in processes]):
+        raise RuntimeError(f"a client ended with an exception, so the load was incomplete: exit_codes={exit_codes}")
 
 
 def main() -> None:
