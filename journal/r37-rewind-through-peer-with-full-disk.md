@@ -9,9 +9,11 @@ every attempt (P4a).
 rewinds in its region, because its shield still answered probes.
 
 **Fix:** Outside an overload, an edge retries a rewind at a remote shield once all working local ones have refused it.
-Letting the peer fetch again would need a new parameter, since it cannot tell that the caller has no origin.
+That alone serves only a few viewers, because those retries use the retry budget. So a shield without an origin also says so
+in its request, and its peer then treats it like an edge.
 
-**Cost:** These retries use the retry budget, so a large crowd of rewinders in this state is still mostly refused. At the
+**Cost:** The optional parameter `lacks_origin`, which an older shield ignores. At the
 start of an overload, an edge can send that budget of 100 retries to another region.
 
-**Test:** `rewind_leaves_the_region_only_after_its_shields_have_refused_it` and `peer_with_full_disk_refuses_only_path.py`.
+**Test:** `lost_part_is_fetched_again_only_for_a_peer_without_an_origin`,
+`rewind_leaves_the_region_only_after_its_shields_have_refused_it` and `peer_with_full_disk_refuses_only_path.py`.

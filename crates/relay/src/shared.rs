@@ -34,7 +34,7 @@ pub struct Shared {
 /// On whose behalf a part is requested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Requester {
-    /// A viewer, an edge, or this node's prefetch.
+    /// A viewer, an edge, a peer without an origin, or this node's prefetch.
     Downstream,
     /// A peer shield. Its request is never passed to another peer, so fetches form no cycle.
     Peer,

@@ -436,6 +436,7 @@ mod tests {
             offset: 0,
             priority: Priority::Rewind,
             timeout_ms: None,
+            lacks_origin: false,
         };
         let extent = PartExtent {
             length: 1,

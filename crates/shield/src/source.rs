@@ -147,6 +147,10 @@ impl Shield {
         })
     }
 
+    fn has_origin(&self) -> bool {
+        self.relay.get_state().direct_freshness.path != PathState::NoPath
+    }
+
     fn is_on_disk(&self, part: Option<Part>) -> bool {
         part.zip(self.disk.as_ref())
             .is_some_and(|(part, disk)| disk.contains(part.checksum))
@@ -201,11 +205,15 @@ impl Shield {
             result = self.wait_for_commit(caller, request.key) => result?,
             () = self.wait_for_first_bytes(request.key) => (None, read_clock() + START_TIMEOUT),
         };
-        let requester = convert_caller(caller);
+        // A shield with an origin never sets `lacks_origin` itself, so fetches still form no cycle.
+        let requester = match request.lacks_origin && self.has_origin() {
+            true => Requester::Downstream,
+            false => convert_caller(caller),
+        };
         // Without an origin, this shield's live parts come from a peer, which would be a second hop.
         if requester == Requester::Peer
             && request.priority == Priority::Live
-            && self.relay.get_state().direct_freshness.path == PathState::NoPath
+            && !self.has_origin()
             && !self.relay.contains_part(request.key)
         {
             return Err(FetchError::UNAVAILABLE);

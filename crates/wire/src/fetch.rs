@@ -32,6 +32,8 @@ pub struct FetchRequest {
     pub priority: Priority,
     /// The requester needs the first byte or a refusal to be sent within this time.
     pub timeout_ms: Option<u32>,
+    /// The requester is a shield that reaches no origin, so it cannot fetch what its peer has lost.
+    pub lacks_origin: bool,
 }
 
 /// The length and the checksum of a whole part.
@@ -83,6 +85,8 @@ impl FetchRequest {
             offset: u32,
             priority: Priority,
             timeout_ms: Option<u32>,
+            #[serde(default)]
+            lacks_origin: bool,
         }
 
         let mut fields = uri.path().strip_prefix("/v1/parts/")?.splitn(3, '/');
@@ -95,12 +99,14 @@ impl FetchRequest {
             offset,
             priority,
             timeout_ms,
+            lacks_origin,
         } = serde_urlencoded::from_str(uri.query()?).ok()?;
         Some(Self {
             key,
             offset,
             priority,
             timeout_ms,
+            lacks_origin,
         })
     }
 }
@@ -113,12 +119,16 @@ impl fmt::Display for FetchRequest {
             offset,
             priority,
             timeout_ms,
+            lacks_origin,
         } = self;
         let priority = priority.as_str();
         write!(
             formatter,
             "/v1/parts/{key}?offset={offset}&priority={priority}"
         )?;
+        if *lacks_origin {
+            formatter.write_str("&lacks_origin=true")?;
+        }
         timeout_ms.map_or(Ok(()), |ms| write!(formatter, "&timeout_ms={ms}"))
     }
 }
@@ -162,11 +172,11 @@ mod tests {
 
         #[test]
         fn request_round_trips_through_its_uri(
-            epoch: u64, track: u8, index: u64, offset: u32, timeout_ms: Option<u32>,
+            epoch: u64, track: u8, index: u64, offset: u32, timeout_ms: Option<u32>, lacks_origin: bool,
             priority in select(vec![Priority::Live, Priority::Join, Priority::Rewind]),
         ) {
             let key = PartKey { epoch: Epoch(epoch), track: TrackId(track), index };
-            let request = FetchRequest { key, offset, priority, timeout_ms };
+            let request = FetchRequest { key, offset, priority, timeout_ms, lacks_origin };
             let uri = request.to_string().parse().unwrap();
             prop_assert_eq!(FetchRequest::parse_uri(&uri), Some(request));
         }

@@ -94,6 +94,7 @@ pub async fn fetch_key(
         offset: 0,
         priority,
         timeout_ms: None,
+        lacks_origin: false,
     });
     let response = tokio::time::timeout(TEST_TIMEOUT, fetch)
         .await

@@ -81,6 +81,7 @@ async fn unread_rewinds_take_bounded_memory_and_block_no_other_connection() {
         offset: 0,
         priority: Priority::Rewind,
         timeout_ms: None,
+        lacks_origin: false,
     };
     let stalled = origins.connect_as_shield(NAMES[0]).await;
     let fetches = std::iter::repeat_n(stalled, 100);

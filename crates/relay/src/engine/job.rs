@@ -12,7 +12,7 @@ use super::{
     upstream::{Health, Upstream},
     upstreams::Upstreams,
 };
-use crate::Fill;
+use crate::{Fill, PathState};
 
 /// An attempt on an impaired upstream is slow once it has received nothing for this long.
 pub(super) const IMPAIRED_IDLE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -199,6 +199,9 @@ impl Job {
                 offset,
                 priority,
                 timeout_ms: self.compute_timeout_ms(upstream, upstreams, environment.now),
+                lacks_origin: environment.is_shield()
+                    && priority != Priority::Live
+                    && upstreams.get_path_state(false) == PathState::NoPath,
             },
         ));
     }

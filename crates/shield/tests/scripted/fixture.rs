@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use livetier_relay::{
-    Priority, Relay, RelayOptions, RelayRole, Transport,
+    Priority, Relay, RelayOptions, RelayRole, Transport, UpstreamSpec,
     testing::{
         ScriptedUpstream, build_definition, build_relay_options, connect_in_memory, wait_until,
     },
@@ -62,6 +62,32 @@ impl Fixture {
         }
     }
 
+    /// Starts a second shield, which reaches this one, and the origins if `has_origin`.
+    pub async fn start_peer(&self, has_origin: bool) -> Relay {
+        let mut options = build_relay_options(RelayRole::Shield, &self.origins);
+        options.upstreams.push(UpstreamSpec {
+            name: "peer".into(),
+            is_peer: true,
+            ..options.upstreams[0].clone()
+        });
+        let (connect_origin, server) = (options.connector, self.server.clone());
+        options.connector = Arc::new(move |name| {
+            let result = match &*name {
+                "peer" => Ok(connect_in_memory(
+                    &server,
+                    CallerRole::Shield,
+                    CancellationToken::new(),
+                )),
+                _ if has_origin => return connect_origin(name),
+                _ => Err(std::io::ErrorKind::ConnectionRefused.into()),
+            };
+            Box::pin(std::future::ready(result))
+        });
+        let (relay, _) = Relay::start(options);
+        wait_until("the peer is warm", || relay.get_state().is_warm).await;
+        relay
+    }
+
     pub async fn connect_edge(&self) -> Connection {
         let transport = connect_in_memory(&self.server, CallerRole::Edge, CancellationToken::new());
         open_connection(transport).await
@@ -99,6 +125,7 @@ pub async fn fetch_part(
             offset: 0,
             priority,
             timeout_ms: None,
+            lacks_origin: false,
         })
         .await
         .unwrap()

@@ -298,6 +298,24 @@ async fn full_disk_raises_a_warning_and_fails_no_request() {
     assert_eq!(fetch_and_evict(&fixture).await, 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn lost_part_is_fetched_again_only_for_a_peer_without_an_origin() {
+    for has_origin in [true, false] {
+        let fixture = Fixture::start(1, PART_LENGTH, None).await;
+        assert_eq!(fetch_and_evict(&fixture).await, 1);
+        let peer = fixture.start_peer(has_origin).await;
+        if has_origin {
+            fixture.origins[0].script_refusal(fixture.key, FetchError::UNAVAILABLE);
+        }
+        let result = peer
+            .get_part(fixture.key, Priority::Rewind)
+            .wait_for_result()
+            .await;
+        assert_eq!(result.ok(), (!has_origin).then(|| fixture.bytes.clone()));
+        assert_eq!(fixture.count_origin_fetches(), 2);
+    }
+}
+
 /// Returns the number of origin fetches so far. It bypasses the shield's real-time limit.
 async fn fetch_and_evict(fixture: &Fixture) -> usize {
     let fill = fixture.relay.get_part(fixture.key, Priority::Rewind);
