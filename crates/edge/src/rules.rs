@@ -9,8 +9,10 @@ use livetier_timeline::{Position, StreamDefinition};
 use crate::refusal::Refusal;
 
 /// An edge whose newest confirmation is older than this refuses the requests that it would hold,
-/// so that viewers move. An election or a change of shields takes less.
+/// so that viewers move. A change of shields takes less.
 const STALE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// The same while the origins report an election, during which no other edge has a newer part.
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Even a stale edge holds a request for this long, in case its path has just returned.
 const MIN_HOLD: Duration = Duration::from_millis(100);
 /// A request for existing media starts or is refused within this time and one timer interval: 1 s.
@@ -51,6 +53,8 @@ pub struct Confirmation {
     pub running_since: Instant,
     /// The time that every recent probe has taken. See [`crate::round_trip`].
     pub round_trip: Duration,
+    /// When the best upstream last reported that its origins have no leader.
+    pub leaderless_at: Option<Instant>,
     /// The process is about to exit, so no further probe will be answered.
     pub is_closing: bool,
 }
@@ -115,6 +119,7 @@ impl Confirmation {
             probe_sent_at: None,
             running_since,
             round_trip: Duration::ZERO,
+            leaderless_at: None,
             is_closing: false,
         }
     }
@@ -130,8 +135,12 @@ impl Confirmation {
     }
 
     pub fn is_stale(self, now: Instant) -> bool {
+        let timeout = match self.leaderless_at > self.probe_sent_at {
+            true => ELECTION_TIMEOUT,
+            false => STALE_TIMEOUT,
+        };
         self.is_closing
-            || (!self.is_recent(STALE_TIMEOUT, now) && now > self.running_since + STALE_TIMEOUT)
+            || (!self.is_recent(timeout, now) && now > self.running_since + STALE_TIMEOUT)
     }
 
     /// Whether to stop holding a request that arrived at `arrived_at`.

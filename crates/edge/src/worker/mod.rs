@@ -26,7 +26,7 @@ use std::{
 use livetier_http::{ConnectionInfo, Handler, Load, Mailbox, Method, Request, Responder};
 use livetier_manifest::TrackFile;
 use livetier_node::Config;
-use livetier_relay::Relay;
+use livetier_relay::{PathState, Relay};
 use livetier_timeline::TrackId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -490,6 +490,9 @@ impl Handler for Worker {
         self.detect_pause(now);
         self.timer_fired_at = now;
         self.tracks.confirmation.is_closing = self.shared.is_closing.load(Ordering::Relaxed);
+        if self.shared.relay.get_state().freshness.path == PathState::NoLeader {
+            self.tracks.confirmation.leaderless_at = Some(now);
+        }
         self.lingering_sessions
             .remove_expired(&self.shared.sessions, now);
         self.active_connections
