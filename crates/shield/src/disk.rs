@@ -6,6 +6,7 @@
 use std::{
     collections::{HashMap, HashSet},
     io,
+    ops::Range,
     path::PathBuf,
     sync::{Arc, OnceLock, Weak},
     time::{Duration, Instant},
@@ -22,13 +23,17 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
     time::{sleep, timeout},
 };
 
 const MAX_UNWRITTEN_BYTES: usize = 256 << 20;
 pub(crate) const MAX_CONCURRENT_READS: usize = 16;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// A slower read, without its wait in the queue, leaves too little of a viewer's 1 s.
+const MAX_READ_LATENCY: Duration = Duration::from_millis(300);
+/// The time for a part's bytes at this rate is added to [`MAX_READ_LATENCY`].
+const MIN_READ_BYTES_PER_S: f64 = 1e6;
 const GARBAGE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// A [`Store`] behind a bounded write queue.
@@ -47,7 +52,9 @@ pub struct DiskCache {
     live_read_capacity: Arc<Semaphore>,
     last_write_error: Mutex<Option<String>>,
     last_read_at: Mutex<Option<Instant>>,
-    /// Cleared when a read succeeds.
+    /// The start and the end of the first of the latest consecutive slow reads.
+    first_slow_read: Mutex<Option<Range<Instant>>>,
+    /// Cleared when a read succeeds in time.
     last_read_error: Mutex<Option<(io::ErrorKind, String)>>,
     reads: Counter,
     errors: Counter,
@@ -73,6 +80,7 @@ impl DiskCache {
             live_read_capacity: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             last_write_error: Mutex::default(),
             last_read_at: Mutex::default(),
+            first_slow_read: Mutex::default(),
             last_read_error: Mutex::default(),
             reads: Counter::default(),
             errors: Counter::default(),
@@ -100,12 +108,16 @@ impl DiskCache {
         self.last_read_error.lock().clone().map(|(_, cause)| cause)
     }
 
-    /// Whether a read has timed out, and none has ended since.
+    /// Whether a read has timed out and none has ended since, or all reads are slow.
     fn is_hung(&self) -> bool {
         matches!(
             *self.last_read_error.lock(),
             Some((io::ErrorKind::TimedOut, _))
-        ) && self.read_capacity.available_permits() + self.live_read_capacity.available_permits()
+        )
+    }
+
+    fn is_reading(&self) -> bool {
+        self.read_capacity.available_permits() + self.live_read_capacity.available_permits()
             < 2 * MAX_CONCURRENT_READS
     }
 
@@ -206,7 +218,7 @@ impl DiskCache {
 
     async fn read_stored_part(
         self: Arc<Self>,
-        checksum: Checksum,
+        header: PartHeader,
         priority: Priority,
     ) -> io::Result<Option<Bytes>> {
         let capacity = if priority == Priority::Live {
@@ -215,35 +227,66 @@ impl DiskCache {
             &self.read_capacity
         };
         let permit = capacity.clone().acquire_owned().await;
+        match permit {
+            Ok(permit) if !self.is_hung() => self.spawn_read(header, permit).await?,
+            _ => Ok(None),
+        }
+    }
+
+    fn spawn_read(self: Arc<Self>, header: PartHeader, permit: OwnedSemaphorePermit) -> JoinHandle<io::Result<Option<Bytes>>> {
         spawn_blocking(move || {
             let _permit = permit;
             self.reads.inc();
+            let start = Instant::now();
             let result = self
                 .store
                 .get()
-                .map_or(Ok(None), |store| store.get(checksum));
-            *self.last_read_at.lock() = Some(Instant::now());
-            *self.last_read_error.lock() = None;
+                .map_or(Ok(None), |store| store.get(header.checksum));
+            self.record_read(start..Instant::now(), header.length);
             result
         })
-        .await?
+    }
+
+    /// A disk on which every read has been slow for [`READ_TIMEOUT`] counts as hung. The reads that
+    /// one pause delays together do not show that.
+    fn record_read(&self, read: Range<Instant>, length: u32) {
+        *self.last_read_at.lock() = Some(read.end);
+        let duration = read.end - read.start;
+        let is_slow = duration
+            > MAX_READ_LATENCY + Duration::from_secs_f64(f64::from(length) / MIN_READ_BYTES_PER_S);
+        let mut first = self.first_slow_read.lock();
+        *first = is_slow.then(|| first.take().unwrap_or(read.clone()));
+        let is_lasting = first
+            .as_ref()
+            .is_some_and(|first| read.start >= first.end && read.end >= first.start + READ_TIMEOUT);
+        *self.last_read_error.lock() = is_lasting.then(|| {
+            let cause = format!("a read of {length} bytes took {} ms", duration.as_millis());
+            (io::ErrorKind::TimedOut, cause)
+        });
     }
 }
 
 impl PartDisk for DiskCache {
     fn read_part(
         self: Arc<Self>,
-        PartHeader { checksum, .. }: PartHeader,
+        header @ PartHeader { checksum, .. }: PartHeader,
         priority: Priority,
     ) -> BoxFuture<'static, Option<Bytes>> {
         Box::pin(async move {
             let unwritten_part = self.get_unwritten_part(checksum);
-            if unwritten_part.is_some() || !self.contains(checksum) || self.is_hung() {
+            if unwritten_part.is_some() || !self.contains(checksum) {
                 return unwritten_part;
+            }
+            if self.is_hung() {
+                // No request waits for the read that detects a recovery.
+                if !self.is_reading() && let Ok(permit) = self.read_capacity.clone().try_acquire_owned() {
+                    self.spawn_read(header, permit);
+                }
+                return None;
             }
             let result = timeout(
                 READ_TIMEOUT,
-                self.clone().read_stored_part(checksum, priority),
+                self.clone().read_stored_part(header, priority),
             )
             .await;
             if result.is_err()
@@ -319,4 +362,32 @@ fn list_window_checksums(relay: &Relay) -> Option<HashSet<Checksum>> {
         })??);
     }
     Some(checksums)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disk_is_bypassed_only_while_every_read_has_been_slow() {
+        let directory = tempfile::tempdir().unwrap();
+        let (disk, start) = (
+            DiskCache::start(directory.path().into(), None),
+            Instant::now(),
+        );
+        let to_instant = |time_ms| start + Duration::from_millis(time_ms);
+        for (start_ms, end_ms, length, is_bypassed) in [
+            (0, 5000, 1000, false),
+            (10, 5010, 1000, false),
+            (5010, 5020, 1000, false),
+            (6000, 7000, 1000, false),
+            (7000, 8000, 1000, true),
+            (8000, 8500, 1000, true),
+            (9000, 10_000, 2_000_000, false),
+        ] {
+            disk.record_read(to_instant(start_ms)..to_instant(end_ms), length);
+            assert_eq!(disk.is_hung(), is_bypassed, "start_ms={start_ms}");
+            assert_eq!(disk.get_read_error().is_some(), is_bypassed);
+        }
+    }
 }
