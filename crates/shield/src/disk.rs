@@ -233,7 +233,11 @@ impl DiskCache {
         }
     }
 
-    fn spawn_read(self: Arc<Self>, header: PartHeader, permit: OwnedSemaphorePermit) -> JoinHandle<io::Result<Option<Bytes>>> {
+    fn spawn_read(
+        self: Arc<Self>,
+        header: PartHeader,
+        permit: OwnedSemaphorePermit,
+    ) -> JoinHandle<io::Result<Option<Bytes>>> {
         spawn_blocking(move || {
             let _permit = permit;
             self.reads.inc();
@@ -279,7 +283,9 @@ impl PartDisk for DiskCache {
             }
             if self.is_hung() {
                 // No request waits for the read that detects a recovery.
-                if !self.is_reading() && let Ok(permit) = self.read_capacity.clone().try_acquire_owned() {
+                if !self.is_reading()
+                    && let Ok(permit) = self.read_capacity.clone().try_acquire_owned()
+                {
                     self.spawn_read(header, permit);
                 }
                 return None;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use livetier_relay::{
-    Priority, Relay, RelayOptions, RelayRole, Transport, UpstreamSpec,
+    Priority, Relay, RelayOptions, RelayRole, Transport,
+    engine::UpstreamSpec,
     testing::{
         ScriptedUpstream, build_definition, build_relay_options, connect_in_memory, wait_until,
     },
