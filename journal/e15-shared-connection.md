@@ -10,9 +10,13 @@
 viewer. The link's limit also applies once the request rate is that of 50 viewers.
 
 It passed the script, and was undone. A model tester of the change found that one busy proxy connection then set the
-limit to 4 connections, so that 15 of 20 new viewers were refused on a link at 25%. Its suggestion is untried: below 50
-connections, limit only while the link is near 80%. The attempt also missed viewers that start with a media playlist, a
-DASH manifest or a steered playlist.
+limit to 4 connections, so that 15 of 20 new viewers were refused on a link at 25%.
 
-**Test:** `shared_connection_bypasses_admission.py`, an expected failure. `idle_link_refuses_viewers.py` shows the
-attempt's regression.
+**Fix:** As that tester suggested, under 50 connections are limited only while the link is measured at 80%. The refusal on
+an admitted connection begins at its 17th multivariant playlist, so a viewer who reloads the page keeps playing.
+
+**Still open:** Viewers that start with a media playlist, a DASH manifest or a steered playlist are not limited. The first two
+look like a present viewer's reload, and the third must be served to send the viewer elsewhere.
+
+**Test:** `full_edge_limits_the_players_that_start_on_an_admitted_connection`, `shared_connection_bypasses_admission.py` and
+`idle_link_refuses_viewers.py`. `full_edge_limits_the_players_that_start_with_a_media_playlist` is expected to fail.

@@ -22,8 +22,6 @@ use crate::{
 };
 
 const KEY_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// The requests per second of a low-latency viewer with separate audio and 3 parts per second.
-const VIEWER_REQUEST_RATE: f64 = 12.0;
 
 /// Less traffic than this fills no server's link, so its delays come from the viewers' links.
 const MIN_MEASURED_BITS_PER_S: f64 = 100e6;
@@ -152,8 +150,7 @@ impl Monitor {
             viewer_count: connection_count,
         });
         // Behind a proxy, one connection carries many viewers.
-        let viewer_count =
-            connection_count.max((traffic.requests_per_s / VIEWER_REQUEST_RATE) as u32);
+        let viewer_count = connection_count.max(traffic.estimate_viewer_count());
         let config = self.context.config();
         let link_mbit_per_s = config.edge.link_mbit_per_s;
         let is_measured = config.edge.is_link_measured();

@@ -43,6 +43,7 @@ struct ManualServer {
     now: Instant,
     timer: Option<Instant>,
     load: Load,
+    queued_bytes: BTreeMap<u64, usize>,
     open: BTreeMap<RequestId, ManualResponse>,
     ended: BTreeMap<RequestId, ManualResponse>,
 }
@@ -78,6 +79,7 @@ impl ManualEdge {
                 now,
                 timer: Some(now),
                 load: Load::default(),
+                queued_bytes: BTreeMap::new(),
                 open: BTreeMap::new(),
                 ended: BTreeMap::new(),
             },
@@ -92,6 +94,11 @@ impl ManualEdge {
     /// Sets the load that the worker reads on its timer.
     pub fn set_load(&mut self, load: Load) {
         self.server.load = load;
+    }
+
+    /// Sets the unsent bytes of `connection`.
+    pub fn set_queued_bytes(&mut self, connection: u64, byte_count: usize) {
+        self.server.queued_bytes.insert(connection, byte_count);
     }
 
     /// Does all work that is due, and returns the time of the next.
@@ -202,6 +209,10 @@ impl Responder for ManualServer {
 
     fn get_load(&self) -> Load {
         self.load
+    }
+
+    fn count_queued_bytes(&self, id: RequestId) -> usize {
+        *self.queued_bytes.get(&id.connection).unwrap_or(&0)
     }
 
     fn drain_connection(&mut self, _: RequestId) {}

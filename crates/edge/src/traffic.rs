@@ -18,6 +18,8 @@ const JOIN_MEDIA_S: f64 = 2.0;
 
 /// A smaller audience says little about the bitrate, because steering requests can outweigh it.
 const MIN_MEASURED_VIEWERS: u32 = 50;
+/// The requests per second of a low-latency viewer with separate audio and 3 parts per second.
+const VIEWER_REQUEST_RATE: f64 = 12.0;
 
 /// One reading of an edge's counters.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +34,7 @@ pub struct TrafficSample {
 /// Rates over the last [`WINDOW`].
 #[derive(Clone, Copy, Debug)]
 pub struct Traffic {
-    pub requests_per_s: f64,
+    requests_per_s: f64,
     pub steering_requests_per_s: f64,
     pub bits_per_s: f64,
     /// The bitrate of one viewer, without the bursts of joins.
@@ -96,6 +98,11 @@ impl Traffic {
             .then(|| MIN_PLAYLIST_BYTES_PER_S.max(PLAYLIST_LINK_SHARE * link_bits_per_s / 8.0))
     }
 
+    /// Returns the number of viewers that send these requests, however many share a connection.
+    pub fn estimate_viewer_count(self) -> u32 {
+        (self.requests_per_s / VIEWER_REQUEST_RATE) as u32
+    }
+
     /// Returns the unused fraction, from 0 to 1, of the usable rate of a link.
     pub fn compute_idle_fraction(self, link_bits_per_s: f64) -> f64 {
         (1.0 - self.bits_per_s / (MAX_LINK_UTILIZATION * link_bits_per_s)).max(0.0)
@@ -103,6 +110,13 @@ impl Traffic {
 
     /// Returns the number of viewers like the present ones that a link can carry.
     pub fn compute_viewer_limit(self, link_bits_per_s: f64) -> u32 {
+        // A few connections of a proxy say nothing about the next one, so only a full link limits them.
+        if self.viewer_bits_per_s == 0.0
+            && self.estimate_viewer_count() >= MIN_MEASURED_VIEWERS
+            && self.compute_idle_fraction(link_bits_per_s) == 0.0
+        {
+            return 0;
+        }
         (MAX_LINK_UTILIZATION * link_bits_per_s / self.viewer_bits_per_s).ceil() as u32
     }
 }
@@ -137,6 +151,23 @@ mod tests {
                 (1940..=2060).contains(&limit),
                 "the limit is {limit} at step {step}"
             );
+        }
+    }
+
+    #[test]
+    fn few_connections_are_limited_only_while_many_viewers_fill_the_link() {
+        for (requests_per_s, bits_per_s, expected_limit) in [
+            (2400.0, 81e6, 0),
+            (2400.0, 79e6, u32::MAX),
+            (50.0, 99e6, u32::MAX),
+        ] {
+            let traffic = Traffic {
+                requests_per_s,
+                steering_requests_per_s: 0.0,
+                bits_per_s,
+                viewer_bits_per_s: 0.0,
+            };
+            assert_eq!(traffic.compute_viewer_limit(100e6), expected_limit);
         }
     }
 

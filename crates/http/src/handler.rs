@@ -87,6 +87,9 @@ pub trait Responder {
     /// Whether `id` still waits for the handler to start, continue or finish its response.
     fn is_open(&self, id: RequestId) -> bool;
 
+    /// Returns the body bytes that wait on the HTTP/2 connection of `id`, and otherwise 0.
+    fn count_queued_bytes(&self, id: RequestId) -> usize;
+
     /// Closes the connection of `id` once its current requests are answered (GOAWAY or
     /// `Connection: close`). Call it before answering `id`.
     fn drain_connection(&mut self, id: RequestId);

@@ -13,6 +13,7 @@ use crate::exchange::Exchange;
 use crate::prefetch::prefetch_value;
 use crate::schedule::{Class, Schedule};
 use crate::server::WorkerStatus;
+use crate::session::Session;
 use crate::{
     Chunk, ConnectionInfo, JOIN_DURATION, Load, RequestId, Responder, ResponseHead, SendState,
 };
@@ -238,6 +239,17 @@ impl Responder for ConnectionTable {
             .filter(|slot| slot.id == id.connection);
         slot.and_then(|slot| slot.connection.session.get_exchange(id.stream))
             .is_some_and(Exchange::is_open)
+    }
+
+    fn count_queued_bytes(&self, id: RequestId) -> usize {
+        let slot = self
+            .slots
+            .get(to_slot_index(id))
+            .filter(|slot| slot.id == id.connection);
+        match slot.map(|slot| &slot.connection.session) {
+            Some(Session::Http2(session)) => session.count_queued_bytes(),
+            _ => 0,
+        }
     }
 
     fn drain_connection(&mut self, id: RequestId) {

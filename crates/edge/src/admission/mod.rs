@@ -60,6 +60,8 @@ const DEMAND_WINDOW: Duration = Duration::from_millis(200);
 const DEMAND_HORIZON: Duration = Duration::from_millis(1500);
 /// With so few viewers a delay has another cause, such as a stall of the host.
 const MIN_VIEWER_LIMIT: u32 = 100;
+/// One viewer can start this many sessions on a connection, by reloading its page or changing streams.
+const MAX_VIEWER_SESSIONS: u32 = 16;
 
 /// The admission state of one thread.
 pub struct Admission {
@@ -98,6 +100,7 @@ pub struct Ticket {
     sequence_number: u64,
     /// [`Admission::generation`] at the last request.
     generation: u32,
+    session_count: u32,
 }
 
 struct Sample {
@@ -169,6 +172,14 @@ impl Admission {
         is_viewer_admitted: impl FnOnce() -> bool,
     ) -> bool {
         ticket.generation == self.generation || self.renew_ticket(ticket, is_viewer_admitted)
+    }
+
+    /// Whether a further player may start on the connection with `ticket`, which may be a proxy's.
+    pub fn admit_session(&self, ticket: &mut Ticket) -> bool {
+        ticket.session_count = ticket
+            .session_count
+            .saturating_add(self.is_viewer(*ticket).into());
+        ticket.session_count <= MAX_VIEWER_SESSIONS || !self.is_full()
     }
 
     /// Treats the newest `fraction` of the viewers as new again, so that a full thread refuses them.

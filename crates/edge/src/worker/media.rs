@@ -34,6 +34,9 @@ const MAX_TABLE_GROWTH_BYTES: u64 = 64 << 20;
 /// fetched. That bounds their memory, and the work ahead of a live part in the relay and the shields.
 const MAX_REWIND_MISSES: usize = 512;
 const MAX_REWIND_MISS_BYTES: u64 = 24 << 20;
+/// A connection with this many unsent bytes starts no rewind fetch. Those bytes stay in memory after
+/// their eviction, and count against the limit of all viewers.
+const MAX_CONNECTION_QUEUED_BYTES: usize = 256 << 20;
 /// Replaces [`MEDIA_START_TIMEOUT`] while rewinds are being shed, because requests and their 503s
 /// then also queue in the sockets and the network.
 const OVERLOAD_START_TIMEOUT: Duration = Duration::from_millis(600);
@@ -58,6 +61,8 @@ pub enum MediaError {
     NotLoaded,
     /// It is not cached, and too many rewind fetches are in progress.
     Busy,
+    /// It is not cached, and its connection has too many unsent bytes.
+    Backlogged,
     /// Rewinds are being shed, so they wait for the thread's timer. Their responses then share
     /// writes, and refused players retry less often.
     Paced,
@@ -138,8 +143,7 @@ impl MediaStore {
             assembly.add_reader(request, range, responder);
             return Ok(());
         }
-        let start_deadline = request.get_due_time() + self.get_start_timeout();
-        let assembly = self.create_assembly(stream, key, start_deadline, responder.now())?;
+        let assembly = self.create_assembly(stream, key, request, responder)?;
         assembly.add_reader(request, range, responder);
         self.handle_progress(key, responder);
         Ok(())
@@ -213,11 +217,15 @@ impl MediaStore {
         &mut self,
         stream: &StreamView,
         key: MediaKey,
-        start_deadline: Instant,
-        now: Instant,
+        request: &TrackRequest,
+        responder: &dyn Responder,
     ) -> Result<&mut Assembly, MediaError> {
+        let start_deadline = request.get_due_time() + self.get_start_timeout();
         let layout = self.read_layout(stream, key)?;
         if let Some(length) = self.find_rewind_miss_length(&layout, key) {
+            if responder.count_queued_bytes(request.id) >= MAX_CONNECTION_QUEUED_BYTES {
+                return Err(MediaError::Backlogged);
+            }
             if !self.can_fetch_rewind() {
                 return Err(MediaError::Busy);
             }
@@ -246,7 +254,7 @@ impl MediaStore {
             waker,
             self.refusals.clone(),
             stream.limits.hold_timeout,
-            now,
+            responder.now(),
         );
         apply_layout(&mut assembly, layout, key, start_deadline, &self.relay);
         match assembly.length() {

@@ -232,7 +232,11 @@ impl Worker {
             }
             Resource::Document(DocumentKind::Multivariant(_)) => {
                 self.admission.record_new_session();
-                self.admission.is_in_surge() && !documents::is_steered(request.query)
+                let is_steered = documents::is_steered(request.query);
+                if !is_steered && !self.admission.admit_session(&mut connection.ticket) {
+                    return Err(Refusal::Overloaded);
+                }
+                self.admission.is_in_surge() && !is_steered
             }
             Resource::Document(_) => false,
         };

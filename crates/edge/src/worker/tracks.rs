@@ -308,14 +308,17 @@ impl TrackService {
                 {
                     Decision::WaitForFetchSlot
                 }
-                Err(MediaError::NotLoaded)
+                Err(MediaError::NotLoaded | MediaError::Backlogged)
                     if now < request.get_due_time() + MEDIA_START_TIMEOUT =>
                 {
                     Decision::WaitForProbe
                 }
-                Err(MediaError::Busy | MediaError::NotLoaded | MediaError::Paced) => {
-                    Decision::Refuse(Refusal::UpstreamUnavailable)
-                }
+                Err(
+                    MediaError::Busy
+                    | MediaError::Backlogged
+                    | MediaError::NotLoaded
+                    | MediaError::Paced,
+                ) => Decision::Refuse(Refusal::UpstreamUnavailable),
             },
         };
         if let Decision::Refuse(refusal) = decision {

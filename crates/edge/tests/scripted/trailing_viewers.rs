@@ -1,24 +1,8 @@
 //! The playlist of a viewer that is refused, or whose downloads trail, has no gap. Time is virtual.
 
-use std::{sync::Arc, time::Duration};
+use livetier_edge::testing::Load;
 
-use livetier_edge::testing::{Load, ManualEdge, ManualResponse, RequestId};
-use livetier_relay::{
-    Event, Relay, RelayRole, read_clock,
-    testing::{ScriptedUpstream, build_definition, build_relay_options},
-};
-use livetier_timeline::Epoch;
-use tokio::{sync::mpsc, time::sleep};
-
-use crate::fixture::{STREAM, create_part};
-
-/// An edge whose stream starts with 20 segments of 6 parts.
-struct Playback {
-    upstream: Arc<ScriptedUpstream>,
-    edge: ManualEdge,
-    events: mpsc::Receiver<Event>,
-    epoch: Epoch,
-}
+use crate::playback::Playback;
 
 #[tokio::test(start_paused = true)]
 async fn reload_at_the_live_edge_keeps_the_segment_that_its_viewer_is_loading() {
@@ -49,13 +33,7 @@ async fn viewer_that_was_refused_from_its_first_request_continues_where_it_was()
         (true, "live.m3u8"),
     ] {
         let mut playback = Playback::start(uses_http1).await;
-        for connection in 100..200 {
-            playback.fetch_file(connection, "live.m3u8").await;
-        }
-        playback.edge.set_load(Load {
-            are_joins_starved: true,
-            ..Load::default()
-        });
+        playback.fill_edge().await;
         for _ in 0..30 {
             for connection in 100..200 {
                 playback.fetch_file(connection, "s0.m4s").await;
@@ -114,66 +92,5 @@ async fn playlist_stays_short_for_a_paused_viewer_after_a_rewind_and_beside_a_tr
             live_msn - 15
         );
         playback.publish_segments(1).await;
-    }
-}
-
-impl Playback {
-    async fn start(uses_http1: bool) -> Self {
-        let upstream = ScriptedUpstream::new();
-        let epoch = upstream.create_stream(STREAM, build_definition(1));
-        let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&upstream));
-        let (relay, events) = Relay::start(options);
-        let mut edge = ManualEdge::new(relay, read_clock());
-        edge.uses_http1 = uses_http1;
-        let mut playback = Self {
-            upstream,
-            edge,
-            events,
-            epoch,
-        };
-        playback.publish_segments(20).await;
-        playback
-    }
-
-    /// Publishes in real time.
-    async fn publish_segments(&mut self, segment_count: u64) {
-        for _ in 0..6 * segment_count {
-            self.upstream
-                .publish_next_part(STREAM, "v0", create_part(0));
-            for _ in 0..9 {
-                self.advance_time(37).await;
-            }
-        }
-    }
-
-    async fn advance_time(&mut self, duration_ms: u64) {
-        sleep(Duration::from_millis(duration_ms)).await;
-        while let Ok(event) = self.events.try_recv() {
-            self.edge.handle_event(event, read_clock());
-        }
-        self.edge.advance_to(read_clock());
-    }
-
-    async fn fetch_file(&mut self, connection: u64, file: &str) -> ManualResponse {
-        let target = format!("/live/{STREAM}/{}/v0/{file}", self.epoch);
-        let id = RequestId {
-            connection,
-            stream: 1,
-        };
-        self.edge.send_request(id, &target, read_clock());
-        loop {
-            self.advance_time(1).await;
-            if let Some((_, response)) = self.edge.poll_response() {
-                return response;
-            }
-        }
-    }
-
-    async fn fetch_first_msn(&mut self, connection: u64, file: &str) -> u64 {
-        let playlist = String::from_utf8(self.fetch_file(connection, file).await.body).unwrap();
-        let value = playlist
-            .lines()
-            .find_map(|line| line.strip_prefix("#EXT-X-MEDIA-SEQUENCE:"));
-        value.expect(&playlist).parse().unwrap()
     }
 }

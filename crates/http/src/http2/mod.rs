@@ -183,6 +183,13 @@ impl Session {
         matches!(self.expected_input, ExpectedInput::Continuation(_))
     }
 
+    pub fn count_queued_bytes(&self) -> usize {
+        self.streams
+            .iter()
+            .map(|stream| stream.exchange.count_sendable_bytes())
+            .sum()
+    }
+
     pub fn count_document_bytes(&self) -> usize {
         self.streams
             .iter()

@@ -1,0 +1,69 @@
+//! Whom an edge refuses, and when. Time is virtual.
+
+use livetier_relay::{read_clock, testing::ProbeMode};
+use livetier_wire::ProbeError;
+
+use crate::playback::Playback;
+
+#[tokio::test(start_paused = true)]
+async fn reload_is_held_longer_during_an_election_than_without_a_path() {
+    for (error, expected_ms) in [
+        (ProbeError::NoLeader, 2300..2600),
+        (ProbeError::NoPath, 1000..1300),
+    ] {
+        let mut playback = Playback::start(false).await;
+        playback.upstream.set_probe_mode(ProbeMode::Fail(error));
+        let start = read_clock();
+        let response = playback.fetch_file(0, "live.m3u8?_HLS_msn=20").await;
+        let held_ms = (read_clock() - start).as_millis();
+        assert_eq!(response.status, Some(503));
+        assert!(
+            expected_ms.contains(&held_ms),
+            "{error:?}: held_ms={held_ms}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_edge_limits_the_players_that_start_on_an_admitted_connection() {
+    assert_eq!(count_started_players("/master.m3u8").await, 16);
+}
+
+/// An open bug: nothing in this request differs from a present viewer's reload.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a full edge admitted every player")]
+async fn full_edge_limits_the_players_that_start_with_a_media_playlist() {
+    let player_count = count_started_players("live.m3u8").await;
+    assert!(player_count < 40, "a full edge admitted every player");
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_with_a_large_backlog_starts_no_rewind_fetch() {
+    let mut playback = Playback::start(false).await;
+    playback.relay.evict_cache();
+    playback.edge.set_queued_bytes(0, 256 << 20);
+    for (connection, file, expected_status) in [
+        (0, "s1.m4s", 503),
+        (0, "s19.m4s", 200),
+        (1, "s1.m4s", 200),
+        (0, "s1.m4s", 200),
+    ] {
+        let response = playback.fetch_file(connection, file).await;
+        assert_eq!(
+            response.status,
+            Some(expected_status),
+            "connection={connection}, {file}"
+        );
+    }
+}
+
+/// Starts 40 players with `first_file`, on one admitted connection of a full edge.
+async fn count_started_players(first_file: &str) -> u32 {
+    let (mut playback, mut player_count) = (Playback::start(false).await, 0);
+    playback.fill_edge().await;
+    for _ in 0..40 {
+        player_count += u32::from(playback.fetch_file(100, first_file).await.status == Some(200));
+    }
+    assert_eq!(playback.fetch_file(100, "s18.m4s").await.status, Some(200));
+    player_count
+}
