@@ -6,6 +6,8 @@
 
 **Fix.** `status` connects to each HTTPS address in `edge.provider_urls`, and compares the certificate that it gets with
 the host. Requiring that host in the edge's own certificate would be wrong behind a cache that ends TLS.
+The first version ignored an address that does not answer, and the script still failed: its host resolves to another
+loopback address than the edge's. That is now reported too, so only the Rust test shows the comparison of names.
 
 **Cost.** One HEAD request for each address, and up to 2 s if it does not answer. Like the other name mismatch, it does
 not fail `--check`, on which rolling restarts wait. The dashboard does not show it.

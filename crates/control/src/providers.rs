@@ -11,17 +11,21 @@ use reqwest::{Url, redirect::Policy, tls::TlsInfo};
 use crate::{ClusterReport, ControlClient, client::STATUS_TIMEOUT};
 
 impl ControlClient {
-    /// Adds a problem to the edges of each provider whose address has a certificate for another host.
-    /// An address that does not answer may be closed only to the operator's network.
+    /// Adds a problem to the edges of each provider whose address has a certificate for another host,
+    /// or does not answer.
     pub async fn check_provider_urls(&self, report: &mut ClusterReport) {
         let urls = &self.config.edge.provider_urls;
         let results = join_all(urls.values().map(|url| self.has_matching_certificate(url))).await;
         for ((provider, url), result) in urls.iter().zip(results) {
+            let subject = format!("the certificate at {url}, from edge.provider_urls,");
+            let problem = match result {
+                Ok(true) => continue,
+                Ok(false) => format!("{subject} does not name that host"),
+                Err(error) => format!("{subject} cannot be checked: {}", error.root_cause()),
+            };
             for node in &mut report.nodes {
-                if matches!(result, Ok(false)) && node.provider.as_ref() == Some(provider) {
-                    node.problems.push(format!(
-                        "the certificate at {url}, from edge.provider_urls, does not name that host"
-                    ));
+                if node.provider.as_ref() == Some(provider) {
+                    node.problems.push(problem.clone());
                 }
             }
         }

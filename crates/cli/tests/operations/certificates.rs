@@ -75,9 +75,13 @@ async fn status_reports_a_provider_url_whose_certificate_names_another_host() {
     config.edge.provider_urls = providers.zip(urls.clone()).collect();
     write_config(&cluster.config_path(), &config).unwrap();
     let [mismatch, other] = urls.map(|url| format!("the certificate at {url},"));
-    wait_for_problem(&cluster, &mismatch, true).await;
+    let expected = format!("{mismatch} from edge.provider_urls, does not name");
+    wait_for_problem(&cluster, &expected, true).await;
     let output = cluster.run_command(&["status"]).await;
     assert!(!String::from_utf8_lossy(&output.stdout).contains(&other));
+    cluster.kill_node("edge-2").await.unwrap();
+    let expected = format!("{other} from edge.provider_urls, cannot be checked");
+    wait_for_problem(&cluster, &expected, false).await;
 }
 
 fn write_certificate(
