@@ -40,6 +40,7 @@ pub struct UrlContext<'a> {
     pub stream_path: &'a str,
     pub is_tls: bool,
     pub span: Span,
+    pub has_ended: bool,
 }
 
 impl UrlContext<'_> {
@@ -57,7 +58,7 @@ pub struct Assignment<'a> {
     listed_ids: Cow<'a, str>,
     /// dash.js replaces both the hostname and the port by a clone's `HOST`. Shaka replaces only the
     /// hostname, and unlike dash.js does not quote `_DASH_pathway`.
-    needs_clone_port: bool,
+    is_dash_js: bool,
     /// Shaka tries only the first two pathways for a part. It is the player whose first steering
     /// request reports no pathway.
     has_two_attempts: bool,
@@ -90,7 +91,7 @@ impl<'a> Assignment<'a> {
         });
         let mut assignment = Self {
             listed_ids: listed_ids.into(),
-            needs_clone_port: find_parameter(query, "_DASH_pathway")
+            is_dash_js: find_parameter(query, "_DASH_pathway")
                 .is_some_and(|ids| ids.starts_with(['"', '%'])),
             has_two_attempts: find_parameter(query, "attempts") == Some("2")
                 || (find_reported_ids(query).is_none()
@@ -130,9 +131,14 @@ impl<'a> Assignment<'a> {
             .chain(self.iter_fallback_hosts())
             .map(|(choice, host)| choice.format_id(host));
         let query = format!("{}&{RELOAD_PARAMETER}=true", self.to_query(context.span));
+        // dash.js resolves a path against the steering URL of its newest DASH manifest. So it can leave
+        // a failed steering host for as long as it reloads that manifest.
+        let server = self
+            .select_server()
+            .filter(|_| !self.is_dash_js || context.has_ended);
         SteeringManifest {
             ttl_s: TTL_S,
-            reload_uri: format_server_uri(self.select_server(), context, &query),
+            reload_uri: format_server_uri(server, context, &query),
             priority: priority.collect(),
             clones: clones
                 .map(|choice| self.create_clone(choice, context))
@@ -151,7 +157,7 @@ impl<'a> Assignment<'a> {
             viewer,
             choices,
             listed_ids: Cow::default(),
-            needs_clone_port: false,
+            is_dash_js: false,
             has_two_attempts: false,
         }
     }
@@ -247,7 +253,7 @@ impl<'a> Assignment<'a> {
         PathwayClone {
             base_id: base.map_or(first_id, |base| &base.provider.name).to_owned(),
             host: match origin.split('/').nth(2) {
-                Some(authority) if self.needs_clone_port => authority.to_owned(),
+                Some(authority) if self.is_dash_js => authority.to_owned(),
                 _ => parse_hostname(origin),
             },
             pathway: Pathway {

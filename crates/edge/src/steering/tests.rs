@@ -12,6 +12,7 @@ const CONTEXT: UrlContext = UrlContext {
     stream_path: "/live/final/",
     is_tls: true,
     span: Span::Live,
+    has_ended: false,
 };
 const VIEWER_COUNT: u64 = 2000;
 

@@ -52,6 +52,7 @@ impl DocumentRequest<'_> {
             stream_path: &stream_path,
             is_tls: self.is_tls,
             span,
+            has_ended: self.stream.ended,
         };
         Ok(match kind {
             DocumentKind::Multivariant(span) => {

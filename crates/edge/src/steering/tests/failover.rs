@@ -111,3 +111,24 @@ fn failed_edge_is_no_spare() {
     let query = Assignment::create(&directory, 1).to_query(Span::Live);
     assert!(!query.contains("edge-3"), "{query}");
 }
+
+#[test]
+fn dash_js_polls_the_host_of_its_manifest_while_it_reloads_that() {
+    let directory = build_directory([10_000, 1], &[]);
+    for (pathway, has_ended, expected_prefix) in [
+        ("_DASH_pathway=%22a%22", false, "/live/final/steering.json?"),
+        ("_DASH_pathway=%22a%22", true, "https://edge-2."),
+        ("_DASH_pathway=a", false, "https://edge-2."),
+        ("_HLS_pathway=%22a%22", false, "https://edge-2."),
+    ] {
+        let query = format!("{QUERY}&{pathway}");
+        let assignment = Assignment::revise(&directory, &query, 0.0).unwrap();
+        let uri = assignment
+            .to_manifest(UrlContext {
+                has_ended,
+                ..CONTEXT
+            })
+            .reload_uri;
+        assert!(uri.starts_with(expected_prefix), "{pathway}: {uri}");
+    }
+}
