@@ -12,6 +12,9 @@ use crate::{
     listing::{Block, Entry},
 };
 
+/// Shaka takes parts for the same if their times differ by at most 2 ms, of which dates use 1 ms.
+const HINT_TOLERANCE_US: u64 = 1000;
+
 /// How much of a stream a playlist spans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Span {
@@ -104,8 +107,13 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
     if stream.has_track_ended(track) {
         return text.push_str("#EXT-X-ENDLIST\n");
     }
-    let hint = MediaFile::Part(stream.tracks[usize::from(track)].part_end());
-    append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"\n");
+    let listing = &stream.tracks[usize::from(track)];
+    let hint = MediaFile::Part(listing.part_end());
+    append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"");
+    if let Some(duration_us) = predict_hint_duration_us(listing, &stream.definition) {
+        append!(text, ",DURATION={}", Seconds(duration_us));
+    }
+    text.push('\n');
     for (index, other) in stream.tracks.iter().enumerate() {
         if let Some(last) = other
             .last_position()
@@ -121,6 +129,18 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
             );
         }
     }
+}
+
+/// Returns the duration of the open segment's first part, if the hinted part is likely to begin the next
+/// segment. Shaka takes it for a part of the open one, and loads it twice unless it had the right
+/// duration for it. See `journal/v22-shaka-repeats-after-restart.md`.
+fn predict_hint_duration_us(listing: &TrackListing, definition: &StreamDefinition) -> Option<u64> {
+    let segment = listing.get_recent_segment(listing.last_position()?.msn)?;
+    let duration_us = u64::from(segment.parts.first()?.duration_us);
+    let is_full =
+        listing.open_duration_us() + HINT_TOLERANCE_US >= definition.segment_duration_us?.into();
+    (is_full && duration_us + HINT_TOLERANCE_US < definition.part_target_us())
+        .then_some(duration_us)
 }
 
 struct SegmentWriter<'a> {

@@ -15,6 +15,7 @@ pub struct Fixture {
     pub sequencer: Sequencer,
     pub first_msn: u64,
     pub part_duration_us: u32,
+    pub parts_per_segment: u32,
     pub has_decode_times: bool,
     pub received_at_us: i64,
     /// Extended by every call of [`Self::extend_listing`], as on a running edge.
@@ -57,6 +58,7 @@ impl Fixture {
             sequencer: Sequencer::default(),
             first_msn: 100,
             part_duration_us: 1_000_000,
+            parts_per_segment: 2,
             has_decode_times: true,
             received_at_us: START_DATE_US,
             listings,
@@ -101,7 +103,7 @@ impl Fixture {
         });
     }
 
-    /// Publishes `count` parts, in segments of two. Decode time is the track time.
+    /// Publishes `count` parts, in segments of `parts_per_segment`. Decode time is the track time.
     pub fn publish_parts(&mut self, track: &str, count: usize) {
         for _ in 0..count {
             let id = self.stream().definition.find_track(track).unwrap();
@@ -118,7 +120,7 @@ impl Fixture {
                     length: 1,
                     checksum: Checksum([0; 16]),
                     independent: position.part == 0,
-                    last: position.part == 1,
+                    last: position.part + 1 == self.parts_per_segment,
                 },
                 writer: String::new(),
                 date_us: None,

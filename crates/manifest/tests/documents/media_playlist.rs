@@ -282,6 +282,25 @@ fn ended_track_that_outlasts_the_other_kind_has_parts_only_for_a_viewer_who_lack
     }
 }
 
+#[test]
+fn hint_has_a_duration_only_after_a_full_open_segment() {
+    for (durations_us, expected_suffix) in [
+        (&[700_000, 700_000][..], "\"p2.m4s\"\n"),
+        (&[700_000, 700_000, 600_000], "\"p3.m4s\",DURATION=0.700\n"),
+        (&[1_000_000, 1_000_000], "\"p2.m4s\"\n"),
+        (&[500_000; 4], "\"p4.m4s\"\n"),
+    ] {
+        let mut fixture = Fixture::new(&["v0"], 7200);
+        fixture.parts_per_segment = 4;
+        for &duration_us in durations_us {
+            fixture.part_duration_us = duration_us;
+            fixture.publish_parts("v0", 1);
+        }
+        let text = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+        assert!(text.ends_with(expected_suffix), "{text}");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 100, ..Default::default() })]
 
