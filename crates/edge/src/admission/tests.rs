@@ -287,6 +287,21 @@ fn backlog_is_no_surge_if_it_is_brief_or_if_its_clients_will_fit() {
     }
 }
 
+/// An open bug: the growth of the backlog is extrapolated, although the burst ends.
+#[test]
+#[should_panic(expected = "a thread with room refused viewers")]
+fn burst_that_fits_is_no_surge_while_it_still_grows() {
+    let mut thread = Thread::with_viewers(600);
+    for sample_count in 1..=20 {
+        thread.load.queued_handshake_count = 50 * sample_count;
+        assert_eq!(
+            thread.simulate_sample(1),
+            0,
+            "a thread with room refused viewers"
+        );
+    }
+}
+
 #[test]
 fn starved_handshakes_are_a_surge_at_any_audience_size() {
     let mut thread = Thread::with_viewers(200);

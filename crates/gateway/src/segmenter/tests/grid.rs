@@ -178,6 +178,20 @@ fn fragment_with_dropped_frames_is_cut_to_the_part_target() {
     assert_eq!(output.count_periods(), 1);
 }
 
+/// An open bug: the part before a frame of 0.3 s is too short without it, and too long with it.
+#[test]
+#[should_panic(expected = "duration_us: 166")]
+fn part_before_a_long_frame_has_most_of_the_part_target() {
+    let encoder = Encoder {
+        dropped_frames: 196..204,
+        ..Encoder::new(1, &["v0"], 0..12)
+    };
+    let output = Gateway::with_definition()
+        .serve_uploads(encoder.list_uploads())
+        .check_complete();
+    assert_part_durations(&output, "v0");
+}
+
 #[test]
 fn fragments_below_the_part_target_are_filled_from_the_next() {
     let encoder = Encoder {
