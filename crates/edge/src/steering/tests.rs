@@ -182,7 +182,10 @@ fn manifest_replaces_a_failed_standby_by_a_clone_and_polls_it() {
     let query = "viewer=0000000000000001&hosts=a.edge-1*b.edge-2&active=b&_DASH_pathway=%22a%22";
     let manifest = Assignment::revise(&directory, query, 0.0)
         .unwrap()
-        .to_manifest(CONTEXT);
+        .to_manifest(UrlContext {
+            has_ended: true,
+            ..CONTEXT
+        });
     assert_eq!(manifest.priority, ["a", "b.edge-4"]);
     assert_eq!(
         (&*manifest.clones[0].base_id, &*manifest.clones[0].host),
