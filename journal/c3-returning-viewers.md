@@ -22,7 +22,8 @@ paused, until 10 s after the outage. A restarted edge reads that segment from a 
 second (`c3-restarted-edge.md`).
 
 A plain reload on a new connection to an edge that saw no outage still gets 30 s. Nothing in it differs from a new
-viewer's first request.
+viewer's first request. No answer to it is right for every viewer: the playlist must start between the start and the end of
+the viewer's previous one, and those ranges are disjoint for two viewers who left over 30 s apart. `dvr.m3u8` has no such gap.
 
 ## Other attempts
 

@@ -36,7 +36,10 @@ async def run_scenario(cluster) -> None:
     ]
     steps = [(earlier, later) for earlier, later in itertools.pairwise(numbers) if not 0 <= later - earlier <= 10]
     log_event(f"frame_count={len(numbers)}, last={numbers[-1:]}, steps={steps[:10]}")
-    if any(later < earlier for earlier, later in steps) or sum(number >= FIRST_FRAME_NUMBER for number in numbers) < 150:
+    if (
+        any(later < earlier for earlier, later in steps)
+        or sum(number >= FIRST_FRAME_NUMBER for number in numbers) < 150
+    ):
         cluster.add_violation("continuity", f"frame_count={len(numbers)}, steps={steps[:10]}")
 
 

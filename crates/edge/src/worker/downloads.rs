@@ -6,6 +6,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -58,6 +59,8 @@ struct ConnectionRecord {
     epoch: Option<Epoch>,
     /// The segment of the last download, and when it was recorded.
     download: Option<(u64, Instant)>,
+    /// The latest segment at which the playlist of the last reload can have started.
+    resume_msn: Option<u64>,
     /// [`Downloads::first_listed_msn`] at the last reload.
     first_listed_msn: Option<u64>,
 }
@@ -145,26 +148,38 @@ impl DownloadTracker {
             get_media_type(stream, track),
         );
         let record = get_record(&mut self.records, media_type);
+        let resume_msn = resume_point.map(|point| point.download_msn);
+        let previous_resume_msn = std::mem::replace(&mut record.resume_msn, resume_msn);
         if record.first_listed_msn == Some(view.first_live_msn)
             || view.progress.last_listed.is_none()
         {
             return;
         }
-        let resume_msn = resume_point.map(|point| point.download_msn);
         let mut viewer = self.viewer.lock();
         let downloads = get_downloads(&mut viewer, media_type, now);
-        // The next reload of a viewer from another edge can precede its first download.
-        if downloads.first_listed_msn.is_none()
-            && let Some(msn) =
-                resume_msn.filter(|&msn| msn < downloads.find_oldest_msn(view.first_live_msn))
+        // The next reload of a returning viewer can precede its next download.
+        if let Some(point) = *resume_point
+            && downloads.first_listed_msn <= Some(point.incomplete_msn)
+            && point.download_msn < downloads.find_oldest_msn(view.first_live_msn)
         {
-            downloads.record_download(record, msn, now);
+            downloads.record_download(record, point.download_msn, now);
         }
-        let first_msn = downloads.find_oldest_msn(view.first_live_msn);
+        // Playback trails the downloads by the player's buffer, and Shaka skips ahead if the playlist
+        // starts after it. So the start moves only when the downloads are most of a short playlist ahead.
+        let download_msn = downloads.find_oldest_msn(u64::MAX);
+        let max_buffered_count = (view.progress.incomplete_msn)
+            .saturating_sub(view.first_live_msn + DOWNLOAD_LAG_SEGMENTS + 1);
+        let first_msn = (previous_resume_msn.unwrap_or(download_msn))
+            .clamp(
+                download_msn.saturating_sub(max_buffered_count),
+                download_msn,
+            )
+            .min(view.first_live_msn);
         (downloads.first_listed_msn, record.first_listed_msn) = (Some(first_msn), Some(first_msn));
         if first_msn < view.first_live_msn {
             let point = resume_point.get_or_insert(create_point(view.progress.incomplete_msn));
             point.download_msn = point.download_msn.min(first_msn);
+            record.resume_msn = Some(point.download_msn);
         }
     }
 

@@ -29,7 +29,7 @@ fn format_part_line(index: u64) -> String {
 }
 
 async fn reload_that_names_an_old_segment_gets_every_segment_from_there(version: Version) {
-    let edge = TestEdge::start(version, 1800).await;
+    let mut edge = TestEdge::start(version, 1800).await;
     let rewind_playlist = edge.fetch_text("dvr.m3u8").await;
     for (path, expected_first_msn) in [
         ("live.m3u8?_HLS_msn=0&_HLS_part=2", 0),
@@ -41,7 +41,10 @@ async fn reload_that_names_an_old_segment_gets_every_segment_from_there(version:
         ("dvr.m3u8?_HLS_msn=10&_HLS_part=1&_HLS_skip=YES", 10),
         ("dvr.m3u8?_HLS_msn=290&_HLS_skip=YES", 290),
     ] {
-        let playlist = edge.fetch_text(path).await;
+        edge.client = create_client(&edge.context);
+        let playlist = edge
+            .fetch_text(&format!("{path}&CMCD=sid%3D%22{expected_first_msn}%22"))
+            .await;
         let expected: Vec<u64> = (expected_first_msn..300).collect();
         assert_eq!(parse_segment_numbers(&playlist), expected, "{path}");
         // Segment 284 is in the short playlist, so a viewer inside it also gets older parts.
@@ -82,7 +85,7 @@ async fn plain_reload_continues_where_its_connection_stopped(version: Version) {
         parse_segment_numbers(&edge.fetch_text("live.m3u8").await)[0],
         7
     );
-    edge.fetch_response("s20.m4s").await.bytes().await.unwrap();
+    edge.fetch_response("s32.m4s").await.bytes().await.unwrap();
     assert_eq!(
         parse_segment_numbers(&edge.fetch_text("live.m3u8").await)[0],
         20

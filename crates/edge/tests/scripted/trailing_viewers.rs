@@ -18,9 +18,31 @@ async fn reload_at_the_live_edge_keeps_the_segment_that_its_viewer_is_loading() 
             let file = format!("live.m3u8?_HLS_msn={live_msn}&_HLS_part=5");
             assert_eq!(
                 playback.fetch_first_msn(0, &file).await,
-                msn.min(live_msn - 15)
+                (msn - 12).max(21).min(live_msn - 15)
             );
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_viewer_keeps_its_playback_position_until_it_seeks_to_the_live_edge() {
+    let mut playback = Playback::start(false).await;
+    let format_reload = |msn| format!("live.m3u8?_HLS_msn={msn}&_HLS_part=0");
+    playback.fetch_first_msn(0, "live.m3u8").await;
+    playback.publish_segments(25).await;
+    for msn in [20, 44] {
+        assert_eq!(playback.fetch_first_msn(0, &format_reload(msn)).await, 17);
+    }
+    // The player has filled its buffer at once.
+    for (live_msn, download_msn, expected_msn) in [(45, 27, 17), (46, 31, 19), (47, 46, 32)] {
+        playback
+            .fetch_file(0, &format!("s{download_msn}.m4s"))
+            .await;
+        playback.publish_segments(1).await;
+        assert_eq!(
+            playback.fetch_first_msn(0, &format_reload(live_msn)).await,
+            expected_msn
+        );
     }
 }
 

@@ -1,0 +1,36 @@
+"""P2a: Shaka keeps its position through an edge's outage that is longer than the short playlist.
+
+Trigger: the edge is cut off for 45 s. `--control` cuts it for 10 s.
+Expected: Shaka plays again, and skips at most the 2 segments whose parts have left the playlist (V2).
+"""
+
+import asyncio
+import itertools
+
+from audit_support import LINK_SILENT, get_time, log_event
+from players_support import IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
+
+MAX_FRAME_STEP = 130
+
+
+async def run_scenario(cluster, browser) -> None:
+    start_encoder(cluster, heights=(90,))
+    await wait_for_segment(cluster, 3)
+    player = await browser.open_player("shaka+config", f"{get_edge_url(cluster, 'edge-1')}/live/final/master.m3u8")
+    await player.require_playback()
+    await asyncio.sleep(5)
+    start = get_time()
+    cluster.set_links(cluster.edges, cluster.shields, LINK_SILENT)
+    await asyncio.sleep(10 if IS_CONTROL else 45)
+    cluster.set_links(cluster.edges, cluster.shields)
+    await asyncio.sleep(30)
+    requests = (await player.get_observation(start + 3))["requests"]
+    log_event(f"{[url.rpartition('/')[2] for _, url, status in requests if 'stream0' in url and status == 200][:12]}")
+    log_event(description := await player.describe(start))
+    steps = [later - earlier for earlier, later in itertools.pairwise(await player.get_frame_numbers(start))]
+    if max(steps) > MAX_FRAME_STEP or not await player.wait_until_playing(10):
+        cluster.add_violation("gap", description)
+
+
+if __name__ == "__main__":
+    run_player_audit(run_scenario, edge_count=1)
