@@ -19,6 +19,9 @@ timeline.
 - An absolute or `direct` time source, no predicted segments, and a first `S@t` above 0 made no difference.
 - With `availabilityStartTime` at the first period's start, applied by a rewriting proxy, it showed 437 frames in 15 s.
   With the first segment expired too, it showed 180 and skipped a segment.
+- After an encoder's restart, GStreamer shows the new run's first segment twice (5 of 5 runs). It appears to request that number
+  by its clock for the old period. `endNumber` on the old period and 4 s more presentation delay left the repetition in 3 of
+  5 runs, and were not kept. `gstreamer_repeats_after_encoder_restart.py` is an expected failure.
 
 ## Cost
 

@@ -23,6 +23,10 @@ and was undone. A model tester of the change found that the held reader kept a s
 `extend_segments` had dropped it, so that all other viewers got a reset for a listed segment
 (`held_segment_blocks_other_viewers.py`). It also held a request for longer than P3b allows.
 
+The skip is the player's own. On a healthy edge, a wrapper of `fetch` in the page cut one response after its first part. If it
+failed after 3 s, when playback had reached that part, dash.js got the whole segment at its retry and skipped 1.7 s (3 of 3).
+If it failed after 50 ms, nothing was skipped (2 of 2). The retry has no `Range`, so no server can leave the first part out.
+
 ## Limits
 
 Parts are listed only for the last 30 s, which

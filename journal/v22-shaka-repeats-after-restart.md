@@ -1,12 +1,21 @@
 # V22: Shaka repeats or skips media after an encoder restart
 
-**Found by** a model tester of the clients. It is open.
+**Found by** a model tester of the clients. It is open for the first segment of each run.
 
-**Symptom.** In 7 of 11 restarts, Shaka showed 0.3 s twice or skipped 1.7 s.
+**Symptom.** In 7 of 11 restarts, Shaka showed 0.3 s twice or skipped 1.7 s, in up to three segments.
 
-**Cause.** Inferred: `predict_last` in `segmenter/numbering.rs` does not close the first two segments of a run with
-their last part. Shaka takes the hinted part for one of the open segment, and loads it again.
+**Cause.** The old run's last segment and the new run's first two are not closed by their last part. Shaka takes the
+hinted part for one of the open segment, and loads it again as the first of the next. `getSegmentReferenceNeeded_` drops the
+second load only if both have the same times within 2 ms, and it gives a hint the part target as its duration.
 
-**Attempts.** None.
+**Fix.** Shaka reads a `DURATION` attribute on the hint. A full open segment's hint has that of its first part.
+In 6 restarts, Shaka loaded 3 or 4 parts twice instead of 18.
 
-**Test.** `tests/cases/run V22`, an expected failure.
+**Failed attempt.** The attribute on every hint left 1 repetition in 6 restarts with the same settings. With another
+resolution it left 6, and after an outage of 3 s Shaka loaded whole segments again. By its source, a match drops the
+independent part, before which alone it appends a new initialization section. Shaka has requested the hint before
+anyone knows of the restart, and P2d allows no other answer than the next part.
+
+**Cost.** An attribute that the standard does not define, and that other clients must ignore.
+
+**Test.** `hint_has_a_duration_only_after_a_full_open_segment`. `tests/cases/run V22` is an expected failure.

@@ -17,7 +17,11 @@ That was enough for hls.js. Shaka still froze: it tries only the first two pathw
 URLs. So it polls a third edge, and any two failures leave it either steering or a pathway. It is recognized by its
 first request, which reports no pathway.
 
-A stock player still ignores `steer` and `drain` while its steering host is down. Only an address that several edges
+dash.js reloads its manifest from the active pathway, and resolves a relative `RELOAD-URI` against that manifest's steering
+URL. So it gets only a path while the stream is live. It then followed `steer` after one failed poll.
+
+hls.js and Shaka read the multivariant playlist once, and no other response can change their steering URL. They repeated it
+20 and 38 times in 20 s (`stock_players_ignore_steer_without_their_host.py`, an expected failure). So each still ignores `steer` and `drain` while its steering host is down. Only an address that several edges
 serve, as in `edge.provider_urls`, avoids that.
 
 ## Cost
@@ -27,4 +31,5 @@ provider.
 
 ## Test
 
-`playlist_and_manifest_name_a_spare_edge_of_each_provider` and `shaka_polls_neither_of_its_first_two_pathways`.
+`playlist_and_manifest_name_a_spare_edge_of_each_provider`, `shaka_polls_neither_of_its_first_two_pathways` and
+`dash_js_polls_the_host_of_its_manifest_while_it_reloads_that`.

@@ -20,6 +20,17 @@ part.
 - Holding the hint for ever ends in a timeout, which is critical too.
 - No valid attribute makes Shaka 5.3.8 ignore a hint, and no setting does short of leaving low-latency mode.
 
+A network plugin in the page then replaced the 404 by each answer that a server could give:
+
+| Answer | Runs that ended without an error |
+|---|---|
+| 404 | 0 of 6 |
+| 410, or a reset | 1 of 7 each |
+| 503, 404 after 5 s, or none | 0 of 1 each |
+| An empty success, which P1b forbids | 1 of 1 |
+
+So Shaka fails with every answer that the promises allow.
+
 ## Cost
 
 One more call in a Shaka set-up.

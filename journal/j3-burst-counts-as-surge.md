@@ -1,0 +1,15 @@
+# J3: the burst after a provider's loss counts as a surge
+
+**Found by** a model auditor, and the runs of `cup-final.md`. It is open.
+
+**Symptom.** A thread with room for all viewers of the failed provider refuses them for a while. In the event's runs,
+viewers resumed after 2.1 s.
+
+**Cause.** The surge detector extrapolates the growth of the handshake queue for 1.5 s. Until it ends, a burst looks like
+the start of a surge. `cup-final.md` traces the 2.1 s to the machines' bandwidth, which was not measured again.
+
+**Failed attempt.** Without the extrapolation, the modelled burst was admitted. A real surge was then recognized after 1.2 s
+instead of 0.8 s, only once the demand had passed the capacity, and two tests of surges failed. Admitted viewers come
+first, so the change was not kept.
+
+**Test.** `burst_that_fits_is_no_surge_while_it_still_grows`, an expected failure.
