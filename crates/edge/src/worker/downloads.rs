@@ -6,7 +6,6 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
