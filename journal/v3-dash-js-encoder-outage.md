@@ -17,15 +17,18 @@ period's end as soon as it has noticed the stall, which takes 1 to 2 s. So dash.
 a longer hole, and it preloads only after it has requested or buffered all of the previous one.
 
 - The period before the hole ends 0.25 s after its media, and has one more predicted segment beyond that end.
-- After the seek, `getValidTimeAheadOfTargetTime` searches 30 s, or to the period's end if it has one. So a growing period
-  after a hole of over 20 s has a duration, which ends 90 s after its media.
+- After the seek, `getValidTimeAheadOfTargetTime` searches 30 s, or to the period's end if it has one. So a hole of over
+  25 s is left as it was, and dash.js still waits through it. That is open.
 - The seek needs a stall within 1.5 s of the period's end. A period with a track that ends over 1 s early is left as it
   was, so dash.js still waits through that hole. That is open. It needs parts of about a second or more, or a dead track.
 
-After an outage of 45 s, dash.js froze for 43.0 s and hls.js for 42.4 s.
+After an outage of 8 s, dash.js froze for 7.9 s instead of 11.7 s.
 
 ## Other attempts
 
+- For longer holes, the growing period had a duration that ended 90 s after its media. dash.js then crossed outages of 45
+  and 115 s at once. A model tester of the change found that every dash.js froze at the first duration that it had seen,
+  92 s later. No script had watched for that long. It was undone.
 - The first guess was the time source, which stood still during the outage. That of a reloaded manifest now runs on
   (`time_source_of_a_reloaded_manifest_runs_on_during_an_outage`), but an outage of 20 s still froze dash.js for 44 s.
 - A low maximum latency makes it seek across the hole, but freezes it for good after a stall (`r24-dash-after-stall.md`).
@@ -39,7 +42,7 @@ After an outage of 45 s, dash.js froze for 43.0 s and hls.js for 42.4 s.
 
 ## Cost
 
-That of the timeline, and a last period whose duration grows with each reload.
+That of the timeline.
 
 ## Test
 

@@ -13,7 +13,7 @@ from audit_support import get_time, log_event
 from players_support import get_edge_url, run_player_audit, send_to_origin, wait_for_segment
 from restart_with_late_track_breaks_players import start_encoder
 
-OUTAGES_S = [float(argument) for argument in sys.argv[1:] if not argument.startswith("--")] or [0, 35]
+OUTAGES_S = [float(argument) for argument in sys.argv[1:] if not argument.startswith("--")] or [0, 22]
 FRAMES_PER_RUN = 100_000
 
 
@@ -42,8 +42,12 @@ async def run_scenario(cluster, browser) -> None:
         await asyncio.sleep(outage_s)
         encoder = start_encoder(cluster, run_index * FRAMES_PER_RUN, 1.2 * (run_index % 2))
         await check_run(cluster, players, run_index, start)
+    await asyncio.sleep(90)
+    await check_run(cluster, players, run_index, start)
     await players[0].evaluate(f"player.seekToPresentationTime({position_s - 1})")
     await check_run(cluster, players[:1], run_index, get_time())
+    await players[0].evaluate("player.seekToOriginalLive()")
+    await asyncio.sleep(3)
     start = get_time()
     encoder.terminate()
     await asyncio.sleep(1)

@@ -14,8 +14,6 @@ const EXPIRY_OFFSETS_MS: [i64; 12] = [
 ];
 /// Reaches past the last expiry event by more than a browser needs to have buffered.
 const FORECAST_DURATION_US: u32 = 45_000_000;
-/// After a seek, dash.js searches the next 30 s for a segment, unless the period has a duration.
-const OPEN_PERIOD_SEARCH_US: i64 = 20_000_000;
 const NAMESPACE: &str = "urn:livetier:forecast";
 
 /// How a manifest prepares its player for a failure of the edge.
@@ -71,13 +69,6 @@ pub(super) fn write_unreachable_segment(text: &mut String, period: &Period) {
         text,
         "<next:S xmlns:next=\"{NAMESPACE}\" t=\"{time_us}\" d=\"{FORECAST_DURATION_US}\"/>"
     );
-}
-
-/// Returns a duration for the growing `period` if dash.js needs one to find it from `previous`.
-/// It reaches beyond the predicted segments, so that playback never gets to it.
-pub(super) fn find_provisional_duration_us(previous: &Period, period: &Period) -> Option<i64> {
-    (previous.skipped_outage_us > OPEN_PERIOD_SEARCH_US)
-        .then(|| period.duration_us + 2 * i64::from(FORECAST_DURATION_US))
 }
 
 /// Names `url` with a service location that changes with the manifest's `version`.

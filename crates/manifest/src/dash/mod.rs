@@ -102,14 +102,7 @@ fn render_periods(
     for (index, period) in periods.iter().enumerate() {
         let next = periods.get(index + 1);
         let recovery = next.map_or(recovery, |_| Recovery::None);
-        let duration_us = match (next, periods[..index].last()) {
-            (Some(_), _) => Some(period.duration_us),
-            (None, Some(previous)) if presentation == Presentation::Live && !stream.ended => {
-                forecast::find_provisional_duration_us(previous, period)
-            }
-            (None, _) => None,
-        };
-        write_period_start(&mut text, stream, period, duration_us);
+        write_period_start(&mut text, stream, period, next);
         if recovery != Recovery::None {
             forecast::write_expiry_events(&mut text, period);
         }
@@ -126,7 +119,7 @@ fn write_period_start(
     text: &mut String,
     stream: &StreamListing,
     period: &Period,
-    duration_us: Option<i64>,
+    next: Option<&Period>,
 ) {
     let (sequence, msn) = (period.first.discontinuity_sequence, period.first.msn);
     append!(
@@ -135,8 +128,12 @@ fn write_period_start(
         stream.epoch,
         Seconds(period.start_us as u64)
     );
-    if let Some(duration_us) = duration_us {
-        append!(text, " duration=\"PT{}S\"", Seconds(duration_us as u64));
+    if next.is_some() {
+        append!(
+            text,
+            " duration=\"PT{}S\"",
+            Seconds(period.duration_us as u64)
+        );
     }
     text.push_str(">\n");
 }

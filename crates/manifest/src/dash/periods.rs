@@ -11,8 +11,9 @@ use crate::{StreamListing, TrackListing, listing::Entry};
 const DEAD_TRACK_GAP_COUNT: u64 = 3;
 /// dash.js leaves a period only if its audio and its video both end this close to the period's end.
 const MAX_END_DIFFERENCE_US: i64 = 250_000;
-/// dash.js takes up to this long to notice a stall, so it crosses a shorter outage sooner by waiting.
-const STALL_DETECTION_US: i64 = 2_000_000;
+/// dash.js takes up to 2 s to notice a stall, so it crosses a shorter outage sooner by waiting. After
+/// a seek, it searches only 30 s for a segment of each track.
+const SKIPPABLE_OUTAGES_US: Range<i64> = 2_000_000..25_000_000;
 /// A stalled dash.js seeks to the next period only if it is within 1.5 s of its period's end.
 const MAX_STALL_DISTANCE_US: i64 = 1_000_000;
 
@@ -36,8 +37,8 @@ pub(super) struct Period<'a> {
     pub omitted_us: i64,
     /// The decode time of `first`.
     pub decode_time_us: i64,
-    /// The time until the next period, if dash.js is to seek across it. Otherwise 0.
-    pub skipped_outage_us: i64,
+    /// dash.js is to seek across the outage between this period and the next.
+    pub precedes_seek: bool,
     pub tracks: Vec<TrackRun<'a>>,
 }
 
@@ -101,7 +102,7 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
             start_us: first.date_us.max(0) / 1000 * 1000,
             duration_us: 0,
             omitted_us: 0,
-            skipped_outage_us: 0,
+            precedes_seek: false,
             decode_time_us: get_decode_time_us(first).unwrap_or(elapsed_us).max(0),
             tracks: tracks
                 .filter_map(|id| find_run(stream, id, first.msn..end_msn))
@@ -257,12 +258,12 @@ fn trim_periods(periods: &mut Vec<Period>) {
                 .min(playable_us)
                 .min(next_start_us - period.start_us);
             let outage_us = next_start_us - period.start_us - playable_us;
-            if outage_us > STALL_DETECTION_US
+            if SKIPPABLE_OUTAGES_US.contains(&outage_us)
                 && (period.iter_track_durations())
                     .all(|track_us| playable_us - track_us <= MAX_STALL_DISTANCE_US)
             {
                 // A period that dash.js has buffered to its end would make it preload the next one.
-                (period.duration_us, period.skipped_outage_us) = (playable_us, outage_us);
+                (period.duration_us, period.precedes_seek) = (playable_us, true);
             }
         }
         next_start_us = next_start_us.min(period.start_us);

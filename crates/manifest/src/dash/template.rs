@@ -74,7 +74,7 @@ pub(super) fn write_segment_template(
         text,
         ranges.map(|range| range.start as u64..range.end as u64),
     );
-    if period.skipped_outage_us > 0 && !stream.ended {
+    if period.precedes_seek && !stream.ended {
         write_unreachable_segment(text, period);
     } else if recovery != Recovery::None && period.is_live_media(run) {
         write_predicted_segments(text, run);

@@ -304,7 +304,8 @@ fn period_before_an_outage_cannot_be_buffered_to_its_end() {
     for (outage_s, expected_durations_s, expected_unreachable_count) in [
         (1, [Some(4.0), None], 0),
         (10, [Some(4.25), None], 2),
-        (45, [Some(4.25), Some(92.0)], 2),
+        (24, [Some(4.25), None], 2),
+        (45, [Some(4.0), None], 0),
     ] {
         let mut fixture = Fixture::new(&["v0", "a0"], 7200);
         fixture.publish_segments(&["v0", "a0"], 2);
