@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::{
     LogId, LogWrite, Snapshot,
-    format::{decode_frame, encode_frame, upgrade_log, upgrade_snapshot},
+    format::{decode_frame, encode_frame, is_log_equivalent, upgrade_log, upgrade_snapshot},
 };
 
 /// The format version is in the file names, where no corrupt block can change it.
@@ -135,7 +135,12 @@ impl Disk {
     pub fn write_log(&self, write: &LogWrite) -> io::Result<()> {
         match write {
             LogWrite::Append(bytes) => self.append_to_log(bytes)?,
-            LogWrite::Replace(bytes) => self.replace_file(LOG_NAMES, &self.log_stamp, bytes)?,
+            LogWrite::Replace(bytes) => {
+                match self.replace_file(LOG_NAMES, &self.log_stamp, bytes) {
+                    Err(error) if is_out_of_space(&error) && self.reuse_log(bytes)? => {}
+                    result => result?,
+                }
+            }
         }
         let expected = self.snapshot_stamp.lock();
         if expected.is_some() && self.read_stamp(SNAPSHOT_NAMES)? != *expected {
@@ -202,6 +207,22 @@ impl Disk {
         Ok(())
     }
 
+    /// Makes the present file durable without new blocks, if it is equivalent to `replacement`, as it
+    /// is after a restart. It is written again, because a failed fsync leaves its pages marked clean.
+    fn reuse_log(&self, replacement: &[u8]) -> io::Result<bool> {
+        let stored = self.read_file(LOG_NAMES[0])?;
+        let Some(stored) = stored.filter(|stored| is_log_equivalent(stored, replacement)) else {
+            return Ok(false);
+        };
+        let file = File::options()
+            .write(true)
+            .open(self.path.join(LOG_NAMES[0]))?;
+        write_synced(&file, &stored)?;
+        self.sync_directory()?;
+        *self.log_stamp.lock() = Some(file.metadata()?.into());
+        Ok(true)
+    }
+
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         ignore_absence(fs::read(self.path.join(name)))
     }
@@ -232,12 +253,16 @@ impl Disk {
         };
         // A partial file would keep the last free blocks of a full disk.
         write_and_rename().inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
+        self.sync_directory()?;
+        ignore_absence(fs::remove_file(self.path.join(previous_name))).map(drop)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
         if fs::metadata(&self.path)?.ino() != self.directory.metadata()?.ino() {
             let message = "another program has replaced the log's directory; restart the origin";
             return Err(io::Error::other(message));
         }
-        self.directory.sync_all()?;
-        ignore_absence(fs::remove_file(self.path.join(previous_name))).map(drop)
+        self.directory.sync_all()
     }
 }
 
@@ -267,6 +292,13 @@ fn create_modification_error([name, _]: FileNames) -> io::Error {
     io::Error::other(format!(
         "another program has deleted, replaced or truncated {name}"
     ))
+}
+
+fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+    )
 }
 
 fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -396,6 +428,51 @@ mod tests {
         let metadata = fs::metadata(directory.path().join("log.v2")).unwrap();
         assert!(metadata.blocks() * 512 > MIN_PREALLOCATED_BYTES);
         assert_eq!(disk.read_log().unwrap(), b"baseentry");
+    }
+
+    #[test]
+    fn full_disk_keeps_a_log_only_if_it_equals_its_replacement() {
+        let encode_log = |term, base_index, last_index| {
+            let mut encoded = Vec::new();
+            encode_frame(
+                &LogRecord::Base(LogId {
+                    term: 1,
+                    index: base_index,
+                }),
+                &mut encoded,
+            );
+            encode_frame(&LogRecord::Term(term), &mut encoded);
+            for index in base_index + 1..=last_index {
+                let entry = Entry {
+                    term: 1,
+                    payload: "entry".into(),
+                };
+                encode_frame(&LogRecord::Entry { index, entry }, &mut encoded);
+            }
+            encoded
+        };
+        let entry_after_gap = encode_log(2, 8, 9).split_off(encode_log(2, 8, 8).len());
+        for (stored, is_kept) in [
+            (encode_log(2, 2, 5), true),
+            (encode_log(2, 1, 5), true),
+            (encode_log(2, 3, 5), false),
+            (encode_log(1, 2, 5), false),
+            (encode_log(2, 2, 4), false),
+            (encode_log(2, 2, 6), false),
+            ([encode_log(2, 2, 5), b"torn".into()].concat(), false),
+            ([encode_log(2, 2, 5), entry_after_gap].concat(), false),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            fs::write(directory.path().join("log.v2"), &stored).unwrap();
+            let disk = Disk::open(directory.path()).unwrap();
+            std::os::unix::fs::symlink("/dev/full", directory.path().join("new-log.v2")).unwrap();
+            let result = disk.write_log(&LogWrite::Replace(encode_log(2, 2, 5)));
+            assert_eq!(result.is_ok(), is_kept, "{result:?}");
+            if is_kept {
+                disk.write_log(&LogWrite::Append(b"next".into())).unwrap();
+                assert_eq!(disk.read_log().unwrap(), [stored, b"next".into()].concat());
+            }
+        }
     }
 
     #[test]

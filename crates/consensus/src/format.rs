@@ -54,7 +54,28 @@ pub(crate) fn encode_frame(value: &impl Serialize, output: &mut Vec<u8>) {
 ///
 /// Dropping records that were synced is safe: the result is an old disk, which recovery handles.
 pub(crate) fn decode_log(mut encoded: &[u8]) -> (u64, Log) {
-    let (mut term, mut log) = (0, Log::default());
+    let decoded = decode_records(&mut encoded);
+    if !encoded.is_empty() {
+        tracing::warn!(
+            dropped_bytes = encoded.len(),
+            "the log has a torn or corrupt record"
+        );
+    }
+    decoded
+}
+
+/// Whether `stored` has the term and all entries of `replacement`, and nothing after them.
+pub(crate) fn is_log_equivalent(mut stored: &[u8], replacement: &[u8]) -> bool {
+    let (term, log) = decode_records(&mut stored);
+    let (expected_term, expected_log) = decode_log(replacement);
+    stored.is_empty()
+        && (term, log.last()) == (expected_term, expected_log.last())
+        && log.base() <= expected_log.base()
+}
+
+/// Advances `input` past the records that it accepts.
+fn decode_records(input: &mut &[u8]) -> (u64, Log) {
+    let (mut term, mut log, mut encoded) = (0, Log::default(), *input);
     while let Some(record) = decode_frame(&mut encoded) {
         match record {
             LogRecord::Base(base) => log = Log::new(base),
@@ -67,12 +88,7 @@ pub(crate) fn decode_log(mut encoded: &[u8]) -> (u64, Log) {
                 log.push_entry(entry);
             }
         }
-    }
-    if !encoded.is_empty() {
-        tracing::warn!(
-            dropped_bytes = encoded.len(),
-            "the log has a torn or corrupt record"
-        );
+        *input = encoded;
     }
     (term, log)
 }
