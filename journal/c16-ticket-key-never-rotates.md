@@ -12,11 +12,14 @@ disk opened every recorded TLS 1.2 session of its provider. A TLS 1.2 connection
 
 **Fix.** That chain, from an earlier tree that never landed. A TLS 1.2 connection drains at its record limit.
 
+**Found in the first fix, by a model reviewer.** Each distribution gave the edges the start of the chain again. `init` now
+advances it first (`init_distributes_no_expired_ticket_secret`, `apply_restores_ticket_seed.py`).
+
 **Not changed.** The audit also noted that the record layer is not fuzzed, and reuses the sequence numbers of records that
 the socket refused. Their ciphertext never leaves the process, so no client can observe that.
 
-**Cost.** An edge needs write access to its secrets. Tickets of 0.1.0 cause one full handshake. The operator's copy is
-still the start of the chain.
+**Cost.** An edge needs write access to its secrets. Tickets of 0.1.0 cause one full handshake. The operator's copy
+advances only at each `init`.
 
 **Tests.** `stored_secret_cannot_open_an_expired_ticket_whatever_the_clock_says`,
 `generated_seed_is_erased_and_every_rotation_schedule_gives_the_same_file`,

@@ -32,6 +32,7 @@ mod worker;
 use livetier_node::NodeContext;
 use livetier_relay::{Relay, RelayOptions};
 pub use service::Edge;
+pub use ticket_key::advance_ticket_keys;
 pub use token::PlaybackKeys;
 
 /// Runs an edge until the node shuts down.

@@ -1,6 +1,7 @@
 //! Rotates the secret of the provider's TLS session tickets, in memory and in its file.
 
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -9,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use livetier_http::{SharedTicketer, TicketSecret};
-use livetier_node::{Durability, NodeContext, read_text_file, replace_file};
+use livetier_node::{Config, Durability, NodeContext, read_text_file, replace_file};
 use parking_lot::Mutex;
 
 const ROTATION_INTERVAL: Duration = Duration::from_secs(10);
@@ -48,6 +49,16 @@ pub fn start_rotation(context: &NodeContext) -> Option<Arc<SharedTicketer>> {
     Some(ticketer)
 }
 
+/// Erases the secrets of expired tickets from each provider's file, so that no copy brings them back.
+pub fn advance_ticket_keys(config: &Config) -> Result<()> {
+    let providers = BTreeSet::from_iter(config.nodes.iter().flat_map(|node| &node.provider));
+    providers.into_iter().try_for_each(|provider| {
+        let path = config.ticket_key_path(provider);
+        rotate_file(&path, &SharedTicketer::default(), SystemTime::now())
+            .with_context(|| format!("cannot rotate the TLS ticket key in {}", path.display()))
+    })
+}
+
 /// Installs the keys for `now`, and erases from the file the secrets of expired tickets.
 fn rotate_file(path: &Path, ticketer: &SharedTicketer, now: SystemTime) -> Result<()> {
     let stored = parse_secret(&read_text_file(path)?)?;
@@ -56,7 +67,7 @@ fn rotate_file(path: &Path, ticketer: &SharedTicketer, now: SystemTime) -> Resul
         let encoded = BASE64_STANDARD.encode(secret.bytes);
         let text = format!("{FORMAT_VERSION} {} {encoded}\n", secret.hour);
         replace_file(path, &[text.as_bytes()], Durability::Synced)
-            .context("the edge needs write access to its directory")?;
+            .context("its directory must be writable")?;
     }
     Ok(())
 }

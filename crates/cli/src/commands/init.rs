@@ -11,7 +11,7 @@ use livetier_cluster::{
     Authority, HOSTS_DIRECTORY_NAME, build_config, export_host_directories, inherit_settings,
     lock_configuration, parse_host_list, provision_directory,
 };
-use livetier_edge::PlaybackKeys;
+use livetier_edge::{PlaybackKeys, advance_ticket_keys};
 use livetier_node::{CONFIG_FILE_NAME, Config, read_text_file};
 use serde_json::json;
 
@@ -86,6 +86,7 @@ pub fn run(arguments: Arguments) -> Result<Outcome> {
             authority.renew_certificates(&config, node)?;
         }
     }
+    advance_ticket_keys(&config)?;
     let hosts = export_host_directories(directory)?;
     let (config_path, hosts_directory) = (
         directory.join(CONFIG_FILE_NAME),

@@ -133,6 +133,19 @@ fn each_prefix_of_the_configuration_is_invalid_or_has_all_nodes() {
 }
 
 #[test]
+fn init_distributes_no_expired_ticket_secret() {
+    let workspace = Workspace::new();
+    let oldest_hour = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 - 6;
+    let text = format!("2 {} {}=", oldest_hour - 100, "A".repeat(43));
+    fs::write(workspace.get_path("cluster/secrets/a.ticket.key"), text).unwrap();
+    workspace.require_success(INIT);
+    workspace.require_success("cat cluster/hosts/*/secrets/a.ticket.key > exported");
+    let exported = fs::read_to_string(workspace.get_path("exported")).unwrap();
+    let hour: u64 = exported.split(' ').nth(1).unwrap().parse().unwrap();
+    assert!(hour >= oldest_hour);
+}
+
+#[test]
 fn init_refuses_other_ports_for_an_origin() {
     let workspace = Workspace::new();
     workspace.require_success("sed -i '/^origin-2/s/$/ base_port=9000/' hosts.txt");
