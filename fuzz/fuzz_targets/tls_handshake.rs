@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use livetier_http::{TlsConfig, fuzzing::build_handshake_runner};
+use livetier_http::{SharedTicketer, TicketSecret, TlsConfig, fuzzing::build_handshake_runner};
 use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
@@ -24,10 +24,16 @@ static RUN_HANDSHAKE: LazyLock<Runner> = LazyLock::new(|| {
     let private_key = identity.signing_key.serialize_der().try_into().unwrap();
     let key = CertifiedKey::from_der(vec![identity.cert.into()], private_key, &default_provider())
         .unwrap();
-    Box::new(build_handshake_runner(&TlsConfig::new(
-        ([127, 0, 0, 1], 0).into(),
-        Arc::new(SingleCertAndKey::from(key)),
-    )))
+    let (ticketer, secret) = (
+        SharedTicketer::default(),
+        TicketSecret::from_seed(490_000, &[0; 32]),
+    );
+    ticketer.rotate_keys(secret, std::time::SystemTime::now());
+    let resolver = Arc::new(SingleCertAndKey::from(key));
+    Box::new(build_handshake_runner(&TlsConfig {
+        ticketer: Some(ticketer.into()),
+        ..TlsConfig::new(([127, 0, 0, 1], 0).into(), resolver)
+    }))
 });
 
 /// The length of each read, and then the ClientHello.

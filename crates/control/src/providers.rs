@@ -11,11 +11,12 @@ use reqwest::{Url, redirect::Policy, tls::TlsInfo};
 use crate::{ClusterReport, ControlClient, client::STATUS_TIMEOUT};
 
 impl ControlClient {
-    /// Adds a problem to the edges of each provider whose address has a certificate for another host,
-    /// or does not answer.
-    pub async fn check_provider_urls(&self, report: &mut ClusterReport) {
+    /// Like [`Self::collect_report`], with a problem on the edges of each provider whose address has a
+    /// certificate for another host, or does not answer.
+    pub async fn collect_report_with_providers(&self) -> ClusterReport {
         let urls = &self.config.edge.provider_urls;
-        let results = join_all(urls.values().map(|url| self.has_matching_certificate(url))).await;
+        let checks = join_all(urls.values().map(|url| self.has_matching_certificate(url)));
+        let (mut report, results) = tokio::join!(self.collect_report(), checks);
         for ((provider, url), result) in urls.iter().zip(results) {
             let subject = format!("the certificate at {url}, from edge.provider_urls,");
             let problem = match result {
@@ -29,6 +30,7 @@ impl ControlClient {
                 }
             }
         }
+        report
     }
 
     async fn has_matching_certificate(&self, url: &str) -> Result<bool> {

@@ -54,9 +54,21 @@ pub fn advance_ticket_keys(config: &Config) -> Result<()> {
     let providers = BTreeSet::from_iter(config.nodes.iter().flat_map(|node| &node.provider));
     providers.into_iter().try_for_each(|provider| {
         let path = config.ticket_key_path(provider);
-        rotate_file(&path, &SharedTicketer::default(), SystemTime::now())
+        advance_file(&path, SystemTime::now())
             .with_context(|| format!("cannot rotate the TLS ticket key in {}", path.display()))
     })
+}
+
+/// Keeps a file that was current an hour ago, so that two consecutive calls give the same file.
+fn advance_file(path: &Path, now: SystemTime) -> Result<()> {
+    let (stored, ticketer) = (
+        parse_secret(&read_text_file(path)?)?,
+        SharedTicketer::default(),
+    );
+    if ticketer.rotate_keys(stored.clone(), now - Duration::from_secs(3600)) == stored {
+        return Ok(());
+    }
+    rotate_file(path, &ticketer, now)
 }
 
 /// Installs the keys for `now`, and erases from the file the secrets of expired tickets.

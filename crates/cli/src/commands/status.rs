@@ -30,8 +30,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let client = ControlClient::new(arguments.location.load_access()?.config.into())?;
-    let mut report = client.collect_report().await;
-    client.check_provider_urls(&mut report).await;
+    let report = client.collect_report_with_providers().await;
     if arguments.json {
         print_json(&report)?;
     } else {
