@@ -1,8 +1,8 @@
-# J4: live parts have no precedence on a full link (open)
+# J4: live parts had no precedence on a full link
 
 **Found by:** A model's overload runs; see [shield admission](shield-admission.md).
 
-**How it shows:** Rewinds fill a link of which the live stream needs more than its TCP share, and live reloads get 503:
+**How it showed:** Rewinds fill a link of which the live stream needs more than its TCP share, and live reloads get 503:
 `rewinds_starve_live_parts.py`. A shield that is short of CPU also answers after 1.5 s; that was not run again.
 
 **Cause:** Live parts and rewinds use separate connections, which share the link equally.
@@ -19,4 +19,15 @@ that connection has caught up (`experiments/edge-variants/rewinds-yield-to-live.
 
 The probable cause of the rest is that all waiting segments start together, and cannot be paused afterwards. It was not
 landed: the promise still breaks, it adds a reason to refuse rewinds, and the overload scenarios could not run at full load.
-The next step is to limit the rewind bytes in flight, or to stop reading their connection.
+
+**Fix:** The sender decides instead, because it can pause a transfer that has begun. A caller's connection for rewinds does not
+write while its socket for live parts is full and progressing. Each write waits at most 300 ms, so refusals and pings pass. The
+script went from 39 refused reloads to none.
+
+The first version did not count a paused write as blocked. That released the connection's window, and
+`rewind_overload_keeps_live_parts_and_refusals_within_one_second` got 15 MB of whole segments instead of over 38 MB.
+
+**Cost:** Rewinds also pause while TCP's window, and not the link, delays a burst of live parts. Callers that share a link
+have no precedence over each other's rewinds.
+
+**Test:** `rewinds_leave_live_parts_their_bitrate_on_a_full_link`, and the script.

@@ -8,6 +8,8 @@ use std::{
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use crate::precedence::LiveBacklog;
+
 /// Enough for two held fetches on each of 64 tracks of 1,024 streams.
 pub(crate) const MAX_REQUESTS: usize = 150_000;
 /// A node uses three, and three more while it replaces them.
@@ -16,6 +18,7 @@ const MAX_CONNECTIONS: usize = 24;
 #[derive(Default)]
 pub(crate) struct CallerRegistry {
     callers: HashMap<Arc<str>, CallerState>,
+    live_backlogs: HashMap<Arc<str>, LiveBacklog>,
 }
 
 struct CallerState {
@@ -24,6 +27,10 @@ struct CallerState {
 }
 
 impl CallerRegistry {
+    pub(crate) fn get_live_backlog(&mut self, name: &Arc<str>) -> LiveBacklog {
+        self.live_backlogs.entry(name.clone()).or_default().clone()
+    }
+
     /// Adds a connection whose `token` is cancelled when it ends, and cancels the caller's oldest
     /// one beyond the limit. Returns the caller's request permits.
     pub(crate) fn register_connection(

@@ -7,14 +7,14 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::FlushGuard;
+use crate::{FlushGuard, precedence::WriteGate};
 
 /// Holds the guards of one connection's responses until its next flush.
 #[derive(Default)]
@@ -28,6 +28,7 @@ pub(crate) struct FlushMonitor {
 pub(crate) struct MonitoredTransport<T> {
     pub(crate) transport: T,
     pub(crate) monitor: Arc<FlushMonitor>,
+    pub(crate) gate: WriteGate,
 }
 
 impl FlushMonitor {
@@ -54,10 +55,21 @@ impl FlushMonitor {
         }
         result
     }
+}
 
-    fn record_write<T>(&self, result: Poll<T>) -> Poll<T> {
+impl<T> MonitoredTransport<T> {
+    fn poll_gate(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let result = self.gate.poll_ready(context);
+        self.monitor
+            .is_blocked
+            .fetch_or(result.is_pending(), Ordering::Relaxed);
+        result
+    }
+
+    fn record_write<R>(&self, result: Poll<R>) -> Poll<R> {
+        self.gate.record_write(result.is_pending());
         if result.is_pending() {
-            self.is_blocked.store(true, Ordering::Relaxed);
+            self.monitor.is_blocked.store(true, Ordering::Relaxed);
         }
         result
     }
@@ -79,8 +91,9 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for MonitoredTransport<T> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_gate(context));
         let result = Pin::new(&mut self.transport).poll_write(context, bytes);
-        self.monitor.record_write(result)
+        self.record_write(result)
     }
 
     fn poll_write_vectored(
@@ -88,8 +101,9 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for MonitoredTransport<T> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_gate(context));
         let result = Pin::new(&mut self.transport).poll_write_vectored(context, slices);
-        self.monitor.record_write(result)
+        self.record_write(result)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -98,7 +112,7 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for MonitoredTransport<T> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let result = Pin::new(&mut self.transport).poll_flush(context);
-        self.monitor.record_write(result)
+        self.record_write(result)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

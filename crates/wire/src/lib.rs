@@ -13,6 +13,7 @@ mod flush;
 mod framing;
 mod load;
 mod message;
+mod precedence;
 mod progress;
 mod server;
 mod session;

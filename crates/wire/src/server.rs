@@ -21,6 +21,7 @@ use crate::{
     callers::{CallerRegistry, MAX_REQUESTS},
     flush::{FlushMonitor, MonitoredTransport},
     load::LoadRegistry,
+    precedence::WriteGate,
     session::{Session, send_fetch_error},
 };
 
@@ -111,6 +112,8 @@ impl<S: Source> Server<S> {
         caller: Caller,
     ) -> Result<(), WireError> {
         let monitor = Arc::new(FlushMonitor::default());
+        let gate = WriteGate::new(self.callers.lock().get_live_backlog(&caller.name));
+        let connection_priority = gate.priority.clone();
         let mut connection = h2::server::Builder::new()
             .max_concurrent_streams(MAX_REQUESTS as u32)
             // After a pause, the socket holds many requests that were cancelled meanwhile.
@@ -121,6 +124,7 @@ impl<S: Source> Server<S> {
             .handshake(MonitoredTransport {
                 transport,
                 monitor: monitor.clone(),
+                gate,
             })
             .await?;
         let ping_pong = connection.ping_pong().ok_or(WireError::Closed)?;
@@ -156,6 +160,9 @@ impl<S: Source> Server<S> {
                 let (request, mut responder) = accepted?;
                 let fetch = FetchRequest::parse_uri(request.uri());
                 if let Some(FetchRequest { priority, .. }) = fetch {
+                    if priority != Priority::Join {
+                        connection_priority.get_or_init(|| priority);
+                    }
                     if let Some(token) = first_rewind.take_if(|_| priority == Priority::Rewind) {
                         token.cancel();
                     }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use livetier_relay::{
-    Event, Relay, RelayOptions, RelayRole,
+    Event, Priority, Relay, RelayOptions, RelayRole,
     testing::{
         ScriptedUpstream, build_definition, build_relay_options, connect_in_memory, wait_until,
     },
@@ -202,6 +202,44 @@ async fn cold_edge_fetches_a_tail_that_exceeds_its_cache_once() {
         assert!(relay.get_state().is_warm, "cache_bytes={cache_bytes}");
         assert!(keys.iter().all(|key| ladder.count_fetches(*key) <= 1));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewinds_leave_live_parts_their_bitrate_on_a_full_link() {
+    let mut failures = Vec::new();
+    for case @ (part_ms, utilization, round_trip_ms) in [
+        (333, 0.6, 2),
+        (333, 0.73, 60),
+        (500, 0.73, 2),
+        (1000, 0.85, 2),
+    ] {
+        let ladder = Ladder::new(1, part_ms, 1);
+        let (upstream, bytes) = (&ladder.upstreams[0], Bytes::from(vec![0; 100_000]));
+        upstream.create_stream("replay", build_definition(1));
+        let publish_part = |_| upstream.publish_next_part("replay", "v0", bytes.clone());
+        let keys = Vec::from_iter((0..400).map(publish_part));
+        let path = Path::new(ladder.build_path(utilization, round_trip_ms));
+        let follower = Follower::start(ladder.build_options(RelayRole::Edge, &[&path])).await;
+        for keys in keys.chunks(100).map(<[_]>::to_vec) {
+            let relay = follower.relay.clone();
+            tokio::spawn(async move {
+                for key in keys {
+                    let fill = relay.get_part(key, Priority::Rewind);
+                    while fill.get_result().is_none() {
+                        sleep(Duration::from_millis(5)).await;
+                    }
+                }
+            });
+        }
+        let delay = follower.measure_delay(&ladder, 20_000).await;
+        let is_fetched = |key: &&PartKey| follower.relay.get_complete_part(**key).is_some();
+        let rewind_bytes = keys[..380].iter().filter(is_fetched).count() * bytes.len();
+        let spare_bytes = 20.0 * LADDER_BYTES_PER_S * (1.0 / utilization - 1.0);
+        if delay.as_millis() as u64 > 3 * part_ms || (rewind_bytes as f64) < spare_bytes / 2.0 {
+            failures.push(format!("{case:?}: {delay:?}, rewind_bytes={rewind_bytes}"));
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 /// Returns the part duration, the rate divisor, the link's utilization and its round trip.
