@@ -30,6 +30,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// it costs no memory, can be cancelled, and can be overtaken by a playlist.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 256 * 1024;
+/// With the default of 200 ms, three consecutive losses of a packet outlast a player's buffer. The kernel
+/// adds the round trip, and uses the round trip's variation if that is more.
+#[cfg(target_os = "linux")]
+const MIN_RETRANSMISSION_TIMEOUT_US: libc::c_int = 50_000;
 
 pub struct Acceptor<M> {
     pub poll: Poll,
@@ -48,6 +52,10 @@ impl<M> Acceptor<M> {
         socket.set_tcp_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        #[cfg(target_os = "linux")]
+        if let Err(error) = lower_retransmission_timeout(&socket) {
+            tracing::debug!(%error, "cannot set TCP_RTO_MIN_US");
+        }
         socket.bind(&address.into()).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot bind {address}: {error}"))
         })?;
@@ -146,5 +154,30 @@ impl<M> Acceptor<M> {
                 .refused_connections
                 .fetch_add(1, Ordering::Relaxed);
         }
+    }
+}
+
+/// Fails before Linux 6.15.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn lower_retransmission_timeout(socket: &Socket) -> io::Result<()> {
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    let (descriptor, value) = (
+        std::os::fd::AsRawFd::as_raw_fd(socket),
+        MIN_RETRANSMISSION_TIMEOUT_US,
+    );
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as _);
+    // SAFETY: the kernel reads `length` bytes at `pointer`, which are those of `value`.
+    match unsafe {
+        libc::setsockopt(
+            descriptor,
+            libc::IPPROTO_TCP,
+            TCP_RTO_MIN_US,
+            pointer,
+            length,
+        )
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
