@@ -24,4 +24,9 @@ overload as an outage, which ends 10 s after the last refusal, before the viewer
 **Cost:** A viewer takes about four locks for each segment. HTTP/1.1 viewers behind one address without tokens or CMCD all get the
 playlist of the one that trails most, so each thread keeps the last extended playlist.
 
+**Still open (C3):** A model tester found that a viewer who arrives over 30 s behind still skips if it shares its position with
+others: `shared_address_drops_returning_viewer.py`. Its second reload equals theirs, and their media sequence number must not fall.
+A position for each connection was not built. It would not help a player with several connections, and would lower that number
+for the other viewers of a proxy's connection.
+
 **Test:** `crates/edge/tests/scripted/trailing_viewers.rs`.

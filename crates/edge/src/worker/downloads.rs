@@ -69,6 +69,10 @@ struct Downloads {
     media_type: MediaType,
     /// Earlier downloads are rewinds, which must not lower the media sequence number.
     first_listed_msn: Option<u64>,
+    /// The live segment at the last reload.
+    last_listed_msn: Option<u64>,
+    /// The newest download before a silence that no reload has followed yet.
+    interrupted_msn: Option<u64>,
     segments: Vec<SegmentDownload>,
     requested_at: Instant,
 }
@@ -156,6 +160,7 @@ impl DownloadTracker {
         }
         let mut viewer = self.viewer.lock();
         let downloads = get_downloads(&mut viewer, media_type, now);
+        downloads.record_reload(resume_msn, view.progress.incomplete_msn);
         // The next reload of a returning viewer can precede its next download.
         if let Some(point) = *resume_point
             && downloads.first_listed_msn <= Some(point.incomplete_msn)
@@ -233,6 +238,15 @@ impl DownloadTracker {
 }
 
 impl Downloads {
+    /// A viewer that resumes beyond its last playlist after a silence has played at another edge.
+    fn record_reload(&mut self, resume_msn: Option<u64>, live_msn: u64) {
+        let interrupted_msn = self.interrupted_msn.take();
+        if resume_msn > self.last_listed_msn.replace(live_msn).or(interrupted_msn) {
+            self.segments
+                .retain(|segment| Some(segment.msn) > interrupted_msn);
+        }
+    }
+
     /// Replaces the last download of the connection with `record`.
     fn record_download(&mut self, record: &mut ConnectionRecord, msn: u64, now: Instant) {
         let last_msn = record.download.replace((msn, now)).map(|(msn, _)| msn);
@@ -290,12 +304,17 @@ fn get_downloads(
         viewer.push(Downloads {
             media_type,
             first_listed_msn: None,
+            last_listed_msn: None,
+            interrupted_msn: None,
             segments: Vec::new(),
             requested_at: now,
         });
         viewer.len() - 1
     });
     let downloads = &mut viewer[index];
+    if now > downloads.requested_at + MAX_RETRY_DELAY {
+        downloads.interrupted_msn = downloads.segments.iter().map(|segment| segment.msn).max();
+    }
     let elapsed = MAX_COUNTED_SILENCE.min(now - downloads.requested_at);
     downloads.requested_at = downloads.requested_at.max(now);
     downloads.segments.retain_mut(|segment| {

@@ -116,3 +116,24 @@ async fn playlist_stays_short_for_a_paused_viewer_after_a_rewind_and_beside_a_tr
         playback.publish_segments(1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn viewer_that_has_played_at_another_edge_loses_its_earlier_position() {
+    for (uses_http1, downloads_first) in [(false, false), (true, false), (true, true)] {
+        for (next_msn, expected_msn) in [(49, 34), (19, 16)] {
+            let mut playback = Playback::start(uses_http1).await;
+            playback.fetch_file(0, "live.m3u8").await;
+            playback.fetch_file(0, "p119.m4s").await;
+            playback.publish_segments(30).await;
+            if downloads_first {
+                playback
+                    .fetch_file(1, &format!("p{}.m4s", 6 * next_msn))
+                    .await;
+            }
+            for msn in [next_msn, 49] {
+                let file = format!("live.m3u8?_HLS_msn={msn}&_HLS_part=5&_HLS_skip=YES");
+                assert_eq!(playback.fetch_first_msn(0, &file).await, expected_msn);
+            }
+        }
+    }
+}
