@@ -3,6 +3,7 @@
 Trigger: viewers cannot reach edge-3, which is otherwise healthy, as behind a wrong firewall rule. 24
 simulated viewers give the region enough steering requests for probes. Three hls.js players use only
 edge-1 and edge-2. After 50 s, `livetier steer` moves everyone to provider b. `--control` leaves edge-3 reachable.
+With `standby`, edge-2 is drained for 5 s while edge-3 restarts, and so is not yet known to be unreachable.
 Expected: within 15 s, every player loads its media from provider b.
 The bug: a probe sets a player's RELOAD-URI to edge-3. A stock player repeats that URL for ever, so it
 never gets another steering manifest, although both of its own edges are healthy.
@@ -12,6 +13,7 @@ import asyncio
 import collections
 import re
 import subprocess
+import sys
 
 from audit_support import BASE_PORT, BINARY, HOST, get_time, log_event
 from players_support import IS_CONTROL, get_edge_url, run_command, run_player_audit, start_encoder, wait_for_segment
@@ -42,7 +44,13 @@ async def run_scenario(cluster, browser) -> None:
     url = f"{get_edge_url(cluster, 'edge-1')}/live/final/master.m3u8?steering=true"
     players = [await browser.open_player("hls.js", url) for _ in range(3)]
     await asyncio.gather(*(player.require_playback() for player in players))
+    if "standby" in sys.argv:
+        await run_command(cluster, "drain", "edge-2")
     await run_command(cluster, "drain", "edge-3", "--undo")
+    if "standby" in sys.argv:
+        cluster.restart_nodes(["edge-3"])
+        await asyncio.sleep(5)
+        await run_command(cluster, "drain", "edge-2", "--undo")
     await asyncio.sleep(50)
     await run_command(cluster, "steer", "--weights", "a=0,b=100")
     await asyncio.sleep(15)

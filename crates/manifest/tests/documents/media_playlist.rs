@@ -301,6 +301,32 @@ fn hint_has_a_duration_only_after_a_full_open_segment() {
     }
 }
 
+/// An open bug: this viewer needs the parts in order not to load its segment twice.
+#[test]
+#[should_panic(expected = "hls.js waits for a part beyond the end of the video")]
+fn viewer_who_learns_of_the_last_part_with_the_end_can_end() {
+    let mut fixture = Fixture::new(&["a0", "v0"], 7200);
+    fixture.publish_parts("a0", 6);
+    fixture.publish_parts("v0", 5);
+    fixture.end_stream();
+    let variant = PlaylistVariant {
+        span: Span::Live,
+        is_delta: false,
+    };
+    let point = ResumePoint {
+        download_msn: 100,
+        incomplete_msn: 102,
+        known_part_count: 1,
+    };
+    let extent = fixture
+        .extend_listing(0)
+        .find_resumed_extent(TrackId(0), variant, point);
+    assert!(
+        extent.unwrap().first_msn_with_parts > 102,
+        "hls.js waits for a part beyond the end of the video"
+    );
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 100, ..Default::default() })]
 
