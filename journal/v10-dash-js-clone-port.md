@@ -11,6 +11,9 @@ dash.js replaces the whole authority by `HOST`.
 Its clones have the port in `HOST`. Shaka would ignore such a value, and is told apart by not quoting `_DASH_pathway`.
 That parameter can also list several pathways, which used to count as none.
 
+The script had stayed open, because the player once changed provider on two saturated cores. It has since passed 3 of 3 runs.
+With a62ee36, 180 requests went to the wrong port.
+
 ## Cost
 
 None.
