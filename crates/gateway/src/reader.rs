@@ -13,6 +13,7 @@ use tokio::{
 };
 
 use crate::{
+    clock::get_time_us,
     health::{Failure, FailureReason},
     paths,
     receipt::Receipt,
@@ -67,6 +68,21 @@ impl MediaReader {
         authorize: impl Fn() -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let result = self.read_items(body, authorize).await;
+        let result = self.finish_request(result).await;
+        let awaits_retry = (result.as_ref()).is_err_and(|failure| {
+            matches!(
+                failure.reason,
+                FailureReason::UnknownDefinition | FailureReason::Storage
+            )
+        });
+        for receipt in &self.receipts {
+            receipt.set_retry_request_time(awaits_retry.then(get_time_us));
+        }
+        result
+    }
+
+    /// Returns the reply to a request whose body has ended with `result`.
+    async fn finish_request(&mut self, result: Result<(), Failure>) -> Result<(), Failure> {
         let track = self.close_request().filter(|_| !self.receipts.is_empty());
         let confirmation = try_join_all(
             self.receipts

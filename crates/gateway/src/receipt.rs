@@ -15,6 +15,7 @@ struct ReceiptState {
     /// Present until all samples are in the spool.
     permit: Option<Arc<BufferPermit>>,
     unconfirmed_parts: Vec<Arc<SpooledPart>>,
+    retry_requested_at_us: Option<i64>,
 }
 
 impl Receipt {
@@ -40,6 +41,15 @@ impl Receipt {
             .lock()
             .unconfirmed_parts
             .retain(|other| !Arc::ptr_eq(other, part));
+    }
+
+    /// Records the time of the fragment's latest reply, if that asks the encoder to repeat it.
+    pub fn set_retry_request_time(&self, time_us: Option<i64>) {
+        self.0.lock().retry_requested_at_us = time_us;
+    }
+
+    pub fn get_retry_request_time(&self) -> Option<i64> {
+        self.0.lock().retry_requested_at_us
     }
 
     /// Whether all samples are in the spool.

@@ -25,13 +25,11 @@ const UNKNOWN_RUN_ID: i64 = i64::MIN;
 const MAX_OTHER_RUNS: usize = 3;
 const MAX_REFUSED_REQUESTS: usize = 64;
 /// A fragment that would be later than this in a replaced run is more likely from a newer one.
-const MAX_REQUEST_DELAY_US: i64 = 15_000_000;
+pub(super) const MAX_REQUEST_DELAY_US: i64 = 15_000_000;
 /// The waits of refused requests make their run's clock late by up to this much.
 const CLOCK_TOLERANCE_US: i64 = 1_000_000;
 /// A section that no new run has claimed after this time no longer announces a restart.
 pub(super) const ANNOUNCEMENT_TIMEOUT_US: i64 = 5_000_000;
-/// An encoder that reconnects repeats at most this many segments from the start of its run.
-const MAX_REPEATED_SEGMENTS: i64 = 3;
 
 /// The runs and the open requests of one track.
 pub(super) struct TrackInput {
@@ -436,7 +434,11 @@ impl TrackInput {
                 && waiting.arrival.running_us - announcement.arrival.running_us
                     > context.get_hold_us()
         });
-        if follows_silence && is_announced_start(current) && current.is_before(&fragment) {
+        if follows_silence
+            && is_announced_start(current)
+            && current.is_before(&fragment)
+            && !self.has_reconnected(current, context)
+        {
             return Ok(Owner::NewRun);
         }
         if current.find_receipt(waiting.hash).is_some() {
@@ -444,7 +446,7 @@ impl TrackInput {
                 return Ok(Owner::OtherRun(second.id));
             }
             let is_restart = is_announced_start(current)
-                && self.excludes_reconnection(current, &fragment, context);
+                && self.excludes_reconnection(current, &fragment, waiting.hash, context);
             return Ok(if is_restart {
                 Owner::NewRun
             } else {
@@ -629,29 +631,6 @@ impl TrackInput {
                 run.latest.end_us + waiting.arrival.measure_since(run.arrival) + context.target_us;
             (run.first_start_us..=limit_us).contains(&fragment.start_us)
         })
-    }
-
-    /// An encoder that restarts on the same content repeats its section and its first bytes, and so
-    /// does one that reconnects early in its run. The first restarts other tracks too, or
-    /// has no other live track.
-    fn excludes_reconnection(&self, current: &Run, fragment: &Fragment, context: &Context) -> bool {
-        let repeated_us = -current.measure_hole(fragment);
-        let threshold_us = current.id.midpoint(self.announcement.arrival.wall_us);
-        let silent_before_us = self.announcement.arrival.running_us - context.get_hold_us();
-        let peers = &context.peers;
-        let is_whole_encoder = peers
-            .iter()
-            .any(|peer| peer.announced_at.wall_us > threshold_us)
-            || peers
-                .iter()
-                .all(|peer| peer.advanced_at_us < silent_before_us);
-        current.is_stream_deleted
-            || context.restart_declared_at_us > Some(threshold_us)
-            || repeated_us > MAX_REPEATED_SEGMENTS * context.target_us
-            || peers
-                .iter()
-                .any(|peer| peer.restarted_at_us > Some(threshold_us))
-            || (is_whole_encoder && repeated_us >= context.get_hold_us())
     }
 
     /// Whether one of the newest requests is on time for `run`, so that the others are its backlog.

@@ -15,6 +15,7 @@ mod key_frames;
 mod numbering;
 mod ordering;
 mod placement;
+mod reconnection;
 mod restore;
 mod run;
 mod session;

@@ -38,6 +38,7 @@ pub(super) struct Peer {
     /// The running time at which its latest fragment was accepted.
     pub advanced_at_us: i64,
     pub announced_at: Time,
+    pub repeated_at: Option<Time>,
     /// When its current run replaced another.
     pub restarted_at_us: Option<i64>,
     pub has_pending_init: bool,

@@ -43,6 +43,8 @@ pub(super) struct Run {
     pub arrival: Time,
     /// The running time at which the latest fragment was accepted or refused.
     pub advanced_at_us: i64,
+    /// The arrival of the latest fragment that repeated an accepted one.
+    pub repeated_at: Option<Time>,
     /// The expected time until the next fragment.
     pub interval_us: i64,
     pub clock: EncoderClock,
@@ -81,6 +83,7 @@ impl Run {
             path_number: None,
             arrival,
             advanced_at_us: arrival.running_us,
+            repeated_at: None,
             interval_us: 0,
             clock: EncoderClock::new(start_us, arrival.wall_us),
             refused_since_us: None,

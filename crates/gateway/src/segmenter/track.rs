@@ -50,6 +50,7 @@ impl Track {
             placement: self.placement?,
             is_video: run.init.is_video(),
             advanced_at_us: run.advanced_at_us,
+            repeated_at: run.repeated_at,
             announced_at: self.input.announcement.arrival,
             restarted_at_us: self
                 .input
@@ -80,6 +81,9 @@ impl Track {
                     self.place_candidate(timing, candidate, continuity, break_since_us, context)
                 }
                 Decision::Repeat(run_id, receipt) => {
+                    if let Some(run) = self.input.current.as_mut().filter(|run| run.id == run_id) {
+                        run.repeated_at = run.repeated_at.max(Some(candidate.arrival));
+                    }
                     self.input.bind_request(candidate.request_id, run_id);
                     self.input.set_verdict(candidate.request_id, Ok(receipt));
                     Ok(true)

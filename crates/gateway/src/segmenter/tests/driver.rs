@@ -37,6 +37,10 @@ pub struct Gateway {
     pub full_spool_us: Range<i64>,
     /// The encoder repeats a request that failed because of the downtime or the full spool.
     pub has_retrying_encoder: bool,
+    /// Accepted media gets `unknown_definition` until this time. The encoder then repeats the
+    /// track's section after 1 s, and the request `retry_delay_us` later.
+    pub undefined_until_us: i64,
+    pub retry_delay_us: i64,
 }
 
 struct Connection {
@@ -85,6 +89,8 @@ impl Gateway {
         let mut random = StdRng::seed_from_u64(self.seed);
         driver.start_process(self.durations, 0);
         let mut listened_until_us = 0;
+        let inits = uploads.iter().filter(|upload| upload.number.is_none());
+        let inits = BTreeMap::from_iter(inits.map(|upload| (upload.track, upload.clone())));
         uploads.sort_by_key(|upload| (-upload.get_start_us(), upload.number.is_none()));
         while !uploads.is_empty() || !connections.is_empty() {
             let time_us = driver.time_us;
@@ -111,9 +117,22 @@ impl Gateway {
                         && driver.serve_connection(connection, is_full))
             };
             for Connection {
-                upload, failure, ..
+                upload,
+                failure,
+                receipts,
+                ..
             } in Vec::from_iter(connections.extract_if(.., has_ended))
             {
+                let awaits_retry = time_us < self.undefined_until_us && !receipts.is_empty();
+                for receipt in &receipts {
+                    receipt.set_retry_request_time(awaits_retry.then_some(EPOCH_US + time_us));
+                }
+                if awaits_retry && failure.is_none() {
+                    uploads.push(inits[upload.track].postpone_until(time_us + SECOND_US));
+                    uploads.push(upload.postpone_until(time_us + SECOND_US + self.retry_delay_us));
+                    uploads.sort_by_key(|upload| -upload.get_start_us());
+                    continue;
+                }
                 if self.has_retrying_encoder
                     && matches!(
                         failure,

@@ -399,3 +399,41 @@ fn section_of_version_1_is_given_only_to_a_run_as_old_as_its_file() {
         );
     }
 }
+
+#[test]
+fn retries_that_a_reply_asked_for_are_no_restart() {
+    for delivery in [Delivery::ChunkedSegments, Delivery::WholeSegments] {
+        for (until_s, retry_delay_ms) in [(5, 20), (5, 2000), (16, 20), (16, 2000)] {
+            let gateway = Gateway {
+                undefined_until_us: until_s * SECOND_US,
+                retry_delay_us: retry_delay_ms * MILLISECOND_US,
+                ..Gateway::default()
+            };
+            let encoder = Encoder {
+                delivery,
+                ..Encoder::new(1, &TRACKS, 0..30)
+            };
+            let output = gateway.serve_uploads(encoder.list_uploads());
+            assert_eq!(output.check_complete().count_periods(), 1);
+        }
+    }
+}
+
+#[test]
+fn run_continues_after_a_slow_reconnection_that_repeats_its_first_segment() {
+    for repeated_tracks in [&TRACKS[..], &["v0"]] {
+        let mut uploads = Vec::new();
+        for upload in Encoder::new(1, &TRACKS, 0..20).list_uploads() {
+            match upload.number {
+                None => uploads.push(upload.postpone_until(3 * SECOND_US)),
+                Some(1) if repeated_tracks.contains(&upload.track) => {
+                    uploads.push(upload.postpone_until(5 * SECOND_US));
+                }
+                _ => {}
+            }
+            let is_delayed = upload.number > Some(1);
+            uploads.push(upload.postpone_until(i64::from(is_delayed) * 8 * SECOND_US));
+        }
+        assert_eq!(serve_uploads(uploads).check_complete().count_periods(), 1);
+    }
+}
