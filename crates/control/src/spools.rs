@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
-use livetier_node::{Role, status::EncoderStatus};
+use livetier_node::{NodeConfig, Role, status::EncoderStatus};
 use tokio::time::{Instant, sleep};
 
 use crate::client::ControlClient;
@@ -16,6 +16,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl ControlClient {
+    /// Returns the streams of the gateway `node`. Fails unless it is ready, because a starting gateway
+    /// lists no stream until it has loaded its spool.
+    pub async fn fetch_encoders(&self, node: &NodeConfig) -> Result<Vec<EncoderStatus>> {
+        let status = self.fetch_status(node).await?;
+        ensure!(status.ready, "it is starting or stopping");
+        Ok(status.encoders)
+    }
+
     /// Waits until no gateway that answers has a backlog of the stream `name`. With `requires_all`,
     /// fails if a gateway does not answer.
     pub async fn wait_for_spools(
@@ -27,14 +35,13 @@ impl ControlClient {
         let gateways = Vec::from_iter(self.config.nodes_with_role(Role::Gateway));
         let (mut min_count, mut progressed_at) = (u64::MAX, Instant::now());
         loop {
-            let statuses = join_all(gateways.iter().map(|node| self.fetch_status(node))).await;
+            let statuses = join_all(gateways.iter().map(|node| self.fetch_encoders(node))).await;
             for (node, status) in gateways.iter().zip(&statuses) {
                 if let Err(error) = status
                     && requires_all
                 {
                     bail!(
-                        "stream {name:?} has not ended, because {} may have spooled parts and does not answer ({}); \
-                         add ?force=true to end the stream without them",
+                        "{} may have spooled parts and does not answer ({})",
                         node.name,
                         error.root_cause()
                     );
@@ -49,10 +56,7 @@ impl ControlClient {
                 let max_count = u64::from(is_running) * MAX_LIVE_PENDING_PARTS * track_count as u64;
                 encoder.stream == name && encoder.pending_parts > max_count
             };
-            let encoders = statuses
-                .iter()
-                .flatten()
-                .flat_map(|status| &status.encoders);
+            let encoders = statuses.iter().flatten().flatten();
             let part_count: u64 = encoders
                 .filter(has_backlog)
                 .map(|encoder| encoder.pending_parts)
@@ -65,8 +69,7 @@ impl ControlClient {
             }
             ensure!(
                 progressed_at.elapsed() < PROGRESS_TIMEOUT,
-                "stream {name:?} has not ended, because a gateway cannot publish {part_count} spooled parts; \
-                 see livetier status, or stop that gateway and add ?force=true to end the stream without them"
+                "a gateway cannot publish {part_count} spooled parts (see livetier status)"
             );
             sleep(POLL_INTERVAL).await;
         }

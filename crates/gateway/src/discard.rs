@@ -34,7 +34,7 @@ impl DiscardReason {
             Self::StreamEnded => FailureReason::Incompatible
                 .with_message("the stream has ended; delete the stream or use another name"),
             Self::Late => FailureReason::Late.with_message(format!(
-                "a segment of track {track:?} arrived after the other tracks had continued without it"
+                "a segment of track {track:?} arrived after the stream had continued without it"
             )),
             Self::MissingPredecessor => FailureReason::Late.with_message(format!(
                 "a segment of track {track:?} cannot be published, because the media before it is lost"

@@ -3,13 +3,9 @@
 //! The stream's status is the only record of what is published. After a start, a refusal or a
 //! discontinuity request, the forwarder fetches it and continues from what it shows.
 
-use std::{io, sync::Arc};
+use std::io;
 
-use bytes::Bytes;
-use livetier_publisher::{
-    IngestError,
-    api::{PartUpload, StreamStatus},
-};
+use livetier_publisher::{IngestError, api::StreamStatus};
 use livetier_synthetic::compute_hash;
 
 use crate::{
@@ -17,9 +13,11 @@ use crate::{
         compute_claim_us, discard_unusable_segments, format_writer, has_all_tracks, parse_writer,
         plan_period,
     },
+    batch::Batch,
+    completion::{discard_repeated_segments, plan_completion},
     discard::DiscardReason,
     period::PeriodForwarder,
-    spool::{Spool, SpooledPart},
+    spool::Spool,
     standby::{OVERLAP_TOLERANCE_US, WriterObserver},
 };
 
@@ -64,18 +62,8 @@ pub(crate) enum Request {
         next_msn: u64,
     },
     UploadParts(Batch),
-}
-
-/// Consecutive parts of one segment.
-#[derive(Clone)]
-pub(crate) struct Batch {
-    pub epoch: String,
-    /// The revision of the status from which the positions follow.
-    pub status_revision: Option<u64>,
-    /// Must be sent before the parts.
-    pub init: Option<Bytes>,
-    /// The `bytes` of each upload are only those that precede the part's, and `stream` is empty.
-    pub parts: Vec<(Arc<SpooledPart>, PartUpload)>,
+    /// Uploads retained parts into the period that is about to end.
+    CompleteSegment(Batch),
 }
 
 pub(crate) enum RequestError {
@@ -116,24 +104,6 @@ enum StatusState {
     Fresh,
     /// The period continues, but a new one needs another status.
     Used,
-}
-
-impl Batch {
-    /// Returns the uploads to `stream`. Blocks if a part is on disk.
-    pub fn read_uploads(&self, stream: &str) -> io::Result<Vec<PartUpload>> {
-        let read_upload = |(part, upload): &(Arc<SpooledPart>, PartUpload)| {
-            let mut bytes = part.read_bytes()?;
-            if !upload.bytes.is_empty() {
-                bytes = [&upload.bytes[..], &bytes].concat().into();
-            }
-            Ok(PartUpload {
-                stream: stream.into(),
-                bytes,
-                ..upload.clone()
-            })
-        };
-        self.parts.iter().map(read_upload).collect()
-    }
 }
 
 impl Forwarder {
@@ -196,7 +166,10 @@ impl Forwarder {
             });
             self.replaced_writer.take_if(|_| !requests.is_empty());
             if !can_continue {
-                requests.extend(self.acquire_period(spool, status_state, context));
+                requests.extend(
+                    self.acquire_period(spool, status_state, context)
+                        .unwrap_or_default(),
+                );
             } else if self.request_count + requests.len() == 0
                 && self
                     .period
@@ -257,6 +230,11 @@ impl Forwarder {
             (Request::UploadParts(batch), Some(period)) => {
                 period.finish_batch(spool, batch, result, context.now_us)
             }
+            (Request::CompleteSegment(_), _) => match result {
+                Ok(()) => self.next_fetch_at_us = context.now_us,
+                Err(RequestError::Origin(IngestError::Unavailable(_))) => {}
+                Err(_) => spool.retained.clear_parts(),
+            },
             _ => {}
         }
     }
@@ -307,7 +285,7 @@ impl Forwarder {
             self.period = Some(period);
         } else if writer.is_some() || status.started {
             if let Some(period) = previous.filter(|period| period.is_same_stream(&status)) {
-                period.close_skipped_segments(spool);
+                period.close_skipped_segments(spool, &status);
             }
             self.follow_writer(spool, observer, &status, context);
         }
@@ -341,13 +319,13 @@ impl Forwarder {
         spool.clear_published_inits();
     }
 
-    /// Returns the request that leads to a period for the oldest spooled part, once it can be sent.
+    /// Returns the requests that lead to a period for the oldest spooled part, once they can be sent.
     fn acquire_period(
         &mut self,
         spool: &mut Spool,
         status_state: StatusState,
         context: ForwarderContext,
-    ) -> Option<Request> {
+    ) -> Option<Vec<Request>> {
         if status_state != StatusState::Fresh {
             let is_planned = spool
                 .get_status()
@@ -369,17 +347,31 @@ impl Forwarder {
             return None;
         }
         let status = spool.get_status().cloned();
-        if status.as_ref().is_some_and(|status| status.ended) {
+        if status.as_ref().is_some_and(|status| status.ended)
+            || spool.get_metadata().is_earlier_stream
+        {
             return None;
         }
         discard_unusable_segments(spool, status.as_ref());
         let Some(status) = status else {
-            return (spool.count_parts() > 0).then_some(Request::CreateStream);
+            return (spool.count_parts() > 0).then(|| vec![Request::CreateStream]);
         };
+        if spool.get_metadata().is_version_1_period(&status) {
+            discard_repeated_segments(spool, &status);
+        }
         let first_key = match &self.observer {
-            Some(observer) => observer.plan_takeover(spool, context)?,
-            None => plan_period(spool, &status, context.now_us)?,
+            Some(observer) => observer.plan_takeover(spool, context),
+            None => plan_period(spool, &status, context.now_us),
         };
+        let batches = match &mut self.observer {
+            Some(observer) => observer.begin_completion(spool, first_key.is_some(), context.now_us),
+            None => first_key.map(|_| plan_completion(spool, &status))?,
+        };
+        if !batches.is_empty() {
+            self.status_state = StatusState::Required;
+            return Some(batches.into_iter().map(Request::CompleteSegment).collect());
+        }
+        let first_key = first_key?;
         let claim_us =
             compute_claim_us(spool, &status, first_key, self.get_date_offset_us(context));
         let reason = if self.is_standby() {
@@ -404,12 +396,12 @@ impl Forwarder {
             .clone();
         // Gateways that contend for one term send the same identifier, so only the first succeeds.
         let request_id = compute_hash(&status.writer_term.to_le_bytes());
-        Some(Request::BeginPeriod {
+        Some(vec![Request::BeginPeriod {
             epoch: status.original_epoch,
             request_id,
             writer,
             // A gateway without parts takes over from a writer that is known to be running.
             end_date_us: claim_us.map(|_| status.end_date_us.unwrap_or(0)),
-        })
+        }])
     }
 }

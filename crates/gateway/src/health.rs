@@ -112,6 +112,7 @@ impl Health {
         let health = Self {
             requests: register_counter("gateway_requests", "Requests from encoders"),
             spool: SpoolMetrics {
+                retained_bytes: Gauge::default(),
                 acknowledged_parts: register_counter(
                     "gateway_acknowledged_parts",
                     "Parts that the origins acknowledged",

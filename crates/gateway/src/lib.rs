@@ -6,9 +6,11 @@
 //! publishes its parts (`period`). It performs no I/O: the `uploader` task sends its requests.
 
 mod acquisition;
+mod batch;
 mod buffer;
 mod checkpoint;
 mod clock;
+mod completion;
 mod declarations;
 mod definition;
 mod description;
@@ -28,6 +30,7 @@ mod period;
 mod reader;
 mod receipt;
 mod registry;
+mod retention;
 mod routes;
 mod segmenter;
 #[cfg(test)]

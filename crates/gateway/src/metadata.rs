@@ -71,6 +71,12 @@ impl SpoolMetadata {
         })
     }
 
+    /// Whether this gateway began the current period of `status` with a spool of version 1.
+    pub fn is_version_1_period(&self, status: &StreamStatus) -> bool {
+        (self.stored_mapping.as_ref())
+            .is_some_and(|mapping| status.writer.as_ref() == Some(&mapping.writer))
+    }
+
     pub fn store(&self, directory: &Path) -> io::Result<()> {
         files::write_file(&directory.join("spool.metadata"), self, &[])
     }

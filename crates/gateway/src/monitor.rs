@@ -51,6 +51,11 @@ impl Monitor {
             .map_or(MAX_SEGMENT_US, get_silence_limit_us)
             + STALL_MARGIN_US;
         let stalled_us = now_us - self.stalled_since_us?;
+        if spool.get_metadata().is_earlier_stream {
+            return Some(FailureReason::Stalled.with_message(format!(
+                "a recovery has brought back an ended stream of this name; delete it to publish {part_count} spooled parts"
+            )));
+        }
         (stalled_us >= limit_us).then(|| {
             FailureReason::Stalled.with_message(format!(
                 "no origin acknowledged any of {part_count} spooled parts for {} s",

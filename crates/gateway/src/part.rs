@@ -51,6 +51,9 @@ pub(crate) struct PartHeader {
     pub previous_part_count: Option<u32>,
     /// The arrival time minus the media time, from the period's part with the least delay so far.
     pub clock_offset_us: Option<i64>,
+    /// Those that the origins can report for the part: without and with a copy of its section.
+    #[serde(default)]
+    pub checksums: Vec<String>,
 }
 
 pub(crate) enum Payload {
@@ -60,6 +63,8 @@ pub(crate) enum Payload {
     },
     /// The track's earlier parts are on disk or removed too.
     Disk,
+    /// The part has left its queue as covered. Holds its bytes, unless they are on disk.
+    Retained(Option<Bytes>),
     /// Holds the result of the part's request.
     Removed(Result<(), Failure>),
 }
@@ -121,7 +126,7 @@ impl SpooledPart {
     pub fn get_result(&self) -> Option<Result<(), Failure>> {
         match &*self.payload.lock() {
             Payload::Memory { .. } => None,
-            Payload::Disk => Some(Ok(())),
+            Payload::Disk | Payload::Retained(_) => Some(Ok(())),
             Payload::Removed(result) => Some(result.clone()),
         }
     }
@@ -129,6 +134,7 @@ impl SpooledPart {
     pub fn get_buffered_bytes(&self) -> Option<Bytes> {
         match &*self.payload.lock() {
             Payload::Memory { bytes, .. } => Some(bytes.clone()),
+            Payload::Retained(bytes) => bytes.clone(),
             _ => None,
         }
     }
@@ -157,7 +163,7 @@ impl SpooledPart {
         };
         files::write_file(&self.path, &self.header, &bytes)?;
         let mut payload = self.payload.lock();
-        if matches!(*payload, Payload::Removed(_)) {
+        if matches!(*payload, Payload::Removed(_) | Payload::Retained(Some(_))) {
             drop(payload);
             files::remove_file(&self.path);
         } else {
@@ -166,10 +172,26 @@ impl SpooledPart {
         Ok(())
     }
 
+    /// Confirms the part to its request, and keeps it readable until [`Self::mark_removed`].
+    pub fn mark_retained(&self) {
+        let mut payload = self.payload.lock();
+        *payload = Payload::Retained(match &*payload {
+            // The original holds buffer permits, which the encoder's next requests need.
+            Payload::Memory { bytes, .. } => Some(Bytes::copy_from_slice(bytes)),
+            _ => None,
+        });
+        self.removed.cancel();
+    }
+
+    /// Whether the origins report `checksum` for a part with these bytes.
+    pub fn has_checksum(&self, checksum: Option<&String>) -> bool {
+        checksum.is_some_and(|checksum| self.header.checksums.contains(checksum))
+    }
+
     /// Frees the part's memory or file, and passes `result` to a request that waits for the part.
     pub fn mark_removed(&self, result: Result<(), Failure>) {
         let previous = std::mem::replace(&mut *self.payload.lock(), Payload::Removed(result));
-        if matches!(previous, Payload::Disk) {
+        if matches!(previous, Payload::Disk | Payload::Retained(None)) {
             let path = self.path.clone();
             match tokio::runtime::Handle::try_current() {
                 Ok(runtime) => drop(runtime.spawn_blocking(move || files::remove_file(&path))),

@@ -69,8 +69,6 @@ async fn fetch_encoders(
     let peers = config
         .nodes_with_role(Role::Gateway)
         .filter(|node| node.name != own_node.name);
-    let statuses = try_join_all(peers.map(|node| client.fetch_status(node))).await?;
-    Ok(Vec::from_iter(
-        statuses.into_iter().flat_map(|status| status.encoders),
-    ))
+    let statuses = try_join_all(peers.map(|node| client.fetch_encoders(node))).await?;
+    Ok(statuses.concat())
 }

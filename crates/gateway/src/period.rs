@@ -14,11 +14,10 @@ use livetier_synthetic::compute_hash;
 
 use crate::{
     acquisition::{estimate_start_time_us, parse_open_claim_us},
+    batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_PARTS, describe_upload},
     definition,
     discard::DiscardReason,
-    forwarder::{
-        Batch, ForwarderContext, POLL_INTERVAL_US, RECOVERY_SKEW_US, Request, RequestError,
-    },
+    forwarder::{ForwarderContext, POLL_INTERVAL_US, RECOVERY_SKEW_US, Request, RequestError},
     handover::HandoverPause,
     health::FailureReason,
     pacing::{BatchSizer, Pacer},
@@ -28,13 +27,10 @@ use crate::{
     standby::OVERLAP_TOLERANCE_US,
 };
 
-/// A larger body is among the first that an origin refuses when it is short of memory.
-const MAX_BATCH_BYTES: usize = 2 << 20;
 /// A batch of this size is acknowledged about as fast as one part, so its duration is not limited.
 const SMALL_BATCH_BYTES: usize = 256 << 10;
 /// A backlog without a track stops before each segment for a poll and a request of a standby.
 const MAX_BACKLOG_HOLD_US: i64 = 500_000;
-const MAX_BATCH_PARTS: usize = 256;
 const MIN_SILENCE_US: i64 = 6_000_000;
 /// Beyond a part and this long between two acknowledgements, all tracks have stalled.
 const MAX_COMMIT_JITTER_US: i64 = 1_000_000;
@@ -142,12 +138,16 @@ impl PeriodForwarder {
     }
 
     /// Must be called when another writer has the lease. Refuses the segments that this period has
-    /// passed in a track without input, because the takeover has declared them gaps.
-    pub fn close_skipped_segments(&self, spool: &mut Spool) {
+    /// passed in a track without input, because the takeover has declared them gaps. A discontinuity
+    /// that names no writer is no takeover, so nothing covers the segment that it has interrupted.
+    pub fn close_skipped_segments(&self, spool: &mut Spool, status: &StreamStatus) {
         let next_segments = self.tracks.values().map(TrackProgress::get_next_segment);
         let end_segment = next_segments.fold(self.first_segment, i64::max);
         for (name, track) in &self.tracks {
-            if track.get_next_segment() < end_segment && spool.list_parts(name).next().is_none() {
+            if status.writer.is_none()
+                || (track.get_next_segment() < end_segment
+                    && spool.list_parts(name).next().is_none())
+            {
                 spool.close_segments(Some(name), (self.period, end_segment), &DiscardReason::Late);
             }
         }
@@ -411,8 +411,7 @@ impl PeriodForwarder {
     /// The origins pad silent tracks in a period that version 1 began, whatever the spool holds. So
     /// that period ends as soon as a track lacks a segment.
     fn end_version_1_period(&mut self, spool: &Spool) {
-        let mapping = spool.get_metadata().stored_mapping.as_ref();
-        if mapping.is_none_or(|mapping| self.status.writer.as_ref() != Some(&mapping.writer)) {
+        if !spool.get_metadata().is_version_1_period(&self.status) {
             return;
         }
         let unused_segment = self.find_first_unused_segment();
@@ -614,18 +613,11 @@ impl PeriodForwarder {
             published_hash.map_or(starts_period && msn > 0, |hash| hash != compute_hash(init))
         };
         PartUpload {
-            stream: String::new(),
-            track: info.track.clone(),
-            msn,
-            part: info.part,
             duration_us: (info.duration_us + excess_us)
                 .clamp(1, self.status.definition.part_target_us()) as u32,
-            independent: info.independent,
-            writer: self.status.writer.clone(),
             date_us: self.date_us.filter(|_| starts_period),
-            decode_time_us: Some(info.start_us.max(0) as u64),
-            last: info.last,
             bytes: info.init.clone().filter(is_new).unwrap_or_default(),
+            ..describe_upload(&self.status, info, msn)
         }
     }
 

@@ -18,11 +18,13 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 
 pub(crate) use crate::part::SpooledPart;
 use crate::{
+    completion::compute_checksums,
     discard::DiscardReason,
     files,
     health::{Failure, FailureReason},
     metadata::{LowerBound, SpoolMetadata, TrackMetadata},
     part::{PartHeader, Payload, SegmentKey},
+    retention::RetainedParts,
     segmenter::PartInfo,
 };
 
@@ -38,6 +40,7 @@ pub(crate) struct Spool {
     queues: BTreeMap<String, VecDeque<Arc<SpooledPart>>>,
     /// The part that each track offered last, whether or not it was queued.
     newest_parts: BTreeMap<String, Arc<SpooledPart>>,
+    pub retained: RetainedParts,
     next_sequence: u64,
     metrics: SpoolMetrics,
     own_bytes: i64,
@@ -54,6 +57,7 @@ pub(crate) struct Spool {
 #[derive(Clone, Default)]
 pub(crate) struct SpoolMetrics {
     pub used_bytes: Gauge,
+    pub retained_bytes: Gauge,
     pub acknowledged_parts: Counter,
     pub discarded_parts: Counter,
 }
@@ -80,6 +84,7 @@ impl Spool {
             directory: directory.into(),
             queues: BTreeMap::new(),
             newest_parts: BTreeMap::new(),
+            retained: RetainedParts::new(metrics.retained_bytes.clone()),
             next_sequence: 0,
             metrics,
             own_bytes: 0,
@@ -103,6 +108,14 @@ impl Spool {
             spool.record_newest_part(&part);
             spool.enqueue_part(part);
         }
+        // The previous process may have retained the files of covered parts.
+        if let Some(LowerBound {
+            key,
+            reason: DiscardReason::Covered,
+        }) = spool.metadata.lower_bound
+        {
+            spool.close_segments(None, key, &DiscardReason::Covered);
+        }
         if corrupt_count.get() > 0 {
             let message = format!(
                 "{} spooled parts are lost: their files are corrupt",
@@ -121,7 +134,7 @@ impl Spool {
             .list_parts(&info.track)
             .next_back()
             .map_or(Weak::new(), Arc::downgrade);
-        let header = self.create_header(info, bytes.len());
+        let header = self.create_header(info, &bytes);
         let path = self.directory.join(format!("{:020}.part", header.sequence));
         let previous = self.get_newest_part(&header.info.track);
         let part = SpooledPart::new(
@@ -221,6 +234,7 @@ impl Spool {
         {
             part.mark_removed(Ok(()));
             self.record_published_init(part.info());
+            self.retained.clear_parts();
             self.metrics.acknowledged_parts.inc();
             self.report.has_progress = true;
         }
@@ -261,9 +275,10 @@ impl Spool {
         self.close_segments(Some(&head.track), (head.period, head.segment + 1), reason);
     }
 
-    /// The stream's status on the origins when it was last fetched.
+    /// The stream's status on the origins when it was last fetched. An earlier stream that has ended
+    /// only occupies the name, and does not constrain this one's media.
     pub fn get_status(&self) -> Option<&StreamStatus> {
-        self.metadata.status.as_ref()
+        (self.metadata.status.as_ref()).filter(|_| !self.metadata.is_earlier_stream)
     }
 
     /// Must be called before the request is sent.
@@ -290,8 +305,12 @@ impl Spool {
             return;
         }
         self.applied_request_number = request.number;
-        let is_recovered = (self.get_status().and_then(|status| status.revision))
-            .is_some_and(|revision| lookup.follows_recovery(revision));
+        let is_recovered = (self
+            .metadata
+            .status
+            .as_ref()
+            .and_then(|status| status.revision))
+        .is_some_and(|revision| lookup.follows_recovery(revision));
         self.is_metadata_changed |= is_recovered;
         // A forced recovery can lose the stream, and bring back an earlier one of its name or that one's deletion.
         let is_lost = match &lookup {
@@ -299,7 +318,9 @@ impl Spool {
             StreamLookup::Deleted { original_epoch, .. } => {
                 is_recovered && self.metadata.epoch.as_ref() != Some(original_epoch)
             }
-            StreamLookup::Found(_) => is_recovered,
+            StreamLookup::Found(status) => {
+                is_recovered && status.previous_epoch != self.metadata.epoch
+            }
         };
         let status = match lookup {
             StreamLookup::Found(status) => Some(status),
@@ -313,12 +334,11 @@ impl Spool {
             self.epoch_change_count += 1;
             self.unbind_runs(!is_lost);
         }
-        let is_ended = status.as_ref().map(|status| status.ended);
-        self.is_metadata_changed |= self.get_status().map(|status| status.ended) != is_ended;
+        let was_ended = self.get_status().map(|status| status.ended);
         self.metadata.status = status;
+        let is_ended = self.get_status().map(|status| status.ended);
+        self.is_metadata_changed |= was_ended != is_ended;
         match is_ended {
-            // The parts of a lost stream wait until the operator has deleted the earlier one.
-            Some(true) if self.metadata.is_earlier_stream => {}
             Some(true) => self.discard_parts(&DiscardReason::StreamEnded, |_| true),
             Some(false) => request
                 .run_ids
@@ -353,8 +373,11 @@ impl Spool {
     }
 
     /// The only function that drops a part. `part` must not be queued.
-    fn discard_part(&mut self, part: &SpooledPart, reason: &DiscardReason) {
-        part.mark_removed(reason.to_result(&part.info().track));
+    fn discard_part(&mut self, part: &Arc<SpooledPart>, reason: &DiscardReason) {
+        match reason {
+            DiscardReason::Covered => self.retained.insert_part(part),
+            _ => part.mark_removed(reason.to_result(&part.info().track)),
+        }
         self.metrics.discarded_parts.inc();
         if *reason == DiscardReason::AlreadyPublished {
             self.record_published_init(part.info());
@@ -379,7 +402,7 @@ impl Spool {
         )
     }
 
-    fn create_header(&self, info: PartInfo, length: usize) -> PartHeader {
+    fn create_header(&self, info: PartInfo, bytes: &[u8]) -> PartHeader {
         let previous = self
             .get_newest_part(&info.track)
             .filter(|previous| previous.info().period == info.period);
@@ -400,7 +423,8 @@ impl Spool {
             .get(&info.track)
             .and_then(|track| track.bound_run_id);
         PartHeader {
-            length,
+            length: bytes.len(),
+            checksums: compute_checksums(&info, bytes),
             sequence: self.next_sequence,
             epoch: self
                 .metadata
@@ -487,6 +511,7 @@ impl Spool {
     fn unbind_runs(&mut self, is_deleted: bool) {
         self.is_metadata_changed = true;
         self.clear_published_inits();
+        self.retained.clear_parts();
         let mut deleted_run_ids = BTreeMap::new();
         for (name, track) in &mut self.metadata.tracks {
             track.deleted_run_id = track

@@ -12,6 +12,8 @@ use crate::{
     acquisition::{
         compute_claim_us, has_all_tracks, parse_claim, parse_open_claim_us, plan_period,
     },
+    batch::Batch,
+    completion::{find_published_segment, plan_completion},
     definition,
     discard::DiscardReason,
     forwarder::{ForwarderContext, POLL_INTERVAL_US, RECOVERY_SKEW_US},
@@ -69,10 +71,15 @@ pub(crate) struct WriterObserver {
     recovered_at_us: i64,
     /// The tracks that have not advanced since the first status after that outage.
     recovering_tracks: Vec<TrackStatus>,
-    /// Since this time, the writer has continued without a track, while this gateway has had all.
-    incomplete_since_us: Option<i64>,
-    /// That has lasted for `timeout_us`, and `has_skipped_track` is set.
+    /// The latest poll at which this gateway lacked a track.
+    incomplete_input_at_us: i64,
+    /// That was at least `timeout_us` ago, and `has_skipped_track` is set.
     is_incomplete: bool,
+    /// The media sequence number and the key of the segment after the one that this gateway completes.
+    /// Present until a track begins that segment.
+    completion_end: Option<(u64, SegmentKey)>,
+    /// This gateway's newest segment whose bytes the writer was seen to publish.
+    published_key: Option<SegmentKey>,
 }
 
 impl WriterObserver {
@@ -96,8 +103,10 @@ impl WriterObserver {
             recovered_at_us: i64::MIN,
             recovering_tracks: Vec::new(),
             is_overdue: false,
-            incomplete_since_us: None,
+            incomplete_input_at_us: i64::MIN,
             is_incomplete: false,
+            completion_end: None,
+            published_key: None,
         }
     }
 
@@ -115,15 +124,25 @@ impl WriterObserver {
         let is_new_period = previous.writer_term != status.writer_term;
         // A long interval means that the origins were unavailable, perhaps to the writer too.
         if is_new_period || now_us - self.polled_at_us >= part_target_us + takeover_delay_us {
-            (self.unchanged_since_us, self.incomplete_since_us) = (now_us, None);
+            self.unchanged_since_us = now_us;
             self.advances.clear();
         }
         if now_us - std::mem::replace(&mut self.polled_at_us, now_us) > MAX_FAST_POLL_INTERVAL_US {
             self.slow_poll_at_us = now_us;
         }
         self.is_offset_measured &= !is_new_period;
+        self.completion_end.take_if(|(msn, _)| {
+            (status.definition.tracks.iter())
+                .any(|track| (track.next_msn, track.next_part) > (*msn, 0))
+        });
         if let Some(end_date_us) = status.end_date_us {
-            if previous.definition.tracks != status.definition.tracks {
+            if previous.definition.tracks != status.definition.tracks
+                && self.completion_end.is_none()
+            {
+                // Without an advance, equal bytes could be those of an encoder that has restarted.
+                self.published_key = self
+                    .published_key
+                    .max(find_published_segment(spool, status));
                 let advance_us = end_date_us - previous.end_date_us.unwrap_or(end_date_us);
                 self.date_offset_us += advance_us.clamp(0, target_us) / CLOCK_DRIFT_DIVISOR;
                 (self.unchanged_since_us, self.has_advanced) = (now_us, true);
@@ -177,14 +196,8 @@ impl WriterObserver {
             .estimate_input_end_us(spool)
             .zip(self.get_covered_end_us()))
         .is_some_and(|(input_us, covered_us)| covered_us - input_us < timeout_us);
-        let has_track_behind =
-            (status.definition.tracks.iter()).any(|track| is_track_behind(status, track));
-        self.incomplete_since_us = (self.incomplete_since_us.or(Some(now_us)))
-            .filter(|_| has_all_input && has_track_behind);
-        self.is_incomplete = self.has_skipped_track
-            && self
-                .incomplete_since_us
-                .is_some_and(|since_us| now_us - since_us >= timeout_us);
+if !has_all_input { self.incomplete_input_at_us = now_us; }
+self.is_incomplete = self.has_skipped_track && self.incomplete_input_at_us <= now_us - timeout_us;
     }
 
     /// Whether [`Self::plan_takeover`] can have a result, depending on the spool.
@@ -224,6 +237,29 @@ impl WriterObserver {
         is_due.then_some(key)
     }
 
+    /// Returns the uploads that complete the segment of a writer that has stopped. They are due before
+    /// a takeover, or once this gateway's input has stopped too.
+    pub fn begin_completion(
+        &mut self,
+        spool: &Spool,
+        is_takeover_due: bool,
+        now_us: i64,
+    ) -> Vec<Batch> {
+        let mut input_times_us = self.input_times_us.iter().flatten();
+        let has_input = input_times_us.any(|time_us| now_us - time_us < self.timeout_us);
+        if !self.is_overdue || (has_input && !is_takeover_due) {
+            return Vec::new();
+        }
+        let batches = plan_completion(spool, &self.status);
+        for (part, upload) in batches.iter().map(|batch| &batch.parts[0]) {
+            let (period, segment) = part.get_segment_key();
+            self.completion_end = self
+                .completion_end
+                .max(Some((upload.msn + 1, (period, segment + 1))));
+        }
+        batches
+    }
+
     /// Discards each segment that starts at a time which the writer has published.
     pub fn discard_covered_segments(&self, spool: &mut Spool) {
         let Some(covered_until_us) = self.get_covered_end_us() else {
@@ -235,7 +271,9 @@ impl WriterObserver {
                 || (self.is_overdue && times_us.end < covered_until_us + OVERLAP_TOLERANCE_US)
         };
         while let Some(key @ (period, segment)) = spool.find_oldest_segment()
-            && estimate_capture_times_us(spool, key).is_some_and(is_covered)
+            && self.completion_end.is_none_or(|(_, end_key)| key < end_key)
+            && (Some(key) <= self.published_key
+                || estimate_capture_times_us(spool, key).is_some_and(is_covered))
         {
             spool.close_segments(None, (period, segment + 1), &DiscardReason::Covered);
         }

@@ -11,10 +11,10 @@ use livetier_publisher::{
 
 use crate::{
     acquisition::parse_writer,
+    batch::Batch,
     clock::get_time,
     definition,
     description::TrackDescriber,
-    forwarder::Batch,
     segmenter::PartInfo,
     stream::{Stream, StreamState},
 };

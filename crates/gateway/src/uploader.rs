@@ -6,13 +6,14 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use livetier_publisher::IngestError;
+use livetier_publisher::{IngestError, api::PartUpload};
 use tokio::sync::watch;
 
 use crate::{
+    batch::Batch,
     clock::{convert_to_date_us, get_time_us},
     definition, files,
-    forwarder::{Batch, Forwarder, ForwarderContext, POLL_INTERVAL_US, Request, RequestError},
+    forwarder::{Forwarder, ForwarderContext, POLL_INTERVAL_US, Request, RequestError},
     health::FailureReason,
     monitor::Monitor,
     period::get_silence_limit_us,
@@ -64,6 +65,7 @@ async fn send_requests(stream: &Stream, versions: &watch::Sender<MetadataVersion
                 replies.extend(requests.map(|request| complete_request(stream, request, versions)));
             } else {
                 forwarder.require_status();
+                spool.retained.clear_parts();
             }
             if spool.take_metadata_change() {
                 versions.send_modify(|versions| versions.current += 1);
@@ -216,7 +218,17 @@ async fn send_request(stream: &Stream, request: &Request) -> Result<(), RequestE
                 .insert_gaps(&stream.name, track, *next_msn, Some(writer))
                 .await
         }
-        Request::UploadParts(batch) => return upload_batch(stream, batch).await,
+        Request::UploadParts(batch) => {
+            let uploads = read_batch(stream, batch).await?;
+            stream
+                .update_description(batch)
+                .await
+                .map_err(RequestError::Origin)?;
+            upload_batch(stream, batch, &uploads).await
+        }
+        Request::CompleteSegment(batch) => {
+            upload_batch(stream, batch, &read_batch(stream, batch).await?).await
+        }
     };
     result.map_err(RequestError::Origin)
 }
@@ -241,7 +253,7 @@ async fn create_stream(stream: &Stream) -> Result<(), IngestError> {
     Ok(())
 }
 
-async fn upload_batch(stream: &Stream, batch: &Batch) -> Result<(), RequestError> {
+async fn read_batch(stream: &Stream, batch: &Batch) -> Result<Vec<PartUpload>, RequestError> {
     let uploads = if batch
         .parts
         .iter()
@@ -252,16 +264,19 @@ async fn upload_batch(stream: &Stream, batch: &Batch) -> Result<(), RequestError
         let (batch, name) = (batch.clone(), stream.name.clone());
         files::run_blocking(move || batch.read_uploads(&name)).await
     };
-    let uploads = uploads.map_err(RequestError::Spool)?;
+    uploads.map_err(RequestError::Spool)
+}
+
+async fn upload_batch(
+    stream: &Stream,
+    batch: &Batch,
+    uploads: &[PartUpload],
+) -> Result<(), IngestError> {
     let client = stream
         .services
         .client
         .bind_epoch(&batch.epoch)
         .bind_status(batch.status_revision);
-    stream
-        .update_description(batch)
-        .await
-        .map_err(RequestError::Origin)?;
     if let Some(init) = batch.init.clone() {
         let request = client.put_init(
             &stream.name,
@@ -269,10 +284,7 @@ async fn upload_batch(stream: &Stream, batch: &Batch) -> Result<(), RequestError
             uploads[0].writer.as_deref(),
             init,
         );
-        request.await.map_err(RequestError::Origin)?;
+        request.await?;
     }
-    client
-        .put_parts(&uploads)
-        .await
-        .map_err(RequestError::Origin)
+    client.put_parts(uploads).await
 }

@@ -66,6 +66,8 @@ pub struct StreamStatus {
     pub writer_first_msn: Option<u64>,
     /// The epoch with which the stream was created. A forced recovery does not change it.
     pub original_epoch: String,
+    /// The `original_epoch` of the latest deleted stream of this name.
+    pub previous_epoch: Option<String>,
     /// The latest date at which a track's media ends, in microseconds since the Unix epoch.
     pub end_date_us: Option<i64>,
     /// The time since the stream's creation, last part or end, while the origins had a quorum.
@@ -99,6 +101,9 @@ pub struct TrackStatus {
     /// The track's newest segment is a gap.
     #[serde(default)]
     pub in_gap: bool,
+    /// The checksums of the first and the last part of the track's newest segment, in hexadecimal.
+    pub first_part_checksum: Option<String>,
+    pub last_part_checksum: Option<String>,
 }
 
 /// One part and the parameters of its upload.

@@ -67,15 +67,15 @@ impl Sequencer {
         self.names.revision
     }
 
+    /// Returns the latest deleted stream called `name`.
+    pub fn get_tombstone(&self, name: &str) -> Option<Tombstone> {
+        self.names.entries.get(name)?.deletion
+    }
+
     /// Returns the stream called `name`, unless `epoch` names another incarnation.
     pub fn find_incarnation(&self, name: &str, epoch: Option<Epoch>) -> Result<&Stream, Rejection> {
         let Some(stream) = self.timeline.find_stream(name) else {
-            let deletion = self
-                .names
-                .entries
-                .get(name)
-                .and_then(|entry| entry.deletion);
-            return Err(match deletion {
+            return Err(match self.get_tombstone(name) {
                 Some(tombstone) => Rejection::DeletedStream(name.into(), tombstone),
                 None => Rejection::UnknownStream(name.into()),
             });

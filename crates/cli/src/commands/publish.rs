@@ -1,15 +1,19 @@
 //! `livetier publish`.
 
+use std::time::Duration;
+
 use anyhow::Result;
-use livetier_node::TokenScope;
+use livetier_node::{Config, TokenScope};
 use livetier_publisher::{IngestClient, PublishOptions, publish_streams};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::Outcome;
 use crate::{
     location::ClusterLocation,
     output::{print_json, print_line},
 };
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Publish synthetic media, or loop CMAF files, in real time
 #[derive(clap::Args)]
@@ -27,13 +31,14 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<Outcome> {
-    let access = arguments.location.load_access()?;
-    let origins = match &arguments.origin[..] {
-        [] => access.origin_urls(),
-        urls => urls.iter().map(ToString::to_string).collect(),
-    };
-    let token = access.read_token(TokenScope::Ingest)?;
-    let client = IngestClient::new(access.config.create_client_builder()?, &origins, token)?;
+    let settings = ClientSettings::load(&arguments.location, &arguments.origin)?;
+    let client = IngestClient::new(
+        settings.config.create_client_builder()?,
+        &settings.origins,
+        settings.token.clone(),
+    )?;
+    let reload = settings.follow_changes(client.clone(), arguments.location, arguments.origin);
+    let _reload_task = AbortOnDropHandle::new(tokio::spawn(reload));
     let stop = CancellationToken::new();
     livetier_node::watch_termination_signals(stop.clone())?;
     let announce_live = |stream: &str| eprintln!("live: {stream}");
@@ -44,4 +49,46 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         print_line(&report)?;
     }
     Ok(Outcome::from_success(report.wrong_reply_count == 0))
+}
+
+/// The content of the files from which the client is built.
+struct ClientSettings {
+    config: Config,
+    origins: Vec<String>,
+    token: String,
+}
+
+impl ClientSettings {
+    /// `urls` replace the origins of the configuration, unless they are empty.
+    fn load(location: &ClusterLocation, urls: &[reqwest::Url]) -> Result<Self> {
+        let access = location.load_access()?;
+        Ok(Self {
+            origins: match urls {
+                [] => access.origin_urls(),
+                urls => urls.iter().map(ToString::to_string).collect(),
+            },
+            token: access.read_token(TokenScope::Ingest)?,
+            config: access.config,
+        })
+    }
+
+    /// Applies replaced origins and tokens to `client`. Invalid files leave it unchanged.
+    async fn follow_changes(
+        mut self,
+        client: IngestClient,
+        location: ClusterLocation,
+        urls: Vec<reqwest::Url>,
+    ) {
+        loop {
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+            if let Ok(latest) = Self::load(&location, &urls)
+                && (&latest.origins, &latest.token) != (&self.origins, &self.token)
+                && let Ok(builder) = latest.config.create_client_builder()
+                && client.reconfigure(builder, &latest.origins).is_ok()
+            {
+                client.set_token(latest.token.clone());
+                self = latest;
+            }
+        }
+    }
 }

@@ -17,7 +17,7 @@ use crate::{
     playback::{Rendition, assert_aligned},
 };
 
-fn assert_timeline(renditions: &[Rendition], start_times_s: &[i64], discontinuities: &[u64]) {
+pub fn assert_timeline(renditions: &[Rendition], start_times_s: &[i64], discontinuities: &[u64]) {
     for rendition in renditions {
         assert_eq!(rendition.list_start_times(), start_times_s);
         assert_eq!(rendition.list_discontinuities(), discontinuities);
@@ -25,7 +25,7 @@ fn assert_timeline(renditions: &[Rendition], start_times_s: &[i64], discontinuit
     assert_aligned(renditions);
 }
 
-fn signal_two_origins(fixture: &Fixture, signal: Signal) {
+pub fn signal_two_origins(fixture: &Fixture, signal: Signal) {
     for name in ["origin-1", "origin-2"] {
         fixture.signal_node(name, signal).unwrap();
     }

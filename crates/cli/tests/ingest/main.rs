@@ -7,6 +7,7 @@ mod ffmpeg;
 mod fixture;
 mod gateway_faults;
 mod gateway_input;
+mod gateway_spools;
 mod playback;
 mod publish;
 mod rotation;

@@ -188,7 +188,9 @@ impl Gateway {
 impl Process {
     fn send_request(&mut self, request: Request, due_at_us: i64) {
         let uploads = match &request {
-            Request::UploadParts(batch) => batch.read_uploads(STREAM),
+            Request::UploadParts(batch) | Request::CompleteSegment(batch) => {
+                batch.read_uploads(STREAM)
+            }
             _ => Ok(Vec::new()),
         };
         let (uploads, reply) = match uploads {

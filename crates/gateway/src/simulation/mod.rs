@@ -69,6 +69,8 @@ struct Simulation {
     origins: Origins,
     gateways: Vec<Gateway>,
     encoders: Vec<Encoder>,
+    /// All gateways get the bytes of the first encoder, as from ffmpeg's `tee` muxer.
+    has_shared_encoder: bool,
     rng: StdRng,
 }
 
@@ -130,6 +132,7 @@ impl Simulation {
                 .map(|index| Gateway::new(index, gateway_count > 1))
                 .collect(),
             encoders: (0..gateway_count).map(|_| Encoder::default()).collect(),
+            has_shared_encoder: false,
             rng: StdRng::seed_from_u64(0),
         };
         // The first gateway starts as the active one.
@@ -283,11 +286,16 @@ impl Simulation {
             let Some(period_start) = encoder.period_start.filter(|_| is_sent) else {
                 continue;
             };
+            let (source, run) = if self.has_shared_encoder {
+                (0, 0)
+            } else {
+                (gateway, encoder.run)
+            };
             let tag = Tag {
                 index,
-                gateway,
+                gateway: source,
                 track,
-                run: encoder.run,
+                run,
             };
             let info = PartInfo {
                 track: name.into(),
@@ -300,7 +308,7 @@ impl Simulation {
                 // Some segments are closed only by the next one.
                 last: part == PARTS_PER_SEGMENT - 1 && segment % 3 > 0,
                 init: (part == 0).then(|| tag.get_init()),
-                source: PartSource::with_run_id(tag.run as i64),
+                source: PartSource::with_run_id(encoder.run.into()),
                 ..PartInfo::default()
             };
             encoder.unsent_parts[track].push_back((tag, info));

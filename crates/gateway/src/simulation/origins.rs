@@ -56,6 +56,10 @@ impl Origins {
             (track["next_msn"], track["next_part"]) = (json!(next.msn), json!(next.part));
             let newest_segment = stream.tracks[usize::from(id)].segments().back();
             track["in_gap"] = json!(newest_segment.is_some_and(Segment::is_gap));
+            let parts = newest_segment.map_or(&[][..], |segment| &segment.parts);
+            track["first_part_checksum"] =
+                json!(parts.first().map(|part| part.checksum.to_string()));
+            track["last_part_checksum"] = json!(parts.last().map(|part| part.checksum.to_string()));
         }
         StreamLookup::Found(api::StreamStatus {
             definition: serde_json::from_value(definition).unwrap(),
@@ -65,6 +69,8 @@ impl Origins {
             writer_term: lease.writer_term,
             writer_first_msn: progress.writer_first_msn,
             original_epoch: progress.original_epoch.to_string(),
+            previous_epoch: (self.sequencer.get_tombstone(STREAM))
+                .map(|tombstone| tombstone.epoch.to_string()),
             end_date_us: progress.end_date_us,
             idle_ms: progress.idle_ms,
             time_us: None,
@@ -124,7 +130,7 @@ impl Origins {
                     writer: writer.clone(),
                 })
             }
-            Request::UploadParts(batch) => {
+            Request::UploadParts(batch) | Request::CompleteSegment(batch) => {
                 self.check_epoch(&batch.epoch)?;
                 if batch.status_revision.is_some_and(|revision| {
                     api::has_recovery_between(revision, self.sequencer.revision())

@@ -7,6 +7,7 @@ mod parts;
 mod recovery;
 mod request;
 mod revisions;
+mod spools;
 mod streams;
 
 use std::sync::Arc;

@@ -8,7 +8,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use http::{StatusCode, header::CONTENT_TYPE};
-use livetier_control::ControlClient;
 use livetier_node::{Permission, Role};
 use livetier_sequencer::{Command, Outcome, Rejection, Sequencer, get_next_position};
 use livetier_timeline::{Epoch, Segment, Stream, TrackDefinition, TrackId};
@@ -17,9 +16,9 @@ use serde_json::{Value, json};
 
 use super::{
     IngestState,
-    error::IngestError,
     parts::deserialize_flag,
     request::{IngestRequest, IngestResult},
+    spools,
 };
 use crate::Origin;
 
@@ -106,6 +105,9 @@ pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestRe
         explicit_gaps,
         end_date_us,
     } = request.parse_query()?;
+    if writer.is_none() {
+        spools::prepare_discontinuity(&request.origin, &stream, request.parse_epoch()?).await?;
+    }
     let mut commands = Vec::from_iter(end_date_us.map(|end_date_us| Command::CheckEndDate {
         stream: stream.clone(),
         end_date_us,
@@ -181,43 +183,11 @@ pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<
     let stream = request.authorize_publisher().await?;
     let EndQuery { force } = request.parse_query()?;
     request.discard_body();
-    wait_for_gateways(&request.origin, &stream, request.parse_epoch()?, force).await?;
+    spools::prepare_end(&request.origin, &stream, request.parse_epoch()?, force).await?;
     request
         .commit_command(Command::EndStream { stream })
         .await
         .map(describe_outcome)
-}
-
-/// A gateway has confirmed its spooled media to the encoder, so the stream must not end without it.
-async fn wait_for_gateways(
-    origin: &Origin,
-    name: &str,
-    epoch: Option<Epoch>,
-    is_forced: bool,
-) -> IngestResult<()> {
-    let config = origin.context.config();
-    if config.nodes_with_role(Role::Gateway).next().is_none() {
-        return Ok(());
-    }
-    origin.require_current_state().await?;
-    let (track_count, may_be_spooled) = {
-        let sequencer = &origin.log.read_state().sequencer;
-        let stream = match sequencer.find_incarnation(name, epoch) {
-            Ok(stream) if !stream.ended => stream,
-            _ => return Ok(()),
-        };
-        // Every period of a gateway has explicit gaps.
-        let lease = sequencer.get_writer_lease(stream.epoch);
-        (
-            stream.tracks.len(),
-            lease.is_some_and(|lease| lease.explicit_gaps),
-        )
-    };
-    let client = ControlClient::new(config).map_err(IngestError::PendingSpool)?;
-    client
-        .wait_for_spools(name, track_count, may_be_spooled && !is_forced)
-        .await
-        .map_err(IngestError::PendingSpool)
 }
 
 pub(super) async fn delete_stream(mut request: IngestRequest) -> IngestResult<Json<Value>> {
@@ -278,6 +248,9 @@ fn describe_stream(sequencer: &Sequencer, stream: &Stream) -> Value {
     description["epoch"] = json!(stream.epoch.to_string());
     description["started"] = json!(get_next_position(stream, TrackId(0)).is_some());
     description["ended"] = json!(stream.ended);
+    if let Some(tombstone) = sequencer.get_tombstone(&stream.name) {
+        description["previous_epoch"] = json!(tombstone.epoch.to_string());
+    }
     if let Some(lease) = sequencer.get_writer_lease(stream.epoch) {
         description["writer"] = json!(lease.writer);
         description["writer_term"] = json!(lease.writer_term);
@@ -295,6 +268,9 @@ fn describe_stream(sequencer: &Sequencer, stream: &Stream) -> Value {
         track["next_part"] = json!(next.part);
         let newest_segment = stream.tracks[usize::from(id)].segments().back();
         track["in_gap"] = json!(newest_segment.is_some_and(Segment::is_gap));
+        let parts = newest_segment.map_or(&[][..], |segment| &segment.parts);
+        track["first_part_checksum"] = json!(parts.first().map(|part| part.checksum.to_string()));
+        track["last_part_checksum"] = json!(parts.last().map(|part| part.checksum.to_string()));
         remove_unset_fields(track, &[Value::Null, json!(false), json!([])]);
     }
     remove_unset_fields(&mut description, &[Value::Null]);

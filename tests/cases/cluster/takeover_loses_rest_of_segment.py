@@ -1,0 +1,43 @@
+"""A takeover loses the rest of the interrupted segment, which the standby has confirmed.
+
+Promise: docs/gateway.md: confirmed media is published once.
+Trigger: one encoder feeds two gateways, and the active one is killed inside a segment. With `outage`, it is killed during an outage that
+began inside a segment. With `independent`, each gateway has its own encoder.
+Expected: each fragment is published once.
+--control: no gateway is killed.
+"""
+
+import asyncio
+import sys
+
+from gateway_support import *
+
+SEGMENT_COUNT = 10
+
+
+async def run_scenario(cluster) -> None:
+    active = ScriptedEncoder(cluster)
+    standby = ScriptedEncoder(cluster, "b" if "independent" in sys.argv else "a", gateway="gateway-2")
+    await active.send_inits()
+    await active.send_segments(range(3))
+    await standby.send_inits()
+    uploads = asyncio.gather(*(encoder.send_segments(range(3, SEGMENT_COUNT)) for encoder in (active, standby)))
+    await asyncio.sleep(4.8)
+    paused_origins = cluster.origins[1:] if "outage" in sys.argv else []
+    for origin in paused_origins:
+        cluster.pause_node(origin)
+    await asyncio.sleep(5 * bool(paused_origins))
+    if not IS_CONTROL:
+        cluster.kill_node("gateway-1")
+    for origin in paused_origins:
+        cluster.resume_node(origin)
+    await uploads
+    await cluster.wait_until_drained()
+    expected = [(segment, index) for segment in range(SEGMENT_COUNT) for index in range(active.fragment_count)]
+    for track in active.tracks:
+        if [tag[1:] for tag in await read_tags(cluster, track)] != expected:
+            cluster.add_violation("lost media", f"track {track}: a confirmed fragment is missing or repeated")
+
+
+if __name__ == "__main__":
+    run_case(run_scenario, gateway_count=2)
