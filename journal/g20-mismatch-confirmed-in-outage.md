@@ -26,3 +26,4 @@ is cut off. Only a 503 for all media during every outage would exclude that.
 
 **Tests.** `gateway_input::media_is_spooled_but_not_confirmed_until_the_origins_have_described_the_stream`,
 `gateway_input::codec_of_the_spooled_media_binds_a_stream_that_does_not_exist_yet`.
+`outages::media_is_not_confirmed_for_a_stream_that_another_writer_creates_with_another_codec` is an expected failure.

@@ -24,3 +24,7 @@ A run of under 2.5 s still counted as repeated, because its requests equal those
 `requests::restart_with_identical_bytes_and_fewer_tracks_is_published_whole`,
 `requests::track_with_identical_bytes_restarts_with_the_others`,
 `requests::run_whose_start_was_refused_does_not_continue_the_previous_run`.
+
+No fix exists for that cost: the requests, their bytes and their times equal those of an encoder that lost its replies and
+reconnected, whose segment must be published once. `requests::identical_restart_after_one_segment_without_a_manifest_is_published`
+is an expected failure.

@@ -71,19 +71,54 @@ track takes over 3.7 s later than one that has all. Gateways poll each other's a
 `returning_standby_replaces_a_writer_that_lacks_a_track`, `gateway_with_the_earliest_media_continues_after_a_hole` and
 `outage_alone_loses_no_part_of_two_gateways` failed before. `takeover_that_the_writer_overtakes_has_no_effect` tests the new condition.
 
+## The interrupted segment
+
+**One encoder: fixed.** The status has the checksums of the first and last part of each track's newest segment. The standby
+retains its last two covered segments. If all tracks end in its own bytes, it appends the rest under the old writer's name, and
+then takes over at the boundary (`completion.rs`). It does so only when the takeover is due. Appending each part as it arrives
+would shorten the pause, but would race with a writer that resumes and has cut its parts differently.
+
+That costs a BLAKE3 hash of each part, and up to 128 MiB on a standby. The rest is still lost if the writer returns and begins
+its next period before the standby's is due. With one encoder, 122 of the 507 seeds with two gateways lose something, against 257 with two encoders.
+`redundancy::standby_with_the_same_bytes_completes_the_interrupted_segment` failed before.
+
+**Two encoders: no fix exists.** Let the active encoder die after the first part of a segment is published. Low latency requires
+that publication, and a published part is immutable. Only the standby has the remaining frames, and they refer to its own key frame.
+
+| Choice | Broken promise |
+|---|---|
+| Append them | They decode against another picture and another section |
+| Publish the standby's whole segment | The first part's frames are repeated |
+| The same, with the repeated frames one tick long | They are still delivered and decoded twice. Encoders share no timestamps, so the cut is only known within 200 ms. Not built. |
+| Skip them | Confirmed media is lost |
+| Confirm nothing on a standby until it is published | No spool outlasts an outage |
+
+The gateway skips them. `tests/cases/run G3` shows both configurations.
+
+## A new writer that lacks a track
+
+The standby replaced such a writer only 2.7 s after it had seen the track fall behind, and each new period restarted that time.
+The wait only serves a track that returns on both gateways, so it now runs from when the standby itself last lacked one.
+That fixed five seeds (`property::standby_with_all_tracks_replaces_a_new_writer_that_lacks_one_at_once`). Running it from the
+standby's first poll fixed only one.
+
 ## Still open
 
 `confirmed_media_is_published_once_and_in_order_under_random_faults` excuses only these three causes (`simulation/losses.rs`).
 
 | Cause | Seeds | Why it remains |
 |---|---|---|
-| A takeover or a restart interrupts the segment | 244 | Published parts are immutable, and another encoder's frames do not decode after them. Its copy can follow only from the key frame, which repeats media. The other choices are to wait for the old writer without a timeout, or to publish only whole segments. Two gateways that get identical bytes from one encoder could continue each other's segment; that is not built. |
+| A takeover or a restart interrupts the segment | 244 | See above. |
 | The gateway that has the media is down, cut off or without its disk during the pause | 38 | The writer cannot tell it from one that never returns, so it must go on, and the media then cannot be published in order. |
 | That gateway lacked a track in that segment or in the one before | 3 | All tracks of a period share one encoder's timestamps. Media that arrives after the stream has passed it gets 200, because the standby knows only where the stream ends. |
 
-That test passes seeds 0 to 999. Of the seeds 10,000 to 19,999, ten lose media for another cause, and none repeats any:
-10162, 12590, 13811, 14838, 15308, 17538, 17780, 17811, 19018 and 19613. By their timelines, each loses segments of one track that
-the writer skipped, mostly because a standby that had just returned took over a segment or two late. They are not fixed.
+That test passes seeds 0 to 999. Of the seeds 10,000 to 19,999, five lose media for another cause, and none repeats any.
+
+| Seeds | Cause, by their traces |
+|---|---|
+| 12590, 14838, 15308 | Slow commits or a short outage keep the standby from taking over within the writer's pause |
+| 13811 | A returned standby gets whole segments, each after the writer has passed it without a track |
+| 17538 | A track that is 27 s late gets 200 for a segment that its gateway's takeover has skipped |
 
 **Expected-failure test.** `simulation::tests::every_confirmed_track_and_index_is_published_under_random_faults` applies
 the strict rule to the same seeds in virtual time, and stops at the first failure. Remove its `should_panic` when all

@@ -16,7 +16,12 @@ can coincide, and a healthy writer has parts in flight.
 
 **Cost.** One optional field in a gateway's status.
 
-**Limits,** from the code and not reproduced:
+**One encoder.** If both gateways get the same bytes, the standby now finds the newest published part by its checksum,
+and needs no measurement (`redundancy::standby_with_the_same_bytes_repeats_nothing_after_an_encoder_pause` failed before).
+
+**Open with two encoders.** A writer whose dates are 6 s late and one with a backlog of 6 s leave the same status. The
+first needs the standby to skip 6 s, and the second to publish them. Without the writer's report, the standby publishes.
+`redundancy::takeover_just_after_the_start_of_a_standby_repeats_nothing_of_a_paused_encoder` is an expected failure. From the code:
 
 - The repetition remains if the takeover precedes the measurement, if the standby cannot poll the other gateways, or if
   the pause is under 1 s. The offset is measured once in each period of the writer.

@@ -15,8 +15,9 @@ concurrently with that of `incomplete_since_us`. A writer with a backlog can ski
 hence the condition on media time. Without the rule for a track that has no part, seeds 10043, 10746 and 16466 lost
 media. With it, the seeds 10,000 to 19,999 have the same ten failures as after the fix of G3.
 
-**Limit,** from the code and not reproduced: a standby that starts before the trailing track's first part of a period
-is published can still take over and pad it.
+A standby that starts before the trailing track's first part is published can still take over, as it did in 1 of 18 simulated
+timings. That track's segments then get 409, so no confirmed media is lost
+(`redundancy::standby_that_starts_before_the_first_part_of_a_trailing_track_loses_nothing`).
 
 **Cost.** A standby that starts just after a track has stopped, before its first gap, takes over up to 2.7 s later with
 the default settings.

@@ -14,3 +14,9 @@ compare the bytes. Logging accepted fragments instead would confirm the retry of
 most 100 ms.
 
 **Tests.** `requests::retry_across_a_gateway_restart_is_published_once`.
+
+## Across the upgrade
+
+A model tester of upgrades repeated the last segment that 0.1.0 had published, and got it twice. That release stored no parts.
+The status now has the checksum of the first part of each track's newest segment. While the period is still that of 0.1.0,
+a segment that starts with those bytes only completes the published one (`tests/cases/run G7`). An older segment is not recognized.

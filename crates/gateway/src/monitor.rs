@@ -51,9 +51,9 @@ impl Monitor {
             .map_or(MAX_SEGMENT_US, get_silence_limit_us)
             + STALL_MARGIN_US;
         let stalled_us = now_us - self.stalled_since_us?;
-        if spool.get_metadata().is_earlier_stream {
+        if (spool.get_metadata().status.as_ref()).is_some_and(|status| status.ended) {
             return Some(FailureReason::Stalled.with_message(format!(
-                "a recovery has brought back an ended stream of this name; delete it to publish {part_count} spooled parts"
+                "an earlier stream of this name has ended; delete it to publish {part_count} spooled parts"
             )));
         }
         (stalled_us >= limit_us).then(|| {

@@ -126,6 +126,8 @@ impl WriterObserver {
         if is_new_period || now_us - self.polled_at_us >= part_target_us + takeover_delay_us {
             self.unchanged_since_us = now_us;
             self.advances.clear();
+            // The writer's encoder may have run fast meanwhile, which its backlog would hide.
+            self.date_offset_us += (now_us - self.polled_at_us) / CLOCK_DRIFT_DIVISOR;
         }
         if now_us - std::mem::replace(&mut self.polled_at_us, now_us) > MAX_FAST_POLL_INTERVAL_US {
             self.slow_poll_at_us = now_us;
@@ -144,7 +146,7 @@ impl WriterObserver {
                     .published_key
                     .max(find_published_segment(spool, status));
                 let advance_us = end_date_us - previous.end_date_us.unwrap_or(end_date_us);
-                self.date_offset_us += advance_us.clamp(0, target_us) / CLOCK_DRIFT_DIVISOR;
+                let max_drift_us = advance_us.clamp(0, target_us) / CLOCK_DRIFT_DIVISOR;
                 (self.unchanged_since_us, self.has_advanced) = (now_us, true);
                 let known_delay_us = context
                     .writer_delay_us
@@ -154,7 +156,7 @@ impl WriterObserver {
                     end_date_us,
                     known_delay_us,
                 };
-                self.record_advance(advance, target_us);
+                self.record_advance(advance, target_us, max_drift_us);
             }
             // The writer cannot have published a time later than that of its last commit.
             let committed_at_us =
@@ -196,8 +198,11 @@ impl WriterObserver {
             .estimate_input_end_us(spool)
             .zip(self.get_covered_end_us()))
         .is_some_and(|(input_us, covered_us)| covered_us - input_us < timeout_us);
-if !has_all_input { self.incomplete_input_at_us = now_us; }
-self.is_incomplete = self.has_skipped_track && self.incomplete_input_at_us <= now_us - timeout_us;
+        if !has_all_input {
+            self.incomplete_input_at_us = now_us;
+        }
+        self.is_incomplete =
+            self.has_skipped_track && self.incomplete_input_at_us <= now_us - timeout_us;
     }
 
     /// Whether [`Self::plan_takeover`] can have a result, depending on the spool.
@@ -362,7 +367,7 @@ self.is_incomplete = self.has_skipped_track && self.incomplete_input_at_us <= no
     }
 
     /// Measures the upload interval and the date offset, so that the gateways' clocks need not agree.
-    fn record_advance(&mut self, advance: Advance, target_us: i64) {
+    fn record_advance(&mut self, advance: Advance, target_us: i64, max_drift_us: i64) {
         let (now_us, end_date_us) = (advance.time_us, advance.end_date_us);
         self.advances.push_back(advance);
         while self
@@ -382,10 +387,7 @@ self.is_incomplete = self.has_skipped_track && self.incomplete_input_at_us <= no
                 .max()
                 .map(|interval_us| interval_us - POLL_INTERVAL_US);
         }
-        if self.is_offset_measured
-            || span_us < 2 * target_us
-            || self.slow_poll_at_us > advances[0].time_us
-        {
+        if span_us < 2 * target_us || self.slow_poll_at_us > advances[0].time_us {
             return;
         }
         let (earlier, later) = advances.split_at(advances.len() / 2);
@@ -395,13 +397,18 @@ self.is_incomplete = self.has_skipped_track && self.incomplete_input_at_us <= no
                 .fold(i64::MIN, i64::max)
         });
         if (earlier_us - later_us).abs() < STEADY_DELAY_TOLERANCE_US {
-            self.is_offset_measured = true;
             // The writer's reports lag, so those in `earlier` may precede the steady interval.
             let known_delay_us = later
                 .iter()
                 .filter_map(|advance| advance.known_delay_us)
                 .min();
             let offset_us = earlier_us.max(later_us) + known_delay_us.unwrap_or(0);
+            if std::mem::replace(&mut self.is_offset_measured, true) {
+                // A faster change, or one that the writer does not explain, can be a real delay.
+                let limit_us = known_delay_us.map_or(0, |_| max_drift_us);
+                self.date_offset_us += (offset_us - self.date_offset_us).clamp(-limit_us, limit_us);
+                return;
+            }
             // Between synchronized clocks, an unreported delay beyond the encoder's drift is a real one.
             let max_error_us = match parse_claim(&self.status) {
                 Some((claim_us, true)) if self.is_synchronized && known_delay_us.is_none() => {

@@ -118,7 +118,7 @@ impl Stream {
 
     /// Fetches the stream's status from the origins, and passes it to the spool and the segmenter.
     pub async fn refresh_status(&self) -> Result<Option<StreamStatus>, IngestError> {
-        let request = self.state.lock().spool.begin_status_request();
+        let request = self.state.lock().spool.begin_status_request(get_time_us());
         let lookup = self.services.client.lookup_stream(&self.name).await?;
         let mut state = self.state.lock();
         state.spool.apply_status(request, lookup);

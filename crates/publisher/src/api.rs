@@ -75,6 +75,9 @@ pub struct StreamStatus {
     /// The wall clock of the origin that answered, from the `Livetier-Time` header.
     #[serde(skip)]
     pub time_us: Option<i64>,
+    /// The time since the stream `previous_epoch` was deleted.
+    #[serde(skip)]
+    pub deletion_age_us: Option<i64>,
     /// From the `Livetier-Revision` header.
     pub revision: Option<u64>,
 }
@@ -87,6 +90,7 @@ pub enum StreamLookup {
     Deleted {
         original_epoch: String,
         revision: Option<u64>,
+        deletion_age_us: Option<i64>,
     },
     Unknown,
 }
@@ -150,13 +154,28 @@ impl<Track> StreamDefinition<Track> {
     }
 }
 
-/// Whether a forced recovery lies between two revisions. It adds 2^40 to the revision of the state
-/// from which it starts, which may be an old backup.
+/// A forced recovery adds this to the revision of the state from which it starts, which may be an old backup.
+pub(crate) const GENERATION_REVISIONS: u64 = 1 << 40;
+
+/// Whether a forced recovery lies between two revisions.
 pub fn has_recovery_between(earlier_revision: u64, later_revision: u64) -> bool {
-    later_revision.wrapping_sub(earlier_revision) >= 1 << 39
+    later_revision.wrapping_sub(earlier_revision) >= GENERATION_REVISIONS / 2
 }
 
 impl StreamLookup {
+    /// Returns the time since the latest deletion of a stream of this name, if the origins know it.
+    pub fn get_deletion_age_us(&self) -> Option<i64> {
+        match self {
+            Self::Found(StreamStatus {
+                deletion_age_us, ..
+            })
+            | Self::Deleted {
+                deletion_age_us, ..
+            } => *deletion_age_us,
+            Self::Unknown => None,
+        }
+    }
+
     /// Whether a forced recovery lies between the reply with `earlier_revision` and this one.
     pub fn follows_recovery(&self, earlier_revision: u64) -> bool {
         let (Self::Found(StreamStatus { revision, .. }) | Self::Deleted { revision, .. }) = self

@@ -22,6 +22,7 @@ use crate::{
         ConflictReason, PartUpload, StreamDefinition, StreamLookup, StreamStatus, TrackDefinition,
     },
     exchange::{Attempt, Reply, Request},
+    generation::GenerationFence,
     hedging::{HedgeSchedule, OriginHistory},
 };
 
@@ -31,6 +32,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const HISTORY_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const EPOCH_HEADER: &str = "livetier-epoch";
 const TIME_HEADER: &str = "livetier-time";
+const DELETION_TIME_HEADER: &str = "livetier-deletion-time";
 const REVISION_HEADER: &str = "livetier-revision";
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -66,6 +68,7 @@ pub enum IngestError {
 struct Endpoints {
     http: reqwest::Client,
     origins: Vec<String>,
+    generation: Mutex<GenerationFence>,
 }
 
 struct SharedState {
@@ -93,6 +96,7 @@ impl Endpoints {
         Ok(Self {
             http,
             origins: origins.collect(),
+            generation: Mutex::default(),
         })
     }
 }
@@ -204,10 +208,15 @@ impl IngestClient {
         let reply = self
             .fetch_reply(Request::new(Method::GET, stream.into(), Bytes::new()))
             .await?;
+        // A negative age shows that the clocks of two origins differ.
+        let deletion_age_us = (reply.time_us.zip(reply.deletion_time_us))
+            .map(|(now_us, time_us)| now_us.saturating_sub(time_us))
+            .filter(|age_us| *age_us >= 0);
         if reply.status != StatusCode::NOT_FOUND {
             return Ok(StreamLookup::Found(StreamStatus {
                 time_us: reply.time_us,
                 revision: reply.revision,
+                deletion_age_us,
                 ..reply.check_status()?.parse_json()?
             }));
         }
@@ -215,6 +224,7 @@ impl IngestClient {
             Some(original_epoch) => StreamLookup::Deleted {
                 original_epoch,
                 revision: reply.revision,
+                deletion_age_us,
             },
             None => StreamLookup::Unknown,
         })
@@ -476,10 +486,16 @@ impl IngestClient {
             .await
             .map_err(reqwest::Error::without_url)?;
         let status = response.status();
-        let revision = response.headers().get(REVISION_HEADER);
-        let revision = revision.and_then(|value| value.to_str().ok()?.parse().ok());
+        let revision = parse_header(&response, REVISION_HEADER);
         if let Some(revision) = revision {
             self.shared.revision.fetch_max(revision, Ordering::Relaxed);
+            // Other replies need no quorum, so they can come from an origin that lags.
+            if status.is_success() || matches!(status.as_u16(), 404 | 409) {
+                endpoints
+                    .generation
+                    .lock()
+                    .check_revision(origin, revision)?;
+            }
         }
         let location = response.headers().get(header::LOCATION);
         let location = location.and_then(|value| Some(value.to_str().ok()?.into()));
@@ -489,8 +505,8 @@ impl IngestClient {
             status,
             location,
             revision,
-            time_us: (response.headers().get(TIME_HEADER))
-                .and_then(|value| value.to_str().ok()?.parse().ok()),
+            time_us: parse_header(&response, TIME_HEADER),
+            deletion_time_us: parse_header(&response, DELETION_TIME_HEADER),
             body: response.bytes().await?,
         };
         attempt.locations = reply.list_locations();
@@ -502,6 +518,10 @@ impl IngestClient {
         );
         Ok(reply)
     }
+}
+
+fn parse_header<T: std::str::FromStr>(response: &reqwest::Response, name: &str) -> Option<T> {
+    response.headers().get(name)?.to_str().ok()?.parse().ok()
 }
 
 /// Unlike `sleep_until`, does not wait for the timer's next 1 ms tick if `time` has passed.

@@ -49,6 +49,7 @@ pub(crate) struct Reply {
     pub status: StatusCode,
     pub location: Option<String>,
     pub time_us: Option<i64>,
+    pub deletion_time_us: Option<i64>,
     pub revision: Option<u64>,
     pub body: Bytes,
 }

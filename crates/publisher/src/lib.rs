@@ -8,6 +8,7 @@ mod client;
 mod clip;
 pub mod derive;
 mod exchange;
+mod generation;
 mod hedging;
 mod ladder;
 mod options;

@@ -91,6 +91,11 @@ pub enum Command {
         stream: String,
         end_date_us: i64,
     },
+    /// Precedes `DeleteStream`, and records the wall clock of the origin that received that request.
+    RecordDeletionTime {
+        stream: String,
+        time_us: i64,
+    },
 }
 
 impl Command {
@@ -106,6 +111,7 @@ impl Command {
             | Self::DeleteStream { stream }
             | Self::ResumeTrack { stream, .. }
             | Self::CheckEndDate { stream, .. }
+            | Self::RecordDeletionTime { stream, .. }
             | Self::InsertGaps { stream, .. } => Some(stream),
             Self::Steer { .. } | Self::ReportFullDisks | Self::Tick { .. } => None,
         }

@@ -196,6 +196,10 @@ impl NameTable {
         self.generation_start = self.revision;
     }
 
+    pub fn contains_name(&self, name: &str) -> bool {
+        self.entries.contains_key(name)
+    }
+
     pub fn record_creation(&mut self, name: &str, is_in_use: impl Fn(&str) -> bool) {
         if self.entries.len() > MAX_NAMES {
             let deleted = self.entries.iter().filter(|(other, entry)| {
@@ -251,6 +255,7 @@ fn create_setting(command: &Command, written_at: u64) -> Option<Setting> {
         | Command::ReportFullDisks
         | Command::ResumeTrack { .. }
         | Command::CheckEndDate { .. }
+        | Command::RecordDeletionTime { .. }
         | Command::InsertGaps { .. } => return None,
     };
     Some(Setting {

@@ -6,6 +6,7 @@
 mod command;
 mod dates;
 mod definitions;
+mod deletions;
 mod editor;
 mod expiry;
 mod gaps;
@@ -20,6 +21,7 @@ pub mod version_1;
 use std::collections::BTreeMap;
 
 pub use command::{Command, Conflict, Outcome, PartUpload, Rejection, Tombstone};
+pub use deletions::DeletionTimes;
 use editor::{Recorder, StreamEditor, StreamState};
 pub use gaps::is_in_final_gap;
 use identity::NameTable;
@@ -54,6 +56,9 @@ pub struct Sequencer {
     clock_ms: u64,
     names: NameTable,
     full_disks_until_ms: u64,
+    /// Optional in a snapshot, where it follows all other state.
+    #[serde(skip)]
+    pub deletion_times: DeletionTimes,
 }
 
 /// Lets redundant encoders agree on one writer for all tracks of a stream.
@@ -178,6 +183,9 @@ impl Sequencer {
             } => self
                 .edit_stream(stream, records)?
                 .insert_gaps(track, *next_msn, writer),
+            Command::RecordDeletionTime { stream, time_us } => {
+                self.record_deletion_time(stream, *time_us)
+            }
             Command::CheckEndDate {
                 stream,
                 end_date_us,

@@ -114,7 +114,14 @@ impl Origins {
         Self::create_with_topology(Topology::new(1, 0), edit_config)
     }
 
-    pub fn create_with_topology(topology: Topology, edit_config: impl FnOnce(&mut Config)) -> Self {
+    pub fn create_with_topology(
+        mut topology: Topology,
+        edit_config: impl FnOnce(&mut Config),
+    ) -> Self {
+        // No test starts a gateway, and `end` needs each configured one to answer.
+        topology
+            .nodes
+            .retain(|node| node.role != livetier_node::Role::Gateway);
         let program = env!("CARGO_BIN_EXE_livetier");
         let cluster = TestCluster::create(program, topology, edit_config);
         Self {

@@ -124,21 +124,29 @@ impl Assembler {
             // Dropped frames before the fragment count towards the part's duration.
             let room_us =
                 part_target_us.map(|target_us| target_us - (fragment.start_us - cursor.end_us));
-            let mut pieces = cut_fragment(&fragment, &placed.init, room_us, sample_limit);
+            let cut_pieces = |timing: &Timing, cursor: &Cursor, used_us: i64| {
+                let limits_us = [
+                    room_us.map(|room_us| room_us - used_us),
+                    cursor.find_audio_cut_us(timing, &fragment),
+                ];
+                cut_fragment(
+                    &fragment,
+                    &placed.init,
+                    limits_us.into_iter().flatten().min(),
+                    sample_limit,
+                )
+            };
+            let mut pieces = cut_pieces(timing, &cursor, 0);
             if !cursor.is_at_segment_start()
                 && (boundary_distance == Some(0) || cursor.is_boundary(timing, &pieces.0))
             {
                 self.finish_segment();
                 cursor.start_next_segment(timing);
+                pieces = cut_pieces(timing, &cursor, 0);
             } else if let Some(open) = &self.open_part {
                 let used_us = open.info.duration_us;
                 if is_too_short(&open.info, part_target_us) {
-                    pieces = cut_fragment(
-                        &fragment,
-                        &placed.init,
-                        room_us.map(|room_us| room_us - used_us),
-                        sample_limit,
-                    );
+                    pieces = cut_pieces(timing, &cursor, used_us);
                 }
                 if used_us + pieces.0.end_us - cursor.end_us
                     > part_target_us.unwrap_or(DEFAULT_PART_TARGET_US)
@@ -151,7 +159,7 @@ impl Assembler {
                         > livetier_cmaf::MAX_FRAGMENT_BYTES
                 {
                     self.finish_part();
-                    pieces = cut_fragment(&fragment, &placed.init, room_us, sample_limit);
+                    pieces = cut_pieces(timing, &cursor, 0);
                 }
             }
             remainder = pieces.1;

@@ -12,6 +12,8 @@ const MIN_SEGMENT_DURATION_US: i64 = 400_000;
 const MAX_TARGET_DURATION_US: i64 = 30_000_000;
 /// An encoder that sends no second `styp` box for this long does not mark its segments.
 const MAX_MARK_INTERVAL_US: i64 = 10_000_000;
+/// Audio is cut inside a fragment only if both of its ends are further than this from the video's boundary.
+const MAX_BOUNDARY_DISTANCE_US: i64 = TARGET_MARGIN_US / 2;
 
 /// The end of a track's numbered media.
 #[derive(Clone, Copy, Debug)]
@@ -135,6 +137,23 @@ impl Cursor {
         }
     }
 
+    /// Returns how much of the audio `fragment` fits into the current segment, if the video's boundary
+    /// lies inside it. With whole fragments of another duration, the tracks' numbers would diverge.
+    pub fn find_audio_cut_us(&self, timing: &Timing, fragment: &Fragment) -> Option<i64> {
+        let (durations, session) = (timing.get_durations()?, &timing.sessions[&self.session]);
+        let boundary_us = self.predict_boundary(session, durations.nominal_us);
+        let limit_us =
+            self.segment_start_us + durations.target_us + TARGET_MARGIN_US - ROUNDING_TOLERANCE_US;
+        let spans_boundary = boundary_us - fragment.start_us > MAX_BOUNDARY_DISTANCE_US
+            && fragment.end_us > limit_us.min(boundary_us + MAX_BOUNDARY_DISTANCE_US);
+        (spans_boundary
+            && fragment.duration_us() > TARGET_MARGIN_US
+            && session.anchor.is_video
+            && !self.is_video
+            && !self.last)
+            .then(|| boundary_us.min(limit_us) - fragment.start_us)
+    }
+
     pub fn start_next_segment(&mut self, timing: &mut Timing) {
         if self.is_video && timing.get_durations().is_none() {
             let nominal_us = (self.end_us - self.segment_start_us).max(MIN_SEGMENT_DURATION_US);
@@ -192,7 +211,11 @@ impl Cursor {
     fn predict_last(&self, session: &mut Session, nominal_us: i64, fragment: &Fragment) -> bool {
         if !self.is_video {
             let boundary_us = self.predict_boundary(session, nominal_us);
-            return fragment.end_us + fragment.duration_us() / 2 >= boundary_us;
+            let mut distance_us = fragment.duration_us() / 2;
+            if session.anchor.is_video && fragment.sample_count > 1 {
+                distance_us = distance_us.min(MAX_BOUNDARY_DISTANCE_US);
+            }
+            return fragment.end_us + distance_us >= boundary_us;
         }
         let excess_us = self.end_us - self.segment_start_us - nominal_us;
         if excess_us > ROUNDING_TOLERANCE_US {

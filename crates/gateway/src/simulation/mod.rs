@@ -154,6 +154,7 @@ impl Simulation {
             }
             (0..self.gateways.len()).for_each(|index| self.run_gateway(index));
             self.time_us += STEP_US;
+            self.origins.time_us = self.time_us;
         }
     }
 

@@ -19,6 +19,8 @@ pub const STREAM: &str = "final";
 #[derive(Clone, Default)]
 pub struct Origins {
     sequencer: Sequencer,
+    /// Since the start of the event.
+    pub time_us: i64,
     tags: BTreeMap<Checksum, Tag>,
     /// Since the start of the event.
     pub commit_times_us: BTreeMap<Tag, i64>,
@@ -37,12 +39,15 @@ pub struct PublishedSegment {
 impl Origins {
     pub fn lookup_stream(&self) -> StreamLookup {
         let revision = Some(self.sequencer.revision());
+        let deletion_age_us =
+            (self.sequencer.get_deletion_time_us(STREAM)).map(|time_us| self.time_us - time_us);
         let stream = match self.sequencer.find_incarnation(STREAM, None) {
             Ok(stream) => stream,
             Err(Rejection::DeletedStream(_, tombstone)) => {
                 return StreamLookup::Deleted {
                     original_epoch: tombstone.epoch.to_string(),
                     revision,
+                    deletion_age_us,
                 };
             }
             Err(_) => return StreamLookup::Unknown,
@@ -54,6 +59,7 @@ impl Origins {
             let next = get_next_position(stream, id).unwrap_or_default();
             let track = &mut definition["tracks"][usize::from(id)];
             (track["next_msn"], track["next_part"]) = (json!(next.msn), json!(next.part));
+            track["codecs"] = json!(stream.definition.tracks[usize::from(id)].codecs);
             let newest_segment = stream.tracks[usize::from(id)].segments().back();
             track["in_gap"] = json!(newest_segment.is_some_and(Segment::is_gap));
             let parts = newest_segment.map_or(&[][..], |segment| &segment.parts);
@@ -75,6 +81,7 @@ impl Origins {
             idle_ms: progress.idle_ms,
             time_us: None,
             revision,
+            deletion_age_us,
         })
     }
 
@@ -164,6 +171,11 @@ impl Origins {
     }
 
     pub fn delete_stream(&mut self) {
+        self.apply_command(Command::RecordDeletionTime {
+            stream: STREAM.into(),
+            time_us: self.time_us,
+        })
+        .unwrap();
         self.apply_command(Command::DeleteStream {
             stream: STREAM.into(),
         })
@@ -247,7 +259,7 @@ impl Origins {
     }
 }
 
-fn create_definition() -> Value {
+pub fn create_definition() -> Value {
     json!({
         "target_duration_s": 2, "part_target_s": 0.5, "window_s": 7200, "segment_duration_us": 2_000_000,
         "tracks": [

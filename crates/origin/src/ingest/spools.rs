@@ -28,7 +28,17 @@ pub(super) async fn prepare_end(
     epoch: Option<Epoch>,
     is_forced: bool,
 ) -> IngestResult<()> {
-    let Some((writer, track_count)) = find_writer(origin, name, epoch).await? else {
+    if origin
+        .context
+        .config()
+        .nodes_with_role(Role::Gateway)
+        .next()
+        .is_none()
+    {
+        return Ok(());
+    }
+    origin.require_current_state().await?;
+    let Some((writer, track_count)) = find_writer(origin, name, epoch) else {
         return Ok(());
     };
     let requires_all = writer != WriterKind::OtherProgram && !is_forced;
@@ -47,9 +57,10 @@ pub(super) async fn prepare_discontinuity(
     name: &str,
     epoch: Option<Epoch>,
 ) -> IngestResult<()> {
-    let Some((WriterKind::Gateway, track_count)) = find_writer(origin, name, epoch).await? else {
+    let Some((WriterKind::Gateway, track_count)) = find_writer(origin, name, epoch) else {
         return Ok(());
     };
+    origin.require_current_state().await?;
     let result = wait_for_spools(origin, name, track_count, false).await;
     result.map_err(|error| {
         IngestError::PendingSpool(anyhow!(
@@ -59,21 +70,13 @@ pub(super) async fn prepare_discontinuity(
     })
 }
 
-/// Returns the stream's writer and its track count, or `None` if no gateway can publish to it.
-async fn find_writer(
-    origin: &Origin,
-    name: &str,
-    epoch: Option<Epoch>,
-) -> IngestResult<Option<(WriterKind, usize)>> {
+/// Returns the stream's writer and its track count, or `None` if it is absent or has ended.
+fn find_writer(origin: &Origin, name: &str, epoch: Option<Epoch>) -> Option<(WriterKind, usize)> {
     let config = origin.context.config();
-    if config.nodes_with_role(Role::Gateway).next().is_none() {
-        return Ok(None);
-    }
-    origin.require_current_state().await?;
     let sequencer = &origin.log.read_state().sequencer;
     let stream = match sequencer.find_incarnation(name, epoch) {
         Ok(stream) if !stream.ended => stream,
-        _ => return Ok(None),
+        _ => return None,
     };
     let max_idle_ms = MAX_IDLE_TARGET_DURATIONS * stream.definition.target_duration_us() / 1000;
     let (lease, progress) = (
@@ -96,7 +99,7 @@ async fn find_writer(
     } else {
         WriterKind::Absent
     };
-    Ok(Some((writer, stream.tracks.len())))
+    Some((writer, stream.tracks.len()))
 }
 
 async fn wait_for_spools(

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use super::{
     IngestState,
+    error::IngestError,
     parts::deserialize_flag,
     request::{IngestRequest, IngestResult},
     spools,
@@ -43,12 +44,13 @@ pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult {
     request.discard_body();
     request.origin.require_current_state().await?;
     let sequencer = &request.origin.log.read_state().sequencer;
-    let stream = sequencer.find_incarnation(&name, request.parse_epoch()?)?;
-    let headers = [(
-        "livetier-time",
-        jiff::Timestamp::now().as_microsecond().to_string(),
-    )];
-    Ok((headers, Json(describe_stream(sequencer, stream))).into_response())
+    let result = (sequencer.find_incarnation(&name, request.parse_epoch()?))
+        .map(|stream| Json(describe_stream(sequencer, stream)))
+        .map_err(IngestError::from);
+    let time = [("livetier-time", jiff::Timestamp::now().as_microsecond())];
+    let deletion_time = (sequencer.get_deletion_time_us(&name))
+        .map(|time_us| [("livetier-deletion-time", time_us)]);
+    Ok((time, deletion_time, result).into_response())
 }
 
 pub(super) async fn list_streams(
@@ -106,6 +108,7 @@ pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestRe
         end_date_us,
     } = request.parse_query()?;
     if writer.is_none() {
+        request.discard_body();
         spools::prepare_discontinuity(&request.origin, &stream, request.parse_epoch()?).await?;
     }
     let mut commands = Vec::from_iter(end_date_us.map(|end_date_us| Command::CheckEndDate {
@@ -194,8 +197,12 @@ pub(super) async fn delete_stream(mut request: IngestRequest) -> IngestResult<Js
     request.check_permission(Permission::Admin)?;
     let stream = request.parse_stream_name().await?;
     request.reject_query()?;
+    let time = Command::RecordDeletionTime {
+        stream: stream.clone(),
+        time_us: jiff::Timestamp::now().as_microsecond(),
+    };
     request
-        .commit_command(Command::DeleteStream { stream })
+        .commit_request(vec![time, Command::DeleteStream { stream }])
         .await
         .map(describe_outcome)
 }

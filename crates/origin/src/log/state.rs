@@ -75,7 +75,14 @@ impl Proposal {
 impl ReplicatedState {
     pub fn from_snapshot(snapshot: &Snapshot) -> Result<Self> {
         let state = match &snapshot.state[..] {
-            [FORMAT_VERSION, encoded @ ..] => postcard::from_bytes(encoded),
+            [FORMAT_VERSION, encoded @ ..] => {
+                postcard::take_from_bytes::<Self>(encoded).and_then(|(mut state, remainder)| {
+                    if !remainder.is_empty() {
+                        state.sequencer.deletion_times = postcard::from_bytes(remainder)?;
+                    }
+                    Ok(state)
+                })
+            }
             [1, encoded @ ..] => postcard::from_bytes(encoded).map(|state| Self {
                 applied: snapshot.last,
                 version_1: Some(state),
@@ -89,7 +96,7 @@ impl ReplicatedState {
     pub fn to_snapshot(&self) -> Snapshot {
         Snapshot {
             last: self.applied,
-            state: encode_with_version(self),
+            state: encode_with_version(&(self, &self.sequencer.deletion_times)),
         }
     }
 
@@ -226,6 +233,42 @@ mod tests {
         Proposal {
             id: state.create_proposal_id(rand::random()),
             operation,
+        }
+    }
+
+    #[test]
+    fn snapshot_opens_with_and_without_deletion_times() {
+        let definition = serde_json::json!({
+            "target_duration_s": 2, "part_target_s": 0.5, "window_s": 60,
+            "tracks": [{ "name": "audio", "kind": "audio", "bandwidth": 1000, "codecs": "mp4a.40.2" }],
+        });
+        let mut state = ReplicatedState::default();
+        for command in [
+            Command::CreateStream {
+                stream: "final".into(),
+                definition: serde_json::from_value(definition).unwrap(),
+                epoch: livetier_timeline::Epoch(1),
+            },
+            Command::RecordDeletionTime {
+                stream: "final".into(),
+                time_us: 7,
+            },
+            Command::DeleteStream {
+                stream: "final".into(),
+            },
+        ] {
+            state
+                .sequencer
+                .apply_command(&command, &mut Vec::new())
+                .unwrap();
+        }
+        let without_times = Snapshot {
+            state: encode_with_version(&state),
+            ..state.to_snapshot()
+        };
+        for (snapshot, expected) in [(state.to_snapshot(), Some(7)), (without_times, None)] {
+            let sequencer = ReplicatedState::from_snapshot(&snapshot).unwrap().sequencer;
+            assert_eq!(sequencer.get_deletion_time_us("final"), expected);
         }
     }
 

@@ -350,3 +350,38 @@ fn sample_that_spans_a_dropout_leaves_the_tracks_aligned() {
         }
     }
 }
+
+#[test]
+fn long_audio_fragments_are_cut_at_the_boundaries_of_the_video() {
+    for (video_frames, audio_frames) in [(75, 60), (74, 60), (61, 60), (180, 150), (60, 45)] {
+        let create_uploads = |track, segment_frames| {
+            let encoder = Encoder {
+                segment_frames,
+                fragment_us: 60 * SECOND_US,
+                delivery: Delivery::WholeSegments,
+                ..Encoder::new(1, &[track], 0..300)
+            };
+            encoder.list_uploads()
+        };
+        let uploads = [
+            create_uploads("v0", video_frames),
+            create_uploads("a0", audio_frames),
+        ];
+        let output = Gateway::default()
+            .serve_uploads(uploads.concat())
+            .check_complete();
+        let [video, audio] =
+            ["v0", "a0"].map(|track| output.list_parts(track).filter(|part| part.part == 0));
+        // The first audio segments are numbered before the video has shown its duration.
+        for (video, audio) in video.zip(audio).skip(40) {
+            assert_eq!(video.segment, audio.segment);
+            let distance_us = audio.start_us - video.start_us;
+            assert!(
+                distance_us.abs() <= 300_000,
+                "{video_frames} frames: segment {} is {distance_us} µs apart",
+                video.segment
+            );
+        }
+        assert_eq!(output.count_periods(), 1);
+    }
+}

@@ -437,3 +437,18 @@ fn run_continues_after_a_slow_reconnection_that_repeats_its_first_segment() {
         assert_eq!(serve_uploads(uploads).check_complete().count_periods(), 1);
     }
 }
+
+/// A known issue: these requests equal those of an encoder that reconnects.
+#[test]
+#[should_panic(expected = "the second run's first segment is missing")]
+fn identical_restart_after_one_segment_without_a_manifest_is_published() {
+    let output = serve_encoders(&[
+        Encoder::new(1, &TRACKS, 0..2),
+        Encoder::new(1, &TRACKS, 2..12),
+    ]);
+    assert_eq!(
+        output.list_samples("v0").len(),
+        12 * 30,
+        "the second run's first segment is missing"
+    );
+}

@@ -334,3 +334,77 @@ fn rest_of_a_segment_that_an_operator_interrupts_is_refused() {
             .contains(&FailureReason::Late)
     );
 }
+
+#[test]
+fn run_that_began_in_an_outage_after_the_end_is_published_after_the_deletion() {
+    let faults = [
+        (8.1..13.0, EncoderDown(0)),
+        (12.0..24.0, Outage),
+        (22.1..END_S, EncoderDown(0)),
+    ];
+    let mut simulation = Simulation::new(1, &faults);
+    simulation.run_until(10);
+    let command = Command::EndStream {
+        stream: STREAM.into(),
+    };
+    simulation.origins.apply_command(command).unwrap();
+    simulation.run_until(35);
+    simulation.origins.delete_stream();
+    simulation.finish_at(40);
+    simulation.assert_tracks("a7-10", "a7-10");
+    assert!(
+        simulation.gateways[0]
+            .failures
+            .contains(&FailureReason::Stalled)
+    );
+}
+
+#[test]
+fn deletion_excludes_a_track_that_joined_a_running_period() {
+    let mut simulation = Simulation::new(1, &[(0.0..10.0, TrackLoss(0, VIDEO))]);
+    simulation.run_until(20);
+    simulation.origins.delete_stream();
+    simulation.finish_at(40);
+    simulation.assert_tracks("", "");
+}
+
+#[test]
+fn deletion_discards_a_run_that_began_in_an_outage_before_it() {
+    for is_recreated in [false, true] {
+        let faults = [
+            (6.0..20.0, Outage),
+            (8.1..9.0, EncoderDown(0)),
+            (16.1..31.0, EncoderDown(0)),
+            (17.0..30.0, GatewayDown(0)),
+        ];
+        let mut simulation = Simulation::new(1, &faults);
+        simulation.run_until(22);
+        let origins = &mut simulation.origins;
+        origins.delete_stream();
+        if is_recreated {
+            origins
+                .handle_request(&Request::CreateStream, &[], 0)
+                .unwrap();
+        }
+        simulation.finish_at(40);
+        simulation.assert_tracks("a16-19", "a16-19");
+    }
+}
+
+/// A known issue: a gateway that is cut off confirms media by its latest status.
+#[test]
+#[should_panic(expected = "was confirmed and is not published")]
+fn media_is_not_confirmed_for_a_stream_that_another_writer_creates_with_another_codec() {
+    let mut simulation = Simulation::new(1, &[(0.3..20.0, Partition(0))]);
+    simulation.run_until(10);
+    let mut definition = crate::simulation::origins::create_definition();
+    definition["tracks"][VIDEO]["codecs"] = "hvc1.1.6.L93.B0".into();
+    let command = Command::CreateStream {
+        stream: STREAM.into(),
+        definition: serde_json::from_value(definition).unwrap(),
+        epoch: livetier_timeline::Epoch(1),
+    };
+    simulation.origins.apply_command(command).unwrap();
+    simulation.finish_at(30);
+    simulation.check_confirmed_parts().unwrap();
+}

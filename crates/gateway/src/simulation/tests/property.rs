@@ -108,30 +108,6 @@ fn gateways_with_the_same_bytes_publish_once_and_in_order_under_random_faults() 
     check_seeds(Variant::SharedEncoder, |_| Ok(()));
 }
 
-#[test]
-#[ignore]
-fn tmp_shared() {
-    check_seeds(Variant::SharedEncoder, |s| {
-        let p = s.list_published_tags();
-        anyhow::ensure!(
-            s.gateways
-                .iter()
-                .flat_map(|g| &g.replies)
-                .all(|(t, r)| r.is_err() || p.contains(t)),
-            "lost"
-        );
-        Ok(())
-    });
-}
-#[test]
-#[ignore]
-fn tmp_strict() {
-    check_seeds(
-        Variant::Standard,
-        Simulation::check_confirmed_parts_strictly,
-    );
-}
-
 /// Expected failure: with two gateways, some confirmed media is published by neither.
 /// Stops at the first seed that fails.
 #[test]
@@ -144,5 +120,12 @@ fn every_confirmed_track_and_index_is_published_under_random_faults() {
             Simulation::check_confirmed_parts_strictly,
         )
         .unwrap();
+    }
+}
+
+#[test]
+fn standby_with_all_tracks_replaces_a_new_writer_that_lacks_one_at_once() {
+    for seed in [10162, 17780, 17811, 19018, 19613] {
+        simulate_seed(seed, Variant::Standard, Simulation::check_confirmed_parts).unwrap();
     }
 }

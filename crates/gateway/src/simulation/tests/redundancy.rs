@@ -319,3 +319,49 @@ fn standby_with_the_same_bytes_repeats_nothing_after_an_encoder_pause() {
         simulation.check_confirmed_parts_strictly().unwrap();
     }
 }
+
+#[test]
+fn standby_that_has_waited_for_an_hour_repeats_nothing() {
+    for pause_s in [0.0, 6.0] {
+        let faults = [
+            (20.1..20.1 + pause_s, EncoderPause(0)),
+            (20.1..20.1 + pause_s, EncoderPause(1)),
+            (3600.2..END_S, GatewayDown(0)),
+        ];
+        let mut simulation = Simulation::new(2, &faults);
+        simulation.finish_at(3620 + pause_s as i64);
+        simulation.assert_segment_count(1810);
+    }
+}
+
+/// A known issue: the standby has no measurement of the writer's date offset.
+#[test]
+#[should_panic(expected = "repeats or reorders media")]
+fn takeover_just_after_the_start_of_a_standby_repeats_nothing_of_a_paused_encoder() {
+    let faults = [
+        (8.1..14.1, EncoderPause(0)),
+        (8.1..14.1, EncoderPause(1)),
+        (0.0..35.9, GatewayDown(1)),
+        (39.2..END_S, GatewayDown(0)),
+    ];
+    for simulation in simulate_delays(1, &faults) {
+        simulation.check_timeline().unwrap();
+    }
+}
+
+#[test]
+fn standby_that_starts_before_the_first_part_of_a_trailing_track_loses_nothing() {
+    for audio_lag_s in 3..=5 {
+        for start_s in 1..=6 {
+            let mut simulation = Simulation::new(2, &[(0.0..start_s as f64 - 0.1, GatewayDown(1))]);
+            simulation.gateways[0].has_peer = false;
+            simulation.encoders[0].lag_us = [0, audio_lag_s * SECOND_US];
+            simulation.run_until(start_s);
+            simulation.gateways[0].has_peer = true;
+            simulation.finish_at(30);
+            simulation.run_until(40);
+            simulation.check_timeline().unwrap();
+            simulation.check_confirmed_parts_strictly().unwrap();
+        }
+    }
+}

@@ -4,6 +4,8 @@
 //! before it asks the origins to pass it, and never passes a queued part. So a part that was
 //! confirmed to the encoder keeps its position in the stream.
 
+mod binding;
+
 use std::{
     cell::Cell,
     collections::{BTreeMap, VecDeque},
@@ -12,10 +14,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use livetier_publisher::api::{StreamLookup, StreamStatus};
+use livetier_publisher::api::StreamStatus;
 use livetier_synthetic::compute_hash;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 
+#[cfg(test)]
+pub(crate) use self::binding::StatusRequest;
 pub(crate) use crate::part::SpooledPart;
 use crate::{
     completion::compute_checksums,
@@ -68,13 +72,6 @@ pub(crate) struct SpoolReport {
     pub failures: Vec<Failure>,
     /// A part was acknowledged, or its media was found on the origins.
     pub has_progress: bool,
-}
-
-/// The spool's state when a request for the stream's status was sent.
-pub(crate) struct StatusRequest {
-    number: u64,
-    epoch_change_count: u64,
-    run_ids: Vec<(String, u64)>,
 }
 
 impl Spool {
@@ -234,6 +231,7 @@ impl Spool {
         {
             part.mark_removed(Ok(()));
             self.record_published_init(part.info());
+            self.bind_run(&part.info().track, part.info().get_run_id());
             self.retained.clear_parts();
             self.metrics.acknowledged_parts.inc();
             self.report.has_progress = true;
@@ -279,73 +277,6 @@ impl Spool {
     /// only occupies the name, and does not constrain this one's media.
     pub fn get_status(&self) -> Option<&StreamStatus> {
         (self.metadata.status.as_ref()).filter(|_| !self.metadata.is_earlier_stream)
-    }
-
-    /// Must be called before the request is sent.
-    pub fn begin_status_request(&mut self) -> StatusRequest {
-        self.sent_request_number += 1;
-        let run_ids = self
-            .newest_parts
-            .iter()
-            .map(|(track, part)| (track.clone(), part.info().get_run_id()));
-        StatusRequest {
-            number: self.sent_request_number,
-            epoch_change_count: self.epoch_change_count,
-            run_ids: run_ids.collect(),
-        }
-    }
-
-    /// Binds the encoder runs that began before `request` to the stream, or discards those that are
-    /// bound to a deleted one. A later run stays unbound, because it may follow a deletion.
-    pub fn apply_status(&mut self, request: StatusRequest, lookup: StreamLookup) {
-        // A concurrent request may have seen a later state.
-        if request.number < self.applied_request_number
-            || request.epoch_change_count != self.epoch_change_count
-        {
-            return;
-        }
-        self.applied_request_number = request.number;
-        let is_recovered = (self
-            .metadata
-            .status
-            .as_ref()
-            .and_then(|status| status.revision))
-        .is_some_and(|revision| lookup.follows_recovery(revision));
-        self.is_metadata_changed |= is_recovered;
-        // A forced recovery can lose the stream, and bring back an earlier one of its name or that one's deletion.
-        let is_lost = match &lookup {
-            StreamLookup::Unknown => true,
-            StreamLookup::Deleted { original_epoch, .. } => {
-                is_recovered && self.metadata.epoch.as_ref() != Some(original_epoch)
-            }
-            StreamLookup::Found(status) => {
-                is_recovered && status.previous_epoch != self.metadata.epoch
-            }
-        };
-        let status = match lookup {
-            StreamLookup::Found(status) => Some(status),
-            StreamLookup::Deleted { .. } | StreamLookup::Unknown => None,
-        };
-        let epoch = status.as_ref().map(|status| status.original_epoch.clone());
-        if self.metadata.epoch != epoch {
-            self.metadata.is_earlier_stream =
-                is_lost && status.as_ref().is_some_and(|status| status.ended);
-            self.metadata.epoch = epoch;
-            self.epoch_change_count += 1;
-            self.unbind_runs(!is_lost);
-        }
-        let was_ended = self.get_status().map(|status| status.ended);
-        self.metadata.status = status;
-        let is_ended = self.get_status().map(|status| status.ended);
-        self.is_metadata_changed |= was_ended != is_ended;
-        match is_ended {
-            Some(true) => self.discard_parts(&DiscardReason::StreamEnded, |_| true),
-            Some(false) => request
-                .run_ids
-                .iter()
-                .for_each(|(track, run_id)| self.bind_run(track, *run_id)),
-            None => {}
-        }
     }
 
     pub fn get_metadata(&self) -> &SpoolMetadata {
@@ -488,40 +419,6 @@ impl Spool {
                 .replace(hash);
             self.is_metadata_changed |= previous != Some(hash);
         }
-    }
-
-    /// The metadata file may be missing or older than the part.
-    fn restore_binding(&mut self, header: &PartHeader) {
-        if self.metadata.epoch.is_none() {
-            self.metadata.epoch.clone_from(&header.epoch);
-        }
-        if header.epoch.is_some() && header.epoch == self.metadata.epoch {
-            self.bind_run(&header.info.track, header.info.get_run_id());
-        }
-    }
-
-    fn bind_run(&mut self, track: &str, run_id: u64) {
-        let bound_run_id = &mut self.get_track_metadata_mut(track).bound_run_id;
-        if *bound_run_id < Some(run_id) {
-            *bound_run_id = Some(run_id);
-            self.is_metadata_changed = true;
-        }
-    }
-
-    fn unbind_runs(&mut self, is_deleted: bool) {
-        self.is_metadata_changed = true;
-        self.clear_published_inits();
-        self.retained.clear_parts();
-        let mut deleted_run_ids = BTreeMap::new();
-        for (name, track) in &mut self.metadata.tracks {
-            track.deleted_run_id = track
-                .deleted_run_id
-                .max(track.bound_run_id.take().filter(|_| is_deleted));
-            deleted_run_ids.extend(track.deleted_run_id.map(|run_id| (name.clone(), run_id)));
-        }
-        self.discard_parts(&DiscardReason::StreamDeleted, |part| {
-            Some(&part.info().get_run_id()) <= deleted_run_ids.get(&part.info().track)
-        });
     }
 
     fn get_track_metadata_mut(&mut self, track: &str) -> &mut TrackMetadata {

@@ -1,0 +1,14 @@
+# G53: an operator's discontinuity dropped confirmed media
+
+**Found by** a model reviewer.
+
+**Symptom.** After `POST .../discontinuity` on a gateway's stream, the rest of the open segment got 200 and was not published.
+
+**Cause.** The gateway took the request for a takeover, and the segment for one that the new writer covers.
+
+**Fix.** The rest cannot follow a discontinuity, because it has no key frame. It now gets 409 `late`. The origin first waits
+for a backlog, whose requests have had their replies.
+
+**Cost.** A request without `writer` takes as long as the gateway's backlog.
+
+**Tests.** `outages::rest_of_a_segment_that_an_operator_interrupts_is_refused`, `gateway_spools::discontinuity_without_a_writer_waits_for_the_backlog`.

@@ -1,0 +1,17 @@
+# G58: a deleted stream's spool opened its successor
+
+**Found by** a model tester of the gateway.
+
+**Symptom.** An encoder restarted during an outage, and the stream was deleted while the gateway was down. The next stream began with 8 s of that run.
+
+**Cause.** A run that no status has followed may have begun before or after the deletion. The gateway assumed after.
+
+**Fix.** The origins record the time of a deletion. The gateway discards each run of which a spooled part is older. It compares
+ages, so its clock need not agree with theirs. The sequencer's own clock was rejected: it stops without a quorum, so a run
+that began in an outage after the deletion would seem older than that.
+
+**Cost.** The log has a new command, `RecordDeletionTime`, and the snapshot an optional last section. Older data opens unchanged.
+A difference between the origins' clocks moves the boundary by as much.
+
+**Tests.** `outages::deletion_discards_a_run_that_began_in_an_outage_before_it` failed before.
+`state::tests::snapshot_opens_with_and_without_deletion_times`, `tests/cases/run G58`.
