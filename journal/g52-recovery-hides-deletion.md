@@ -6,8 +6,9 @@
 
 **Cause.** After a recovery, any other epoch counted as an earlier stream that a backup had brought back.
 
-**Fix.** The status names the latest deleted stream (`previous_epoch`). If that is the gateway's own, it discards the spool.
+**Fix.** The status names the last 16 deleted streams of the name. If the gateway's own is among them, it discards the spool.
+A first version named only the latest. A model tester deleted the stream twice, after a power cut that counted as a recovery.
 
-**Cost.** One field in the status. A gateway that misses two deletions of the name and a recovery still publishes its spool (read, not run).
+**Cost.** One header in the status.
 
 **Tests.** `outages::recovery_does_not_publish_the_spool_of_a_deleted_stream_into_its_successor` failed before.

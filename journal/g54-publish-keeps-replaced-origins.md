@@ -6,7 +6,7 @@
 
 **Cause.** `publish` read its configuration once.
 
-**Fix.** It reads the configuration and the token once a second, and rebuilds its client if the addresses or the token have changed.
+**Fix.** It reads its files once a second, and rebuilds its client if the addresses, the authorities or the token have changed.
 
 **Cost.** None measured.
 

@@ -24,8 +24,8 @@ impl ControlClient {
         Ok(status.encoders)
     }
 
-    /// Waits until no gateway that answers has a backlog of the stream `name`. With `requires_all`,
-    /// fails if a gateway does not answer.
+    /// Waits until no gateway that answers has a backlog of the stream `name`, or a part from before
+    /// this call. With `requires_all`, fails if a gateway does not answer.
     pub async fn wait_for_spools(
         &self,
         name: &str,
@@ -34,7 +34,9 @@ impl ControlClient {
     ) -> Result<()> {
         let gateways = Vec::from_iter(self.config.nodes_with_role(Role::Gateway));
         let (mut min_count, mut progressed_at) = (u64::MAX, Instant::now());
+        let started_at = Instant::now();
         loop {
+            let elapsed_ms = started_at.elapsed().as_millis() as u64;
             let statuses = join_all(gateways.iter().map(|node| self.fetch_encoders(node))).await;
             for (node, status) in gateways.iter().zip(&statuses) {
                 if let Err(error) = status
@@ -54,7 +56,9 @@ impl ControlClient {
                         .idle_ms
                         .is_some_and(|idle_ms| u128::from(idle_ms) < POLL_INTERVAL.as_millis());
                 let max_count = u64::from(is_running) * MAX_LIVE_PENDING_PARTS * track_count as u64;
-                encoder.stream == name && encoder.pending_parts > max_count
+                encoder.stream == name
+                    && (encoder.pending_parts > max_count
+                        || encoder.pending_age_ms >= Some(elapsed_ms))
             };
             let encoders = statuses.iter().flatten().flatten();
             let part_count: u64 = encoders

@@ -46,7 +46,6 @@ pub(crate) struct ForwarderContext {
 pub(crate) enum Request {
     /// The reply must be passed to [`Spool::apply_status`] first.
     FetchStatus,
-    /// Succeeds without effect if the spool does not show the definition yet.
     CreateStream,
     BeginPeriod {
         epoch: String,
@@ -69,6 +68,8 @@ pub(crate) enum Request {
 pub(crate) enum RequestError {
     Spool(io::Error),
     Origin(IngestError),
+    /// The spool does not show the stream's definition yet.
+    NoDefinition,
 }
 
 pub(crate) struct Forwarder {

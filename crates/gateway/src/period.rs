@@ -319,7 +319,7 @@ impl PeriodForwarder {
                 }
                 DiscardReason::Incompatible(error.to_string())
             }
-            RequestError::Origin(_) => return,
+            RequestError::Origin(_) | RequestError::NoDefinition => return,
             RequestError::Spool(error) => {
                 let cause = format!("cannot read {}: {error}", head.path.display());
                 let is_missing = error.kind() == io::ErrorKind::NotFound

@@ -157,6 +157,9 @@ impl Stream {
         status.publish_delay_ms = state
             .publish_delay_us
             .and_then(|delay_us| u32::try_from(delay_us / 1000).ok());
+        status.pending_age_ms = (state.spool.list_heads())
+            .map(|part| (get_time_us() - part.info().received_at_us).max(0) as u64 / 1000)
+            .max();
         status.pending_parts = state.spool.count_parts() as u64;
     }
 }

@@ -196,7 +196,7 @@ async fn send_request(stream: &Stream, request: &Request) -> Result<(), RequestE
     let client = &stream.services.client;
     let result = match request {
         Request::FetchStatus => stream.refresh_status_with_spooled_tracks().await,
-        Request::CreateStream => create_stream(stream).await,
+        Request::CreateStream => return create_stream(stream).await,
         Request::BeginPeriod {
             epoch,
             request_id,
@@ -233,17 +233,18 @@ async fn send_request(stream: &Stream, request: &Request) -> Result<(), RequestE
     result.map_err(RequestError::Origin)
 }
 
-async fn create_stream(stream: &Stream) -> Result<(), IngestError> {
+async fn create_stream(stream: &Stream) -> Result<(), RequestError> {
     let window_s = stream.services.context.config().gateway.window_s;
     let derived = definition::derive_from_spool(&stream.state.lock(), window_s);
     let Some(definition) = derived else {
-        return Ok(());
+        return Err(RequestError::NoDefinition);
     };
     stream
         .services
         .client
         .create_stream(&stream.name, &definition)
-        .await?;
+        .await
+        .map_err(RequestError::Origin)?;
     tracing::info!(
         stream = stream.name,
         track_count = definition.tracks.len(),

@@ -90,6 +90,9 @@ pub struct EncoderStatus {
     pub idle_ms: Option<u64>,
     /// Parts that are spooled and not yet acknowledged.
     pub pending_parts: u64,
+    /// The time since the arrival of the oldest of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pending_age_ms: Option<u64>,
     pub rejected_requests: u64,
     /// The cause of the latest rejection, until the encoder recovers.
     pub last_error: Option<String>,

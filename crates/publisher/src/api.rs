@@ -66,8 +66,6 @@ pub struct StreamStatus {
     pub writer_first_msn: Option<u64>,
     /// The epoch with which the stream was created. A forced recovery does not change it.
     pub original_epoch: String,
-    /// The `original_epoch` of the latest deleted stream of this name.
-    pub previous_epoch: Option<String>,
     /// The latest date at which a track's media ends, in microseconds since the Unix epoch.
     pub end_date_us: Option<i64>,
     /// The time since the stream's creation, last part or end, while the origins had a quorum.
@@ -75,11 +73,18 @@ pub struct StreamStatus {
     /// The wall clock of the origin that answered, from the `Livetier-Time` header.
     #[serde(skip)]
     pub time_us: Option<i64>,
-    /// The time since the stream `previous_epoch` was deleted.
     #[serde(skip)]
-    pub deletion_age_us: Option<i64>,
+    pub deletions: Deletions,
     /// From the `Livetier-Revision` header.
     pub revision: Option<u64>,
+}
+
+/// The latest deleted streams of one name.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Deletions {
+    pub original_epochs: Vec<String>,
+    /// The time since the last deletion.
+    pub age_us: Option<i64>,
 }
 
 /// What the origins know about a stream name.
@@ -90,7 +95,7 @@ pub enum StreamLookup {
     Deleted {
         original_epoch: String,
         revision: Option<u64>,
-        deletion_age_us: Option<i64>,
+        deletions: Deletions,
     },
     Unknown,
 }
@@ -163,15 +168,12 @@ pub fn has_recovery_between(earlier_revision: u64, later_revision: u64) -> bool 
 }
 
 impl StreamLookup {
-    /// Returns the time since the latest deletion of a stream of this name, if the origins know it.
-    pub fn get_deletion_age_us(&self) -> Option<i64> {
+    /// Returns `None` for a name that the origins do not know.
+    pub fn get_deletions(&self) -> Option<&Deletions> {
         match self {
-            Self::Found(StreamStatus {
-                deletion_age_us, ..
-            })
-            | Self::Deleted {
-                deletion_age_us, ..
-            } => *deletion_age_us,
+            Self::Found(StreamStatus { deletions, .. }) | Self::Deleted { deletions, .. } => {
+                Some(deletions)
+            }
             Self::Unknown => None,
         }
     }

@@ -19,7 +19,8 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     api::{
-        ConflictReason, PartUpload, StreamDefinition, StreamLookup, StreamStatus, TrackDefinition,
+        ConflictReason, Deletions, PartUpload, StreamDefinition, StreamLookup, StreamStatus,
+        TrackDefinition,
     },
     exchange::{Attempt, Reply, Request},
     generation::GenerationFence,
@@ -32,6 +33,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const HISTORY_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const EPOCH_HEADER: &str = "livetier-epoch";
 const TIME_HEADER: &str = "livetier-time";
+const DELETED_EPOCHS_HEADER: &str = "livetier-deleted-epochs";
 const DELETION_TIME_HEADER: &str = "livetier-deletion-time";
 const REVISION_HEADER: &str = "livetier-revision";
 const PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -206,17 +208,16 @@ impl IngestClient {
     /// Like [`Self::get_stream`], but tells a deleted stream from an unknown one.
     pub async fn lookup_stream(&self, stream: &str) -> Result<StreamLookup, IngestError> {
         let reply = self
-            .fetch_reply(Request::new(Method::GET, stream.into(), Bytes::new()))
+            .fetch_reply(
+                Request::new(Method::GET, stream.into(), Bytes::new())
+                    .add_parameter("checksums", Some(true)),
+            )
             .await?;
-        // A negative age shows that the clocks of two origins differ.
-        let deletion_age_us = (reply.time_us.zip(reply.deletion_time_us))
-            .map(|(now_us, time_us)| now_us.saturating_sub(time_us))
-            .filter(|age_us| *age_us >= 0);
         if reply.status != StatusCode::NOT_FOUND {
             return Ok(StreamLookup::Found(StreamStatus {
                 time_us: reply.time_us,
                 revision: reply.revision,
-                deletion_age_us,
+                deletions: reply.deletions.clone(),
                 ..reply.check_status()?.parse_json()?
             }));
         }
@@ -224,7 +225,7 @@ impl IngestClient {
             Some(original_epoch) => StreamLookup::Deleted {
                 original_epoch,
                 revision: reply.revision,
-                deletion_age_us,
+                deletions: reply.deletions.clone(),
             },
             None => StreamLookup::Unknown,
         })
@@ -506,7 +507,7 @@ impl IngestClient {
             location,
             revision,
             time_us: parse_header(&response, TIME_HEADER),
-            deletion_time_us: parse_header(&response, DELETION_TIME_HEADER),
+            deletions: parse_deletions(&response),
             body: response.bytes().await?,
         };
         attempt.locations = reply.list_locations();
@@ -517,6 +518,19 @@ impl IngestClient {
             reply.parse_error().error
         );
         Ok(reply)
+    }
+}
+
+fn parse_deletions(response: &reqwest::Response) -> Deletions {
+    let epochs: String = parse_header(response, DELETED_EPOCHS_HEADER).unwrap_or_default();
+    let times_us = parse_header::<i64>(response, TIME_HEADER)
+        .zip(parse_header(response, DELETION_TIME_HEADER));
+    Deletions {
+        original_epochs: epochs.split_terminator(',').map(String::from).collect(),
+        // A negative age shows that the clocks of two origins differ.
+        age_us: times_us
+            .map(|(now_us, time_us)| now_us.saturating_sub(time_us))
+            .filter(|age_us| *age_us >= 0),
     }
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
     IngestError,
-    api::{ConflictReason, PartUpload},
+    api::{ConflictReason, Deletions, PartUpload},
 };
 
 /// One HTTP exchange, as the upload record needs it. Times are microseconds since the Unix epoch.
@@ -49,7 +49,7 @@ pub(crate) struct Reply {
     pub status: StatusCode,
     pub location: Option<String>,
     pub time_us: Option<i64>,
-    pub deletion_time_us: Option<i64>,
+    pub deletions: Deletions,
     pub revision: Option<u64>,
     pub body: Bytes,
 }

@@ -1,22 +1,37 @@
 //! The times of deletions, by which a gateway tells the media of a deleted stream from its successor's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use livetier_timeline::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::{Outcome, Rejection, Sequencer};
 
-/// For each name, the original epoch of its stream and the time in µs at the latest deletion request.
+const MAX_DELETIONS_PER_NAME: usize = 16;
+
+/// For each name, the original epoch and the time in µs of its latest deletion requests, newest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct DeletionTimes(BTreeMap<String, (Epoch, i64)>);
+pub struct DeletionTimes(BTreeMap<String, Vec<(Epoch, i64)>>);
 
 impl Sequencer {
     /// Returns when the stream of [`Self::get_tombstone`] was deleted, in µs since the Unix epoch.
     pub fn get_deletion_time_us(&self, name: &str) -> Option<i64> {
-        let (tombstone, &(epoch, time_us)) =
-            (self.get_tombstone(name)?, self.deletion_times.0.get(name)?);
-        (tombstone.epoch == epoch && !tombstone.is_expired).then_some(time_us)
+        let tombstone = self
+            .get_tombstone(name)
+            .filter(|tombstone| !tombstone.is_expired)?;
+        let mut deletions = self.deletion_times.0.get(name)?.iter();
+        deletions.find_map(|&(epoch, time_us)| (epoch == tombstone.epoch).then_some(time_us))
+    }
+
+    /// Returns the original epochs of the latest streams called `name` that were deleted.
+    pub fn list_deleted_epochs(&self, name: &str) -> BTreeSet<Epoch> {
+        let deletions = self.deletion_times.0.get(name).into_iter().flatten();
+        // A stale request leaves a time, but deletes nothing.
+        deletions
+            .map(|(epoch, _)| *epoch)
+            .filter(|epoch| self.find_incarnation(name, Some(*epoch)).is_err())
+            .chain(self.get_tombstone(name).map(|tombstone| tombstone.epoch))
+            .collect()
     }
 
     /// The `DeleteStream` that follows reports a stream that does not exist.
@@ -29,7 +44,10 @@ impl Sequencer {
         if let Some(progress) = stream.and_then(|stream| self.get_progress(stream.epoch)) {
             let times = &mut self.deletion_times.0;
             times.retain(|other, _| self.names.contains_name(other));
-            times.insert(name.into(), (progress.original_epoch, time_us));
+            let deletions = times.entry(name.into()).or_default();
+            deletions.retain(|(epoch, _)| *epoch != progress.original_epoch);
+            deletions.insert(0, (progress.original_epoch, time_us));
+            deletions.truncate(MAX_DELETIONS_PER_NAME);
         }
         Ok(Outcome::Unchanged)
     }

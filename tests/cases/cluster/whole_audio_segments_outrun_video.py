@@ -34,7 +34,8 @@ async def run_scenario(cluster) -> None:
                 "gap" if ticks is None else round(ticks / timescale, 1)
             )
         log_event(f"{track} starts: {list(periods.values())}")
-        earlier, later, *_ = periods.values()
+        earlier, *others = periods.values()
+        later = [time_s for period in others for time_s in period]
         if earlier.count("gap") > 1:
             cluster.add_violation(
                 "false gaps", f"track={track} has {earlier.count('gap')} gaps, although no media is missing"

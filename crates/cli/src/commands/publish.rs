@@ -56,6 +56,7 @@ struct ClientSettings {
     config: Config,
     origins: Vec<String>,
     token: String,
+    authorities: Vec<u8>,
 }
 
 impl ClientSettings {
@@ -68,11 +69,12 @@ impl ClientSettings {
                 urls => urls.iter().map(ToString::to_string).collect(),
             },
             token: access.read_token(TokenScope::Ingest)?,
+            authorities: std::fs::read(&access.config.ca_certificate).unwrap_or_default(),
             config: access.config,
         })
     }
 
-    /// Applies replaced origins and tokens to `client`. Invalid files leave it unchanged.
+    /// Applies replaced origins, tokens and authorities to `client`. Invalid files leave it unchanged.
     async fn follow_changes(
         mut self,
         client: IngestClient,
@@ -82,7 +84,8 @@ impl ClientSettings {
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
             if let Ok(latest) = Self::load(&location, &urls)
-                && (&latest.origins, &latest.token) != (&self.origins, &self.token)
+                && (&latest.origins, &latest.token, &latest.authorities)
+                    != (&self.origins, &self.token, &self.authorities)
                 && let Ok(builder) = latest.config.create_client_builder()
                 && client.reconfigure(builder, &latest.origins).is_ok()
             {

@@ -39,15 +39,23 @@ pub struct PublishedSegment {
 impl Origins {
     pub fn lookup_stream(&self) -> StreamLookup {
         let revision = Some(self.sequencer.revision());
-        let deletion_age_us =
-            (self.sequencer.get_deletion_time_us(STREAM)).map(|time_us| self.time_us - time_us);
+        let deletions = api::Deletions {
+            original_epochs: self
+                .sequencer
+                .list_deleted_epochs(STREAM)
+                .iter()
+                .map(Epoch::to_string)
+                .collect(),
+            age_us: (self.sequencer.get_deletion_time_us(STREAM))
+                .map(|time_us| self.time_us - time_us),
+        };
         let stream = match self.sequencer.find_incarnation(STREAM, None) {
             Ok(stream) => stream,
             Err(Rejection::DeletedStream(_, tombstone)) => {
                 return StreamLookup::Deleted {
                     original_epoch: tombstone.epoch.to_string(),
                     revision,
-                    deletion_age_us,
+                    deletions,
                 };
             }
             Err(_) => return StreamLookup::Unknown,
@@ -75,13 +83,11 @@ impl Origins {
             writer_term: lease.writer_term,
             writer_first_msn: progress.writer_first_msn,
             original_epoch: progress.original_epoch.to_string(),
-            previous_epoch: (self.sequencer.get_tombstone(STREAM))
-                .map(|tombstone| tombstone.epoch.to_string()),
             end_date_us: progress.end_date_us,
             idle_ms: progress.idle_ms,
             time_us: None,
             revision,
-            deletion_age_us,
+            deletions,
         })
     }
 

@@ -48,17 +48,14 @@ impl Spool {
         .is_some_and(|revision| lookup.follows_recovery(revision));
         self.is_metadata_changed |= is_recovered;
         // A forced recovery can lose the stream, and bring back an earlier one of its name or that one's deletion.
-        let is_lost = match &lookup {
-            StreamLookup::Unknown => true,
-            StreamLookup::Deleted { original_epoch, .. } => {
-                is_recovered && self.metadata.epoch.as_ref() != Some(original_epoch)
-            }
-            StreamLookup::Found(status) => {
-                is_recovered && status.previous_epoch != self.metadata.epoch
-            }
-        };
+        let is_lost = lookup.get_deletions().is_none_or(|deletions| {
+            is_recovered
+                && (self.metadata.epoch.as_ref())
+                    .is_none_or(|epoch| !deletions.original_epochs.contains(epoch))
+        });
         let deleted_at_us = lookup
-            .get_deletion_age_us()
+            .get_deletions()
+            .and_then(|deletions| deletions.age_us)
             .map(|age_us| request.sent_at_us - age_us);
         let status = match lookup {
             StreamLookup::Found(status) => Some(status),

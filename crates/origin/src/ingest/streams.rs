@@ -39,18 +39,31 @@ pub(super) async fn create_stream(mut request: IngestRequest) -> IngestResult {
 }
 
 pub(super) async fn get_stream(mut request: IngestRequest) -> IngestResult {
+    #[derive(Deserialize)]
+    struct StateQuery {
+        #[serde(default, deserialize_with = "deserialize_flag")]
+        checksums: bool,
+    }
     let name = request.parse_stream_name().await?;
     request.check_read_permission(&name)?;
+    let StateQuery { checksums } = request.parse_query()?;
     request.discard_body();
     request.origin.require_current_state().await?;
     let sequencer = &request.origin.log.read_state().sequencer;
     let result = (sequencer.find_incarnation(&name, request.parse_epoch()?))
-        .map(|stream| Json(describe_stream(sequencer, stream)))
+        .map(|stream| Json(describe_stream(sequencer, stream, checksums)))
         .map_err(IngestError::from);
     let time = [("livetier-time", jiff::Timestamp::now().as_microsecond())];
     let deletion_time = (sequencer.get_deletion_time_us(&name))
         .map(|time_us| [("livetier-deletion-time", time_us)]);
-    Ok((time, deletion_time, result).into_response())
+    let epochs = Vec::from_iter(
+        sequencer
+            .list_deleted_epochs(&name)
+            .iter()
+            .map(Epoch::to_string),
+    );
+    let epochs = (!epochs.is_empty()).then(|| [("livetier-deleted-epochs", epochs.join(","))]);
+    Ok((time, deletion_time, epochs, result).into_response())
 }
 
 pub(super) async fn list_streams(
@@ -84,6 +97,7 @@ fn render_stream_list(origin: &Origin, names: &BTreeSet<Arc<str>>) -> String {
         Some(describe_stream(
             sequencer,
             sequencer.timeline().find_stream(name)?,
+            false,
         ))
     });
     let texts = Vec::from_iter(descriptions.map(|description| description.to_string()));
@@ -249,15 +263,12 @@ fn describe_outcome(outcome: Outcome) -> Json<Value> {
     })
 }
 
-fn describe_stream(sequencer: &Sequencer, stream: &Stream) -> Value {
+fn describe_stream(sequencer: &Sequencer, stream: &Stream, has_checksums: bool) -> Value {
     let mut description = json!(stream.definition);
     description["name"] = json!(stream.name);
     description["epoch"] = json!(stream.epoch.to_string());
     description["started"] = json!(get_next_position(stream, TrackId(0)).is_some());
     description["ended"] = json!(stream.ended);
-    if let Some(tombstone) = sequencer.get_tombstone(&stream.name) {
-        description["previous_epoch"] = json!(tombstone.epoch.to_string());
-    }
     if let Some(lease) = sequencer.get_writer_lease(stream.epoch) {
         description["writer"] = json!(lease.writer);
         description["writer_term"] = json!(lease.writer_term);
@@ -275,7 +286,9 @@ fn describe_stream(sequencer: &Sequencer, stream: &Stream) -> Value {
         track["next_part"] = json!(next.part);
         let newest_segment = stream.tracks[usize::from(id)].segments().back();
         track["in_gap"] = json!(newest_segment.is_some_and(Segment::is_gap));
-        let parts = newest_segment.map_or(&[][..], |segment| &segment.parts);
+        let parts = newest_segment
+            .filter(|_| has_checksums)
+            .map_or(&[][..], |segment| &segment.parts);
         track["first_part_checksum"] = json!(parts.first().map(|part| part.checksum.to_string()));
         track["last_part_checksum"] = json!(parts.last().map(|part| part.checksum.to_string()));
         remove_unset_fields(track, &[Value::Null, json!(false), json!([])]);

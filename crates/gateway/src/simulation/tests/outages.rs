@@ -281,10 +281,12 @@ fn recovery_does_not_publish_the_spool_of_a_deleted_stream_into_its_successor() 
     );
     simulation.run_until(16);
     let origins = &mut simulation.origins;
-    origins.delete_stream();
-    origins
-        .handle_request(&Request::CreateStream, &[], 0)
-        .unwrap();
+    for epoch in 0..2 {
+        origins.delete_stream();
+        origins
+            .handle_request(&Request::CreateStream, &[], epoch)
+            .unwrap();
+    }
     origins.force_recovery(origins.clone());
     simulation.finish_at(60);
     simulation.assert_tracks("a11-29", "a11-29");

@@ -1,0 +1,40 @@
+"""After the documented rotation of the authority, a running `livetier publish` cannot connect to any origin again.
+
+Promise: SE-7.
+Trigger: the three steps of docs/security.md, and then its rolling restart. `--control` renews the certificates instead.
+Expected: the stream advances after each origin's restart.
+"""
+
+from operator_procedure_support import *
+
+ROTATION_STEPS = (
+    "cat old-ca.pem next/ca.pem > cluster/ca.pem",
+    "cat next/ca.pem old-ca.pem > cluster/ca.pem && cp next/secrets/ca.key cluster/secrets/",
+    "cp next/ca.pem cluster/ca.pem",
+)
+
+
+def find_violations(deployment: Deployment) -> list[str]:
+    deployment.start_cluster()
+    deployment.start_process("publish", [BINARY, "publish", *CONFIG_ARGUMENTS, "--stream", "final", "--demo"])
+    require_condition(wait_until(lambda: get_stream(deployment, "final").get("started"), 15), "no stream after 15 s")
+    if IS_CONTROL:
+        deployment.apply_changes("--renew")
+    else:
+        deployment.run_command("init", "hosts.txt", "--output-dir", "next")
+        shutil.copy(deployment.directory / "cluster/ca.pem", deployment.directory / "old-ca.pem")
+        for step in ROTATION_STEPS:
+            subprocess.run(step, shell=True, cwd=deployment.directory, check=True)
+            deployment.apply_changes()
+    for name in ORIGINS:
+        log_command(deployment, "status", "--check")
+        deployment.restart_node(deployment.nodes[name])
+        time.sleep(1)
+        position = deployment.get_live_position("final")
+        if not wait_until(lambda position=position: deployment.get_live_position("final") > position, 20):
+            log_command(deployment, "status", "--check")
+            return [f"the stream stays at {position} for 20 s after the restart of {name}, with all origins ready"]
+    return []
+
+
+run_case(find_violations)
