@@ -178,6 +178,7 @@ impl DownloadTracker {
                 download_msn.saturating_sub(max_buffered_count),
                 download_msn,
             )
+            .max(downloads.first_listed_msn.unwrap_or(0).min(download_msn))
             .min(view.first_live_msn);
         (downloads.first_listed_msn, record.first_listed_msn) = (Some(first_msn), Some(first_msn));
         if first_msn < view.first_live_msn {

@@ -137,3 +137,17 @@ async fn viewer_that_has_played_at_another_edge_loses_its_earlier_position() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn media_sequence_number_does_not_fall_between_the_connections_of_a_trailing_viewer() {
+    let mut playback = Playback::start(true).await;
+    let mut first_msns = Vec::new();
+    for msn in 16..28 {
+        playback.fetch_file(0, &format!("s{msn}.m4s")).await;
+        playback.publish_segments(3).await;
+        for connection in [msn, 1] {
+            first_msns.push(playback.fetch_first_msn(connection, "live.m3u8").await);
+        }
+    }
+    assert!(first_msns.is_sorted(), "{first_msns:?}");
+}
