@@ -16,6 +16,9 @@ const RANK_COUNT: usize = 16;
 pub enum Class {
     /// The client sent something or read something, or has only just connected. First in, first out.
     Interactive,
+    /// Input from a client whose live response waits for flow control. A part needs several such round
+    /// trips, so they must not each wait behind joins. First in, first out.
+    WindowUpdate,
     /// The handler released held requests. A cyclic [`Scan`] serves them, so each viewer
     /// has the same position after every publication, and sees a constant delay instead of jitter.
     FanOut,
@@ -29,6 +32,7 @@ pub enum Class {
 #[derive(Default)]
 pub struct Schedule {
     interactive: Queue,
+    window_updates: Queue,
     handshakes: Queue,
     retries: Queue,
     fan_out: Scan,
@@ -74,6 +78,7 @@ impl Schedule {
 
     pub fn has_only_retries(&self) -> bool {
         self.interactive.order.is_empty()
+            && self.window_updates.order.is_empty()
             && self.handshakes.order.is_empty()
             && !self.is_scanning()
             && self.bulk.is_empty()
@@ -122,6 +127,7 @@ impl Schedule {
     pub fn push(&mut self, class: Class, index: usize) {
         match class {
             Class::Interactive => self.interactive.push(index),
+            Class::WindowUpdate => self.window_updates.push(index),
             Class::Handshake => self.handshakes.push(index),
             Class::Retry => self.retries.push(index),
             Class::FanOut => self.fan_out.push(index),
@@ -132,6 +138,7 @@ impl Schedule {
     pub fn peek(&self, class: Class) -> Option<usize> {
         match class {
             Class::Interactive => self.interactive.order.front().copied(),
+            Class::WindowUpdate => self.window_updates.order.front().copied(),
             Class::Handshake if self.is_serving_newest_handshakes() => {
                 self.handshakes.order.back().copied()
             }
@@ -144,6 +151,7 @@ impl Schedule {
     pub fn pop(&mut self, class: Class) -> Option<usize> {
         match class {
             Class::Interactive => self.interactive.pop_oldest(),
+            Class::WindowUpdate => self.window_updates.pop_oldest(),
             Class::Handshake if self.is_serving_newest_handshakes() => self.handshakes.pop_newest(),
             Class::Handshake => self.handshakes.pop_oldest(),
             Class::Retry => self.retries.pop_oldest(),

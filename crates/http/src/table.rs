@@ -55,6 +55,8 @@ pub struct Slot {
     backlog_time: Option<Instant>,
     /// The last write completed a large response, so the client has media to play.
     pub has_received_large_body: bool,
+    /// Flow control ended the last write, and no bulk body waits.
+    pub awaits_window: bool,
     /// The handler refused the last request.
     pub was_refused: bool,
 }
@@ -95,6 +97,7 @@ impl ConnectionTable {
             media_interval: None,
             backlog_time: None,
             has_received_large_body: false,
+            awaits_window: false,
             was_refused: false,
         })
     }
@@ -158,6 +161,8 @@ impl Slot {
             Class::Handshake
         } else if self.was_refused {
             Class::Retry
+        } else if self.awaits_window && !self.is_expedited() {
+            Class::WindowUpdate
         } else if self.has_received_large_body && !self.is_expedited() {
             // Its next requests must not overtake viewers that still wait for the current part.
             // They are read at its next position in the scan, all at once.
@@ -361,6 +366,24 @@ fn to_slot_index(id: RequestId) -> usize {
 mod tests {
     use super::*;
     use crate::{StatusCode, session::SessionContext};
+
+    #[test]
+    fn window_update_of_an_established_client_does_not_queue_with_joins() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let info = ConnectionInfo {
+            peer_address: listener.local_addr().unwrap(),
+            is_tls: false,
+            is_http1: false,
+        };
+        let mut table = ConnectionTable::new(Arc::default());
+        let socket = mio::net::TcpStream::connect(info.peer_address).unwrap();
+        let index = table.insert(Connection::new(socket, false), info);
+        let slot = &mut table.slots[index];
+        slot.awaits_window = true;
+        let joining_class = slot.classify_event();
+        slot.request_count = EXPEDITED_REQUEST_COUNT + 1;
+        assert_ne!(slot.classify_event(), joining_class);
+    }
 
     #[test]
     fn only_an_expedited_response_bypasses_the_scan() {

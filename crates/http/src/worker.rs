@@ -22,7 +22,8 @@ use crate::throttle::{HandshakeThrottle, STARVATION_DELAY, ThreadState};
 use crate::tls::HandshakeConfigs;
 use crate::{ConnectionInfo, Handler, Limits, RequestId, Responder, Statistics};
 
-const CLASS_ORDER: [Class; 4] = [
+const CLASS_ORDER: [Class; 5] = [
+    Class::WindowUpdate,
     Class::Interactive,
     Class::FanOut,
     Class::Handshake,
@@ -317,7 +318,7 @@ impl<H: Handler> Worker<H> {
     fn claim_slice(&mut self, class: Class) -> Option<Duration> {
         let schedule = &self.table.schedule;
         match class {
-            Class::Interactive | Class::FanOut => Some(TIME_SLICE),
+            Class::WindowUpdate | Class::Interactive | Class::FanOut => Some(TIME_SLICE),
             Class::Handshake => self.claim_handshake_slice(),
             Class::Retry => {
                 let index = schedule.peek_oldest_retry()?;
@@ -491,6 +492,9 @@ impl<H: Handler> Worker<H> {
         let sent_bytes = self.buffers.write.sent_bytes - sent_bytes_before;
         let has_unsent_body = connection.has_unsent_body();
         slot.has_received_large_body = sent_bytes >= LARGE_WRITE_BYTES && !has_unsent_body;
+        slot.awaits_window = has_unsent_body
+            && !connection.is_blocked()
+            && connection.session.get_bulk_sequence().is_none();
         // After a bulk turn, the connection returns through the interactive queue if it can write more.
         if has_unsent_body
             && !connection.is_blocked()
