@@ -9,7 +9,7 @@ waited for a quorum or for the gateways. Each HTTP/2 connection with a token cou
 16 KiB, so nothing accumulates for longer than the scheduler takes. That is still no fixed number of bytes.
 
 **A failed test.** A flood of such requests stayed under 512 MiB without the fix on a busy machine, probably because each
-got its 503 before enough had arrived. The test now checks that the window opens before the reply.
+got its 503 before enough had arrived. The test now also checks that the window opens before the reply.
 
 **Cost.** None found.
 

@@ -36,8 +36,13 @@ A model tester uploaded before the shields reconnected, and 12 of 18 parts got t
 generation, which renews the epochs before any upload. The stamp is rewritten only once the origin has caught up, so a
 restart in between hides nothing.
 
-**Cost.** One more fsync a second, and one more field between origins. Players must load the stream again when two
-machines were down for 5 minutes, or rebooted with copied directories, although nothing was lost.
+**A regression, found by a model reviewer.** At first a long downtime counted like a copy, so the ordinary outage of two
+machines gave viewers 404. It now counts only if the third disk is in doubt too
+(`long_downtime_begins_a_generation_only_without_a_current_replica`). That gives up two snapshots beside a third origin that
+was cut off, which looks like the outage of those two.
+
+**Cost.** One more fsync a second, and one more field between origins. Players must load the stream again when all
+machines were down for 5 minutes, or two rebooted with copied directories, although nothing was lost.
 
 **What no fix can reach.** A snapshot of the volumes that boots within 5 minutes of being taken. A power cut at the instant
 of that snapshot leaves the same disks, clock and peers, and there the promises require the same URIs to continue. So one

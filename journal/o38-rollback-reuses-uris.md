@@ -13,7 +13,7 @@ copies, which are taken before 0.2.0 first runs, are beyond the reach of any new
 | Go back with empty data directories (chosen) | 0.1.0 draws each new stream's epoch at random, whatever the order of the steps |
 
 **Fix.** The changelog has that procedure. No code changed: putting old logs back still reuses URIs
-(`rollback_reuses_uris.py --restore-logs`), as every restore under 0.1.0 does.
+(`rollback_reuses_uris.py --restore-logs`), as every restore under 0.1.0 does. That stays an expected failure.
 
 **Cost.** Going back also gives up the streams that had ended before the upgrade.
 

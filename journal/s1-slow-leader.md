@@ -14,6 +14,11 @@ shared one disk, whose fsync took up to 314 ms, and every part was hedged to all
 and needs 54. The released build got 28. Without any cap this build got 51, so the load itself is at the limit there: once
 an acknowledgement takes 100 ms, the script sends each part to further origins, each of which replicates it again.
 
+Later runs on three shared cores isolated that cause, twice each. The script got 52 and 52 parts; without the cap 46 and
+44; and with the cap but a hedge delay of 2 s, 62 and 64. With its data in tmpfs it got 47 once, so the disk is not the limit.
+The leader resigns in time, and the remainder is the cost of hedged copies, in the origins and in the script's Python proxy.
+Sending only checksums for a part that a peer already has would reduce it, and is untried.
+
 **Cost.** A leader that is over 100 ms from two origins that are close to each other now hands over to one of them.
 
 **Test.** `leader_whose_links_slow_down_gradually_is_replaced` and `leader_keeps_its_term_when_all_links_slow_down`.

@@ -26,7 +26,7 @@ pub use disk::Disk;
 pub use format::Snapshot;
 pub use generation::follows_data_loss;
 pub use log::{Entry, LogId};
-pub use message::{Envelope, ReplicaId};
+pub use message::{BackupEvidence, Envelope, ReplicaId};
 pub use persistence::LogWrite;
 pub use position::DiskPosition;
 pub use replica::{HEARTBEAT_INTERVAL, PeerConflict, Phase, Replica, ReplicaStatus};

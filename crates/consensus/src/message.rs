@@ -126,7 +126,16 @@ pub(crate) struct LogSummary {
     /// The last entry that an earlier process had synced, if the disk has lost it since.
     pub lost: Option<LogId>,
     /// The disk may be a backup of unknown age, and `term` does not account for that yet.
-    pub may_be_backup: bool,
+    pub backup_evidence: Option<BackupEvidence>,
+}
+
+/// The reason for which a disk may be a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupEvidence {
+    /// Another program has written its files.
+    CopiedFiles,
+    /// It has been unused for longer than a reboot takes, which an ordinary outage causes too.
+    LongDowntime,
 }
 
 /// Entries from the leader. Without entries it is a heartbeat.

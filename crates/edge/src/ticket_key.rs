@@ -7,7 +7,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use livetier_http::{SharedTicketer, TicketSecret};
 use livetier_node::{Config, Durability, NodeContext, read_text_file, replace_file};
@@ -81,6 +81,12 @@ fn rotate_file(path: &Path, ticketer: &SharedTicketer, now: SystemTime) -> Resul
         replace_file(path, &[text.as_bytes()], Durability::Synced)
             .context("its directory must be writable")?;
     }
+    let hour = now.duration_since(SystemTime::UNIX_EPOCH)?.as_secs() / 3600;
+    ensure!(
+        secret.hour <= hour,
+        "it begins in {} hours, so no session resumes; correct the clock, or distribute the file again",
+        secret.hour - hour
+    );
     Ok(())
 }
 
@@ -120,6 +126,9 @@ mod tests {
         });
         assert_eq!(texts[0], texts[1]);
         assert_eq!(parse_secret(&texts[0]).unwrap().hour, SEED_HOUR + 94);
+        let earlier = SystemTime::UNIX_EPOCH + Duration::from_secs(SEED_HOUR * 3600);
+        let error = rotate_file(&path, &SharedTicketer::default(), earlier).unwrap_err();
+        assert!(error.to_string().contains("begins in 94 hours"));
         assert!(parse_secret("").is_err() && parse_secret("2 1 AAAA").is_err());
     }
 }

@@ -23,7 +23,7 @@ use encoders::EncoderMonitor;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
 pub use ingest::FORCE_RECOVERY_PATH;
-use livetier_consensus::Disk;
+use livetier_consensus::{BackupEvidence, Disk};
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
 use livetier_store::{Options, Store};
 use livetier_timeline::Checksum;
@@ -49,8 +49,11 @@ pub async fn run(context: NodeContext) -> Result<()> {
             .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
     match log::detect_restore(&data_dir, origin.host.get_unix_time_s()) {
         Ok(None) => {}
-        Ok(Some(reason)) => driver.mark_possible_backup(reason),
-        Err(error) => driver.mark_possible_backup(&format!("cannot read its stamp: {error}")),
+        Ok(Some(evidence)) => driver.mark_possible_backup(evidence),
+        Err(error) => {
+            tracing::warn!(%error, "cannot read the stamp of data_dir");
+            driver.mark_possible_backup(BackupEvidence::CopiedFiles);
+        }
     }
     status::register_reports(&origin);
 

@@ -61,6 +61,25 @@ async fn requests_that_wait_for_a_quorum_hold_no_receive_window() {
         }
     })
     .await;
+
+    let (body, mut requests) = (bytes::Bytes::from(vec![1; 2 << 20]), JoinSet::new());
+    for _ in 0..64 {
+        let builder = origins.config().create_client_builder().unwrap();
+        let client = builder.http2_prior_knowledge().build().unwrap();
+        for _ in 0..8 {
+            requests.spawn(
+                client
+                    .post(&url)
+                    .bearer_auth(&token)
+                    .body(body.clone())
+                    .send(),
+            );
+        }
+    }
+    let mut responses = requests.join_all().await.into_iter().flatten();
+    assert!(responses.any(|response| response.status() == 503));
+    let peak_mib = origins.read_peak_memory_mib(NAMES[0]);
+    assert!(peak_mib < MAX_MEMORY_MIB, "{peak_mib} MiB");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

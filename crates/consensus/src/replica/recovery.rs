@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::{Phase, Replica, lineage::DiskProof};
 use crate::{
-    LogId, ReplicaId,
+    BackupEvidence, LogId, ReplicaId,
     generation::{begin_generation, get_generation},
     message::{LogSummary, Message},
 };
@@ -27,7 +27,7 @@ pub(super) struct Recovery {
     /// The lowest generation that a forced recovery may begin, and when that permission expires.
     forced_generation: Option<(u32, Duration)>,
     is_validated: bool,
-    may_be_backup: bool,
+    backup_evidence: Option<BackupEvidence>,
     pub proof: DiskProof,
 }
 
@@ -44,13 +44,13 @@ impl Replica {
         }
     }
 
-    /// Reports that the disk may be a backup. If a peer's may be old too, entries may be lost without
+    /// Reports that the disk may be a backup. If a quorum's may be old, entries may be lost without
     /// a trace, so the recovery begins a generation. Call it after [`Self::prove_disk`]. Returns
     /// false, and has no effect, if a position shows what the disk must have.
-    pub fn mark_possible_backup(&mut self) -> bool {
+    pub fn mark_possible_backup(&mut self, evidence: BackupEvidence) -> bool {
         let may_be_backup = self.get_disk_position().is_none();
         if let Some(recovery) = &mut self.recovery {
-            recovery.may_be_backup = may_be_backup;
+            recovery.backup_evidence = may_be_backup.then_some(evidence);
         }
         may_be_backup
     }
@@ -89,8 +89,9 @@ impl Replica {
             term: self.term,
             last: self.log.last(),
             lost: recovery.and_then(|recovery| recovery.proof.lost_entry),
-            may_be_backup: recovery
-                .is_some_and(|recovery| recovery.may_be_backup && !recovery.is_validated),
+            backup_evidence: recovery
+                .filter(|recovery| !recovery.is_validated)
+                .and_then(|recovery| recovery.backup_evidence),
         }
     }
 
@@ -152,11 +153,16 @@ impl Replica {
             && self.iter_reports().any(|log| self.has_lost_entries(&log))
     }
 
-    /// Whether the disks of a quorum may all lack an entry, although no position proves it.
+    /// Whether the disks of a quorum may all lack an entry, although no position proves it. A long
+    /// downtime counts only if no disk is known to be current.
     fn may_majority_be_old(&self) -> bool {
-        let may_be_old = |log: &LogSummary| log.may_be_backup || self.has_lost_entries(log);
-        self.iter_logs().any(|log| log.may_be_backup)
-            && self.iter_logs().filter(may_be_old).count() >= 2
+        let is_replaced = |log: &LogSummary| {
+            log.backup_evidence == Some(BackupEvidence::CopiedFiles) || self.has_lost_entries(log)
+        };
+        let may_be_old = |log: LogSummary| log.backup_evidence.is_some() || is_replaced(&log);
+        self.iter_logs().any(|log| log.backup_evidence.is_some())
+            && (self.iter_logs().filter(is_replaced).count() >= 2
+                || self.iter_logs().all(may_be_old))
     }
 
     /// Whether the replica of `log` may have confirmed entries that no known log has, and whose loss

@@ -1,6 +1,6 @@
 //! Scripted losses that are beyond automatic recovery.
 
-use livetier_consensus::{Phase, ReplicaId, follows_data_loss};
+use livetier_consensus::{BackupEvidence, Phase, ReplicaId, follows_data_loss};
 use rand::RngExt;
 
 use crate::{checker::Violation, cluster::Cluster, machine::Files};
@@ -277,7 +277,11 @@ fn two_possible_backups_begin_a_generation_and_one_does_not() {
             machine.files = backup;
             machine.start_process(cluster.now_ms, &mut cluster.random);
             let process = machine.process.as_mut().unwrap();
-            assert!(process.replica.mark_possible_backup());
+            assert!(
+                process
+                    .replica
+                    .mark_possible_backup(BackupEvidence::CopiedFiles)
+            );
         }
         if is_wiped {
             restart_replica(&mut cluster, 1, true);
@@ -289,13 +293,31 @@ fn two_possible_backups_begin_a_generation_and_one_does_not() {
 }
 
 #[test]
+fn long_downtime_begins_a_generation_only_without_a_current_replica() {
+    for count in 1..=3 {
+        let mut cluster = Cluster::start_healthy();
+        for index in 0..count {
+            restart_replica(&mut cluster, index, false);
+            let replica = &mut cluster.machines[index].process.as_mut().unwrap().replica;
+            assert!(replica.mark_possible_backup(BackupEvidence::LongDowntime));
+        }
+        cluster.run_until_healthy().unwrap();
+        assert_eq!(has_reported_loss(&cluster), count == 3, "count={count}");
+    }
+}
+
+#[test]
 fn copied_disks_that_reach_their_positions_begin_no_generation() {
     let mut cluster = Cluster::start_healthy();
     for machine in &mut cluster.machines {
         machine.kill_process(&mut cluster.random);
         machine.start_process(cluster.now_ms, &mut cluster.random);
         let process = machine.process.as_mut().unwrap();
-        assert!(!process.replica.mark_possible_backup());
+        assert!(
+            !process
+                .replica
+                .mark_possible_backup(BackupEvidence::CopiedFiles)
+        );
     }
     cluster.run_until_healthy().unwrap();
     assert!(!has_reported_loss(&cluster));

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use livetier_consensus::{
-    Disk, Envelope, HEARTBEAT_INTERVAL, LogId, Phase, Replica, ReplicaStatus,
+    BackupEvidence, Disk, Envelope, HEARTBEAT_INTERVAL, LogId, Phase, Replica, ReplicaStatus,
 };
 use livetier_sequencer::Command;
 use livetier_timeline::Record;
@@ -99,11 +99,11 @@ impl Driver {
     }
 
     /// See [`Replica::mark_possible_backup`].
-    pub fn mark_possible_backup(&mut self, reason: &str) {
-        if self.replica.mark_possible_backup() {
+    pub fn mark_possible_backup(&mut self, evidence: BackupEvidence) {
+        if self.replica.mark_possible_backup(evidence) {
             tracing::warn!(
-                reason,
-                "data_dir may be a backup; if that of a peer may be too, each live stream gets a new epoch"
+                ?evidence,
+                "data_dir may be a backup; if those of the peers may be too, each live stream gets a new epoch"
             );
         }
     }

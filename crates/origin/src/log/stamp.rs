@@ -12,6 +12,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use livetier_consensus::BackupEvidence;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -35,7 +36,7 @@ struct Stamp {
 pub(crate) fn detect_restore(
     data_dir: &Path,
     unix_time_s: u32,
-) -> io::Result<Option<&'static str>> {
+) -> io::Result<Option<BackupEvidence>> {
     let mut file = match File::open(data_dir.join(STAMP_PATH)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         result => result?,
@@ -46,18 +47,16 @@ pub(crate) fn detect_restore(
     // After a power cut the change time can be the earlier one, because only the content is synced.
     if get_change_time_ms(&file.metadata()?) > stamp.changed_at_ms.saturating_add(MAX_WRITE_TIME_MS)
     {
-        return Ok(Some("another program has copied or changed its files"));
+        return Ok(Some(BackupEvidence::CopiedFiles));
     }
     let downtime_s = unix_time_s.saturating_sub(stamp.unix_time_s);
-    Ok(
-        (downtime_s > MAX_DOWNTIME_S)
-            .then_some("it has been unused for longer than a reboot takes"),
-    )
+    Ok((downtime_s > MAX_DOWNTIME_S).then_some(BackupEvidence::LongDowntime))
 }
 
 /// Keeps the stamp current. It begins once the log is, so that a restart cannot hide a restore.
 pub(crate) async fn update_stamp(origin: Arc<Origin>) {
     origin.log.wait_until_synchronized().await;
+    let mut has_failed = false;
     loop {
         let write = |origin: &Origin| {
             write_stamp(
@@ -66,9 +65,13 @@ pub(crate) async fn update_stamp(origin: Arc<Origin>) {
             )
         };
         // An outdated stamp can only cause needless new epochs.
-        if let Err(error) = origin.run_blocking(write).await {
-            tracing::debug!(%error, "cannot write {STAMP_PATH}");
+        let result = origin.run_blocking(write).await;
+        if let Err(error) = &result
+            && !has_failed
+        {
+            tracing::warn!(%error, "cannot write {STAMP_PATH}");
         }
+        has_failed = result.is_err();
         sleep(WRITE_INTERVAL).await;
     }
 }
@@ -114,7 +117,7 @@ mod tests {
     #[test]
     fn file_that_changed_after_its_stamp_is_a_copy() {
         let reason = detect_restore(create_directory(-1000).path(), 1000).unwrap();
-        assert!(reason.unwrap().contains("copied"));
+        assert_eq!(reason, Some(BackupEvidence::CopiedFiles));
     }
 
     #[test]
