@@ -19,3 +19,10 @@ are served in time.
 fetches, against none before. The edge's own queues can still refuse a rewind before any shield does.
 
 **Test:** `overloaded_shield_refuses_before_the_edge_times_out`, and both scenarios with that checker.
+
+## Still open: a shield that is short of CPU
+
+The checker now has that rule. In `shield-overload-cpu`, an edge refused two named rewinds after 865 ms while its shield
+had shed nothing: in 1 of 5 light runs, and in a run with `--viewers 35`. A shield that does not run cannot answer within
+the remaining time, and the edge must answer within 1 s. Waiting longer would break the same predicate by a late start.
+No fix was tried. **Test:** `tests/cases/run J5`, an expected failure.

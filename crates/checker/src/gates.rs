@@ -116,10 +116,9 @@ define_metrics! {
 }
 
 impl Gates {
-    /// Returns the limit of `metric` for the whole run, unless it has none or is waived.
+    /// Returns the limit of `metric` for the whole run, unless it has none.
     pub fn get_limit(&self, metric: Metric) -> Option<f64> {
-        let limit = self.limits.get(&metric).copied().or(metric.default_limit());
-        limit.filter(|_| !self.is_waived(metric))
+        self.limits.get(&metric).copied().or(metric.default_limit())
     }
 
     /// Whether the metric or predicate `name` is waived.

@@ -189,7 +189,7 @@ impl Object {
             Some(url) => fetch_body(client, url)
                 .await
                 .map(|bytes| Fingerprint::from_bytes(&bytes)),
-            None => Err(anyhow!("the rewind playlist does not list it")),
+            None => Err(anyhow!("the rewind playlist omits it or declares it a gap")),
         };
         let time_us = get_unix_time_us();
         match body {
@@ -217,7 +217,7 @@ fn is_sampled(index: usize, count: usize, sample_size: usize) -> bool {
     sample_size >= count || is_at_end || index * (sample_size / 2) % count < sample_size / 2
 }
 
-/// Returns the segments in the rewind playlist of `track`, by media sequence number.
+/// Returns the segments in the rewind playlist of `track`, by media sequence number, without the gaps.
 async fn fetch_segment_urls(
     client: &Client,
     edge_url: &Url,
@@ -240,15 +240,18 @@ async fn fetch_segment_urls(
         .lines()
         .find_map(|line| line.strip_prefix("#EXT-X-MEDIA-SEQUENCE:"));
     let mut numbers = first_msn.map_or(Ok(0), str::parse)?..=u64::MAX;
-    let (mut segments, mut init_url) = (BTreeMap::new(), None);
+    let (mut segments, mut init_url, mut is_gap) = (BTreeMap::new(), None, false);
     for line in text.lines() {
         if let Some(uri) = line
             .strip_prefix("#EXT-X-MAP:")
             .and_then(parse_uri_attribute)
         {
             init_url = Some(url.join(uri)?);
+        } else if line == "#EXT-X-GAP" {
+            is_gap = true;
         } else if is_uri(&line)
             && let Some(msn) = numbers.next()
+            && !std::mem::take(&mut is_gap)
         {
             segments.insert(
                 msn,

@@ -111,3 +111,9 @@ async fn wrong_initialization_section_breaks_p1a() {
         [Predicate::P1a]
     );
 }
+
+#[tokio::test]
+async fn acknowledged_segment_that_is_declared_a_gap_breaks_p4a() {
+    let reply = Some((StatusCode::OK, "#EXT-X-GAP\nsegment"));
+    assert_eq!(audit_edge("media", reply).await, [Predicate::P4a]);
+}

@@ -50,6 +50,12 @@ impl FailureKey {
         matches!(self.class, RequestClass::Named | RequestClass::Rewind)
     }
 
+    /// Whether a single 503 for such a request breaks no predicate, but lasting refusals do.
+    pub fn may_be_refused_briefly(&self) -> bool {
+        use RequestClass::{Hint, Multivariant, NamedElsewhere};
+        matches!(self.class, Hint | NamedElsewhere | Multivariant)
+    }
+
     /// Whether such requests can break a predicate that players cannot judge.
     pub fn is_judged(&self, example: &RequestRecord) -> bool {
         match self.kind {
@@ -62,7 +68,8 @@ impl FailureKey {
                     && example.first_byte_us.is_none()
                     && example.end_us > example.sent_us + Self::START_LIMIT_US
             }
-            FailureKind::Refused
+            FailureKind::Refused => self.is_named_media() || self.may_be_refused_briefly(),
+            FailureKind::StalledBody
             | FailureKind::ResetAfterHeaders
             | FailureKind::Connection
             | FailureKind::SlowStart => self.is_named_media(),

@@ -128,6 +128,8 @@ pub enum FailureKind {
     SlowStart,
     /// A request that was held for over three target durations plus 0.5 s.
     HeldTooLong,
+    /// Media whose body began, made no progress for over 1.5 s, and was never completed.
+    StalledBody,
 }
 
 /// The requests of one [`FailureKey`].

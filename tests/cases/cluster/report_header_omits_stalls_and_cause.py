@@ -9,7 +9,7 @@ mentions the omitted group.
 
 import re
 
-from checker_support import SetupError, run_case, run_scenario
+from checker_support import SetupError, VoidRun, run_case, run_scenario
 
 SCENARIO = """duration_s = 16
 [stream]
@@ -34,6 +34,8 @@ def extract_text(page, pattern):
 def find_bug(directory):
     result = run_scenario(directory, SCENARIO)
     report = result.report
+    if report and report["verdict"] == "void":
+        raise VoidRun(report["notes"])
     if not report or report["verdict"] != "failed" or report["groups"]["throttled"]["stall_free_percent"] > 50:
         raise SetupError(f"expected a failed run in which the group `throttled` stalls: {result.describe()}")
     page, problems = (directory / "output/report.html").read_text(), []

@@ -103,6 +103,7 @@ fn check_smoothness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings
             Metric::JoinP99Ms,
         ] {
             let limit = context.evidence.run.gates.get_limit(metric);
+            let limit = limit.filter(|_| !context.is_waived(metric));
             let Some((&value, limit)) = values.get(&metric).zip(limit) else {
                 continue;
             };

@@ -20,10 +20,7 @@ const DURATION_TOLERANCE_US: u64 = MILLISECOND;
 pub fn check_content(context: &Context, findings: &mut Findings) {
     check_acknowledgements(context, findings);
     check_rendition_alignment(context, findings);
-    // Only synthetic media states its scheduled time, and players verify every byte of it.
-    let mut cohorts = context.evidence.history.cohorts.values();
-    let is_self_verifying =
-        cohorts.any(|cohort| cohort.lag_us.get_count() > cohort.unscheduled_parts);
+    let is_self_verifying = context.evidence.has_synthetic_media();
     for (id, evidence) in &context.evidence.history.tracks {
         for (key, object) in &evidence.objects {
             check_agreement(id, *key, object, findings);

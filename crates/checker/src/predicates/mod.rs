@@ -6,11 +6,15 @@ mod content;
 mod durability;
 mod freshness;
 mod holdings;
+mod refusals;
 mod requests;
 mod shedding;
 mod upstream;
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    fmt::Display,
+};
 
 use livetier_history::{Predicate, RequestRecord, Violation, Violations};
 
@@ -76,6 +80,7 @@ pub(crate) fn check_predicates(context: &Context) -> Findings {
     };
     content::check_content(context, &mut findings);
     requests::check_requests(context, &mut findings);
+    refusals::check_lasting_refusals(context, &mut findings);
     freshness::check_freshness(context, &mut findings);
     durability::check_durability(context, &mut findings);
     upstream::check_upstream_load(context, &mut findings);
@@ -226,9 +231,9 @@ impl<'a> Context<'a> {
         nodes.filter(|node| node.role == Role::Edge)
     }
 
-    /// Whether the run file waives `predicate`, and a fault stopped ingest or every edge at once, so
-    /// that no system could keep its viewers on time.
-    pub fn is_waived(&self, predicate: Predicate) -> bool {
+    /// Whether the run file waives the predicate or gate `name`, and a fault stopped ingest or every
+    /// edge at once, so that no system could keep its viewers on time.
+    pub fn is_waived(&self, name: impl Display) -> bool {
         let has_total_outage = || {
             let serving_times: IntervalSet = self
                 .list_edges()
@@ -237,7 +242,7 @@ impl<'a> Context<'a> {
             self.availability.no_ingest.overlaps(self.span)
                 || !serving_times.find_gaps(self.span).is_empty()
         };
-        self.evidence.run.gates.is_waived(predicate) && has_total_outage()
+        self.evidence.run.gates.is_waived(name) && has_total_outage()
     }
 
     /// Returns when an overload was scheduled on the node `key`, or on any node of a tier above it.

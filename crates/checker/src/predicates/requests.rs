@@ -301,6 +301,7 @@ fn judge_failure(
         FailureKind::ResetAfterHeaders | FailureKind::Connection => {
             "did not deliver media that it had named, although it had a path"
         }
+        FailureKind::StalledBody => "stalled in the body of media that it had named",
         FailureKind::SlowStart | FailureKind::Timeout => {
             "took over 1 s to start media that it had named"
         }

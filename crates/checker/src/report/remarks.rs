@@ -126,6 +126,9 @@ pub fn list_failures(context: &Context, measurements: &MetricValues) -> Vec<Stri
             unmatched
                 .map(|id| format!("Players loaded {id}, which is not in the publisher's record.")),
         );
+    } else if !context.evidence.run.nodes.is_empty() && context.evidence.has_synthetic_media() {
+        failures
+            .push("Players loaded synthetic media, but its publisher's record is missing.".into());
     }
     if history.edges.is_empty() {
         failures.push("There is no history of any player.".into());
@@ -166,7 +169,7 @@ pub fn list_notes(context: &Context) -> Vec<String> {
         ),
         (
             publication.tracks.is_empty(),
-            "There is no publisher's record, so bodies were compared only with each other.",
+            "There is no publisher's record, so bodies were compared only with each other, and freshness was not checked.",
         ),
         (
             is_short && !run.promises_only,

@@ -378,3 +378,42 @@ fn edge_that_has_just_started_may_refuse_but_not_reset() {
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn stalled_body_of_named_media_needs_a_lost_path() {
+    for (kind, expected) in [(FaultKind::Overload, &[P3a][..]), (FaultKind::Kill, &[])] {
+        let mut fixture = Fixture::new();
+        fixture.add_failure(RequestClass::Named, FailureKind::StalledBody, 3);
+        fixture.add_fault(kind, "shields", [4000, 6000]);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn edge_with_a_path_must_not_refuse_hints_or_joins_in_five_consecutive_seconds() {
+    for (class, predicate) in [
+        (RequestClass::Hint, P3a),
+        (RequestClass::NamedElsewhere, P3a),
+        (RequestClass::Multivariant, P3b),
+    ] {
+        for (second_count, kind, target, expected) in [
+            (4, FaultKind::Kill, "shield-1", &[][..]),
+            (5, FaultKind::Kill, "shield-1", &[predicate]),
+            (5, FaultKind::Kill, "shields", &[]),
+            (5, FaultKind::Overload, "edge-1", &[]),
+        ] {
+            let mut fixture = Fixture::new();
+            fixture.add_failure(class, FailureKind::Refused, 16);
+            let all_failures = &mut fixture.evidence.history.failures;
+            for _ in 1..second_count {
+                let (mut key, mut failures) = all_failures.clone().pop_last().unwrap();
+                key.second += 1;
+                failures.example.sent_us += 1_000_000;
+                failures.example.end_us += 1_000_000;
+                all_failures.insert(key, failures);
+            }
+            fixture.add_fault(kind, target, [4000, 10_000]);
+            fixture.assert_broken(expected);
+        }
+    }
+}

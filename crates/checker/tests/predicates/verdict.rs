@@ -1,6 +1,7 @@
 use std::fs;
 
 use livetier_checker::{
+    Report,
     gates::{Gates, Metric},
     observation::{
         Observation, ObservationWriter, ResourceSample, Traffic, TransferOutcome, read_observations,
@@ -439,12 +440,25 @@ fn viewers_of_a_failed_edge_count_for_timeliness_and_smoothness() {
 }
 
 #[test]
-fn smoothness_without_any_limit_is_not_checked() {
+fn waived_gate_leaves_smoothness_not_checked_only_after_a_total_outage() {
     let mut fixture = Fixture::new();
     add_cohort(&mut fixture, "all", None, 100).stalled_viewers = 50;
     fixture.add_fault(FaultKind::Evict, "edges", [3000, 3000]);
     fixture.evidence.run.gates.waive = vec!["stall_free_percent".into()];
+    fixture.assert_broken(&[D4]);
+    fixture.add_fault(FaultKind::Kill, "shields", [5000, 6000]);
     let promises = fixture.build_report().promises;
     let promise = promises.iter().find(|promise| promise.id == D4).unwrap();
     assert_eq!(promise.status, Status::NotChecked);
+}
+
+#[test]
+fn run_with_synthetic_media_fails_without_the_publishers_record() {
+    for (unscheduled_parts, expected) in [(0, Status::Failed), (1, Status::Passed)] {
+        let mut fixture = Fixture::new();
+        let cohort = add_cohort(&mut fixture, "all", None, 1);
+        cohort.lag_us.record(1000);
+        cohort.unscheduled_parts = unscheduled_parts;
+        assert_eq!(Report::from_evidence(&fixture.evidence).verdict, expected);
+    }
 }

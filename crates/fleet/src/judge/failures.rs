@@ -12,14 +12,24 @@ use crate::net::Ending;
 
 /// How long after three target durations a request may still be held.
 const HOLD_TOLERANCE_US: u64 = 500_000;
+/// An unfinished body may make no progress for this long, as at a shield.
+const MAX_BODY_PAUSE_US: u64 = 1_500_000;
 
 impl Judge {
-    /// Records a response that started too late, or had not started in time when it ended.
+    /// Records a response that started too late, or had not started in time or had stalled when it ended.
     pub(super) fn check_timing(&mut self, exchange: &Exchange) {
         let request = &exchange.request;
         let (Some(sent_us), Some(source)) = (exchange.sent_us, &request.source) else {
             return;
         };
+        if exchange.first_byte_us.is_some()
+            && exchange.ending != Some(Ending::Complete)
+            && exchange.end_us > exchange.progress_us + MAX_BODY_PAUSE_US
+            && request.is_media()
+            && !request.viewer.is_self_limited()
+        {
+            self.record_failure(exchange, FailureKind::StalledBody);
+        }
         let wait_us = exchange.first_byte_us.unwrap_or(exchange.end_us) - sent_us;
         if wait_us <= SECOND_US || request.viewer.is_self_limited() {
             return;

@@ -92,3 +92,17 @@ fn denied_rewind_that_a_later_playlist_lists_breaks_p2d() {
         }
     });
 }
+
+#[test]
+fn body_that_stops_half_way_leaves_evidence_for_p3a() {
+    let server = Server::start("stalling", Stream::new(), |call, reply| {
+        if call.is_part() {
+            reply.body.truncate(5000);
+            (reply.is_aborted, reply.abort_delay) = (true, Duration::from_secs(1000));
+        }
+    });
+    let config = create_config(&[&server], create_group(1));
+    let (history, _) = play_without_violations(&config, |_| server.count_parts() > 4);
+    let mut keys = history.failures.keys();
+    assert!(keys.any(|key| key.kind == FailureKind::StalledBody && key.is_named_media()));
+}

@@ -58,6 +58,8 @@ pub struct Reply {
     pub delay: Duration,
     /// Whether the stream or connection is reset after the body.
     pub is_aborted: bool,
+    /// The time between the body and that reset.
+    pub abort_delay: Duration,
     /// Whether the stream or connection is closed after `delay`, without a response.
     pub is_dropped: bool,
 }
@@ -211,8 +213,8 @@ async fn answer_request(
     if reply.is_dropped {
         return Err(io::Error::other("dropped"));
     }
-    let abort = stream::iter(reply.is_aborted.then_some(())).then(async |()| {
-        tokio::time::sleep(Duration::from_millis(50)).await;
+    let abort = stream::iter(reply.is_aborted.then_some(())).then(move |()| async move {
+        tokio::time::sleep(reply.abort_delay).await;
         Err(io::Error::other("aborted"))
     });
     let body =
@@ -317,6 +319,7 @@ fn build_reply(call: &Call, stream: &Stream) -> Reply {
         body,
         delay: Duration::ZERO,
         is_aborted: false,
+        abort_delay: Duration::from_millis(50),
         is_dropped: false,
     }
 }
