@@ -64,3 +64,16 @@ Three of those five runs had gaps, as did one of six with the old admission.
 A next attempt should serve viewers in the order of their admission while a thread is late, and refuse only those that it
 then fails to reach. That needs no estimate of the fraction. Nothing was tried for a full link (E3), where responses wait in
 the network and not for the thread, or for scattered rewinds (E9).
+
+## Later attempts
+
+[The gaps are fixed](e14-gaps-of-shed-viewers.md), which removes the first objection to the patch. It was not run again, and serving in
+the order of admission was not built. [E3](e3-unnoticed-full-link.md) and [E9](e9-scattered-rewinds.md) have their own entries.
+Two variants of `experiments/edge-variants/overload-options.patch` each had single runs, and were not landed.
+
+- **`low-utilization`, for E13,** admits up to 75% of a thread instead of 90%. In `retrying-arrivals`, every established viewer still
+  stalled, and 28% of the parts were on time in the worst 10 s, against 36%. That case has a CPU quota. On a whole CPU, E13 did
+  not appear: 4,000 viewers passed, and a run with 3,400 was void, without a stall.
+- **`named-media`** refuses only the reloads of a viewer that has had a playlist. In `long-ramp-http1`, the violations of P3a fell from 12 to 0,
+  but those of P3b rose from 24 to 67. In `slowdown` with 1,500 viewers they fell from 168 to 6, but 43% of the parts were on time instead of 70%.
+  Shed viewers probably keep the thread busy with their backlog.

@@ -5,6 +5,7 @@ Trigger: the argument selects a file of tests/cases/edge/, which is scaled to ru
   half-cpu          1,100 viewers exceed a CPU quota that lasts 20 s. The control has only the oldest 100.
   whole-segments    the same, with 1,500 players of whole segments, which the edge never sheds
   slow-ramp-3x      1,000 viewers join 200 in 25 s, under a constant CPU quota. In the control none join.
+  retrying-arrivals 400 viewers join 200 in 3 s, under a constant CPU quota. In the control none join.
   link-saturation   the audience grows to 123% of a link with a queue of 100 ms (needs root). In the control it is 47%.
   short-queue       the audience uses 57% of a link with a queue of 12 ms (needs root), or of 400 ms in the control.
   failover-silent   one of two lightly loaded edges is paused. In the control it is killed.
@@ -58,6 +59,8 @@ def run_mode(directory, mode):
     elif mode == "slow-ramp-3x":
         text = text.replace("viewers = 1000", "viewers = 100").replace("viewers = 4000", "viewers = 1000")
         text = (remove_group(text, "arrivals") if IS_CONTROL else text) + CONSTANT_QUOTA
+    elif mode == "retrying-arrivals":
+        text = remove_group(text, "arrivals") if IS_CONTROL else text
     elif mode == "failover-silent":
         # The number of stalls depends on the offset of the pause in a segment: 0 to 55 at 16 s, about 60 at 17.7 s.
         text = text.replace("viewers = 500", "viewers = 100").replace("at_s = 16", "at_s = 17.7")
