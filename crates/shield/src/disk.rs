@@ -34,6 +34,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_READ_LATENCY: Duration = Duration::from_millis(300);
 /// The time for a part's bytes at this rate is added to [`MAX_READ_LATENCY`].
 const MIN_READ_BYTES_PER_S: f64 = 1e6;
+/// A slower read misses an edge's timeout, whatever the part's length.
+const MAX_READ_DURATION: Duration = Duration::from_millis(800);
 const GARBAGE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// A [`Store`] behind a bounded write queue.
@@ -256,8 +258,8 @@ impl DiskCache {
     fn record_read(&self, read: Range<Instant>, length: u32) {
         *self.last_read_at.lock() = Some(read.end);
         let duration = read.end - read.start;
-        let is_slow = duration
-            > MAX_READ_LATENCY + Duration::from_secs_f64(f64::from(length) / MIN_READ_BYTES_PER_S);
+        let transfer_duration = Duration::from_secs_f64(f64::from(length) / MIN_READ_BYTES_PER_S);
+        let is_slow = duration > MAX_READ_DURATION.min(MAX_READ_LATENCY + transfer_duration);
         let mut first = self.first_slow_read.lock();
         *first = is_slow.then(|| first.take().unwrap_or(read.clone()));
         let is_lasting = first
@@ -389,7 +391,8 @@ mod tests {
             (6000, 7000, 1000, false),
             (7000, 8000, 1000, true),
             (8000, 8500, 1000, true),
-            (9000, 10_000, 2_000_000, false),
+            (9000, 9900, 700_000, true),
+            (10_000, 10_700, 2_000_000, false),
         ] {
             disk.record_read(to_instant(start_ms)..to_instant(end_ms), length);
             assert_eq!(disk.is_hung(), is_bypassed, "start_ms={start_ms}");
