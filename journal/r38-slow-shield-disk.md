@@ -11,9 +11,10 @@ queue does not count, so a busy disk stays in use. The script then has no refusa
 served within 3 s.
 
 **First version:** Queued reads still ran, and a viewer's read tested for a recovery. Three segments then took over 3 s. That
-read now runs in the background.
+read now runs in the background. A model tester of the fix found that the threshold exceeded the edge's timeout for parts over
+550 kB, so it is now at most 800 ms.
 
 **Cost:** A lone shield with such a disk fetches parts from the origins again, as with a failed disk. It refuses for the
-2 s of the detection.
+2 s of the detection. One fast read restarts that, so a disk with only some slow reads stays in use.
 
 **Test:** `disk_is_bypassed_only_while_every_read_has_been_slow` and `slow_shield_disk_refuses_rewinds.py`.
