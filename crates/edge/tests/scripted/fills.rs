@@ -212,14 +212,15 @@ async fn slow_live_part_streams_to_its_hint_but_is_listed_only_when_complete(ver
 
 async fn rewind_misses_beyond_the_limit_wait_for_their_turn(version: Version) {
     let edge = TestEdge::start(version, 900).await;
-    let start = Instant::now();
+    let deadline = Instant::now() + TEST_TIMEOUT;
     let fetch_segment = async |msn: u64| loop {
+        let sent_at = Instant::now();
         let response = edge.fetch_response(&format!("s{msn}.m4s")).await;
         match response.bytes().await {
             Ok(body) => return assert!(body == join_parts(6 * msn..6 * msn + 6)),
             // On a busy machine a miss exceeds its wait, which resets a segment that has begun.
             Err(error) => assert!(
-                (MAX_REWIND_WAIT..TEST_TIMEOUT).contains(&start.elapsed()),
+                (sent_at + MAX_REWIND_WAIT..deadline).contains(&Instant::now()),
                 "{error}"
             ),
         }
