@@ -12,3 +12,8 @@ Found by a model audit of the checker.
 the proxies lag, which voids the run.
 
 **Tests.** `tests/cases/run K7`, `connections_abandoned_during_a_drop_cost_no_descriptor`.
+
+**Still open: lag.** `unreachable-edge` with 3,000 viewers was void in 2 of 2 runs on 6 cores that compilers shared. In the
+first, the proxies lagged by 58 ms at p99 and the fleet by 31 ms, so the runs do not single out the proxies. A runtime of
+their own for the viewers' proxies was rejected: the probe would no longer see their lag, and a late part would be blamed on
+the edge. A void run is the true verdict. `tests/cases/run K7` includes that load.

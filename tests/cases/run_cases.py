@@ -34,13 +34,16 @@ class Case:
     identifier: str
     is_open: bool
     needs_root: bool
+    needs_idle_machine: bool
     command: list[str]
 
     def describe_result(self, status: int | None) -> str:
         names = {0: "xpass", 1: "xfail"} if self.is_open else {0: "pass", 1: "FAIL"}
         return "TIMEOUT" if status is None else (names | {3: "void"}).get(status, "ERROR")
 
-    def find_unmet_requirement(self) -> str | None:
+    def find_unmet_requirement(self, patterns: list[str]) -> str | None:
+        if self.needs_idle_machine and self.identifier not in patterns:
+            return "an idle machine, and its identifier as an argument"
         if self.needs_root and os.geteuid() != 0:
             return "root"
         if PREVIOUS_VARIABLE not in os.environ and PREVIOUS_VARIABLE in (CASE_DIRECTORY / self.command[0]).read_text():
@@ -52,8 +55,9 @@ def read_cases() -> list[Case]:
     rows = [shlex.split(line, comments=True) for line in (CASE_DIRECTORY / "cases.txt").read_text().splitlines()]
     cases = []
     for identifier, state, *command in filter(None, rows):
-        needs_root = command[0] == "root"
-        cases.append(Case(identifier, {"open": True, "fixed": False}[state], needs_root, command[needs_root:]))
+        marker = command.pop(0) if command[0] in ("root", "idle") else None
+        is_open = {"open": True, "fixed": False}[state]
+        cases.append(Case(identifier, is_open, marker == "root", marker == "idle", command))
     return cases
 
 
@@ -112,7 +116,7 @@ def main() -> int:
 
     def run_case(index: int) -> str:
         case = cases[index]
-        if requirement := case.find_unmet_requirement():
+        if requirement := case.find_unmet_requirement(arguments.patterns):
             print(
                 f"{case.identifier:4} skipped, because it needs {requirement}: {shlex.join(case.command)}", flush=True
             )
