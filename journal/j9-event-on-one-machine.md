@@ -1,0 +1,22 @@
+# J9 and J6: the event's faults on one machine (open)
+
+A model wrote the event's schedule as `bench/event-on-one-machine.toml`. The version for real machines is unchanged. Each run
+used a debug build, on cores that compilers and other tests shared. **No run was valid, so none shows that the event passes.**
+
+| Topology | Players | Cores | Result |
+|---|---|---|---|
+| 131 nodes, all links proxied; the first 80 s | 3,000 | 4 | The proxies lagged by seconds, and no viewer played. Stopped. |
+| 131 nodes, 13 edges proxied; the first 80 s | 3,000 | 6 | The cores were saturated, and the nodes took 5.5 of them even after the players had left. Most viewers stalled, and the fleet counted 30 violations. Stopped before a report. |
+| 3 origins, 8 shields, 12 edges; the whole schedule | 6,000 | 6, at last 3 | The fleet lagged by 6 s at p99. Failed with 40 gaps (P2a) from 196 to 218 s, after edges had failed every reload since 158 s. P1, P2b to P2d and P4a held. |
+| The same | 600 | 3 | Void: the fleet lagged by 213 ms. P1, P2 and P4a held, over 2.3 million responses and 11,470 audited objects. P3, P5, D1, D3 and D4 missed time limits. |
+
+The 40 gaps are of the same kind as the event's 442: the playlist starts after the segment that the viewer needs. The case C3,
+a plain reload on a new connection after over 30 s, would explain them, but that was not verified.
+
+**Test:** `tests/cases/run J9`, which needs an idle machine.
+
+## J6: unexplained P4a and P5b failures
+
+`edge-link-overload`, `shield-overload-cpu` and `shield-overload-disk` each ran once at full load without breaking P4a or P5b. So
+did `shield-region-loss` with its original crowd, in a void run. The two starved runs above broke P5b thousands of times, so lack
+of CPU time can explain that half. Nothing reproduced P4a. The acknowledgement of 1,268 ms was not tried again.
