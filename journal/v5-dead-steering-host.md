@@ -20,6 +20,11 @@ first request, which reports no pathway.
 dash.js reloads its manifest from the active pathway, and resolves a relative `RELOAD-URI` against that manifest's steering
 URL. So it gets only a path while the stream is live. It then followed `steer` after one failed poll.
 
+A model tester then found that dash.js froze for good when its edge died after `steer --weights b=100`. A provider without a
+weight was never polled, so steering died with the active edge, and only steering moves dash.js's reloads. a62ee36 had needed
+no reloads. A reloaded manifest now names any running standby before the active edge
+(`dash_js_polls_a_standby_without_a_share_instead_of_its_only_edge`).
+
 hls.js and Shaka read the multivariant playlist once, and no other response can change their steering URL. They repeated it
 20 and 38 times in 20 s (`stock_players_ignore_steer_without_their_host.py`, an expected failure). So each still ignores `steer` and `drain` while its steering host is down. Only an address that several edges
 serve, as in `edge.provider_urls`, avoids that.

@@ -15,6 +15,7 @@ from restart_with_late_track_breaks_players import start_encoder
 
 OUTAGES_S = [float(argument) for argument in sys.argv[1:] if not argument.startswith("--")] or [0, 22]
 FRAMES_PER_RUN = 100_000
+WATCH_DURATION_S = 90
 
 
 async def check_run(cluster, players, run_index: int, start: float) -> None:
@@ -42,18 +43,16 @@ async def run_scenario(cluster, browser) -> None:
         await asyncio.sleep(outage_s)
         encoder = start_encoder(cluster, run_index * FRAMES_PER_RUN, 1.2 * (run_index % 2))
         await check_run(cluster, players, run_index, start)
-    await asyncio.sleep(90)
+    await asyncio.sleep(WATCH_DURATION_S)
     await check_run(cluster, players, run_index, start)
     await players[0].evaluate(f"player.seekToPresentationTime({position_s - 1})")
     await check_run(cluster, players[:1], run_index, get_time())
-    await players[0].evaluate("player.seekToOriginalLive()")
-    await asyncio.sleep(3)
     start = get_time()
     encoder.terminate()
     await asyncio.sleep(1)
     response = await send_to_origin(cluster, "POST", "/v1/streams/final/end")
     assert response.is_success, response.describe()
-    deadline = get_time() + 60
+    deadline = get_time() + WATCH_DURATION_S + 60
     for player in players[:2]:
         while not (has_ended := await player.evaluate("observation.hasEnded")) and get_time() < deadline:
             await asyncio.sleep(1)

@@ -41,6 +41,7 @@ pub struct UrlContext<'a> {
     pub is_tls: bool,
     pub span: Span,
     pub has_ended: bool,
+    pub is_dash_reload: bool,
 }
 
 impl UrlContext<'_> {
@@ -119,7 +120,7 @@ impl<'a> Assignment<'a> {
         });
         let query = self.format_query(context.span, &self.format_delivered_ids());
         Delivery::Steered {
-            server_uri: format_server_uri(self.select_server(), context, &query),
+            server_uri: format_server_uri(self.select_server(context), context, &query),
             pathways: pathways.collect(),
         }
     }
@@ -134,7 +135,7 @@ impl<'a> Assignment<'a> {
         // dash.js resolves a path against the steering URL of its newest DASH manifest. So it can leave
         // a failed steering host for as long as it reloads that manifest.
         let server = self
-            .select_server()
+            .select_server(context)
             .filter(|_| !self.is_dash_js || context.has_ended);
         SteeringManifest {
             ttl_s: TTL_S,
@@ -268,7 +269,9 @@ impl<'a> Assignment<'a> {
     ///
     /// The failure of the polled host freezes a stock player's priority. So a player with two
     /// attempts polls a third host, if one is independent of the active provider.
-    fn select_server(&self) -> Option<&'a Host> {
+    /// dash.js leaves a failed host at its next reload, but moves its reloads only when it is steered.
+    /// So any other host that answers is better for it than the active one.
+    fn select_server(&self, context: UrlContext) -> Option<&'a Host> {
         let (active, others) = self.choices.split_first()?;
         let third_hosts = self.iter_fallback_hosts().filter(|(choice, _)| {
             self.has_two_attempts && choice.provider.name != active.provider.name
@@ -279,7 +282,12 @@ impl<'a> Assignment<'a> {
         let standby = hosts.find(|(choice, host)| {
             choice.provider.share > 0 && host.health.availability == Availability::Accepting
         });
-        Some(standby.map_or(active.host, |(_, host)| host))
+        let last_resort = others.iter().map(|choice| choice.host).find(|host| {
+            context.is_dash_reload
+                && !context.has_ended
+                && host.health.availability < Availability::Down
+        });
+        Some(standby.map_or(last_resort.unwrap_or(active.host), |(_, host)| host))
     }
 }
 

@@ -13,6 +13,7 @@ const CONTEXT: UrlContext = UrlContext {
     is_tls: true,
     span: Span::Live,
     has_ended: false,
+    is_dash_reload: false,
 };
 const VIEWER_COUNT: u64 = 2000;
 
@@ -176,6 +177,21 @@ fn provider_without_a_share_takes_over_from_one_that_is_down() {
     );
 }
 
+/// Returns the steering URL in the live DASH manifest that is reloaded with `query`.
+fn get_dash_server_uri(directory: &Directory, query: &str) -> String {
+    let context = UrlContext {
+        is_dash_reload: true,
+        ..CONTEXT
+    };
+    match Assignment::revise(directory, query, 0.0)
+        .unwrap()
+        .to_delivery(context)
+    {
+        Delivery::Steered { server_uri, .. } => server_uri,
+        Delivery::Direct { .. } => panic!("the delivery is not steered"),
+    }
+}
+
 #[test]
 fn manifest_replaces_a_failed_standby_by_a_clone_and_polls_it() {
     let directory = build_directory([50, 50], &[("edge-2", Availability::Down)]);
@@ -187,6 +203,15 @@ fn manifest_replaces_a_failed_standby_by_a_clone_and_polls_it() {
             ..CONTEXT
         });
     assert_eq!(manifest.priority, ["a", "b.edge-4"]);
+    // A live dash.js gets the same manifest, and takes the host from its DASH manifest.
+    let mut live_manifest = Assignment::revise(&directory, query, 0.0)
+        .unwrap()
+        .to_manifest(CONTEXT);
+    let server_uri = get_dash_server_uri(&directory, query.split_once("&_DASH").unwrap().0);
+    live_manifest
+        .reload_uri
+        .insert_str(0, server_uri.split_once("/live/").unwrap().0);
+    assert_eq!(live_manifest, manifest);
     assert_eq!(
         (&*manifest.clones[0].base_id, &*manifest.clones[0].host),
         ("b", "edge-4.localhost:8443")

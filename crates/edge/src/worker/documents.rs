@@ -53,6 +53,7 @@ impl DocumentRequest<'_> {
             is_tls: self.is_tls,
             span,
             has_ended: self.stream.ended,
+            is_dash_reload: kind == DocumentKind::Dash && is_dash_reload(self.request),
         };
         Ok(match kind {
             DocumentKind::Multivariant(span) => {

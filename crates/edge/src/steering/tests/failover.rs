@@ -132,3 +132,13 @@ fn dash_js_polls_the_host_of_its_manifest_while_it_reloads_that() {
         assert!(uri.starts_with(expected_prefix), "{pathway}: {uri}");
     }
 }
+
+#[test]
+fn dash_js_polls_a_standby_without_a_share_instead_of_its_only_edge() {
+    let query = "viewer=0000000000000001&hosts=a.edge-1*b.edge-2&active=b";
+    let down = ["edge-1", "edge-3"].map(|name| (name, Availability::Down));
+    for (impaired, expected_prefix) in [(&[][..], "https://edge-1."), (&down, "https://edge-2.")] {
+        let uri = get_dash_server_uri(&build_directory([0, 100], impaired), query);
+        assert!(uri.starts_with(expected_prefix), "{uri}");
+    }
+}
