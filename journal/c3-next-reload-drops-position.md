@@ -14,6 +14,10 @@ That passed the script, but Shaka still jumped by 6 to 10 s at a time. It fills 
 started at its newest download, and it seeks when its playback position precedes the playlist. So a long playlist keeps its
 start until the downloads are about 24 s ahead.
 
+A model tester of the fix found that the recorded position, 3 segments before the directive, could precede that playlist. It
+then lowered the media sequence number of other viewers at the same address. It is now limited to the playlist's start
+(`old_directive_does_not_lower_the_start_for_another_viewer_of_its_address`).
+
 **Failed attempts.** Moving the start at the speed of the live edge depended on whether a reload arrived before the edge had
 caught up. Keeping the start that was computed at the reload's arrival let the media sequence number fall.
 

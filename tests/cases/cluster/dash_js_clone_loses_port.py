@@ -2,7 +2,7 @@
 
 Trigger: provider a's two edges use the same HTTPS port, other than 443, as after `livetier init`. They are
 drained in turn while dash.js plays with steering. `--control` drains nothing.
-Expected: dash.js moves between them, and every request goes to the edges' port.
+Expected: dash.js moves between them, and every request goes to the edges' port, except polls of provider b's edge.
 The bug: dash.js applies the clone's `HOST` without the port, so it requests media from port 443,
 raises errors and stalls. (The test browser maps port 443 to a closed port.)
 Corrected: edge-3 gets a certificate for its new name, without which it is not ready since C15 was fixed.
@@ -49,10 +49,11 @@ async def run_scenario(cluster, browser) -> None:
         await asyncio.sleep(8)
         await run_command(cluster, "drain", edge, "--undo")
         await asyncio.sleep(2)
+    standby_url = f"https://edge-2.localhost:{cluster.ports['edge-2']}/live/final/steering.json?"
     urls = [
         url
         for _, url, _ in (await player.get_observation(start))["requests"]
-        if url.startswith("https:") and f":{port}/" not in url
+        if url.startswith("https:") and f":{port}/" not in url and not url.startswith(standby_url)
     ]
     log_event(await player.describe(start))
     requests = (await player.get_observation(start))["requests"]

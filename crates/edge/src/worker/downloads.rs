@@ -166,7 +166,10 @@ impl DownloadTracker {
             && downloads.first_listed_msn <= Some(point.incomplete_msn)
             && point.download_msn < downloads.find_oldest_msn(view.first_live_msn)
         {
-            downloads.record_download(record, point.download_msn, now);
+            let msn = point
+                .download_msn
+                .max(downloads.first_listed_msn.unwrap_or(0));
+            downloads.record_download(record, msn, now);
         }
         // Playback trails the downloads by the player's buffer, and Shaka skips ahead if the playlist
         // starts after it. So the start moves only when the downloads are most of a short playlist ahead.
