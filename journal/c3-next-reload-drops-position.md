@@ -16,7 +16,9 @@ start until the downloads are about 24 s ahead.
 
 A model tester of the fix found that the recorded position, 3 segments before the directive, could precede that playlist. It
 then lowered the media sequence number of other viewers at the same address. It is now limited to the playlist's start
-(`old_directive_does_not_lower_the_start_for_another_viewer_of_its_address`).
+(`old_directive_does_not_lower_the_start_for_another_viewer_of_its_address`). That left a fall of one segment, because a held
+reload can get a later start than was recorded at its arrival. A held reload now keeps the oldest known download, and a
+connection's next playlist starts no earlier than the held one can have.
 
 **Failed attempts.** Moving the start at the speed of the live edge depended on whether a reload arrived before the edge had
 caught up. Keeping the start that was computed at the reload's arrival let the media sequence number fall.

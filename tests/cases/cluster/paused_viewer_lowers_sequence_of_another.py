@@ -24,6 +24,7 @@ async def run_scenario(cluster) -> None:
 
     async def play_stream(reload_count: int, pause_s: float) -> None:
         client, previous_msn, query = Client(cluster, cluster.ports["edge-1"] + 1), 0, ""
+        paused_msn = 0
         for reload_index in range(reload_count):
             await asyncio.sleep(pause_s if reload_index == 6 else 0)
             response = await client.send_request(f"{directory}live.m3u8{query}")

@@ -60,6 +60,8 @@ struct ConnectionRecord {
     download: Option<(u64, Instant)>,
     /// The latest segment at which the playlist of the last reload can have started.
     resume_msn: Option<u64>,
+    /// The viewer's oldest download when `first_listed_msn` was computed.
+    oldest_download_msn: Option<u64>,
     /// [`Downloads::first_listed_msn`] at the last reload.
     first_listed_msn: Option<u64>,
 }
@@ -140,8 +142,12 @@ impl DownloadTracker {
         relay: &Relay,
     ) {
         let (track, now) = (request.track, request.arrived_at);
-        let resume_point = match &mut request.target {
-            Target::Playlist { resume_point, .. } => resume_point,
+        let (resume_point, is_blocking) = match &mut request.target {
+            Target::Playlist {
+                resume_point,
+                directive,
+                ..
+            } => (resume_point, directive.is_some()),
             Target::Media { file, .. } => {
                 return self.record_position(stream, track, TrackFile::Media(*file), relay, now);
             }
@@ -152,6 +158,10 @@ impl DownloadTracker {
         );
         let record = get_record(&mut self.records, media_type);
         let resume_msn = resume_point.map(|point| point.download_msn);
+        // The short playlist can pass a download while this reload is held.
+        if let Some((point, msn)) = resume_point.as_mut().zip(record.oldest_download_msn) {
+            point.download_msn = point.download_msn.min(msn.max(view.first_live_msn));
+        }
         let previous_resume_msn = std::mem::replace(&mut record.resume_msn, resume_msn);
         if record.first_listed_msn == Some(view.first_live_msn)
             || view.progress.last_listed.is_none()
@@ -183,8 +193,17 @@ impl DownloadTracker {
             )
             .max(downloads.first_listed_msn.unwrap_or(0).min(download_msn))
             .min(view.first_live_msn);
-        (downloads.first_listed_msn, record.first_listed_msn) = (Some(first_msn), Some(first_msn));
-        if first_msn < view.first_live_msn {
+        downloads.first_listed_msn = Some(first_msn);
+        // A held reload may have got a later start than the one that was recorded at its arrival.
+        let sent_msn = (record.first_listed_msn.zip(record.oldest_download_msn))
+            .map(|(listed_msn, download_msn)| download_msn.clamp(listed_msn, listed_msn + 1))
+            .min(previous_resume_msn);
+        let first_msn = first_msn
+            .max(sent_msn.filter(|_| is_blocking).unwrap_or(0))
+            .min(view.first_live_msn);
+        (record.first_listed_msn, record.oldest_download_msn) =
+            (Some(first_msn), Some(download_msn));
+        if first_msn < view.first_live_msn || download_msn <= first_msn {
             let point = resume_point.get_or_insert(create_point(view.progress.incomplete_msn));
             point.download_msn = point.download_msn.min(first_msn);
             record.resume_msn = Some(point.download_msn);

@@ -26,7 +26,7 @@ async fn reload_at_the_live_edge_keeps_the_segment_that_its_viewer_is_loading() 
 
 #[tokio::test(start_paused = true)]
 async fn old_directive_does_not_lower_the_start_for_another_viewer_of_its_address() {
-    for old_msn in [0, 20, 25, 26, 27] {
+    for old_msn in [0, 20, 24, 25, 26, 27] {
         let mut playback = Playback::start(true).await;
         playback.publish_segments(20).await;
         let live_reload = "live.m3u8?_HLS_msn=39&_HLS_part=5";
@@ -35,7 +35,12 @@ async fn old_directive_does_not_lower_the_start_for_another_viewer_of_its_addres
         assert!(playback.fetch_first_msn(1, &old_reload).await <= old_msn);
         playback.publish_segments(1).await;
         let first_msn = playback.fetch_first_msn(0, live_reload).await;
-        assert!(first_msn >= 24, "old_msn={old_msn} first_msn={first_msn}");
+        assert_eq!(first_msn, 25, "old_msn={old_msn}");
+        playback.publish_segments(1).await;
+        assert!(
+            playback.fetch_first_msn(0, live_reload).await >= 25,
+            "old_msn={old_msn}"
+        );
     }
 }
 
