@@ -73,14 +73,19 @@ track takes over 3.7 s later than one that has all. Gateways poll each other's a
 
 ## The interrupted segment
 
-**One encoder: fixed.** The status has the checksums of the first and last part of each track's newest segment. The standby
+**One encoder: mostly fixed.** The status has the checksums of the first and last part of each track's newest segment. The standby
 retains its last two covered segments. If all tracks end in its own bytes, it appends the rest under the old writer's name, and
-then takes over at the boundary (`completion.rs`). It does so only when the takeover is due. Appending each part as it arrives
+then takes over at the boundary (`completion.rs`). Appending each part as it arrives
 would shorten the pause, but would race with a writer that resumes and has cut its parts differently.
 
-That costs a BLAKE3 hash of each part, and up to 128 MiB on a standby. The rest is still lost if the writer returns and begins
-its next period before the standby's is due. With one encoder, 122 of the 507 seeds with two gateways lose something, against 257 with two encoders.
+That costs a BLAKE3 hash of each part, and up to 128 MiB on a standby. With one encoder, 122 of the 507 seeds with two gateways then lost something, against 257 with two encoders.
 `redundancy::standby_with_the_same_bytes_completes_the_interrupted_segment` failed before.
+
+A model tester showed that a writer which restarts at once, or loses one request, continues before any takeover is due. The
+standby now also closes a segment whose track has stalled for the takeover delay, in one upload that ends with its last part.
+`tee_takeover_loses_rest_of_segment.py restart` then passed twice, and `request` lost media in 1 of 6 streams instead of 5: a writer
+that lacks only the last part continues within that delay. Both depend on timing, so they are not in the table of cases.
+`short_part` is an expected failure. There the writer has published a part with fewer frames, so no checksum matches.
 
 **Two encoders: no fix exists.** Let the active encoder die after the first part of a segment is published. Low latency requires
 that publication, and a published part is immutable. Only the standby has the remaining frames, and they refer to its own key frame.

@@ -12,3 +12,6 @@ for a backlog, whose requests have had their replies.
 **Cost.** A request without `writer` takes as long as the gateway's backlog.
 
 **Tests.** `outages::rest_of_a_segment_that_an_operator_interrupts_is_refused`, `gateway_spools::discontinuity_without_a_writer_waits_for_the_backlog`.
+
+**Open.** A gateway that is slow or cut off confirms parts from its spool before it learns of the request. It cannot know sooner
+(`outages::operator_discontinuity_drops_no_part_of_a_gateway_that_is_cut_off`). Only refusing such requests would avoid that.

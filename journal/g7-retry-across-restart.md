@@ -20,3 +20,11 @@ most 100 ms.
 A model tester of upgrades repeated the last segment that 0.1.0 had published, and got it twice. That release stored no parts.
 The status now has the checksum of the first part of each track's newest segment. While the period is still that of 0.1.0,
 a segment that starts with those bytes only completes the published one (`tests/cases/run G7`). An older segment is not recognized.
+
+## The seeds 14,000 to 22,000
+
+In four of the seven failures, the new process had forgotten the key frame interval, and so did not cut the retry at the same extra
+key frame. Each part now stores it (`property::retry_across_a_crash_is_cut_at_the_same_extra_key_frame` failed before).
+
+**Open.** In seeds 18064, 18286 and 21480, the retry starts or ends inside parts that were acknowledged after the last checkpoint. Only a
+synced write before each upload would record those. `property::long_request_that_is_resumed_across_a_crash_repeats_nothing` is an expected failure.

@@ -340,12 +340,11 @@ impl Forwarder {
         if self.period.is_none() {
             self.status_state = StatusState::Required;
         }
-        if self
-            .observer
-            .as_ref()
-            .is_some_and(|observer| !observer.is_replaceable())
-        {
-            return None;
+        if let Some(observer) = &mut self.observer {
+            let batches = observer.close_stalled_segments(spool, context);
+            if !batches.is_empty() || !observer.is_replaceable() {
+                return Some(batches.into_iter().map(Request::CompleteSegment).collect());
+            }
         }
         let status = spool.get_status().cloned();
         if status.as_ref().is_some_and(|status| status.ended)

@@ -22,7 +22,7 @@ use crate::{
     health::FailureReason,
     pacing::{BatchSizer, Pacer},
     part::SegmentKey,
-    segmenter::PartInfo,
+    segmenter::{MAX_DROPPED_FRAMES_US, PartInfo},
     spool::{Spool, SpooledPart, compute_arrival_offset_us},
     standby::OVERLAP_TOLERANCE_US,
 };
@@ -660,7 +660,7 @@ impl PeriodForwarder {
         (track.silence_us, track.is_truncated, track.is_skipped) = (0, false, false);
         track.sent_init = info.init.clone().or(track.sent_init.take());
         track.excess_us += info.duration_us - i64::from(upload.duration_us);
-        if track.excess_us > part_target_us {
+        if track.excess_us > part_target_us.max(MAX_DROPPED_FRAMES_US) {
             // A discontinuity realigns the declared durations with the media.
             track.excess_us = 0;
             self.end_segment = self.end_segment.min(self.find_first_unused_segment());

@@ -255,7 +255,32 @@ impl WriterObserver {
         if !self.is_overdue || (has_input && !is_takeover_due) {
             return Vec::new();
         }
-        let batches = plan_completion(spool, &self.status);
+        self.record_completion(plan_completion(spool, &self.status))
+    }
+
+    /// Returns the uploads that close the segment of each stalled track, before a writer that has lost
+    /// its input continues at the next one. No part of that writer can follow them in their segment.
+    pub fn close_stalled_segments(
+        &mut self,
+        spool: &Spool,
+        context: ForwarderContext,
+    ) -> Vec<Batch> {
+        let deadline_us = context.now_us - context.takeover_delay_us;
+        let mut batches = plan_completion(spool, &self.status);
+        batches.retain(|batch| {
+            let first = batch.parts[0].0.info();
+            let mut tracks = (self.status.definition.tracks.iter()).zip(&self.track_advances);
+            first.part > 0
+                && first.received_at_us <= deadline_us
+                && batch.parts.last().is_some_and(|(_, upload)| upload.last)
+                && tracks.any(|(track, (time_us, _))| {
+                    track.definition.name == first.track && *time_us <= deadline_us
+                })
+        });
+        self.record_completion(batches)
+    }
+
+    fn record_completion(&mut self, batches: Vec<Batch>) -> Vec<Batch> {
         for (part, upload) in batches.iter().map(|batch| &batch.parts[0]) {
             let (period, segment) = part.get_segment_key();
             self.completion_end = self

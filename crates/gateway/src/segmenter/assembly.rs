@@ -47,7 +47,7 @@ pub(super) struct Assembler {
     open_part: Option<OpenPart>,
     /// The time of the latest key frame, and the longest interval between two.
     key_frame_us: Option<i64>,
-    key_frame_interval_us: i64,
+    pub key_frame_interval_us: i64,
     pub finished_parts: Vec<Part>,
 }
 
@@ -238,6 +238,7 @@ impl Assembler {
         (info.last, info.received_at_us) = (cursor.last, placed.received_at_us);
         info.source.captions |=
             SampleTable::parse(&piece, &placed.init).map_or(0, |table| table.find_captions().0);
+        info.source.key_frame_interval_us = self.key_frame_interval_us;
         info.source.ends_with_fragment = !has_remainder;
         info.source
             .fragments

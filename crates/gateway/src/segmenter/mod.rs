@@ -28,15 +28,14 @@ use livetier_cmaf::{Fragment, InitSection};
 use livetier_synthetic::compute_hash;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::session::SegmentDurations;
 use self::{
     attribution::{Announcement, Request, WaitingFragment},
-    ordering::MAX_DROPPED_FRAMES_US,
     placement::Peer,
     run::FragmentId,
     session::{TARGET_MARGIN_US, Timing},
     track::Track,
 };
+pub(crate) use self::{ordering::MAX_DROPPED_FRAMES_US, session::SegmentDurations};
 use crate::{clock::Time, health::Failure, receipt::Receipt};
 
 /// Keeps the work for a backlog from growing with the square of its requests.
@@ -75,6 +74,9 @@ pub(crate) struct PartSource {
     session: u64,
     /// The shift of the encoder's timestamps.
     offset_us: i64,
+    /// The track's longest key frame interval so far, on which its boundaries depend.
+    #[serde(default)]
+    key_frame_interval_us: i64,
     /// The fragments that end in this part.
     fragments: Vec<FragmentId>,
     pub ends_with_fragment: bool,

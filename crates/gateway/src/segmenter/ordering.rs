@@ -18,7 +18,7 @@ const PREDECESSOR_TIMEOUT_US: i64 = 3_000_000;
 /// Ends the wait of a fragment whose track keeps advancing without reaching it.
 const MAX_REORDER_DELAY_US: i64 = 10_000_000;
 /// A longer hole between two consecutive fragments is a jump, and not dropped frames.
-pub(super) const MAX_DROPPED_FRAMES_US: i64 = 1_000_000;
+pub(crate) const MAX_DROPPED_FRAMES_US: i64 = 1_000_000;
 
 pub(super) enum Decision {
     Wait,

@@ -75,7 +75,7 @@ impl Segmenter {
             .tracks
             .get_mut(name)
             .expect("the track was just announced");
-        let count = parts
+        let count = truncate_at_hole(parts)
             .iter()
             .rposition(|part| part.source.ends_with_fragment)
             .map_or(0, |index| index + 1);
@@ -99,6 +99,18 @@ impl Segmenter {
                 run.id < announced_at_us || run.init != input.announcement.init;
         }
     }
+}
+
+/// The open segment's acknowledged parts may be neither in the checkpoint nor in the spool. A retry
+/// must then be numbered from the first of them, so the later parts are left out.
+fn truncate_at_hole(parts: &[PartInfo]) -> &[PartInfo] {
+    let mut segments = parts
+        .chunk_by(|first, second| (first.period, first.segment) == (second.period, second.segment));
+    let open = segments.next_back().unwrap_or_default();
+    let known_count = (open.iter().zip(0..))
+        .take_while(|(part, number)| part.part == *number)
+        .count();
+    &parts[..parts.len() - open.len() + known_count]
 }
 
 /// Skips the parts before the first part 0 of their run, which has the section.
@@ -166,6 +178,7 @@ fn restore_part(
         min_boundary_us: segment_start_us + nominal_us - TIMESTAMP_TOLERANCE_US,
     });
     cursor.record_media(session, part.start_us, end_us);
+    track.assembler.key_frame_interval_us = source.key_frame_interval_us;
     track.assembler.next_part = part.part + 1;
     track.placement = Some(Placement {
         session: source.session,

@@ -258,3 +258,17 @@ fn late_request_of_a_run_without_a_section_gets_no_other_section() {
 fn overlapping_faults_around_a_restart_keep_each_section() {
     check_harmful_faults(Scenario::generate(11542));
 }
+
+#[test]
+fn retry_across_a_crash_is_cut_at_the_same_extra_key_frame() {
+    for seed in [15611, 15891, 20942, 21279] {
+        check_harmful_faults(Scenario::generate(seed));
+    }
+}
+
+/// A known issue: a long request is resumed inside parts that were published after the last checkpoint.
+#[test]
+#[should_panic(expected = "is published after")]
+fn long_request_that_is_resumed_across_a_crash_repeats_nothing() {
+    check_harmful_faults(Scenario::generate(18286));
+}

@@ -316,9 +316,8 @@ fn running_encoder_is_spooled_until_an_ended_stream_from_a_recovery_is_deleted()
     simulation.assert_tracks("a10-29", "a10-29");
 }
 
-#[test]
-fn rest_of_a_segment_that_an_operator_interrupts_is_refused() {
-    let mut simulation = Simulation::new(1, &[]);
+/// Runs 60 s, with a discontinuity that names no writer at 21 s.
+fn interrupt_segment(simulation: &mut Simulation) {
     simulation.run_until(21);
     let command = Command::Discontinuity {
         stream: STREAM.into(),
@@ -328,6 +327,12 @@ fn rest_of_a_segment_that_an_operator_interrupts_is_refused() {
     };
     simulation.origins.apply_command(command).unwrap();
     simulation.finish_at(60);
+}
+
+#[test]
+fn rest_of_a_segment_that_an_operator_interrupts_is_refused() {
+    let mut simulation = Simulation::new(1, &[]);
+    interrupt_segment(&mut simulation);
     simulation.assert_tracks("a0-9 a10(1) | a11-29", "a0-9 a10(1) | a11-29");
     assert_eq!(simulation.list_refused_segments(FailureReason::Late), [10]);
     assert!(
@@ -409,4 +414,13 @@ fn media_is_not_confirmed_for_a_stream_that_another_writer_creates_with_another_
     simulation.origins.apply_command(command).unwrap();
     simulation.finish_at(30);
     simulation.check_confirmed_parts().unwrap();
+}
+
+/// A known issue: the gateway confirms parts from its spool before it learns of the discontinuity.
+#[test]
+#[should_panic(expected = "no gateway published the track and index")]
+fn operator_discontinuity_drops_no_part_of_a_gateway_that_is_cut_off() {
+    let mut simulation = Simulation::new(1, &[(20.8..23.0, Partition(0))]);
+    interrupt_segment(&mut simulation);
+    simulation.check_confirmed_parts_strictly().unwrap();
 }

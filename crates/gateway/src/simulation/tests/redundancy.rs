@@ -365,3 +365,9 @@ fn standby_that_starts_before_the_first_part_of_a_trailing_track_loses_nothing()
         }
     }
 }
+
+#[test]
+fn standby_with_the_same_bytes_completes_the_segment_of_a_writer_that_restarts() {
+    let simulation = simulate_shared_encoder(&[(20.7..21.0, GatewayDown(0))]);
+    simulation.assert_tracks("a0-10 | a11-29", "a0-10 | a11-29");
+}
