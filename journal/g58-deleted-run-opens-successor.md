@@ -6,12 +6,18 @@
 
 **Cause.** A run that no status has followed may have begun before or after the deletion. The gateway assumed after.
 
-**Fix.** The origins record the time of a deletion. The gateway discards each run of which a spooled part is older. It compares
-ages, so its clock need not agree with theirs. The sequencer's own clock was rejected: it stops without a quorum, so a run
+**Fix.** The origins record the time of a deletion. The gateway discards each run that had stopped by then, both by
+the deletion's age and by its absolute time. The sequencer's own clock was rejected: it stops without a quorum, so a run
 that began in an outage after the deletion would seem older than that.
 
 **Cost.** The log has a new command, `RecordDeletionTime`, and the snapshot an optional last section. Older data opens unchanged.
-A difference between the origins' clocks moves the boundary by as much.
+An origin's clock that is ahead can discard a run that began and stopped within that error after a missed deletion.
+
+**Failed attempt.** The first version discarded each run with one part older than the deletion, by age alone. A model tester
+lost a running encoder's stream to a clock error of 20 s.
+
+**Open.** A run that began while its gateway was cut off, and continues through the deletion, opens a new stream
+(`outages::deletion_discards_a_run_that_began_and_continues_in_a_partition`).
 
 **Tests.** `outages::deletion_discards_a_run_that_began_in_an_outage_before_it` failed before.
 `state::tests::snapshot_opens_with_and_without_deletion_times`, `tests/cases/run G58`.

@@ -108,15 +108,18 @@ pub(crate) fn describe_spooled_track(state: &StreamState, name: &str) -> Option<
 }
 
 pub(crate) fn get_durations(status: &StreamStatus) -> SegmentDurations {
-    let target_us = i64::from(status.definition.target_duration_s) * 1_000_000;
-    let nominal_us = status
-        .definition
-        .segment_duration_us
-        .map_or(target_us, i64::from);
+    get_defined_durations(&status.definition)
+}
+
+pub(crate) fn get_defined_durations<Track>(
+    definition: &StreamDefinition<Track>,
+) -> SegmentDurations {
+    let target_us = i64::from(definition.target_duration_s) * 1_000_000;
+    let nominal_us = definition.segment_duration_us.map_or(target_us, i64::from);
     SegmentDurations {
         nominal_us: nominal_us.max(1),
         target_us,
-        part_target_us: Some(status.definition.part_target_us()),
+        part_target_us: Some(definition.part_target_us()),
     }
 }
 

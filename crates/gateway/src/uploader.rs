@@ -235,7 +235,14 @@ async fn send_request(stream: &Stream, request: &Request) -> Result<(), RequestE
 
 async fn create_stream(stream: &Stream) -> Result<(), RequestError> {
     let window_s = stream.services.context.config().gateway.window_s;
-    let derived = definition::derive_from_spool(&stream.state.lock(), window_s);
+    let derived = {
+        let state = &mut *stream.state.lock();
+        definition::derive_from_spool(state, window_s).inspect(|derived| {
+            state
+                .segmenter
+                .assume_durations(definition::get_defined_durations(derived))
+        })
+    };
     let Some(definition) = derived else {
         return Err(RequestError::NoDefinition);
     };

@@ -85,6 +85,8 @@ pub struct Deletions {
     pub original_epochs: Vec<String>,
     /// The time since the last deletion.
     pub age_us: Option<i64>,
+    /// Its time, in microseconds since the Unix epoch.
+    pub time_us: Option<i64>,
 }
 
 /// What the origins know about a stream name.

@@ -527,6 +527,7 @@ fn parse_deletions(response: &reqwest::Response) -> Deletions {
         .zip(parse_header(response, DELETION_TIME_HEADER));
     Deletions {
         original_epochs: epochs.split_terminator(',').map(String::from).collect(),
+        time_us: times_us.map(|(_, time_us)| time_us),
         // A negative age shows that the clocks of two origins differ.
         age_us: times_us
             .map(|(now_us, time_us)| now_us.saturating_sub(time_us))

@@ -181,6 +181,14 @@ impl Segmenter {
         self.timing.set_durations(durations);
     }
 
+    /// Applies the durations of a definition that is being sent to the origins, unless others are known.
+    pub fn assume_durations(&mut self, durations: SegmentDurations) {
+        (self.timing.measured_durations).get_or_insert(SegmentDurations {
+            part_target_us: None,
+            ..durations
+        });
+    }
+
     /// Whether a track other than `name` shows signs of an encoder that is not the published one.
     pub fn has_second_encoder(&self, name: &str, now: Time) -> bool {
         let mut others = self.tracks.iter().filter(|(other, _)| *other != name);

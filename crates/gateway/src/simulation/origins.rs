@@ -40,6 +40,10 @@ impl Origins {
     pub fn lookup_stream(&self) -> StreamLookup {
         let revision = Some(self.sequencer.revision());
         let deletions = api::Deletions {
+            time_us: self
+                .sequencer
+                .get_deletion_time_us(STREAM)
+                .map(|time_us| START_DATE_US + time_us),
             original_epochs: self
                 .sequencer
                 .list_deleted_epochs(STREAM)

@@ -53,10 +53,14 @@ impl Spool {
                 && (self.metadata.epoch.as_ref())
                     .is_none_or(|epoch| !deletions.original_epochs.contains(epoch))
         });
-        let deleted_at_us = lookup
-            .get_deletions()
-            .and_then(|deletions| deletions.age_us)
-            .map(|age_us| request.sent_at_us - age_us);
+        // The age is wrong if this gateway's clock has jumped, and the time if that clock is behind.
+        let deleted_at_us = lookup.get_deletions().and_then(|deletions| {
+            Some(
+                deletions
+                    .time_us?
+                    .min(request.sent_at_us - deletions.age_us?),
+            )
+        });
         let status = match lookup {
             StreamLookup::Found(status) => Some(status),
             StreamLookup::Deleted { .. } | StreamLookup::Unknown => None,
@@ -109,12 +113,16 @@ impl Spool {
         }
     }
 
-    /// Binds each run of which a queued part arrived before `time_us`.
+    /// Binds each queued run that had stopped at `time_us`. That time is from another machine's clock,
+    /// so it must not exclude a running encoder.
     fn bind_runs_before(&mut self, time_us: i64) {
         let parts = self.list_queues().filter_map(|queue| {
-            queue
+            let later = queue
                 .iter()
-                .rfind(|part| part.info().received_at_us < time_us)
+                .find(|part| part.info().received_at_us >= time_us);
+            queue.iter().rfind(|part| {
+                later.is_none_or(|later| part.info().get_run_id() < later.info().get_run_id())
+            })
         });
         for part in Vec::from_iter(parts.cloned()) {
             self.bind_run(&part.info().track, part.info().get_run_id());

@@ -275,21 +275,23 @@ fn track_that_rejoins_inside_a_period_of_version_1_loses_nothing() {
 
 #[test]
 fn recovery_does_not_publish_the_spool_of_a_deleted_stream_into_its_successor() {
-    let mut simulation = Simulation::new(
-        1,
-        &[(6.0..40.0, Partition(0)), (14.0..21.0, EncoderDown(0))],
-    );
-    simulation.run_until(16);
-    let origins = &mut simulation.origins;
-    for epoch in 0..2 {
-        origins.delete_stream();
-        origins
-            .handle_request(&Request::CreateStream, &[], epoch)
-            .unwrap();
+    for deletion_count in [1, 2] {
+        let mut simulation = Simulation::new(
+            1,
+            &[(6.0..40.0, Partition(0)), (14.0..21.0, EncoderDown(0))],
+        );
+        simulation.run_until(16);
+        let origins = &mut simulation.origins;
+        for epoch in 0..deletion_count {
+            origins.delete_stream();
+            origins
+                .handle_request(&Request::CreateStream, &[], epoch)
+                .unwrap();
+        }
+        origins.force_recovery(origins.clone());
+        simulation.finish_at(60);
+        simulation.assert_tracks("a11-29", "a11-29");
     }
-    origins.force_recovery(origins.clone());
-    simulation.finish_at(60);
-    simulation.assert_tracks("a11-29", "a11-29");
 }
 
 #[test]
@@ -423,4 +425,16 @@ fn operator_discontinuity_drops_no_part_of_a_gateway_that_is_cut_off() {
     let mut simulation = Simulation::new(1, &[(20.8..23.0, Partition(0))]);
     interrupt_segment(&mut simulation);
     simulation.check_confirmed_parts_strictly().unwrap();
+}
+
+/// A known issue: no status has bound the run, and it is still running at the deletion.
+#[test]
+#[should_panic(expected = "assertion `left == right` failed")]
+fn deletion_discards_a_run_that_began_and_continues_in_a_partition() {
+    let mut simulation =
+        Simulation::new(1, &[(6.0..30.0, Partition(0)), (8.1..9.0, EncoderDown(0))]);
+    simulation.run_until(22);
+    simulation.origins.delete_stream();
+    simulation.finish_at(40);
+    simulation.assert_tracks("", "");
 }

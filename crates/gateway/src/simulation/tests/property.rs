@@ -129,3 +129,26 @@ fn standby_with_all_tracks_replaces_a_new_writer_that_lacks_one_at_once() {
         simulate_seed(seed, Variant::Standard, Simulation::check_confirmed_parts).unwrap();
     }
 }
+
+/// Expected failure: a standby with the same bytes does not always complete a segment in time.
+#[test]
+#[should_panic(expected = "no gateway published the confirmed part")]
+fn gateways_with_the_same_bytes_lose_nothing_under_random_faults() {
+    let check_parts = |simulation: &Simulation| {
+        let published = simulation.list_published_tags();
+        for (tag, reply) in simulation
+            .gateways
+            .iter()
+            .flat_map(|gateway| &gateway.replies)
+        {
+            anyhow::ensure!(
+                reply.is_err() || published.contains(tag),
+                "no gateway published the confirmed part {tag:?}"
+            );
+        }
+        Ok(())
+    };
+    for seed in 0..1000 {
+        simulate_seed(seed, Variant::SharedEncoder, check_parts).unwrap();
+    }
+}
