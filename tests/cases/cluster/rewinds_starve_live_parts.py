@@ -2,6 +2,7 @@
 
 Promise: P5b (rewinds are shed before live requests) and P3b (a slow link that can carry the ladder is a path).
 Trigger: a stream of 8 Mbit/s crosses a link of 11 Mbit/s. Four viewers of that edge scan another stream's window.
+With `two-shields`, a second shield shares that link.
 Expected: every blocking reload of the live stream gets 200. With --control, nobody rewinds.
 """
 
@@ -47,4 +48,4 @@ async def run_scenario(cluster) -> None:
 
 
 if __name__ == "__main__":
-    run_audit(run_scenario, start_cluster=False, shield_count=1, edge_count=1)
+    run_audit(run_scenario, start_cluster=False, shield_count=2 if "two-shields" in sys.argv else 1, edge_count=1)
