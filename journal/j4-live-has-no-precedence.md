@@ -1,4 +1,4 @@
-# J4: live parts had no precedence on a full link
+# J4: live parts had no precedence on a full link (partly fixed)
 
 **Found by:** A model's overload runs; see [shield admission](shield-admission.md).
 
@@ -29,5 +29,9 @@ The first version did not count a paused write as blocked. That released the con
 
 **Cost:** Rewinds also pause while TCP's window, and not the link, delays a burst of live parts. Callers that share a link
 have no precedence over each other's rewinds.
+
+**Still open:** A model tester of the fix gave the edge two shields behind its full inbound link, and 39 of 40 reloads still got 503.
+Rewinds are hedged and retried at the second shield, whose own live socket is idle. Only the edge sees both, so it would have to keep
+rewinds at the shield of its live parts, or stop reading them. The script's argument `two-shields` is an expected failure.
 
 **Test:** `rewinds_leave_live_parts_their_bitrate_on_a_full_link`, and the script.
