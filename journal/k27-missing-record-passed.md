@@ -6,9 +6,12 @@ Found by a model reviewer of the checker, who also read that the audit ignored `
 
 **Cause.** A run without a record is legitimate for a real encoder, so none was required.
 
-**Fix.** With a run file, synthetic media needs its record. The audit reports an acknowledged segment that is declared a gap.
+**Fix.** A run file that lists nodes requires the record. The audit reports an acknowledged segment that is declared a gap.
 
-**Cost.** `publish` needs `--output-dir` for such a check.
+**Failed attempt.** Requiring it only for synthetic media. The history shows that only once parts were due, so the script
+still failed on a busy machine.
 
-**Tests.** `tests/cases/run K27`, `run_with_synthetic_media_fails_without_the_publishers_record`,
+**Cost.** `publish` needs `--output-dir` for such a check. A real encoder's stream can be checked only without a run file.
+
+**Tests.** `tests/cases/run K27`, `run_file_requires_the_publishers_record`,
 `acknowledged_segment_that_is_declared_a_gap_breaks_p4a`.

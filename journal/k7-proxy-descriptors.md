@@ -17,3 +17,6 @@ the proxies lag, which voids the run.
 first, the proxies lagged by 58 ms at p99 and the fleet by 31 ms, so the runs do not single out the proxies. A runtime of
 their own for the viewers' proxies was rejected: the probe would no longer see their lag, and a late part would be blamed on
 the edge. A void run is the true verdict. `tests/cases/run K7` includes that load.
+
+The script of the descriptor leak failed in one void run on 3 busy cores, with a peak of 952 against a limit of 822. The
+probable cause is the backlog, which the proxy accepts at once when the drop ends.

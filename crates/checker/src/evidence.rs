@@ -87,18 +87,6 @@ impl Evidence {
         self.history.is_void() || !self.run.void_reasons.is_empty()
     }
 
-    /// Whether players loaded the media of `livetier publish`. Only that states its scheduled time, and
-    /// players verify every byte of it.
-    pub(crate) fn has_synthetic_media(&self) -> bool {
-        let mut cohorts = self.history.cohorts.values();
-        cohorts.any(|cohort| cohort.lag_us.get_count() > cohort.unscheduled_parts)
-            || self
-                .history
-                .tracks
-                .values()
-                .any(|track| track.fresh_state_count > 0)
-    }
-
     /// Returns the time for which players ran, or else for which the publisher was live.
     pub(crate) fn compute_span(&self) -> Interval {
         let workers = self.history.workers.iter();

@@ -20,7 +20,10 @@ const DURATION_TOLERANCE_US: u64 = MILLISECOND;
 pub fn check_content(context: &Context, findings: &mut Findings) {
     check_acknowledgements(context, findings);
     check_rendition_alignment(context, findings);
-    let is_self_verifying = context.evidence.has_synthetic_media();
+    // Only synthetic media states its scheduled time, and players verify every byte of it.
+    let mut cohorts = context.evidence.history.cohorts.values();
+    let is_self_verifying =
+        cohorts.any(|cohort| cohort.lag_us.get_count() > cohort.unscheduled_parts);
     for (id, evidence) in &context.evidence.history.tracks {
         for (key, object) in &evidence.objects {
             check_agreement(id, *key, object, findings);

@@ -126,9 +126,11 @@ pub fn list_failures(context: &Context, measurements: &MetricValues) -> Vec<Stri
             unmatched
                 .map(|id| format!("Players loaded {id}, which is not in the publisher's record.")),
         );
-    } else if !context.evidence.run.nodes.is_empty() && context.evidence.has_synthetic_media() {
-        failures
-            .push("Players loaded synthetic media, but its publisher's record is missing.".into());
+    } else if !context.evidence.run.nodes.is_empty() {
+        failures.push(
+            "The run file lists nodes, but there is no publisher's record (uploads-*.jsonl.gz)."
+                .into(),
+        );
     }
     if history.edges.is_empty() {
         failures.push("There is no history of any player.".into());

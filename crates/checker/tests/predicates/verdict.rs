@@ -453,12 +453,9 @@ fn waived_gate_leaves_smoothness_not_checked_only_after_a_total_outage() {
 }
 
 #[test]
-fn run_with_synthetic_media_fails_without_the_publishers_record() {
-    for (unscheduled_parts, expected) in [(0, Status::Failed), (1, Status::Passed)] {
-        let mut fixture = Fixture::new();
-        let cohort = add_cohort(&mut fixture, "all", None, 1);
-        cohort.lag_us.record(1000);
-        cohort.unscheduled_parts = unscheduled_parts;
-        assert_eq!(Report::from_evidence(&fixture.evidence).verdict, expected);
-    }
+fn run_file_requires_the_publishers_record() {
+    let mut evidence = Fixture::new().evidence;
+    assert_eq!(Report::from_evidence(&evidence).verdict, Status::Failed);
+    evidence.run.nodes.clear();
+    assert_eq!(Report::from_evidence(&evidence).verdict, Status::Passed);
 }
