@@ -14,7 +14,8 @@ that began in an outage after the deletion would seem older than that.
 An origin's clock that is ahead can discard a run that began and stopped within that error after a missed deletion.
 
 **Failed attempt.** The first version discarded each run with one part older than the deletion, by age alone. A model tester
-lost a running encoder's stream to a clock error of 20 s.
+lost a running encoder's stream to a clock error of 20 s. It also counted the age from the start of the status request,
+so a request that waited for a link hid the deletion. The age now counts from the reply.
 
 **Open.** A run that began while its gateway was cut off, and continues through the deletion, opens a new stream
 (`outages::deletion_discards_a_run_that_began_and_continues_in_a_partition`).

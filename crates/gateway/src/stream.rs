@@ -118,10 +118,10 @@ impl Stream {
 
     /// Fetches the stream's status from the origins, and passes it to the spool and the segmenter.
     pub async fn refresh_status(&self) -> Result<Option<StreamStatus>, IngestError> {
-        let request = self.state.lock().spool.begin_status_request(get_time_us());
+        let request = self.state.lock().spool.begin_status_request();
         let lookup = self.services.client.lookup_stream(&self.name).await?;
         let mut state = self.state.lock();
-        state.spool.apply_status(request, lookup);
+        state.spool.apply_status(request, lookup, get_time_us());
         state.has_lookup_result = true;
         let status = state.spool.get_status().cloned();
         state

@@ -157,11 +157,7 @@ impl Gateway {
             }
         }
         for request in process.forwarder.poll_requests(&mut process.spool, context) {
-            process.send_request(
-                request,
-                context.now_us,
-                now_us + rng.random_range(0..link.max_delay_us),
-            );
+            process.send_request(request, now_us + rng.random_range(0..link.max_delay_us));
         }
         if process.spool.take_metadata_change() || process.is_metadata_changed {
             process.is_metadata_changed = process.spool.get_metadata().store(&directory).is_err();
@@ -190,7 +186,7 @@ impl Gateway {
 }
 
 impl Process {
-    fn send_request(&mut self, request: Request, now_us: i64, due_at_us: i64) {
+    fn send_request(&mut self, request: Request, due_at_us: i64) {
         let uploads = match &request {
             Request::UploadParts(batch) | Request::CompleteSegment(batch) => {
                 batch.read_uploads(STREAM)
@@ -201,7 +197,7 @@ impl Process {
             Ok(uploads) => (uploads, None),
             Err(error) => (Vec::new(), Some(Err(RequestError::Spool(error)))),
         };
-        let status_request = self.spool.begin_status_request(now_us);
+        let status_request = self.spool.begin_status_request();
         self.exchanges.push(Exchange {
             request,
             status_request,
@@ -214,7 +210,8 @@ impl Process {
     fn deliver_reply(&mut self, exchange: Exchange, context: ForwarderContext) {
         let result = exchange.reply.unwrap().map(|lookup| {
             if let Some(lookup) = lookup {
-                self.spool.apply_status(exchange.status_request, lookup);
+                self.spool
+                    .apply_status(exchange.status_request, lookup, context.now_us);
             }
         });
         self.forwarder

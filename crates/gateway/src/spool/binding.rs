@@ -9,14 +9,13 @@ use crate::{discard::DiscardReason, metadata::TrackMetadata, part::PartHeader};
 /// The spool's state when a request for the stream's status was sent.
 pub(crate) struct StatusRequest {
     number: u64,
-    sent_at_us: i64,
     epoch_change_count: u64,
     run_ids: Vec<(String, u64)>,
 }
 
 impl Spool {
     /// Must be called before the request is sent.
-    pub fn begin_status_request(&mut self, now_us: i64) -> StatusRequest {
+    pub fn begin_status_request(&mut self) -> StatusRequest {
         self.sent_request_number += 1;
         let run_ids = self
             .newest_parts
@@ -24,7 +23,6 @@ impl Spool {
             .map(|(track, part)| (track.clone(), part.info().get_run_id()));
         StatusRequest {
             number: self.sent_request_number,
-            sent_at_us: now_us,
             epoch_change_count: self.epoch_change_count,
             run_ids: run_ids.collect(),
         }
@@ -32,7 +30,7 @@ impl Spool {
 
     /// Binds the encoder runs that began before `request` to the stream, or discards those that are
     /// bound to a deleted one. A later run stays unbound, because it may follow a deletion.
-    pub fn apply_status(&mut self, request: StatusRequest, lookup: StreamLookup) {
+    pub fn apply_status(&mut self, request: StatusRequest, lookup: StreamLookup, now_us: i64) {
         // A concurrent request may have seen a later state.
         if request.number < self.applied_request_number
             || request.epoch_change_count != self.epoch_change_count
@@ -53,14 +51,10 @@ impl Spool {
                 && (self.metadata.epoch.as_ref())
                     .is_none_or(|epoch| !deletions.original_epochs.contains(epoch))
         });
-        // The age is wrong if this gateway's clock has jumped, and the time if that clock is behind.
-        let deleted_at_us = lookup.get_deletions().and_then(|deletions| {
-            Some(
-                deletions
-                    .time_us?
-                    .min(request.sent_at_us - deletions.age_us?),
-            )
-        });
+        // The age errs after a slow reply or a clock jump, and the time if this gateway's clock is behind.
+        let deleted_at_us = lookup
+            .get_deletions()
+            .and_then(|deletions| Some(deletions.time_us?.min(now_us - deletions.age_us?)));
         let status = match lookup {
             StreamLookup::Found(status) => Some(status),
             StreamLookup::Deleted { .. } | StreamLookup::Unknown => None,
