@@ -45,6 +45,31 @@ async fn old_directive_does_not_lower_the_start_for_another_viewer_of_its_addres
 }
 
 #[tokio::test(start_paused = true)]
+async fn old_directive_leaves_the_later_answers_of_its_connection_alone() {
+    for uses_http1 in [false, true] {
+        let mut playback = Playback::start(uses_http1).await;
+        playback.publish_segments(20).await;
+        assert_eq!(playback.fetch_first_msn(0, "live.m3u8").await, 24);
+        for (msn, expected_msn) in [
+            (0, 0),
+            (10, 7),
+            (20, 17),
+            (24, 21),
+            (30, 24),
+            (5, 2),
+            (39, 24),
+        ] {
+            let reload = format!("live.m3u8?_HLS_msn={msn}&_HLS_part=0");
+            assert_eq!(
+                playback.fetch_first_msn(0, &reload).await,
+                expected_msn,
+                "{reload}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn returning_viewer_keeps_its_playback_position_until_it_seeks_to_the_live_edge() {
     let mut playback = Playback::start(false).await;
     let format_reload = |msn| format!("live.m3u8?_HLS_msn={msn}&_HLS_part=0");
