@@ -41,6 +41,11 @@ machines gave viewers 404. It now counts only if the third disk is in doubt too
 (`long_downtime_begins_a_generation_only_without_a_current_replica`). That gives up two snapshots beside a third origin that
 was cut off, which looks like the outage of those two.
 
+**A regression of that change, found by another model reviewer.** A third origin with a position counted as current, although
+its process had been stopped for 5 minutes. One snapshot and one empty disk beside it reused 12 URIs. A position shows
+only that a disk has lost nothing, so such an origin now reports that it may lag
+(`position_of_a_stopped_replica_does_not_show_that_its_peers_are_current`, `snapshot_beside_lagging_origin_reuses_uris.py`).
+
 **Cost.** One more fsync a second, and one more field between origins. Players must load the stream again when all
 machines were down for 5 minutes, or two rebooted with copied directories, although nothing was lost.
 

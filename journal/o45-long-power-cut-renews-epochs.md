@@ -7,4 +7,8 @@
 **Cause.** Three disks of that age are either intact or restored snapshots, and nothing tells which. Keeping the epoch
 would give wrong bytes in the second case, which is worse than a reload in the first.
 
-**Test.** `long_power_cut_renews_epochs.py 3` is an expected failure. With 2 origins it passes.
+An origin also counts as off while its process is stopped, or if it restarts after waiting for its peers: it writes no stamp
+meanwhile, so that a restart cannot hide a restore.
+
+**Tests.** `long_power_cut_renews_epochs.py 3` and `restart_after_reboot_renews_epochs.py` are expected failures.
+The former passes with 2 origins.

@@ -127,6 +127,9 @@ pub(crate) struct LogSummary {
     pub lost: Option<LogId>,
     /// The disk may be a backup of unknown age, and `term` does not account for that yet.
     pub backup_evidence: Option<BackupEvidence>,
+    /// The disk has such evidence, but also a position. It is no backup, but the peers may have
+    /// committed entries while it was unused.
+    pub may_lag: bool,
 }
 
 /// The reason for which a disk may be a backup.

@@ -28,6 +28,7 @@ pub(super) struct Recovery {
     forced_generation: Option<(u32, Duration)>,
     is_validated: bool,
     backup_evidence: Option<BackupEvidence>,
+    may_lag: bool,
     pub proof: DiskProof,
 }
 
@@ -46,11 +47,12 @@ impl Replica {
 
     /// Reports that the disk may be a backup. If a quorum's may be old, entries may be lost without
     /// a trace, so the recovery begins a generation. Call it after [`Self::prove_disk`]. Returns
-    /// false, and has no effect, if a position shows what the disk must have.
+    /// false if a position shows what the disk must have. The disk then only counts as lagging.
     pub fn mark_possible_backup(&mut self, evidence: BackupEvidence) -> bool {
         let may_be_backup = self.get_disk_position().is_none();
         if let Some(recovery) = &mut self.recovery {
             recovery.backup_evidence = may_be_backup.then_some(evidence);
+            recovery.may_lag = !may_be_backup;
         }
         may_be_backup
     }
@@ -92,6 +94,7 @@ impl Replica {
             backup_evidence: recovery
                 .filter(|recovery| !recovery.is_validated)
                 .and_then(|recovery| recovery.backup_evidence),
+            may_lag: recovery.is_some_and(|recovery| recovery.may_lag && !recovery.is_validated),
         }
     }
 
@@ -159,10 +162,11 @@ impl Replica {
         let is_replaced = |log: &LogSummary| {
             log.backup_evidence == Some(BackupEvidence::CopiedFiles) || self.has_lost_entries(log)
         };
-        let may_be_old = |log: LogSummary| log.backup_evidence.is_some() || is_replaced(&log);
+        let may_be_old = |log: &LogSummary| log.backup_evidence.is_some() || is_replaced(log);
         self.iter_logs().any(|log| log.backup_evidence.is_some())
+            && self.iter_logs().filter(may_be_old).count() >= 2
             && (self.iter_logs().filter(is_replaced).count() >= 2
-                || self.iter_logs().all(may_be_old))
+                || self.iter_logs().all(|log| may_be_old(&log) || log.may_lag))
     }
 
     /// Whether the replica of `log` may have confirmed entries that no known log has, and whose loss

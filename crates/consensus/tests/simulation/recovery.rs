@@ -307,6 +307,30 @@ fn long_downtime_begins_a_generation_only_without_a_current_replica() {
 }
 
 #[test]
+fn position_of_a_stopped_replica_does_not_show_that_its_peers_are_current() {
+    for reboot_count in 0..=2 {
+        let mut cluster = Cluster::start_healthy();
+        for index in 0..3 {
+            if index < reboot_count {
+                restart_replica(&mut cluster, index, false);
+            } else {
+                cluster.machines[index].kill_process(&mut cluster.random);
+                cluster.machines[index].start_process(cluster.now_ms, &mut cluster.random);
+            }
+            let replica = &mut cluster.machines[index].process.as_mut().unwrap().replica;
+            let may_be_backup = replica.mark_possible_backup(BackupEvidence::LongDowntime);
+            assert_eq!(may_be_backup, index < reboot_count);
+        }
+        cluster.run_until_healthy().unwrap();
+        assert_eq!(
+            has_reported_loss(&cluster),
+            reboot_count == 2,
+            "reboot_count={reboot_count}"
+        );
+    }
+}
+
+#[test]
 fn copied_disks_that_reach_their_positions_begin_no_generation() {
     let mut cluster = Cluster::start_healthy();
     for machine in &mut cluster.machines {
