@@ -9,7 +9,7 @@ use livetier_cluster::{
     write_config,
 };
 use livetier_cmaf::InitSection;
-use livetier_node::{Config, TokenScope};
+use livetier_node::{Config, TokenEntry, TokenScope};
 use livetier_publisher::{
     IngestError,
     derive::{TrackSample, derive_definition},
@@ -234,11 +234,26 @@ async fn repeated_request_gets_200_only_once_its_parts_are_stored() {
 async fn revoked_token_ends_an_open_request() {
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
+    // The encoder has its own token. Revoking the gateway's would overwrite `last_error` each second.
+    let token = "encoder-token";
+    let is_token_refused = async || {
+        let url = fixture.build_cmaf_url(GATEWAY, "probe") + "/manifest.mpd";
+        let request = fixture.client().put(url).bearer_auth(token);
+        let response = request.header("connection", "close").send().await;
+        response.unwrap().status() == 401
+    };
+    let mut config = Config::load_unresolved(&fixture.config_path()).unwrap();
+    config
+        .tokens
+        .push(TokenEntry::new(TokenScope::Ingest, token));
+    write_config(&fixture.config_path(), &config).unwrap();
+    wait_until("the token is accepted", async || !is_token_refused().await).await;
+
     let (sender, receiver) = mpsc::unbounded::<Vec<u8>>();
     let request = fixture
         .client()
         .post(fixture.build_cmaf_url(GATEWAY, STREAM) + "/video.mp4");
-    let request = request.bearer_auth(fixture.read_token(TokenScope::Ingest));
+    let request = request.bearer_auth(token);
     let response = tokio::spawn(
         request
             .body(reqwest::Body::wrap_stream(
@@ -256,15 +271,9 @@ async fn revoked_token_ends_an_open_request() {
     })
     .await;
 
-    let mut config = Config::load_unresolved(&fixture.config_path()).unwrap();
-    config
-        .tokens
-        .retain(|entry| entry.scope != TokenScope::Ingest);
+    config.tokens.retain(|entry| !entry.matches_token(token));
     write_config(&fixture.config_path(), &config).unwrap();
-    wait_until("the token is revoked", async || {
-        encoder.send_file("manifest.mpd", Vec::new()).await.0 == 401
-    })
-    .await;
+    wait_until("the token is revoked", is_token_refused).await;
     sender
         .unbounded_send(encoder.create_parts(0, 0).remove(0))
         .unwrap();
