@@ -16,3 +16,10 @@ A later comparison by the same method found no difference beyond the spread of t
 |---|---|---|
 | a62ee36 | 129.7, 126.7, 113.8 | 85.0, 102, 67.6 |
 | ee12fb8 | 123.0, 124.7, 129.4 | 88.1, 74.8, 85.0 |
+
+The same again, after the fixes of G32, O19, E6 and C3's race. Memory per viewer rose by 2 KiB.
+
+| Commit | µs per viewer and part | Join, ms |
+|---|---|---|
+| a62ee36 | 113.2, 115.0, 120.8 | 63.5, 65.5, 82.9 |
+| 317e374 | 116.3, 128.4, 115.9 | 66.6, 85.0, 72.7 |

@@ -1,7 +1,7 @@
 # J9 and J6: the event's faults on one machine (open)
 
-A model wrote the event's schedule as `bench/event-on-one-machine.toml`. The version for real machines is unchanged. Each run
-used a debug build, on cores that compilers and other tests shared. **No run was valid, so none shows that the event passes.**
+A model wrote the event's schedule as `bench/event-on-one-machine.toml`. The version for real machines is unchanged. **No run
+has passed.** The first four used a debug build, on cores that compilers and other tests shared, and none was valid.
 
 | Topology | Players | Cores | Result |
 |---|---|---|---|
@@ -12,6 +12,10 @@ used a debug build, on cores that compilers and other tests shared. **No run was
 
 The 40 gaps are of the same kind as the event's 442: the playlist starts after the segment that the viewer needs. All 40 followed a
 plain reload, which points to C3.
+
+A release build of 317e374 then ran it once with 20,000 players on 32 cores, and failed. P1 to P5 held with no gap, but P4b was not
+checked. D3, D4 and D5 failed and D1 was void: 70.96% of the players were free of stalls, 99.11% of the parts were on time, and
+players resumed 2,081 ms after a silence. The cause was not diagnosed.
 
 **Test:** `tests/cases/run J9`, which needs an idle machine.
 
