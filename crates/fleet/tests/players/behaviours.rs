@@ -1,6 +1,6 @@
 //! Players behave as configured, and the history accounts for what they experienced.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -265,6 +265,18 @@ fn random_changes_of_edge_and_rendition_leave_no_gap() {
     );
 }
 
+/// Counts the pairs of a connection and a track for which `server` has answered at least 8 parts.
+fn count_active_loaders(server: &Server) -> usize {
+    let mut part_counts = BTreeMap::new();
+    for call in server.get_calls().into_iter().filter(Call::is_part) {
+        let key = (call.client_port, call.track);
+        *part_counts.entry(key).or_insert(0) += 1;
+    }
+    part_counts.values().filter(|&&count| count >= 8).count()
+}
+
+/// The run must not end before every viewer has resumed, because the end records an unfinished
+/// outage with its duration so far.
 #[test]
 fn viewers_fail_over_and_are_judged_apart() {
     let faults: [fn(&Call, &mut Reply); 2] = [
@@ -287,14 +299,18 @@ fn viewers_fail_over_and_are_judged_apart() {
         let (history, _) =
             play_without_violations(&create_config(&[&failing, &standby], group), |progress| {
                 has_failed.fetch_or(progress.traffic.viewers == 4, Ordering::Relaxed)
-                    && standby.count_parts() > 60
+                    && count_active_loaders(&standby) == 2 * 4
             });
         let displaced = history.merge_cohorts(|key| key.failed_edge.as_deref() == Some("failing"));
         assert!(!is_silence || displaced.stalled_viewers > 0);
-        match is_silence {
-            true => assert!(displaced.resume_after_silence_us.get_quantile(0.0) >= 3_000_000),
-            false => assert!(displaced.resume_after_error_us.get_count() > 0),
-        }
+        let (resume_us, min_resume_us) = match is_silence {
+            true => (&displaced.resume_after_silence_us, 3_000_000),
+            false => (&displaced.resume_after_error_us, 0),
+        };
+        assert!(
+            resume_us.get_count() >= 4 && resume_us.get_quantile(0.0) >= min_resume_us,
+            "{resume_us:?}"
+        );
     }
 }
 
