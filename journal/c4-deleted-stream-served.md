@@ -12,8 +12,9 @@ stream had the same fault for 700 ms, because a document waited only 25 ms for t
 
 Multivariant playlists and DASH manifests always wait for the read barrier.
 
-An ended media playlist does not. Its path has the epoch, so it never belongs to another stream, and a cut-off edge
-serves it until it learns of the deletion.
+At first an ended media playlist did not, since its path has the epoch, and the documentation was weakened to say so. A model
+tester's recorded histories then had such a playlist after its stream's deletion in 5 of 8 runs, against the read barrier's
+promise. It now waits for the barrier too. A blocking reload that the end releases needs none, as before.
 
 ## Other attempts
 
@@ -23,7 +24,7 @@ origins to a constant of the edges, and cannot work for an edge that is farther 
 ## Cost
 
 A join takes one more round trip to the origins where that is over 25 ms. An edge without a path no longer starts the
-replay of an ended stream.
+replay of an ended stream, and refuses its media playlists, so a viewer there cannot change renditions.
 
 ## Test
 

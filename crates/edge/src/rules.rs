@@ -178,7 +178,11 @@ impl StreamLimits {
 impl Situation<'_> {
     pub fn decide_playlist(&self, directive: Option<Directive>, needs_barrier: bool) -> Decision {
         if self.has_ended {
-            return Decision::Serve;
+            // The playlist is final, but the stream may have been deleted.
+            return match needs_barrier && !self.timeline.is_after(self.arrived_at) {
+                true => self.hold(Decision::WaitForProbe, self.timeline),
+                false => Decision::Serve,
+            };
         }
         match directive.filter(|&directive| !self.is_listed(directive)) {
             Some(directive) if self.is_too_far_ahead(directive) => {

@@ -60,7 +60,6 @@ async fn blocking_reload_waits_for_its_part_or_segment(version: Version) {
             .unwrap()
             .ends_with("#EXT-X-ENDLIST\n")
     );
-    edge.upstream.set_running(false);
     assert!(
         edge.fetch_text("live.m3u8?_HLS_msn=99")
             .await

@@ -19,11 +19,14 @@ async fn edge_without_a_path_refuses_the_documents_of_an_ended_stream(version: V
     })
     .await;
     edge.upstream.set_probe_mode(ProbeMode::Hold);
-    for name in ["master.m3u8", "dvr.m3u8", "manifest.mpd"] {
-        let request = edge.build_request(&format!("/live/{STREAM}/{name}"));
-        assert_eq!(request.send().await.unwrap().status(), 503, "{name}");
+    let documents =
+        ["master.m3u8", "dvr.m3u8", "manifest.mpd"].map(|name| format!("/live/{STREAM}/{name}"));
+    // The stream may have been deleted, so its media playlists need the read barrier too.
+    let playlists = ["live.m3u8", "dvr.m3u8", "live.m3u8?_HLS_msn=1"].map(String::from);
+    for path in documents.iter().chain(&playlists) {
+        let request = edge.build_request(path);
+        assert_eq!(request.send().await.unwrap().status(), 503, "{path}");
     }
-    assert!(edge.fetch_text("live.m3u8").await.contains("ENDLIST"));
 }
 
 async fn delta_reload_that_is_held_at_the_end_gets_a_full_playlist(version: Version) {
