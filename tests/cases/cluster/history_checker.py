@@ -112,7 +112,8 @@ class FaultModel:
             if level == "certain":
                 if kind in ("starve", "delay", "throttle", "terminate", "one_way", "flap", "surge"):
                     continue
-                start, end = start + 0.15, end - 0.05
+                # Bytes that were in flight when the fault was `applied` still arrive.
+                start, end = fault.get("applied", start) + 0.15, fault.get("released", end - 0.05)
             else:
                 is_origin_restart = kind in STOP_FAULTS and fault["nodes"][0] in self.run["origins"]
                 end = GRACE_S + (
@@ -571,6 +572,7 @@ class Checker:
             track.count_parts_through(last) if last else bisect.bisect_left(track.positions, (playlist.first_msn, 0))
         )
         request["last"], request["directive"] = last, None if msn is None else (msn, INFINITY if part is None else part)
+        request["first_msn"], request["is_delta"] = playlist.first_msn, playlist.skipped_count > 0
         self.reloads[epoch, track_name].append(request)
         self.check("P2d", not is_ended or stream["end"][0] < head, request, "ENDLIST before the end request")
         self.check(
@@ -609,7 +611,6 @@ class Checker:
                     playlist.first_msn <= msn or uploads[-1]["ack"] + stream["window_s"] < end,
                     request,
                     "a reload inside the window got a playlist that starts after it",
-                    "C3" if span == "live" else None,
                 )
         if msn is None or request["is_new_connection"]:
             self.check(
@@ -623,7 +624,6 @@ class Checker:
                 stream["delete"][1] > sent and (is_ended or stream["end"][1] > sent),
                 request,
                 "the reload omits the end or the deletion",
-                "C4" if is_ended else None,
             )
         is_edge_healthy = not self.model.outages[edge].overlaps(sent, end) and not self.lags.overlaps(sent, end)
         rendered_at = max(sent, head - 0.1) if is_edge_healthy else sent
@@ -856,7 +856,6 @@ class Checker:
                 stream["delete"][1] > sent - 0.75,
                 request,
                 "the document names a deleted epoch",
-                "C4" if stream["end"][0] < end else None,
             )
             if "mpd" in name and 'type="dynamic"' in text:
                 track = self.tracks[epoch[1], "v0"]
@@ -944,6 +943,25 @@ class Checker:
             self.check_media(request, stream, epoch, track_name, name)
         else:
             self.check_playlist(request, stream, epoch, track_name, name.partition(".")[0], query)
+
+    def check_media_sequence(self) -> None:
+        """Compares each playlist of a player with the last one of that URI that it had received before the request."""
+        received = collections.defaultdict(list)
+        reloads = itertools.chain.from_iterable(self.reloads.values())
+        for request in sorted(reloads, key=lambda request: request["end"]):
+            # A probe sends concurrent reloads with arbitrary directives.
+            if request["player"] == "probe":
+                continue
+            earlier = received[request["session"], request["path"].partition("?")[0]]
+            if previous := next((other for other in reversed(earlier) if other["end"] <= request["sent"]), None):
+                request["base_msn"] = previous["first_msn"]
+                has_fallen = request["first_msn"] < request["base_msn"]
+                message = f"MEDIA-SEQUENCE fell from {previous['first_msn']} to {request['first_msn']}"
+                is_ambiguous = request["directive"] is None or request["edge"] != previous["edge"]
+                self.check("RFC 8216", not has_fallen, request, message, "R41" if is_ambiguous else None)
+                if request["is_delta"]:
+                    self.check("P2b", not has_fallen, request, f"a delta starts before its base: {message}")
+            earlier.append(request)
 
     def check_order(self) -> None:
         for reloads in self.reloads.values():
@@ -1070,6 +1088,7 @@ class Checker:
         for request in sorted(self.records["request"], key=lambda request: request["end"]):
             self.check_request(request)
         self.check_order()
+        self.check_media_sequence()
         self.check_taps()
         self.check_counts["crash"] += 1
         for crash in self.records["crash"]:

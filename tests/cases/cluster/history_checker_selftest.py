@@ -157,6 +157,21 @@ def main() -> None:
         select_request(plain),
         lambda text: text.replace("DISCONTINUITY-SEQUENCE:0", "DISCONTINUITY-SEQUENCE:1"),
     )
+    for promise, pattern, description in (
+        ("RFC 8216", blocking, "the media sequence number falls"),
+        ("P2b", r"/final/.*/live\.m3u8\?_HLS_msn=.*_HLS_skip", "a delta starts before its base"),
+    ):
+        request = select_request(pattern, lambda request: request["player"] == "hint" and request.get("base_msn"))
+        plant_text(
+            promise,
+            description,
+            request,
+            lambda text: re.sub(
+                r"SKIPPED-SEGMENTS=(\d+)",
+                lambda match: f"SKIPPED-SEGMENTS={int(match[1]) + 99}",
+                re.sub(r"MEDIA-SEQUENCE:(\d+)", lambda match: f"MEDIA-SEQUENCE:{int(match[1]) - 99}", text),
+            ),
+        )
     plant_old_playlist("P2c", "a plain reload steps back", select_request(plain, is_late), 2)
     plant_old_playlist("PB-4", "a blocking reload returns early", select_request(blocking, is_late), 2)
     plant_old_playlist("PB-7", "a playlist omits an old commit", select_request(blocking, is_late), 2)

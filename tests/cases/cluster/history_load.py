@@ -786,11 +786,13 @@ class FaultInjector:
                 await asyncio.sleep(0.02)
         for node in nodes:
             cluster.kill_node(node, kind == "terminate")
+        fault["applied"] = get_time()
         for node in nodes if disk != "own" else ():
             await asyncio.to_thread(cluster.wipe_disk, node)
         if backup.exists():
             backup.rename(cluster.get_data_directory(nodes[0]))
         await asyncio.sleep(duration_s)
+        fault["released"] = get_time()
         for node in nodes:
             cluster.start_node(node)
         fault["end"] = get_time()
@@ -920,7 +922,9 @@ class FaultInjector:
         elif kind in ("pause", "starve"):
             while get_time() < fault["start"] + duration_s:
                 cluster.signal_node(nodes[0], signal.SIGSTOP)
+                fault.setdefault("applied", get_time())
                 await asyncio.sleep(duration_s if kind == "pause" else rng.uniform(0.03, 0.15))
+                fault["released"] = get_time()
                 cluster.signal_node(nodes[0], signal.SIGCONT)
                 await asyncio.sleep(0.01 * (kind == "starve"))
         else:
@@ -948,7 +952,9 @@ class FaultInjector:
                         "throttle": ("bytes_per_s", value),
                     }.get("refuse" if is_refused else kind, ("is_silent", [True, True])),
                 )
+            fault["applied"] = get_time()
             await asyncio.sleep(0 if kind in ("reset", "flap") else duration_s)
+            fault["released"] = get_time()
             for link in links:
                 for setting in (
                     ("is_silent", [False, False]),

@@ -196,6 +196,7 @@ def run_proxies(port_pairs, pipe) -> None:
                 client.flush_queue()
                 if client.peer:
                     client.peer.flush_queue()
+            pipe.send("applied")
 
         for link, (port, _) in zip(links, port_pairs):
             await loop.create_server(lambda link=link: ProxyEnd(link, 0), HOST, port, backlog=1024)
@@ -554,6 +555,7 @@ class Cluster:
     def set_link(self, link, operation: str, value) -> None:
         """Sets `is_silent`, `is_refusing`, `delay_s` or `bytes_per_s`, or applies `drop` or `reset` to connection `value`."""
         self.pipe.send((self.links[link], operation, value))
+        assert self.pipe.poll(20) and self.pipe.recv() == "applied", f"the proxy did not apply {operation} within 20 s"
 
     def count_link_bytes(self) -> dict:
         self.pipe.send((0, "count_bytes", None))
