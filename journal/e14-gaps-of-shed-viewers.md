@@ -30,3 +30,5 @@ A position for each connection was not built. It would not help a player with se
 for the other viewers of a proxy's connection.
 
 **Test:** `crates/edge/tests/scripted/trailing_viewers.rs`.
+
+**Later:** [R41](r41-falling-media-sequence.md) replaced the position of the viewer that trails most with that of the foremost one.

@@ -16,5 +16,5 @@ by reading, and `media_sequence_number_does_not_fall_between_the_connections_of_
 
 **Test:** `viewer_that_has_played_at_another_edge_loses_its_earlier_position` and `steered_back_viewer_gets_old_playlist_start.py`.
 
-**Still open:** A model tester showed the lower number for a viewer that returns with a plain reload. No fix was tried: the edge
-cannot tell it from one that played nowhere meanwhile. `plain_reload_after_steering_lowers_sequence.py` is an expected failure.
+**Later:** A model tester showed the lower number for a viewer that returns with a plain reload.
+[A later rewrite](r41-falling-media-sequence.md) fixed that case, and replaced the rules above.

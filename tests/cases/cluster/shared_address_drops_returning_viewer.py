@@ -1,6 +1,6 @@
 """A returning HTTP/1.1 viewer skips media if another viewer has its address.
 
-Promise: P2a, and docs/playback-api.md (such viewers "all get the playlist of the one that trails most").
+Promise: P2a.
 Trigger: a viewer arrives 60 s behind the live edge with a blocking reload, loads its next segment, and reloads at the
 end of that playlist. Another viewer with the same address, as behind a NAT or a proxy, has reloaded before.
 Expected: the second playlist still has the viewer's next segment.

@@ -7,18 +7,19 @@ use std::{
 };
 
 use livetier_http::{Method, Request, RequestId, Responder};
-use livetier_manifest::{Encoding, MediaFile, PlaylistVariant, TrackFile};
+use livetier_manifest::{Encoding, PlaylistVariant, TrackFile};
 use livetier_timeline::TrackId;
 
 use super::{
     Worker,
     documents::{DocumentRequest, is_dash_reload},
     downloads::DownloadTracker,
-    resume::{Outages, PlaybackPositions},
+    resume::{create_directive_point, find_outage_point},
     tracks::{Target, TrackRequest, push_waiter},
     view::StreamView,
 };
 use crate::{
+    downtime::Downtime,
     range::ByteRange,
     refusal::Refusal,
     route::{DocumentKind, PlaylistQuery, Resource, Route, holds_while_stale},
@@ -49,7 +50,6 @@ pub struct DeferredRequest {
     range: Option<String>,
     accepts_gzip: bool,
     is_gstreamer: bool,
-    positions: PlaybackPositions,
     context: RequestContext,
 }
 
@@ -62,7 +62,6 @@ impl Worker {
         request: &Request,
         route: &Route,
         context: RequestContext,
-        positions: &mut PlaybackPositions,
         downloads: Option<&mut DownloadTracker>,
         responder: &mut dyn Responder,
     ) {
@@ -71,7 +70,7 @@ impl Worker {
                 request,
                 route,
                 context,
-                (positions, downloads),
+                downloads,
                 context.arrived_at,
                 responder,
             )
@@ -88,7 +87,6 @@ impl Worker {
             range: request.range.map(str::to_owned),
             accepts_gzip: request.accepts_gzip,
             is_gstreamer: request.is_gstreamer,
-            positions: *positions,
             context,
         };
         push_waiter(&mut self.deferred, deferred, |request| {
@@ -98,7 +96,7 @@ impl Worker {
 
     pub(super) fn retry_deferred(&mut self, now: Instant, responder: &mut dyn Responder) {
         let mut requests = std::mem::take(&mut self.deferred);
-        requests.retain_mut(|deferred| {
+        requests.retain(|deferred| {
             let request = Request {
                 id: deferred.id,
                 method: Method::Get,
@@ -111,15 +109,8 @@ impl Worker {
                 cmcd_headers: "",
             };
             Route::parse(request.path).is_some_and(|route| {
-                self.dispatch_request(
-                    &request,
-                    &route,
-                    deferred.context,
-                    (&mut deferred.positions, None),
-                    now,
-                    responder,
-                )
-                .is_pending()
+                self.dispatch_request(&request, &route, deferred.context, None, now, responder)
+                    .is_pending()
             })
         });
         self.deferred = requests;
@@ -131,7 +122,7 @@ impl Worker {
         request: &Request,
         route: &Route,
         context: RequestContext,
-        (positions, downloads): (&mut PlaybackPositions, Option<&mut DownloadTracker>),
+        downloads: Option<&mut DownloadTracker>,
         now: Instant,
         responder: &mut dyn Responder,
     ) -> Poll<()> {
@@ -152,11 +143,7 @@ impl Worker {
                         file,
                         request,
                         context,
-                        positions,
-                        Outages {
-                            confirmation: self.tracks.confirmation,
-                            downtime: &self.shared.downtime,
-                        },
+                        &self.shared.downtime,
                     )
                     .map(|mut request| {
                         if let Some(downloads) = downloads {
@@ -264,15 +251,8 @@ fn parse_track_request(
     file: TrackFile,
     request: &Request,
     context: RequestContext,
-    positions: &mut PlaybackPositions,
-    outages: Outages,
+    downtime: &Downtime,
 ) -> Result<TrackRequest, Refusal> {
-    let epoch = stream.listing.epoch;
-    let position =
-        positions.get_position(stream.listing.definition.tracks[usize::from(track)].kind);
-    if let TrackFile::Media(MediaFile::Segment(msn)) = file {
-        position.record_download(epoch, msn);
-    }
     let target = match file {
         TrackFile::Media(file) => Target::Media {
             file,
@@ -285,10 +265,8 @@ fn parse_track_request(
                 is_delta,
             } = PlaylistQuery::parse(request.query);
             let resume_point = match directive {
-                Ok(Some(directive)) => {
-                    Some(position.record_blocking_reload(epoch, directive.to_position()))
-                }
-                _ => position.record_plain_reload(stream, track, outages, context),
+                Ok(Some(directive)) => Some(create_directive_point(directive.to_position())),
+                _ => find_outage_point(stream, track, downtime, context.arrived_at),
             };
             let directive = if stream.listing.has_track_ended(track) {
                 None

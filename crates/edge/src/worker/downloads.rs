@@ -2,7 +2,10 @@
 //!
 //! A player reloads at the live edge while its downloads trail, as after it was refused. Over
 //! HTTP/1.1 the two use different connections, and so different threads.
-//! See `journal/e14-gaps-of-shed-viewers.md`.
+//!
+//! A playlist starts at the lower of the short playlist's start and [`Downloads::max_first_msn`].
+//! Neither moves back past a start that was sent, so the media sequence number does not fall.
+//! See `journal/r41-falling-media-sequence.md`.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -10,22 +13,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use livetier_manifest::{MediaFile, TrackFile};
+use livetier_manifest::{MediaFile, ResumePoint, Span, TrackFile};
 use livetier_relay::Relay;
 use livetier_timeline::{Epoch, PartLookup, TrackId, TrackKind};
 use parking_lot::Mutex;
 
 use super::{
-    resume::{DOWNLOAD_LAG_SEGMENTS, create_point},
+    resume::DOWNLOAD_LAG_SEGMENTS,
     tracks::{Target, TrackRequest},
-    view::StreamView,
+    view::{StreamView, TrackView},
 };
 use crate::{downtime::MAX_RETRY_DELAY, sessions::SessionKey};
 
 /// A download counts for this long, so that the playlist of a paused player stops growing.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
-/// A longer time without any request counts as this much of [`DOWNLOAD_TIMEOUT`].
-const MAX_COUNTED_SILENCE: Duration = Duration::from_secs(4);
 /// A connection records the same segment at most this often, which keeps most requests free of locks.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// A viewer that opens a stream forgets those that it has not requested for this long.
@@ -58,32 +59,32 @@ struct ConnectionRecord {
     epoch: Option<Epoch>,
     /// The segment of the last download, and when it was recorded.
     download: Option<(u64, Instant)>,
-    /// The latest segment at which the playlist of the last reload can have started.
-    resume_msn: Option<u64>,
-    /// The viewer's oldest download when `first_listed_msn` was computed.
-    oldest_download_msn: Option<u64>,
-    /// [`Downloads::first_listed_msn`] at the last reload.
-    first_listed_msn: Option<u64>,
+    /// The live segment and [`Downloads::max_first_msn`] at a recent reload, and when they were read.
+    reload: Option<(u64, u64, Instant)>,
+    /// When this connection last updated its viewer's [`Downloads`].
+    updated_at: Option<Instant>,
+    /// The viewer has polled for steering long after `updated_at`, so it plays at another edge.
+    has_moved: bool,
 }
 
 /// One viewer's downloads of one media type.
 struct Downloads {
     media_type: MediaType,
-    /// Earlier downloads are rewinds, which must not lower the media sequence number.
-    first_listed_msn: Option<u64>,
-    /// The live segment at the last reload.
-    last_listed_msn: Option<u64>,
-    /// The newest download before a silence that no reload has followed yet.
-    interrupted_msn: Option<u64>,
-    segments: Vec<SegmentDownload>,
+    /// The latest segment at which the viewer's playlist may start.
+    max_first_msn: Option<u64>,
+    /// The highest start of the short playlist, and the highest live segment, at any request.
+    first_live_msn: u64,
+    live_msn: u64,
+    /// The live segment before the newest advance that a request has seen.
+    previous_live_msn: u64,
+    /// One target duration for each such advance since the last download. So neither an outage nor
+    /// a backlog counts.
+    idle_duration: Duration,
+    /// Until then, the fastest of the viewers that share a key does not move the others' start.
+    frozen_until: Instant,
+    /// No reload has followed the last silence of over [`MAX_RETRY_DELAY`] yet.
+    was_silent: bool,
     requested_at: Instant,
-}
-
-/// A segment that is the last download of some connections.
-struct SegmentDownload {
-    msn: u64,
-    connection_count: u32,
-    age: Duration,
 }
 
 impl DownloadTable {
@@ -142,78 +143,26 @@ impl DownloadTracker {
         relay: &Relay,
     ) {
         let (track, now) = (request.track, request.arrived_at);
-        let (resume_point, is_blocking) = match &mut request.target {
+        match &mut request.target {
             Target::Playlist {
-                resume_point,
+                variant,
                 directive,
+                resume_point,
                 ..
-            } => (resume_point, directive.is_some()),
-            Target::Media { file, .. } => {
-                return self.record_position(stream, track, TrackFile::Media(*file), relay, now);
+            } => {
+                let reload = Reload {
+                    span: variant.span,
+                    is_blocking: directive.is_some(),
+                    point: *resume_point,
+                };
+                *resume_point = self.record_reload(stream, track, reload, now);
             }
-        };
-        let (view, media_type) = (
-            &stream.tracks[usize::from(track)],
-            get_media_type(stream, track),
-        );
-        let record = get_record(&mut self.records, media_type);
-        let resume_msn = resume_point.map(|point| point.download_msn);
-        // The short playlist can pass a download while this reload is held.
-        if let Some((point, msn)) = resume_point.as_mut().zip(record.oldest_download_msn) {
-            point.download_msn = point.download_msn.min(msn.max(view.first_live_msn));
-        }
-        let previous_resume_msn = std::mem::replace(&mut record.resume_msn, resume_msn);
-        if record.first_listed_msn == Some(view.first_live_msn)
-            || view.progress.last_listed.is_none()
-        {
-            return;
-        }
-        let mut viewer = self.viewer.lock();
-        let downloads = get_downloads(&mut viewer, media_type, now);
-        downloads.record_reload(resume_msn, view.progress.incomplete_msn);
-        // The next reload of a returning viewer can precede its next download.
-        if let Some(point) = *resume_point
-            && downloads.first_listed_msn <= Some(point.incomplete_msn)
-            && point.download_msn < downloads.find_oldest_msn(view.first_live_msn)
-        {
-            let msn = point
-                .download_msn
-                .max(downloads.first_listed_msn.unwrap_or(0));
-            downloads.record_download(record, msn, now);
-        }
-        // Playback trails the downloads by the player's buffer, and Shaka skips ahead if the playlist
-        // starts after it. So the start moves only when the downloads are most of a short playlist ahead.
-        let download_msn = downloads.find_oldest_msn(u64::MAX);
-        let max_buffered_count = (view.progress.incomplete_msn)
-            .saturating_sub(view.first_live_msn + DOWNLOAD_LAG_SEGMENTS + 1);
-        let first_msn = (previous_resume_msn.unwrap_or(download_msn))
-            .clamp(
-                download_msn.saturating_sub(max_buffered_count),
-                download_msn,
-            )
-            .max(downloads.first_listed_msn.unwrap_or(0).min(download_msn))
-            .min(view.first_live_msn);
-        downloads.first_listed_msn = Some(first_msn);
-        // A held reload may have got a later start than the one that was recorded at its arrival.
-        let sent_msn = (record.first_listed_msn.zip(record.oldest_download_msn))
-            .map(|(listed_msn, download_msn)| download_msn.clamp(listed_msn, listed_msn + 1))
-            .min(previous_resume_msn);
-        let first_msn = first_msn
-            .max(sent_msn.filter(|_| is_blocking).unwrap_or(0))
-            .min(view.first_live_msn);
-        (record.first_listed_msn, record.oldest_download_msn) =
-            (Some(first_msn), Some(download_msn));
-        if first_msn < view.first_live_msn || download_msn <= first_msn {
-            let point = resume_point.get_or_insert(create_point(view.progress.incomplete_msn));
-            point.download_msn = point.download_msn.min(first_msn);
-            record.resume_msn = Some(point.download_msn);
+            Target::Media { file, .. } => self.record_download(stream, track, *file, relay, now),
         }
     }
 
-    /// Records that the viewer is at the media `file`. A playlist stands for a refused reload, after
-    /// which the viewer is where it was.
-    #[inline]
-    pub fn record_position(
+    /// Records a request for `file` that admission has refused, after which the viewer is where it was.
+    pub fn record_refusal(
         &mut self,
         stream: &StreamView,
         track: TrackId,
@@ -221,77 +170,268 @@ impl DownloadTracker {
         relay: &Relay,
         now: Instant,
     ) {
+        let (view, is_shared) = (&stream.tracks[usize::from(track)], self.is_shared());
+        let msn = match file {
+            TrackFile::Playlist(Span::Live) => get_live_download_msn(view),
+            TrackFile::Playlist(Span::Dvr) => None,
+            TrackFile::Media(file) => find_download_msn(stream, track, file, relay),
+        };
+        let Some(msn) = msn else { return };
+        self.update_downloads(stream, track, now, |downloads| {
+            if downloads.is_rewind(msn) {
+                return;
+            }
+            downloads.max_first_msn.get_or_insert(msn);
+            downloads.idle_duration = Duration::ZERO;
+            if is_shared {
+                downloads.freeze_start(now + DOWNLOAD_TIMEOUT);
+            }
+        });
+    }
+
+    /// Records a request for a steering manifest.
+    pub fn record_steering_poll(&mut self, now: Instant) {
+        for record in &mut self.records {
+            record.has_moved = (record.updated_at).is_some_and(|time| now > time + MAX_RETRY_DELAY);
+        }
+    }
+
+    /// Whether the key can belong to several viewers, as behind a NAT or a proxy.
+    fn is_shared(&self) -> bool {
+        self.key.is_some_and(|key| !key.has_session_id)
+    }
+
+    /// Returns the resume point of `reload`.
+    #[inline]
+    fn record_reload(
+        &mut self,
+        stream: &StreamView,
+        track: TrackId,
+        reload: Reload,
+        now: Instant,
+    ) -> Option<ResumePoint> {
         let (view, media_type) = (
             &stream.tracks[usize::from(track)],
             get_media_type(stream, track),
         );
-        let (record, progress) = (get_record(&mut self.records, media_type), &view.progress);
-        let live_msn = progress
-            .incomplete_msn
-            .saturating_sub(DOWNLOAD_LAG_SEGMENTS);
-        let msn = match file {
-            _ if progress.last_listed.is_none() => None,
-            TrackFile::Playlist(_) => Some(record.download.map_or(live_msn, |(msn, _)| msn)),
-            TrackFile::Media(MediaFile::Init(_)) => None,
-            TrackFile::Media(MediaFile::Segment(msn)) => Some(msn.min(live_msn)),
-            TrackFile::Media(MediaFile::Part(index))
-                if index.saturating_add(DOWNLOAD_LAG_SEGMENTS) >= progress.released_part_end =>
+        let (live_msn, is_shared) = (view.progress.incomplete_msn, self.is_shared());
+        let (max_first_msn, incomplete_msn) = match get_record(&mut self.records, media_type).reload
+        {
+            Some((msn, max_first_msn, read_at))
+                if msn == live_msn
+                    && max_first_msn > view.first_live_msn
+                    && now < read_at + RENEWAL_INTERVAL =>
             {
-                Some(live_msn)
+                (max_first_msn, live_msn)
             }
-            TrackFile::Media(MediaFile::Part(index)) => {
-                find_part_msn(relay, media_type.0, track, index)
+            _ => {
+                let (max_first_msn, incomplete_msn) =
+                    self.update_downloads(stream, track, now, |downloads| {
+                        downloads.record_reload(view, reload, is_shared);
+                        let max_first_msn = downloads.max_first_msn.unwrap_or(u64::MAX);
+                        (max_first_msn, downloads.previous_live_msn)
+                    });
+                get_record(&mut self.records, media_type).reload =
+                    Some((live_msn, max_first_msn, now)).filter(|_| max_first_msn < u64::MAX);
+                (max_first_msn, incomplete_msn)
             }
         };
+        let mut point = reload.point.unwrap_or(ResumePoint {
+            download_msn: u64::MAX,
+            incomplete_msn,
+            known_part_count: 0,
+        });
+        point.download_msn = point.download_msn.min(max_first_msn);
+        Some(point).filter(|point| point.download_msn < u64::MAX)
+    }
+
+    #[inline]
+    fn record_download(
+        &mut self,
+        stream: &StreamView,
+        track: TrackId,
+        file: MediaFile,
+        relay: &Relay,
+        now: Instant,
+    ) {
+        let record = get_record(&mut self.records, get_media_type(stream, track));
         let is_recorded = |msn| {
             (record.download)
                 .is_some_and(|(last_msn, time)| last_msn == msn && now < time + RENEWAL_INTERVAL)
         };
-        let Some(msn) = msn.filter(|&msn| !is_recorded(msn)) else {
-            return;
-        };
+        if let Some(msn) = find_download_msn(stream, track, file, relay)
+            && !is_recorded(msn)
+        {
+            (record.download, record.reload) = (Some((msn, now)), None);
+            self.update_downloads(stream, track, now, |downloads| {
+                downloads.record_download(msn)
+            });
+        }
+    }
+
+    /// Brings the viewer's downloads of the media type of `track` up to `now`, and calls `update`.
+    fn update_downloads<T>(
+        &mut self,
+        stream: &StreamView,
+        track: TrackId,
+        now: Instant,
+        update: impl FnOnce(&mut Downloads) -> T,
+    ) -> T {
+        let (media_type, is_shared) = (get_media_type(stream, track), self.is_shared());
+        let record = get_record(&mut self.records, media_type);
         let mut viewer = self.viewer.lock();
         let downloads = get_downloads(&mut viewer, media_type, now);
-        let first_msn = (downloads.first_listed_msn)
-            .unwrap_or_else(|| downloads.find_oldest_msn(view.first_live_msn));
-        if msn >= first_msn || matches!(file, TrackFile::Playlist(_)) {
-            downloads.record_download(record, msn.max(first_msn), now);
+        let is_silent = now > downloads.requested_at + MAX_RETRY_DELAY;
+        // At a shared address, only a connection from before the silence identifies the same viewer.
+        let is_same_viewer = !is_shared
+            || (record.updated_at)
+                .is_some_and(|time| time + MAX_RETRY_DELAY >= downloads.requested_at);
+        if is_silent && (record.has_moved || !is_same_viewer) {
+            *downloads = Downloads::new(media_type, now);
+        }
+        (record.updated_at, record.has_moved) = (Some(now), false);
+        downloads.was_silent |= is_silent;
+        downloads.requested_at = downloads.requested_at.max(now);
+        let was_trailing = downloads.is_trailing();
+        downloads.advance_live_edge(stream, track);
+        if is_shared && !is_silent && !was_trailing && downloads.is_trailing() {
+            downloads.freeze_start(now + MAX_RETRY_DELAY);
+        }
+        update(downloads)
+    }
+}
+
+/// A request for a media playlist.
+#[derive(Clone, Copy)]
+struct Reload {
+    span: Span,
+    is_blocking: bool,
+    /// From the directive, or else from an outage.
+    point: Option<ResumePoint>,
+}
+
+impl Downloads {
+    fn new(media_type: MediaType, now: Instant) -> Self {
+        Self {
+            media_type,
+            max_first_msn: None,
+            first_live_msn: 0,
+            live_msn: 0,
+            previous_live_msn: 0,
+            idle_duration: Duration::ZERO,
+            frozen_until: now,
+            was_silent: false,
+            requested_at: now,
+        }
+    }
+
+    /// Whether the viewer's playlist is longer than the short one.
+    fn is_trailing(&self) -> bool {
+        (self.max_first_msn).is_some_and(|msn| msn < self.first_live_msn)
+    }
+
+    /// Whether segment `msn` precedes the viewer's playlist.
+    fn is_rewind(&self, msn: u64) -> bool {
+        msn < self.first_live_msn && self.max_first_msn.is_none_or(|first_msn| msn < first_msn)
+    }
+
+    fn freeze_start(&mut self, deadline: Instant) {
+        self.frozen_until = self.frozen_until.max(deadline);
+    }
+
+    fn raise_start(&mut self, msn: u64) {
+        if self.requested_at >= self.frozen_until {
+            self.max_first_msn = self.max_first_msn.max(Some(msn));
+        }
+    }
+
+    fn advance_live_edge(&mut self, stream: &StreamView, track: TrackId) {
+        let view = &stream.tracks[usize::from(track)];
+        let live_msn = view.progress.incomplete_msn;
+        self.first_live_msn = self.first_live_msn.max(view.first_live_msn);
+        if live_msn > self.live_msn {
+            self.previous_live_msn = match std::mem::replace(&mut self.live_msn, live_msn) {
+                0 => live_msn,
+                previous_msn => previous_msn,
+            };
+            self.idle_duration +=
+                Duration::from_micros(stream.listing.definition.target_duration_us());
+            if self.idle_duration >= DOWNLOAD_TIMEOUT {
+                self.raise_start(self.previous_live_msn.saturating_sub(DOWNLOAD_LAG_SEGMENTS));
+            }
+        }
+    }
+
+    fn record_reload(&mut self, view: &TrackView, reload: Reload, is_shared: bool) {
+        let named_msn = reload.point.map(|point| point.download_msn);
+        // A viewer that resumes beyond its last playlist after a silence has played at another edge.
+        if std::mem::take(&mut self.was_silent)
+            && reload.is_blocking
+            && named_msn > Some(self.previous_live_msn)
+        {
+            self.max_first_msn = self.max_first_msn.max(named_msn);
+        }
+        if self.max_first_msn.is_none() && reload.span == Span::Live {
+            self.max_first_msn = named_msn.or(get_live_download_msn(view));
+            self.idle_duration = Duration::ZERO;
+        }
+        // After an outage, the other viewers of the address are still to retry.
+        let is_after_outage = !reload.is_blocking && named_msn.is_some();
+        if is_shared && is_after_outage && self.is_trailing() {
+            self.freeze_start(self.requested_at + MAX_RETRY_DELAY);
+        }
+    }
+
+    fn record_download(&mut self, msn: u64) {
+        if self.is_rewind(msn) {
+            return;
+        }
+        self.idle_duration = Duration::ZERO;
+        if self.is_trailing() {
+            // Playback trails the downloads by the player's buffer, and Shaka skips ahead if the playlist
+            // starts after it. So the start moves only when the downloads are most of a short playlist ahead.
+            let max_buffered_count =
+                (self.live_msn).saturating_sub(self.first_live_msn + DOWNLOAD_LAG_SEGMENTS + 1);
+            self.raise_start(msn.saturating_sub(max_buffered_count));
+        } else {
+            // A seek within the short playlist lowers the limit, but not to the start that a held
+            // reload can get when the next segment begins.
+            let min_msn = Some(msn.max(self.first_live_msn + 1));
+            if min_msn < self.max_first_msn {
+                self.max_first_msn = min_msn;
+            }
+            self.raise_start(msn);
         }
     }
 }
 
-impl Downloads {
-    /// A viewer that resumes beyond its last playlist after a silence has played at another edge.
-    fn record_reload(&mut self, resume_msn: Option<u64>, live_msn: u64) {
-        let interrupted_msn = self.interrupted_msn.take();
-        if resume_msn > self.last_listed_msn.replace(live_msn).or(interrupted_msn) {
-            self.segments
-                .retain(|segment| Some(segment.msn) > interrupted_msn);
+/// Returns the oldest segment that a viewer at the live edge may still download.
+fn get_live_download_msn(view: &TrackView) -> Option<u64> {
+    let live_msn = view.progress.incomplete_msn;
+    (view.progress.last_listed).map(|_| live_msn.saturating_sub(DOWNLOAD_LAG_SEGMENTS))
+}
+
+/// Returns the segment of `file`, but none after [`get_live_download_msn`].
+#[inline]
+fn find_download_msn(
+    stream: &StreamView,
+    track: TrackId,
+    file: MediaFile,
+    relay: &Relay,
+) -> Option<u64> {
+    let view = &stream.tracks[usize::from(track)];
+    let live_msn = get_live_download_msn(view)?;
+    let msn = match file {
+        MediaFile::Init(_) => return None,
+        MediaFile::Segment(msn) => msn,
+        MediaFile::Part(index)
+            if index.saturating_add(DOWNLOAD_LAG_SEGMENTS) >= view.progress.released_part_end =>
+        {
+            live_msn
         }
-    }
-
-    /// Replaces the last download of the connection with `record`.
-    fn record_download(&mut self, record: &mut ConnectionRecord, msn: u64, now: Instant) {
-        let last_msn = record.download.replace((msn, now)).map(|(msn, _)| msn);
-        let mut connection_count = 1;
-        self.segments.retain_mut(|segment| {
-            segment.connection_count -= u32::from(Some(segment.msn) == last_msn);
-            if segment.msn == msn {
-                connection_count = segment.connection_count.saturating_add(1);
-            }
-            segment.msn != msn && segment.connection_count > 0
-        });
-        self.segments.push(SegmentDownload {
-            msn,
-            connection_count,
-            age: Duration::ZERO,
-        });
-    }
-
-    fn find_oldest_msn(&self, first_live_msn: u64) -> u64 {
-        let msns = self.segments.iter().map(|segment| segment.msn);
-        msns.fold(first_live_msn, u64::min)
-    }
+        MediaFile::Part(index) => find_part_msn(relay, stream.listing.epoch, track, index)?,
+    };
+    Some(msn.min(live_msn))
 }
 
 fn get_media_type(stream: &StreamView, track: TrackId) -> MediaType {
@@ -313,7 +453,6 @@ fn get_record(
     record
 }
 
-/// Returns the downloads of `media_type`, without those that have expired by `now`.
 fn get_downloads(
     viewer: &mut Vec<Downloads>,
     media_type: MediaType,
@@ -324,27 +463,10 @@ fn get_downloads(
         .position(|downloads| downloads.media_type == media_type);
     let index = index.unwrap_or_else(|| {
         viewer.retain(|downloads| now < downloads.requested_at + STREAM_TIMEOUT);
-        viewer.push(Downloads {
-            media_type,
-            first_listed_msn: None,
-            last_listed_msn: None,
-            interrupted_msn: None,
-            segments: Vec::new(),
-            requested_at: now,
-        });
+        viewer.push(Downloads::new(media_type, now));
         viewer.len() - 1
     });
-    let downloads = &mut viewer[index];
-    if now > downloads.requested_at + MAX_RETRY_DELAY {
-        downloads.interrupted_msn = downloads.segments.iter().map(|segment| segment.msn).max();
-    }
-    let elapsed = MAX_COUNTED_SILENCE.min(now - downloads.requested_at);
-    downloads.requested_at = downloads.requested_at.max(now);
-    downloads.segments.retain_mut(|segment| {
-        segment.age += elapsed;
-        segment.age < DOWNLOAD_TIMEOUT
-    });
-    downloads
+    &mut viewer[index]
 }
 
 fn find_part_msn(relay: &Relay, epoch: Epoch, track: TrackId, index: u64) -> Option<u64> {

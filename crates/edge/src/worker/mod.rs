@@ -37,7 +37,6 @@ use self::{
     downloads::{ClosedViewers, DownloadTracker},
     media::MediaStore,
     refusals::Refusals,
-    resume::PlaybackPositions,
     seek::SeekDetector,
     tracks::TrackService,
     view::View,
@@ -143,7 +142,6 @@ pub struct Connection {
     first_reload_at: Option<Instant>,
     is_http1: bool,
     seek_detector: SeekDetector,
-    positions: PlaybackPositions,
     /// Absent until the first request for a track.
     downloads: Option<DownloadTracker>,
     ticket: Ticket,
@@ -238,6 +236,12 @@ impl Worker {
                 }
                 self.admission.is_in_surge() && !is_steered
             }
+            Resource::Document(DocumentKind::Steering) => {
+                if let Some(downloads) = &mut connection.downloads {
+                    downloads.record_steering_poll(now);
+                }
+                false
+            }
             Resource::Document(_) => false,
         };
         if !self.admission.is_viewer(connection.ticket) {
@@ -272,7 +276,6 @@ impl Worker {
             request,
             &route,
             context,
-            &mut connection.positions,
             connection.downloads.as_mut(),
             responder,
         );
@@ -303,7 +306,7 @@ impl Worker {
             && let Some(track) = stream.find_track(track_name)
             && let Some(downloads) = &mut connection.downloads
         {
-            downloads.record_position(stream, track, file, &self.shared.relay, now);
+            downloads.record_refusal(stream, track, file, &self.shared.relay, now);
         }
     }
 
@@ -425,7 +428,6 @@ impl Handler for Worker {
             first_reload_at: None,
             is_http1: info.is_http1,
             seek_detector: SeekDetector::default(),
-            positions: PlaybackPositions::default(),
             downloads: None,
             ticket: Ticket::default(),
             activity: Activity::default(),

@@ -1,19 +1,16 @@
 //! Finds the segment at which a returning viewer continues, so that its playlist starts no later.
 //!
 //! A blocking reload names that segment. Stock players drop `_HLS_msn` when they retry, so a plain
-//! reload takes it from its connection, or else from this edge's last outage or downtime.
+//! reload takes it from this edge's last outage or downtime, or from [`super::downloads`].
 //! See `journal/c3-returning-viewers.md`.
 
 use std::time::Instant;
 
 use livetier_manifest::{PlaylistVariant, ResumePoint, Span};
-use livetier_timeline::{Epoch, Position, TrackId, TrackKind};
+use livetier_timeline::{Position, TrackId};
 
-use super::{dispatch::RequestContext, view::StreamView};
-use crate::{
-    downtime::{Downtime, MAX_RETRY_DELAY},
-    rules::Confirmation,
-};
+use super::view::StreamView;
+use crate::downtime::{Downtime, MAX_RETRY_DELAY};
 
 /// A player's downloads trail the end of its last playlist by up to this many segments.
 pub const DOWNLOAD_LAG_SEGMENTS: u64 = 3;
@@ -22,102 +19,29 @@ pub const LIVE_PLAYLIST: PlaylistVariant = PlaylistVariant {
     is_delta: false,
 };
 
-/// Whether the edge is cut off now, and whether it was down before this process.
-#[derive(Clone, Copy)]
-pub struct Outages<'a> {
-    pub confirmation: Confirmation,
-    pub downtime: &'a Downtime,
-}
-
-/// A connection's position in the video and in the audio, whose playlists are reloaded separately.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PlaybackPositions([PlaybackPosition; 2]);
-
-impl PlaybackPositions {
-    #[inline]
-    pub fn get_position(&mut self, kind: TrackKind) -> &mut PlaybackPosition {
-        &mut self.0[usize::from(kind == TrackKind::Audio)]
+/// Returns the resume point of a reload whose directive names `position`.
+#[inline]
+pub fn create_directive_point(position: Position) -> ResumePoint {
+    ResumePoint {
+        known_part_count: position.part,
+        ..create_point(position.msn)
     }
 }
 
-/// The segments that a viewer has reached in the stream that it last reloaded.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PlaybackPosition {
-    point: Option<(Epoch, ResumePoint)>,
-    /// The first segment of the short playlist at the last reload, if that was a plain one.
-    first_listed_msn: Option<u64>,
+/// Returns where the viewers of the edge's last outage or downtime continue, while they may still retry.
+pub fn find_outage_point(
+    stream: &StreamView,
+    track: TrackId,
+    downtime: &Downtime,
+    now: Instant,
+) -> Option<ResumePoint> {
+    let restart_msn = downtime.get_resume_msn(stream.listing.epoch, track, now);
+    let outage_position = stream.tracks[usize::from(track)].outage_position;
+    let msns = restart_msn.into_iter().chain(outage_position.get_msn(now));
+    msns.min().map(create_point)
 }
 
-impl PlaybackPosition {
-    /// Records a reload whose directive names `position`.
-    #[inline]
-    pub fn record_blocking_reload(&mut self, epoch: Epoch, position: Position) -> ResumePoint {
-        let point = create_point(position.msn);
-        *self = Self {
-            point: Some((epoch, point)),
-            first_listed_msn: None,
-        };
-        ResumePoint {
-            known_part_count: position.part,
-            ..point
-        }
-    }
-
-    /// Records a request for segment `msn`. One that precedes the short playlist is a rewind.
-    #[inline]
-    pub fn record_download(&mut self, epoch: Epoch, msn: u64) {
-        if let Some((point_epoch, point)) = &mut self.point
-            && *point_epoch == epoch
-            && self
-                .first_listed_msn
-                .is_some_and(|first_msn| first_msn <= msn)
-        {
-            point.download_msn = msn;
-        }
-    }
-
-    /// Returns where the viewer of a plain reload continues. Moves the position to the live edge,
-    /// unless the reload is likely to be refused.
-    pub fn record_plain_reload(
-        &mut self,
-        stream: &StreamView,
-        track: TrackId,
-        outages: Outages,
-        context: RequestContext,
-    ) -> Option<ResumePoint> {
-        let (listing, now) = (&stream.listing, context.arrived_at);
-        let view = &stream.tracks[usize::from(track)];
-        let restart_msn = outages.downtime.get_resume_msn(listing.epoch, track, now);
-        let outage_msns = restart_msn
-            .into_iter()
-            .chain(view.outage_position.get_msn(now));
-        // A cache's connection has many viewers, so its own position does not replace an outage's.
-        let own_point = self.point.filter(|(epoch, _)| *epoch == listing.epoch);
-        let points = outage_msns
-            .map(create_point)
-            .chain(own_point.map(|(_, point)| point));
-        let point = points.reduce(|first, second| ResumePoint {
-            download_msn: first.download_msn.min(second.download_msn),
-            incomplete_msn: first.incomplete_msn.min(second.incomplete_msn),
-            ..first
-        });
-        let live_point = create_point(view.progress.incomplete_msn);
-        let situation = stream.get_situation(track, outages.confirmation, now, now);
-        if view.progress.last_listed.is_some()
-            && situation.is_listing_fresh()
-            && let Some(extent) =
-                listing.find_resumed_extent(track, LIVE_PLAYLIST, point.unwrap_or(live_point))
-        {
-            *self = Self {
-                point: Some((listing.epoch, live_point)),
-                first_listed_msn: Some(extent.msns.start),
-            };
-        }
-        point
-    }
-}
-
-pub fn create_point(incomplete_msn: u64) -> ResumePoint {
+fn create_point(incomplete_msn: u64) -> ResumePoint {
     ResumePoint {
         download_msn: incomplete_msn.saturating_sub(DOWNLOAD_LAG_SEGMENTS),
         incomplete_msn,

@@ -279,7 +279,11 @@ impl StreamView {
         }
         let (extent, response, resumed) = cached.as_deref_mut()?;
         if let Some(point) = resume_point.filter(|&point| !extent.covers_point(point)) {
-            let resumed_extent = listing.find_resumed_extent(track, variant, point)?;
+            let mut resumed_extent = listing.find_resumed_extent(track, variant, point)?;
+            // A delta's base may be another edge's short playlist, which lacks the earlier segments.
+            if resumed_extent.msns.start < extent.msns.start {
+                resumed_extent.first_written_msn = resumed_extent.msns.start;
+            }
             if resumed_extent != *extent {
                 resumed.take_if(|(extent, _)| *extent != resumed_extent);
                 let (_, response) = resumed.get_or_insert_with(|| {

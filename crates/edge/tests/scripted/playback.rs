@@ -64,6 +64,17 @@ impl Playback {
         }
     }
 
+    /// Publishes a backlog in one batch.
+    pub async fn publish_backlog(&mut self, segment_count: u64) {
+        for _ in 0..6 * segment_count {
+            self.upstream
+                .publish_next_part(STREAM, "v0", create_part(0));
+        }
+        for _ in 0..20 {
+            self.advance_time(37).await;
+        }
+    }
+
     pub async fn advance_time(&mut self, duration_ms: u64) {
         sleep(Duration::from_millis(duration_ms)).await;
         while let Ok(event) = self.events.try_recv() {

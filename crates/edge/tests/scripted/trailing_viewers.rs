@@ -131,7 +131,8 @@ async fn second_reload_of_a_viewer_from_another_edge_may_precede_its_first_downl
 
 #[tokio::test(start_paused = true)]
 async fn position_outlives_the_connections_of_a_viewer_for_the_time_of_a_retry() {
-    for (uses_http1, query) in [(true, ""), (false, "?CMCD=sid%3D%22a%22")] {
+    let query = "?CMCD=sid%3D%22a%22";
+    for uses_http1 in [true, false] {
         let mut playback = Playback::start(uses_http1).await;
         playback.fetch_file(0, &format!("s16.m4s{query}")).await;
         playback.publish_segments(30).await;
@@ -165,7 +166,7 @@ async fn playlist_stays_short_for_a_paused_viewer_after_a_rewind_and_beside_a_tr
 #[tokio::test(start_paused = true)]
 async fn viewer_that_has_played_at_another_edge_loses_its_earlier_position() {
     for (uses_http1, downloads_first) in [(false, false), (true, false), (true, true)] {
-        for (next_msn, expected_msn) in [(49, 34), (19, 16)] {
+        for (next_msn, expected_msns) in [(49, 34..=34), (19, 16..=17)] {
             let mut playback = Playback::start(uses_http1).await;
             playback.fetch_file(0, "live.m3u8").await;
             playback.fetch_file(0, "p119.m4s").await;
@@ -177,7 +178,8 @@ async fn viewer_that_has_played_at_another_edge_loses_its_earlier_position() {
             }
             for msn in [next_msn, 49] {
                 let file = format!("live.m3u8?_HLS_msn={msn}&_HLS_part=5&_HLS_skip=YES");
-                assert_eq!(playback.fetch_first_msn(0, &file).await, expected_msn);
+                let first_msn = playback.fetch_first_msn(0, &file).await;
+                assert!(expected_msns.contains(&first_msn), "{file}: {first_msn}");
             }
         }
     }
@@ -195,4 +197,110 @@ async fn media_sequence_number_does_not_fall_between_the_connections_of_a_traili
         }
     }
     assert!(first_msns.is_sorted(), "{first_msns:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn plain_reload_continues_where_its_connection_stopped() {
+    for uses_http1 in [false, true] {
+        let mut playback = Playback::start(uses_http1).await;
+        playback.fetch_first_msn(0, "live.m3u8").await;
+        playback.publish_segments(30).await;
+        assert_eq!(playback.fetch_first_msn(0, "live.m3u8").await, 17);
+        // The last is a rewind, which must not lower the media sequence number.
+        for (file, expected_msn) in [("s32.m4s", 20), ("s49.m4s", 34), ("s5.m4s", 34)] {
+            playback.fetch_file(0, file).await;
+            assert_eq!(playback.fetch_first_msn(0, "live.m3u8").await, expected_msn);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn trailing_viewer_does_not_lengthen_the_playlist_of_a_live_viewer_at_its_address() {
+    let mut playback = Playback::start(true).await;
+    for live_msn in 20..60 {
+        playback
+            .fetch_file(0, &format!("s{}.m4s", live_msn - 1))
+            .await;
+        // One viewer loads at half of real time, and another seeks to the playlist's start.
+        playback
+            .fetch_file(1, &format!("s{}.m4s", live_msn / 2))
+            .await;
+        playback
+            .fetch_file(2, &format!("s{}.m4s", live_msn - 16))
+            .await;
+        playback.publish_segments(1).await;
+        // The new connection is that of a viewer from another edge.
+        for connection in [0, live_msn] {
+            let file = format!("live.m3u8?_HLS_msn={live_msn}&_HLS_part=5");
+            assert_eq!(
+                playback.fetch_first_msn(connection, &file).await,
+                live_msn - 15
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_connection_does_not_get_the_position_of_a_viewer_that_has_left_its_address() {
+    let mut playback = Playback::start(true).await;
+    playback.fetch_file(0, "live.m3u8").await;
+    playback.fetch_file(0, "p119.m4s").await;
+    playback.publish_segments(30).await;
+    assert_eq!(playback.fetch_first_msn(1, "live.m3u8").await, 34);
+}
+
+#[tokio::test(start_paused = true)]
+async fn viewer_that_has_only_polled_for_steering_loses_its_earlier_position() {
+    let mut playback = Playback::start(false).await;
+    playback.fetch_file(0, "live.m3u8").await;
+    playback.fetch_file(0, "p119.m4s").await;
+    for _ in 0..30 {
+        playback.publish_segments(1).await;
+        playback.fetch_file(0, "/steering.json").await;
+    }
+    assert_eq!(playback.fetch_first_msn(0, "live.m3u8").await, 34);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fastest_viewer_of_an_address_leaves_a_backlog_listed_for_the_others() {
+    let mut playback = Playback::start(true).await;
+    for connection in [0, 1] {
+        playback.fetch_file(connection, "live.m3u8").await;
+    }
+    playback.publish_backlog(30).await;
+    for (segment_count, live_msn, expected_msn) in [(0, 49, 17), (4, 53, 17), (2, 55, 40)] {
+        playback.publish_segments(segment_count).await;
+        playback.fetch_file(0, &format!("s{live_msn}.m4s")).await;
+        assert_eq!(playback.fetch_first_msn(1, "live.m3u8").await, expected_msn);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn playlist_that_starts_before_the_short_one_is_no_delta() {
+    let mut playback = Playback::start(false).await;
+    playback.fetch_file(0, "live.m3u8").await;
+    playback.publish_backlog(30).await;
+    for query in ["_HLS_skip=YES", "_HLS_msn=49&_HLS_part=5&_HLS_skip=YES"] {
+        let response = playback.fetch_file(0, &format!("live.m3u8?{query}")).await;
+        let playlist = String::from_utf8(response.body).unwrap();
+        assert!(
+            playlist.contains("\ns17.m4s") && !playlist.contains("EXT-X-SKIP"),
+            "{playlist}"
+        );
+    }
+}
+
+/// An open bug: nothing in this reload differs from the retry of a viewer that the outage has held back.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the media sequence number fell")]
+async fn plain_reload_from_another_edge_after_an_outage_keeps_its_media_sequence_number() {
+    let (mut other, mut playback) = (Playback::start(false).await, Playback::start(false).await);
+    other.publish_segments(30).await;
+    let previous_msn = other.fetch_first_msn(0, "live.m3u8").await;
+    playback.upstream.set_running(false);
+    playback.publish_segments(28).await;
+    playback.upstream.set_running(true);
+    playback.publish_segments(2).await;
+    let first_msn = playback.fetch_first_msn(0, "live.m3u8").await;
+    assert!(first_msn >= previous_msn, "the media sequence number fell");
 }

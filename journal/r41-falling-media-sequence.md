@@ -1,0 +1,58 @@
+# R41: the media sequence number fell for viewers at the live edge
+
+**Found by** a model tester's recorded histories: in 404 of 113,649 reloads, 19 of them without any fault. The fixes of
+[C3](c3-returning-viewers.md) and [E14](e14-gaps-of-shed-viewers.md) had caused it. `history_checker.py` did not check it, and now does.
+
+## How it showed
+
+Viewers that never trailed got a playlist that started up to 221 segments before their previous one. Nearly half of
+those were deltas, which cannot be merged with their base (P2b).
+
+## Cause
+
+HTTP/1.1 viewers at one address all got the playlist of the one that trailed most. One paused or seeking viewer thus
+lengthened it for everybody who arrived from another edge, and rewinders could hold it there. Each connection also kept
+its own copy of the start, so the number alternated between the connections of one viewer.
+
+## Can both a gap and a falling number be excluded?
+
+Not with a playlist of 30 s. A reload must start between the start of its viewer's previous playlist and that viewer's next
+segment. For a viewer at the live edge and one that is 60 s behind, those ranges are disjoint. Both can send the same
+request to an edge that has seen neither, and stock players drop `_HLS_msn` when they retry.
+
+| Rule | Gap | Falling number | Decision |
+|---|---|---|---|
+| Always list the whole window | Never | Never | That is `dvr.m3u8`. The interface fixes 30 s for `master.m3u8`. |
+| Put the join position into the playlist's URL | Never | Never | Not built. The playlist grows to 2 hours for every viewer, and neither a cache nor the edge can share it. |
+| No state: only the directive extends a playlist | Every stock player after an outage of 30 s | Practically never | Not built. It brings back C3, and a gap loses media, which a falling number does not. |
+| The position of the viewer that trails most, as before | Rare | Common, without a fault | Replaced |
+| **One limit for each viewer, which follows its newest download** | Rare | Where the request is ambiguous | Chosen |
+
+## Fix
+
+A playlist starts at the lower of the short playlist's start and one limit for its viewer. Neither moves back past a start
+that was sent, so the order in which held reloads are answered no longer matters. The positions of each connection are gone.
+
+At a shared address the limit follows the foremost viewer. After an outage, a backlog or a refusal it stays in place for a
+time, or the fastest viewer would drop the others. After a silence, a new connection does not inherit it, and a steering poll
+during a silence shows that the viewer plays elsewhere. An extended playlist is never a delta, so P2b holds even if the number falls.
+
+## Cost
+
+These viewers had no gap before, and now skip if they are over 30 s behind and their reload does not name their position:
+
+- one that shares an address over HTTP/1.1 with a viewer at the live edge, unless an outage, backlog or refusal has just held it back;
+- one that is silent for 10 s, and returns on a new HTTP/1.1 connection without a CMCD session, or has polled for steering meanwhile.
+
+A trailing viewer gets whole playlists instead of deltas.
+
+## Still open
+
+The number falls for a viewer that brings a later playlist to an edge that holds an earlier position for it: by a plain reload
+in the 10 s after that edge's outage, by its own earlier visit, or at an address whose other viewers all trail. It also falls by up to
+3 segments if a directive names one of the first three of the viewer's playlist.
+
+## Tests
+
+`crates/edge/tests/scripted/trailing_viewers.rs`, and `plain_reload_after_steering_lowers_sequence.py`.
+`plain_reload_from_another_edge_after_an_outage_keeps_its_media_sequence_number` is an expected failure.
