@@ -56,8 +56,9 @@ for (const [name, cache] of Object.entries(CACHES)) {
     ]);
     await Promise.all(players.map((player) => player.playFor(6)));
 
-    const partUrl =
-      (await players[0].getState()).urls.findLast((url) => url.endsWith(".m4s")) ?? "";
+    // A request that the player has aborted may not have reached the cache.
+    const { successfulUrls } = await players[0].getState();
+    const partUrl = successfulUrls.findLast((url) => url.endsWith(".m4s")) ?? "";
     const cached = await fetch(partUrl);
     const direct = await fetch(cluster.getNode("edge-1").http_url + new URL(partUrl).pathname);
     expect(cache.isHit(cached.headers)).toBe(true);

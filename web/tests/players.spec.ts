@@ -50,6 +50,8 @@ test("all players cross an encoder restart with another resolution", async ({
       openPlayer(kind, cluster.buildPlaybackUrl("restart", liveFile)),
     ),
   );
+  // A segment that only one track has begun becomes a gap in the other, which dash.js reports as an error.
+  await cluster.waitForCommonSegment("restart");
   await stopProcess(encoder, "SIGKILL");
   startEncoder(processes, cluster, "restart", "192x108:80");
   for (const [index, player] of players.entries()) {

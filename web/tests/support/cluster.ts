@@ -22,6 +22,11 @@ export interface ClusterNode {
   command: [string, ...string[]];
 }
 
+interface TrackStatus {
+  next_msn: number;
+  next_part: number;
+}
+
 interface ClusterFile {
   ingest_token: string;
   admin_token: string;
@@ -112,16 +117,30 @@ export class Cluster {
   }
 
   /** Waits until every track of `stream` has begun segment `msn`. */
-  async waitForSegment(stream: string, msn: number) {
+  waitForSegment(stream: string, msn: number) {
+    return this.#waitForTracks(stream, (track) => track.next_msn >= msn);
+  }
+
+  /** Waits until every track of `stream` has one or two parts of the same segment. */
+  waitForCommonSegment(stream: string) {
+    return this.#waitForTracks(
+      stream,
+      (track, _index, [first]) =>
+        track.next_msn === first?.next_msn && [1, 2].includes(track.next_part),
+    );
+  }
+
+  async #waitForTracks(
+    stream: string,
+    condition: (track: TrackStatus, index: number, tracks: TrackStatus[]) => boolean,
+  ) {
     const url = `${this.getNode("origin-1").http_url}/v1/streams/${stream}`;
     const headers = { authorization: `Bearer ${this.file.ingest_token}` };
-    const hasSegment = async () => {
-      const status: { tracks?: { next_msn: number }[] } = await (
-        await fetch(url, { headers })
-      ).json();
-      return status.tracks?.every((track) => track.next_msn >= msn);
+    const checkTracks = async () => {
+      const status: { tracks?: TrackStatus[] } = await (await fetch(url, { headers })).json();
+      return status.tracks?.every(condition);
     };
-    await expect.poll(hasSegment).toBe(true);
+    await expect.poll(checkTracks, { intervals: [100] }).toBe(true);
   }
 
   async endStream(stream: string) {

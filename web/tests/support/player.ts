@@ -59,6 +59,7 @@ export class Player {
         state.errors.length > 0 || {
           ...state,
           urls: state.urls.slice(-6),
+          successfulUrls: state.successfulUrls.length,
           latencies: state.latencies.at(-1),
         }
       );

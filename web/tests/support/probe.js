@@ -29,9 +29,12 @@ export class PlaybackProbe {
    * @param {object} shakaConfig
    */
   async startPlayer(kind, url, shakaConfig) {
-    const observer = new PerformanceObserver((list) =>
-      this.#state.urls.push(...list.getEntries().map(({ name }) => name)),
-    );
+    const observer = new PerformanceObserver((list) => {
+      for (const entry of /** @type {PerformanceResourceTiming[]} */ (list.getEntries())) {
+        this.#state.urls.push(entry.name);
+        if (entry.responseStatus === 200) this.#state.successfulUrls.push(entry.name);
+      }
+    });
     observer.observe({ type: "resource" });
     this.#video.addEventListener("error", () =>
       this.#state.errors.push(`${this.#video.error?.message}`),
@@ -156,6 +159,7 @@ function createState() {
     waitingCount: 0,
     latencies: /** @type {number[]} */ ([]),
     urls: /** @type {string[]} */ ([]),
+    successfulUrls: /** @type {string[]} */ ([]),
     errors: /** @type {string[]} */ ([]),
   };
 }
