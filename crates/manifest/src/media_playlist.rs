@@ -232,14 +232,12 @@ impl SegmentWriter<'_> {
         }
     }
 
-    /// The gaps before a track's first part take that part's initialization section.
+    /// The gaps before a track's first retained part take that part's initialization section. That of
+    /// an earlier run has expired.
     fn find_init(&self, header: SegmentHeader) -> Option<InitId> {
-        header.init.or_else(|| {
-            self.listing
-                .period_starts
-                .iter()
-                .find_map(|start| start.init)
-        })
+        header
+            .init
+            .or_else(|| (self.listing.iter_runs_from(header.msn)).find_map(|(start, _)| start.init))
     }
 
     fn write_parts(&self, text: &mut String, msn: u64) {

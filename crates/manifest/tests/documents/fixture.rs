@@ -17,6 +17,8 @@ pub struct Fixture {
     pub part_duration_us: u32,
     pub parts_per_segment: u32,
     pub has_decode_times: bool,
+    /// Added to the decode time of each published part.
+    pub decode_offset_us: u64,
     pub received_at_us: i64,
     /// Extended by every call of [`Self::extend_listing`], as on a running edge.
     listings: Vec<Arc<TrackListing>>,
@@ -60,6 +62,7 @@ impl Fixture {
             part_duration_us: 1_000_000,
             parts_per_segment: 2,
             has_decode_times: true,
+            decode_offset_us: 0,
             received_at_us: START_DATE_US,
             listings,
         };
@@ -124,9 +127,9 @@ impl Fixture {
                 },
                 writer: String::new(),
                 date_us: None,
-                decode_time_us: self
-                    .has_decode_times
-                    .then(|| self.stream().tracks[usize::from(id)].end_us()),
+                decode_time_us: self.has_decode_times.then(|| {
+                    self.stream().tracks[usize::from(id)].end_us() + self.decode_offset_us
+                }),
                 received_at_us: self.received_at_us,
             };
             self.apply_command(Command::PutPart {
@@ -153,6 +156,16 @@ impl Fixture {
             request_id: None,
             writer: None,
             explicit_gaps: false,
+        });
+    }
+
+    /// Pads `track` with gaps up to segment `next_msn`.
+    pub fn insert_gaps(&mut self, track: &str, next_msn: u64) {
+        self.apply_command(Command::InsertGaps {
+            stream: STREAM.into(),
+            track: track.into(),
+            next_msn,
+            writer: String::new(),
         });
     }
 

@@ -173,6 +173,30 @@ fn idle_stream_lists_no_segment_before_it_expires_or_after_the_stream_resumes() 
 }
 
 #[test]
+fn gap_after_an_idle_period_does_not_name_an_expired_initialization_section() {
+    let mut fixture = Fixture::new(&["a0", "v0"], 20);
+    fixture.publish_segments(&["a0", "v0"], 1);
+    fixture.advance_clock(200);
+    fixture.insert_discontinuity();
+    fixture.put_init("a0", "second");
+    fixture.publish_parts("v0", 2);
+    fixture.insert_gaps("a0", 102);
+    for expected_count in [0, 1] {
+        let playlist = render_playlist(&fixture.extend_listing(0), Span::Dvr, false).unwrap();
+        let map_tag = format!("#EXT-X-MAP:URI=\"i{}.mp4\"", InitId::compute(b"second"));
+        assert!(playlist.contains("#EXT-X-GAP"), "{playlist}");
+        for pattern in ["#EXT-X-MAP", &map_tag] {
+            assert_eq!(
+                playlist.matches(pattern).count(),
+                expected_count,
+                "{playlist}"
+            );
+        }
+        fixture.publish_parts("a0", 2);
+    }
+}
+
+#[test]
 fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_parts("v0", 7300);
