@@ -23,7 +23,7 @@ mod paths;
 mod renditions;
 mod steering;
 
-pub use dash::{DashOptions, get_dash_version, render_dash_manifest};
+pub use dash::{DASH_DURATION_PARAMETER, DashOptions, get_dash_version, render_dash_manifest};
 pub use document::{Document, Encoding};
 pub use extent::{Extent, ResumePoint};
 pub use format::Date;

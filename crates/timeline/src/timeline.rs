@@ -216,7 +216,32 @@ impl Stream {
                 infer_decode_time(&mut self.tracks[index].period_starts[0], &origin);
             }
         }
+        if let TrackChange::PartAdded {
+            header: Some(header),
+            ..
+        }
+        | TrackChange::GapAdded { header, .. } = change
+        {
+            self.align_audio_runs(header.msn);
+        }
         Ok(())
+    }
+
+    /// Starts each audio run that begins with segment `msn` at the date of that segment's video. Audio
+    /// can begin in mid-segment, and a DASH period that started there would exclude the key frame.
+    fn align_audio_runs(&mut self, msn: u64) {
+        let video_header = (self.tracks.iter().zip(&self.definition.tracks))
+            .filter(|(_, definition)| definition.kind == TrackKind::Video)
+            .find_map(|(track, _)| track.get_segment(msn).filter(|segment| !segment.is_gap()))
+            .map(|segment| segment.header);
+        let Some(video_header) = video_header else {
+            return;
+        };
+        for (track, definition) in self.tracks.iter_mut().zip(&self.definition.tracks) {
+            if definition.kind == TrackKind::Audio {
+                track.move_period_start(msn, video_header.date_us);
+            }
+        }
     }
 
     /// Iterates over the tracks with their identifiers.

@@ -121,7 +121,8 @@ impl Track {
 
     /// The first segment of each retained run that has one discontinuity sequence and one
     /// initialization section, loaded or not. The oldest runs may have expired, partly or wholly.
-    /// Gaps form runs of their own, whose `init` is `None` here.
+    /// Gaps form runs of their own, whose `init` is `None` here. An audio run has the start time
+    /// of the video segment with its first number.
     pub fn period_starts(&self) -> &[SegmentHeader] {
         &self.period_starts
     }
@@ -377,6 +378,16 @@ impl Track {
             infer_decode_time(&mut start, previous);
         }
         self.period_starts.push(start);
+    }
+
+    /// Sets the date of the run that begins with segment `msn`, if any, and moves its decode time along.
+    pub(crate) fn move_period_start(&mut self, msn: u64, date_us: i64) {
+        if let Ok(index) = (self.period_starts).binary_search_by_key(&msn, |start| start.msn) {
+            let start = &mut self.period_starts[index];
+            let shift_us = date_us.saturating_sub(std::mem::replace(&mut start.date_us, date_us));
+            start.decode_time_us =
+                (start.decode_time_us).map(|time_us| time_us.saturating_add_signed(shift_us));
+        }
     }
 
     fn expire_segments(&mut self, first_msn: u64, first_part_index: u64) {

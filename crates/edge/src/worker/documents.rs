@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use livetier_http::Request;
 use livetier_manifest::{
-    DashOptions, Date, Delivery, Document, Encoding, Span, StreamListing, get_dash_version,
-    parse_identifier, render_dash_manifest, render_multivariant_playlist,
+    DASH_DURATION_PARAMETER, DashOptions, Date, Delivery, Document, Encoding, Span, StreamListing,
+    get_dash_version, parse_identifier, render_dash_manifest, render_multivariant_playlist,
 };
 
 use crate::{
@@ -130,6 +130,11 @@ impl DocumentRequest<'_> {
             reload_url: &reload_url,
             is_reload: is_dash_reload(self.request),
             has_seen_end: self.parse_dash_version() == Some(get_dash_version(stream)),
+            requests_duration: find_parameter(
+                get_parameters(self.request),
+                DASH_DURATION_PARAMETER,
+            )
+            .is_some(),
             clock_us: self.clock_us.unwrap_or(0),
             reads_live_timeline: !self.request.is_gstreamer,
         };

@@ -11,6 +11,7 @@ test_both_versions!(
     time_source_follows_the_media_and_not_the_wall_clock,
     stale_edge_holds_the_requests_of_a_player_without_another_pathway,
     reload_gets_the_final_segments_before_it_turns_static,
+    standard_location_gets_the_duration_before_the_manifest_turns_static,
     time_source_of_a_reloaded_manifest_runs_on_during_an_outage,
     gstreamer_gets_a_nominal_duration_while_the_stream_is_live,
 );
@@ -21,8 +22,11 @@ fn extract_text<'a>(text: &'a str, prefix: &str, terminator: &str) -> &'a str {
     rest.split_once(terminator).expect(terminator).0
 }
 
+/// Returns the first `Location` of any namespace, as dash.js does.
 fn parse_location(manifest: &str) -> String {
-    extract_text(manifest, "<Location>", "<").replace("&amp;", "&")
+    let (before_end_tag, _) = manifest.split_once("Location>\n").unwrap();
+    let (_, content) = before_end_tag.rsplit_once('>').unwrap();
+    extract_text(content, "", "<").replace("&amp;", "&")
 }
 
 async fn reload_is_held_until_the_next_segment_begins(version: Version) {
@@ -89,8 +93,23 @@ async fn reload_gets_the_final_segments_before_it_turns_static(version: Version)
         assert_eq!(extract_text(&manifest, " type=\"", "\""), expected_type);
         assert!(
             manifest.contains("mediaPresentationDuration") == (expected_type == "static")
-                && !manifest.contains("forecast"),
+                && !manifest.contains("<next:S"),
             "{manifest}"
+        );
+    }
+}
+
+async fn standard_location_gets_the_duration_before_the_manifest_turns_static(version: Version) {
+    let edge = TestEdge::start(version, 1).await;
+    let mut manifest = edge.fetch_text("/live/final/manifest.mpd").await;
+    edge.end_stream();
+    for expected in [("dynamic", false), ("dynamic", true), ("static", true)] {
+        let url = extract_text(&manifest, "<Location>", "<").replace("&amp;", "&");
+        manifest = edge.fetch_text(&url).await;
+        let has_duration = manifest.contains("mediaPresentationDuration");
+        assert_eq!(
+            (extract_text(&manifest, " type=\"", "\""), has_duration),
+            expected
         );
     }
 }

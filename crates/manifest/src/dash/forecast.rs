@@ -27,6 +27,14 @@ pub(super) enum Recovery {
     SameHost,
 }
 
+/// Returns the attribute that declares the prefix of `element`, if it is an extension for dash.js.
+pub(super) fn format_namespace_declaration(element: &str) -> String {
+    match element.starts_with("next:") {
+        true => format!(" xmlns:next=\"{NAMESPACE}\""),
+        false => String::new(),
+    }
+}
+
 /// The identifiers are constant, so that each manifest replaces the events of the previous one.
 pub(super) fn write_expiry_events(text: &mut String, period: &Period) {
     text.push_str(

@@ -23,6 +23,8 @@ use crate::{
 
 /// dash.js and Shaka wait at least this long between two reloads.
 const MIN_RELOAD_INTERVAL_US: u64 = 1_000_000;
+/// The parameter of a reload URL that sets [`DashOptions::requests_duration`].
+pub const DASH_DURATION_PARAMETER: &str = "duration";
 
 /// The parts of a manifest that depend on the request.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +40,9 @@ pub struct DashOptions<'a> {
     /// That version already had the stream's end. Until then a reload stays dynamic, because dash.js
     /// ignores the segments of a manifest that turns static.
     pub has_seen_end: bool,
+    /// The player gets an ended stream's duration in a dynamic manifest before the static one. Shaka
+    /// needs that, and dash.js must not get it. See `journal/v24-shaka-dash-end.md`.
+    pub requests_duration: bool,
     /// The presentation time of the live edge.
     pub clock_us: i64,
     /// The player can seek in a `SegmentTimeline` that does not start at time 0. GStreamer cannot,
@@ -79,7 +84,8 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
         options,
         periods: periods.as_ref()?,
         segment_duration_us,
-        is_static: is_replay || (stream.ended && options.has_seen_end),
+        is_static: is_replay
+            || (stream.ended && options.has_seen_end && !options.requests_duration),
         predicts_segments: recovery != Recovery::None,
     };
     let mut root = String::new();
@@ -167,13 +173,14 @@ impl ManifestWriter<'_> {
             );
         }
         // With a duration in a dynamic manifest, a stalled dash.js seeks to the end and back for ever.
-        if self.is_static {
+        if self.is_static || (self.stream.ended && self.options.requests_duration) {
             append!(
                 text,
                 " mediaPresentationDuration=\"PT{}S\"",
                 Seconds(self.periods.end_us as u64)
             );
-        } else {
+        }
+        if !self.is_static {
             append!(
                 text,
                 " minimumUpdatePeriod=\"PT{}S\"",
@@ -203,11 +210,12 @@ impl ManifestWriter<'_> {
     fn write_locations(&self, text: &mut String) {
         let write_pathways = |text: &mut String, element: &str, direct_url: &str, suffix: &str| {
             let suffix = XmlText(suffix);
+            let declaration = forecast::format_namespace_declaration(element);
             match self.options.delivery {
                 Delivery::Direct { .. } if direct_url.is_empty() => {}
                 Delivery::Direct { .. } => append!(
                     text,
-                    " <{element}>{}{suffix}</{element}>\n",
+                    " <{element}{declaration}>{}{suffix}</{element}>\n",
                     XmlText(direct_url)
                 ),
                 Delivery::Steered { pathways, .. } => {
@@ -215,7 +223,7 @@ impl ManifestWriter<'_> {
                         let (id, url) = (XmlText(&pathway.id), XmlText(&pathway.base_url));
                         append!(
                             text,
-                            " <{element} serviceLocation=\"{id}\">{url}{suffix}</{element}>\n"
+                            " <{element}{declaration} serviceLocation=\"{id}\">{url}{suffix}</{element}>\n"
                         );
                     }
                 }
@@ -243,12 +251,15 @@ impl ManifestWriter<'_> {
         if self.is_static {
             return;
         }
-        write_pathways(
-            text,
-            "Location",
-            self.options.stream_path,
-            self.options.reload_url,
-        );
+        let (stream_path, reload_url) = (self.options.stream_path, self.options.reload_url);
+        if self.stream.ended && !self.options.requests_duration {
+            // Only dash.js takes the extension, which leads straight to the static manifest.
+            write_pathways(text, "next:Location", stream_path, reload_url);
+            let url = format!("{reload_url}&{DASH_DURATION_PARAMETER}=true");
+            write_pathways(text, "Location", stream_path, &url);
+        } else {
+            write_pathways(text, "Location", stream_path, reload_url);
+        }
         // Beyond the maximum, dash.js seeks to the live edge by its own clock. After an encoder's stall
         // that position does not exist, so the maximum exceeds the window.
         let target_ms = self.get_latency_us() / 1000;

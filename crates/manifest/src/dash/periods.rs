@@ -249,7 +249,7 @@ fn get_decode_time_us(header: SegmentHeader) -> Option<i64> {
 /// Ends each period but the last where its audio or its video ends, or where the next one starts: a
 /// writer can state a date before the end of the earlier media.
 fn trim_periods(periods: &mut Vec<Period>) {
-    let mut next_start_us = i64::MAX;
+    let (mut next_start_us, mut next_audio_delay_us) = (i64::MAX, 0);
     for period in periods.iter_mut().rev() {
         if next_start_us != i64::MAX {
             let playable_us = period.get_playable_duration_us() + MAX_END_DIFFERENCE_US;
@@ -257,7 +257,7 @@ fn trim_periods(periods: &mut Vec<Period>) {
                 .duration_us
                 .min(playable_us)
                 .min(next_start_us - period.start_us);
-            let outage_us = next_start_us - period.start_us - playable_us;
+            let outage_us = next_start_us + next_audio_delay_us - period.start_us - playable_us;
             if SKIPPABLE_OUTAGES_US.contains(&outage_us)
                 && (period.iter_track_durations())
                     .all(|track_us| playable_us - track_us <= MAX_STALL_DISTANCE_US)
@@ -267,6 +267,7 @@ fn trim_periods(periods: &mut Vec<Period>) {
             }
         }
         next_start_us = next_start_us.min(period.start_us);
+        next_audio_delay_us = period.get_audio_delay_us();
     }
     periods.retain(|period| period.duration_us > 0);
 }
@@ -350,6 +351,21 @@ impl Period<'_> {
             .into_iter()
             .filter_map(get_longest_us);
         durations_us.min().unwrap_or(0).max(0)
+    }
+
+    /// The time from `first` to the earliest audio, if that rejoins inside the period's first segment.
+    fn get_audio_delay_us(&self) -> i64 {
+        let runs = self.tracks.iter();
+        let delays_us = runs
+            .filter(|run| run.definition.kind == TrackKind::Audio)
+            .filter_map(|run| {
+                let previous = run.listing.get_entry(self.first.msn.checked_sub(1)?)?;
+                let entry = run.listing.get_entry(self.first.msn)?;
+                let sequence = previous.header.discontinuity_sequence;
+                (sequence == self.first.discontinuity_sequence && !entry.is_gap)
+                    .then(|| entry.header.date_us - self.first.date_us)
+            });
+        delays_us.min().unwrap_or(0).max(0)
     }
 
     fn iter_track_durations(&self) -> impl Iterator<Item = i64> {

@@ -175,6 +175,49 @@ fn dead_track_leaves_its_period_only_if_players_can_take_another() {
     }
 }
 
+/// Publishes segment `msn`, of which `a0` has only the second half. `a0` has gaps before it.
+fn rejoin_audio(fixture: &mut Fixture, other_tracks: &[&str], msn: u64, is_audio_first: bool) {
+    fixture.insert_gaps("a0", msn);
+    for is_audio in [is_audio_first, !is_audio_first] {
+        if is_audio {
+            (fixture.decode_offset_us, fixture.parts_per_segment) = (1_000_000, 1);
+            fixture.publish_parts("a0", 1);
+            (fixture.decode_offset_us, fixture.parts_per_segment) = (0, 2);
+        } else {
+            fixture.publish_segments(other_tracks, 1);
+        }
+    }
+}
+
+#[test]
+fn period_of_audio_that_rejoins_inside_a_segment_starts_with_the_video() {
+    for is_audio_first in [false, true] {
+        let mut fixture = Fixture::new(&["v0", "a0", "a1"], 20);
+        fixture.publish_segments(&["v0", "a0", "a1"], 3);
+        fixture.publish_segments(&["v0", "a1"], 1);
+        rejoin_audio(&mut fixture, &["v0", "a1"], 104, is_audio_first);
+        let periods = list_periods(&mut fixture, true);
+        assert_eq!(periods[1].representations[1].segments[0].time_us, 9_000_000);
+        // The second count lets the period's first segment expire.
+        for segment_count in [0, 60] {
+            fixture.publish_segments(&["v0", "a0", "a1"], segment_count);
+            let period = list_periods(&mut fixture, true).pop().unwrap();
+            assert_eq!((&*period.id, period.start_s), ("0-104", 1_800_000_008.0));
+            assert_eq!(period.representations[0].time_offset_us, 8_000_000);
+        }
+    }
+}
+
+#[test]
+fn outage_of_the_only_audio_lasts_until_it_rejoins() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 2);
+    fixture.publish_segments(&["v0"], 1);
+    rejoin_audio(&mut fixture, &["v0"], 103, false);
+    let text = render_direct_reload(&mut fixture);
+    assert_eq!(text.matches(r#"forecast" t="#).count(), 2, "{text}");
+}
+
 #[test]
 fn media_time_without_decode_times_survives_expiry_and_the_end() {
     for has_second_period in [false, true] {

@@ -38,6 +38,7 @@ pub fn render_manifest(
         reload_url: "manifest.mpd?a&b",
         is_reload,
         has_seen_end: true,
+        requests_duration: false,
         clock_us: 0,
         reads_live_timeline: true,
     };
