@@ -87,6 +87,24 @@ standby now also closes a segment whose track has stalled for the takeover delay
 that lacks only the last part continues within that delay. Both depend on timing, so they are not in the table of cases.
 `short_part` is an expected failure. There the writer has published a part with fewer frames, so no checksum matches.
 
+A later model tester saw the loss after a plain SIGKILL, now and then. A script with 30 streams, whose kills fell on all phases of a
+segment, repeated it in 1 to 6 streams of a run. A sweep of the kill's time in the simulation showed the rest.
+
+| Cause | Fix |
+|---|---|
+| The standby compared checksums only at a poll that showed an advance, and needed the last published part. If its copy arrived after that poll, it never recognized the segment, and fell back on dates. | It compares each segment's first part at every poll. The bytes count if their run began before the stream's end or before an observed advance, which excludes a restart on the same bytes. |
+| A restarted writer began its next period before the standby's timeout. | While a segment is open and a standby may exist, it waits for the takeover delay and 0.5 s. |
+| The standby closed no segment that only the other track had begun, so the discontinuity made it a gap. | It closes each segment that any track has begun. |
+| Any refused completion dropped the retained parts. The tester suspected this, but no trace showed it. | They are dropped only if the next status shows the same positions. |
+
+The same tester saw the last 10 to 12 s published twice, once, after an encoder's pause and restarts of the gateways. The first cause
+explains that: the dates were late by the pause, and no checksum corrected them. Three runs of 12 streams with a pause of 11 s and restarts
+did not repeat media, but 7 streams lost some. Two of those runs were repeated after the fix, and lost none.
+
+The wait delays such a period by 1.2 s, in which the standby often takes over. The tests are
+`redundancy::standby_that_gets_the_same_bytes_later_loses_and_repeats_nothing` and
+`redundancy::standby_with_the_same_bytes_loses_nothing_of_a_writer_that_restarts`.
+
 **Two encoders: no fix exists.** Let the active encoder die after the first part of a segment is published. Low latency requires
 that publication, and a published part is immutable. Only the standby has the remaining frames, and they refer to its own key frame.
 

@@ -13,7 +13,6 @@ use livetier_timeline::ChecksumHasher;
 use crate::{
     batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_PARTS, describe_upload},
     discard::DiscardReason,
-    part::SegmentKey,
     segmenter::PartInfo,
     spool::{Spool, SpooledPart},
 };
@@ -48,9 +47,13 @@ pub(crate) fn plan_completion(spool: &Spool, status: &StreamStatus) -> Vec<Batch
     batches
 }
 
-/// Returns this gateway's newest segment that the stream has begun, if all tracks end in its bytes.
-pub(crate) fn find_published_segment(spool: &Spool, status: &StreamStatus) -> Option<SegmentKey> {
-    let mut newest_key = None;
+/// Returns the first part of this gateway's newest segment that the stream has begun, if the newest
+/// segment of each track starts with its bytes. The later parts may not have arrived here yet.
+pub(crate) fn find_published_segment<'a>(
+    spool: &'a Spool,
+    status: &'a StreamStatus,
+) -> Option<&'a SpooledPart> {
+    let mut first_parts = Vec::new();
     for track in status
         .definition
         .tracks
@@ -58,12 +61,11 @@ pub(crate) fn find_published_segment(spool: &Spool, status: &StreamStatus) -> Op
         .filter(|track| !track.in_gap)
     {
         let name = &track.definition.name;
-        let parts =
-            Vec::from_iter((spool.retained.get_parts(name).iter()).chain(spool.list_parts(name)));
-        let index = find_published_end(parts.iter().copied(), track)?;
-        newest_key = newest_key.max(Some(parts[index].get_segment_key()));
+        let mut parts = (spool.retained.get_parts(name).iter()).chain(spool.list_parts(name));
+        first_parts
+            .push(&**parts.find(|part| part.has_checksum(track.first_part_checksum.as_ref()))?);
     }
-    newest_key
+    (first_parts.into_iter()).max_by_key(|part| part.get_segment_key())
 }
 
 /// Release 0.1.0 stored nothing about its published parts, so only the origins' checksums show that

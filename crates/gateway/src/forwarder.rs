@@ -5,7 +5,10 @@
 
 use std::io;
 
-use livetier_publisher::{IngestError, api::StreamStatus};
+use livetier_publisher::{
+    IngestError,
+    api::{StreamStatus, TrackStatus},
+};
 use livetier_synthetic::compute_hash;
 
 use crate::{
@@ -93,6 +96,8 @@ pub(crate) struct Forwarder {
     recovered_at_us: i64,
     /// The writer of the latest `BeginPeriod` request, until a status shows it.
     requested_writer: Option<String>,
+    /// The positions from which a `CompleteSegment` request has failed, until the next status.
+    refused_tracks: Option<Vec<TrackStatus>>,
     /// The number of periods that this forwarder has begun.
     pub period_count: u64,
 }
@@ -122,6 +127,7 @@ impl Forwarder {
             is_creator: false,
             recovered_at_us: i64::MIN,
             requested_writer: None,
+            refused_tracks: None,
             period_count: 0,
         }
     }
@@ -234,7 +240,10 @@ impl Forwarder {
             (Request::CompleteSegment(_), _) => match result {
                 Ok(()) => self.next_fetch_at_us = context.now_us,
                 Err(RequestError::Origin(IngestError::Unavailable(_))) => {}
-                Err(_) => spool.retained.clear_parts(),
+                Err(_) => {
+                    self.refused_tracks =
+                        (spool.get_status()).map(|status| status.definition.tracks.clone())
+                }
             },
             _ => {}
         }
@@ -248,6 +257,10 @@ impl Forwarder {
             self.own_date_offset_us = None;
             return;
         };
+        // A part of the writer that was in flight can cause a refusal. Any other one would recur.
+        if self.refused_tracks.take().as_ref() == Some(&status.definition.tracks) {
+            spool.retained.clear_parts();
+        }
         self.is_creator &= !status.started;
         let request_times_us = self.next_fetch_at_us - POLL_INTERVAL_US - OVERLAP_TOLERANCE_US
             ..context.now_us + OVERLAP_TOLERANCE_US;
@@ -372,6 +385,9 @@ impl Forwarder {
             return Some(batches.into_iter().map(Request::CompleteSegment).collect());
         }
         let first_key = first_key?;
+        if (self.period.as_ref()).is_some_and(|period| period.awaits_completion(spool, context)) {
+            return None;
+        }
         let claim_us =
             compute_claim_us(spool, &status, first_key, self.get_date_offset_us(context));
         let reason = if self.is_standby() {

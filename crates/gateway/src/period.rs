@@ -31,6 +31,8 @@ use crate::{
 const SMALL_BATCH_BYTES: usize = 256 << 10;
 /// A backlog without a track stops before each segment for a poll and a request of a standby.
 const MAX_BACKLOG_HOLD_US: i64 = 500_000;
+/// The time for a standby's poll and for its upload of the rest of a segment.
+const COMPLETION_MARGIN_US: i64 = 500_000;
 const MIN_SILENCE_US: i64 = 6_000_000;
 /// Beyond a part and this long between two acknowledgements, all tracks have stalled.
 const MAX_COMMIT_JITTER_US: i64 = 1_000_000;
@@ -168,6 +170,23 @@ impl PeriodForwarder {
     /// Whether a standby may have taken over while this period waits for it.
     pub fn allows_takeover(&self, context: ForwarderContext) -> bool {
         self.pause.allows_takeover(context)
+    }
+
+    /// Whether the next period must wait, because its discontinuity would end a segment that a
+    /// standby may be about to complete.
+    pub fn awaits_completion(&self, spool: &Spool, context: ForwarderContext) -> bool {
+        let end_position = (self.find_first_unused_segment(), 0);
+        let is_open = |track: &TrackProgress| track.next_position < end_position;
+        let arrived_at_us = spool
+            .list_heads()
+            .map(|head| head.info().received_at_us)
+            .min();
+        let waiting_since_us = self
+            .acknowledged_at_us
+            .max(arrived_at_us.unwrap_or(i64::MIN));
+        context.may_have_standby
+            && self.tracks.values().any(is_open)
+            && context.now_us - waiting_since_us < context.takeover_delay_us + COMPLETION_MARGIN_US
     }
 
     /// Whether `status` has this period's epoch and tracks.

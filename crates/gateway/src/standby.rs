@@ -46,6 +46,8 @@ pub(crate) struct WriterObserver {
     polled_at_us: i64,
     slow_poll_at_us: i64,
     unchanged_since_us: i64,
+    /// The latest poll at which the writer had advanced.
+    advanced_at_us: Option<i64>,
     /// The recent advances. Polls were uninterrupted since the first.
     advances: VecDeque<Advance>,
     /// For each track of `status`, the time and end date of the first poll with its current position.
@@ -90,6 +92,7 @@ impl WriterObserver {
             polled_at_us: now_us,
             slow_poll_at_us: now_us,
             unchanged_since_us: now_us,
+            advanced_at_us: None,
             advances: VecDeque::new(),
             track_advances: Vec::new(),
             has_skipped_track: false,
@@ -141,10 +144,7 @@ impl WriterObserver {
             if previous.definition.tracks != status.definition.tracks
                 && self.completion_end.is_none()
             {
-                // Without an advance, equal bytes could be those of an encoder that has restarted.
-                self.published_key = self
-                    .published_key
-                    .max(find_published_segment(spool, status));
+                self.advanced_at_us = Some(now_us);
                 let advance_us = end_date_us - previous.end_date_us.unwrap_or(end_date_us);
                 let max_drift_us = advance_us.clamp(0, target_us) / CLOCK_DRIFT_DIVISOR;
                 (self.unchanged_since_us, self.has_advanced) = (now_us, true);
@@ -162,6 +162,7 @@ impl WriterObserver {
             let committed_at_us =
                 now_us - (status.idle_ms as i64 * 1000 - IDLE_RESOLUTION_US).max(0);
             self.date_offset_us = self.date_offset_us.max(end_date_us - committed_at_us);
+            self.update_published_key(spool, end_date_us);
         }
         // An encoder may upload only whole segments, so that is assumed until polls show otherwise.
         let interval_us = self
@@ -203,6 +204,17 @@ impl WriterObserver {
         }
         self.is_incomplete =
             self.has_skipped_track && self.incomplete_input_at_us <= now_us - timeout_us;
+    }
+
+    /// Equal bytes can also be those of an encoder that has restarted since their publication. So
+    /// their run must have begun before `end_date_us`, or before an advance that this gateway saw.
+    fn update_published_key(&mut self, spool: &Spool, end_date_us: i64) {
+        let published_at_us = self
+            .advanced_at_us
+            .max(Some(end_date_us - self.date_offset_us));
+        let first_part = find_published_segment(spool, &self.status)
+            .filter(|part| Some(part.info().get_run_id() as i64) <= published_at_us);
+        self.published_key = (self.published_key).max(first_part.map(SpooledPart::get_segment_key));
     }
 
     /// Whether [`Self::plan_takeover`] can have a result, depending on the spool.
@@ -266,11 +278,14 @@ impl WriterObserver {
         context: ForwarderContext,
     ) -> Vec<Batch> {
         let deadline_us = context.now_us - context.takeover_delay_us;
+        let unused_msn = (self.status.definition.tracks.iter())
+            .map(get_unused_msn)
+            .max();
         let mut batches = plan_completion(spool, &self.status);
         batches.retain(|batch| {
-            let first = batch.parts[0].0.info();
+            let (first, msn) = (batch.parts[0].0.info(), batch.parts[0].1.msn);
             let mut tracks = (self.status.definition.tracks.iter()).zip(&self.track_advances);
-            first.part > 0
+            Some(msn) < unused_msn
                 && first.received_at_us <= deadline_us
                 && batch.parts.last().is_some_and(|(_, upload)| upload.last)
                 && tracks.any(|(track, (time_us, _))| {
@@ -450,9 +465,13 @@ impl WriterObserver {
 
 /// Whether `track` ends with a gap, or is more than one segment behind another track of `status`.
 fn is_track_behind(status: &StreamStatus, track: &TrackStatus) -> bool {
-    let get_next_segment = |track: &TrackStatus| track.next_msn + u64::from(track.next_part > 0);
-    let leading_msn = status.definition.tracks.iter().map(get_next_segment).max();
-    track.in_gap || Some(get_next_segment(track) + 1) < leading_msn
+    let leading_msn = status.definition.tracks.iter().map(get_unused_msn).max();
+    track.in_gap || Some(get_unused_msn(track) + 1) < leading_msn
+}
+
+/// Returns the media sequence number of the first segment that `track` has not begun.
+fn get_unused_msn(track: &TrackStatus) -> u64 {
+    track.next_msn + u64::from(track.next_part > 0)
 }
 
 /// Returns how long after its estimated capture time this gateway's newest media arrived. That

@@ -88,7 +88,7 @@ impl Simulation {
         let is_padded_by_peer = published.iter().any(|other| {
             other.gateway == holder
                 && other.index >= tag.index
-                && self.origins.commit_times_us[other] < arrival_times_us[&tag]
+                && self.origins.commit_times_us.get(other) < arrival_times_us.get(&tag)
         }) && (published
             .iter()
             .find(|next| next.track == tag.track && next.index > tag.index))

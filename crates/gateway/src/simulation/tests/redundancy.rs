@@ -371,3 +371,40 @@ fn standby_with_the_same_bytes_completes_the_segment_of_a_writer_that_restarts()
     let simulation = simulate_shared_encoder(&[(20.7..21.0, GatewayDown(0))]);
     simulation.assert_tracks("a0-10 | a11-29", "a0-10 | a11-29");
 }
+
+/// Stops the writer for `down_s` at each step of two segments. The standby gets the same bytes
+/// `lag_us` later.
+fn check_writer_crashes(down_s: f64, lag_us: i64) {
+    let mut errors = Vec::new();
+    for step in 0..80 {
+        let start_s = 16.0 + 0.05 * f64::from(step);
+        let mut simulation = Simulation {
+            has_shared_encoder: true,
+            rng: StdRng::seed_from_u64(step as u64),
+            ..Simulation::new(2, &[(start_s..start_s + down_s, GatewayDown(0))])
+        };
+        simulation.encoders[1].lag_us = [lag_us; 2];
+        simulation.run_until(30);
+        simulation.finish_at(30);
+        simulation.run_until(40);
+        let result = (simulation.check_timeline()).and(simulation.check_confirmed_parts_strictly());
+        errors.extend(result.err().map(|error| format!("{start_s:.2} s: {error}")));
+    }
+    assert!(errors.is_empty(), "{down_s} s, {lag_us} µs: {errors:#?}");
+}
+
+#[test]
+fn standby_with_the_same_bytes_loses_nothing_of_a_writer_that_restarts() {
+    for down_s in [0.1, 1.0] {
+        check_writer_crashes(down_s, 0);
+    }
+}
+
+#[test]
+fn standby_that_gets_the_same_bytes_later_loses_and_repeats_nothing() {
+    for lag_us in [300_000, 600_000] {
+        for down_s in [END_S, 0.1, 1.0] {
+            check_writer_crashes(down_s, lag_us);
+        }
+    }
+}
