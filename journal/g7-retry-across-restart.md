@@ -26,5 +26,10 @@ a segment that starts with those bytes only completes the published one (`tests/
 In four of the seven failures, the new process had forgotten the key frame interval, and so did not cut the retry at the same extra
 key frame. Each part now stores it (`property::retry_across_a_crash_is_cut_at_the_same_extra_key_frame` failed before).
 
-**Open.** In seeds 18064, 18286 and 21480, the retry starts or ends inside parts that were acknowledged after the last checkpoint. Only a
-synced write before each upload would record those. `property::long_request_that_is_resumed_across_a_crash_repeats_nothing` is an expected failure.
+In seed 18286, audio was resumed inside parts that were acknowledged after the last checkpoint. It looked like media after a hole, and
+got a new period. Such a fragment now gets 409 `late` if it is older than the process and lies in the segment after the checkpoint
+(`property::audio_that_is_resumed_inside_its_published_parts_is_not_repeated` failed before).
+
+**Open.** That attempt did not fix seeds 18064 and 21480. There the retry continues the checkpoint, but its fragments of one frame are joined
+into other parts than the acknowledged ones. Only a synced write before each upload would record those, and would add a disk's latency to every part.
+`property::long_request_that_is_resumed_across_a_crash_repeats_nothing` is an expected failure.

@@ -18,8 +18,6 @@ use crate::receipt::Receipt;
 
 /// Shorter fragments are joined, since players stall with a hold-back of three such parts.
 const MIN_FRAGMENT_US: i64 = 150_000;
-/// The limit on joined fragments while the stream has no part target.
-const DEFAULT_PART_TARGET_US: i64 = 334_000;
 /// HLS requires this share of the part target, except of independent and last parts.
 const MIN_PART_PERCENT: i64 = 85;
 
@@ -148,8 +146,7 @@ impl Assembler {
                 if is_too_short(&open.info, part_target_us) {
                     pieces = cut_pieces(timing, &cursor, used_us);
                 }
-                if used_us + pieces.0.end_us - cursor.end_us
-                    > part_target_us.unwrap_or(DEFAULT_PART_TARGET_US)
+                if used_us + pieces.0.end_us - cursor.end_us > timing.get_join_limit_us()
                     || open
                         .pieces
                         .iter()
@@ -251,7 +248,7 @@ impl Assembler {
             placed.fragment.duration_us(),
         );
         let has_room = fragment_us < MIN_FRAGMENT_US
-            && info.duration_us + fragment_us <= part_target_us.unwrap_or(DEFAULT_PART_TARGET_US);
+            && info.duration_us + fragment_us <= timing.get_join_limit_us();
         if info.last || !(has_room || is_too_short(info, part_target_us)) {
             self.finish_part();
         }

@@ -40,6 +40,9 @@ pub(super) struct TrackInput {
     pub announcement: Announcement,
     /// The upload time of `announcement`, if it was stored in format version 1, without its run.
     pub version_1_upload_us: Option<i64>,
+    /// The arrival of the newest stored part. Version 1 would have stored the section of a run that
+    /// began before it.
+    pub version_1_part_us: Option<i64>,
     pub requests: BTreeMap<RequestId, Request>,
 }
 
@@ -120,6 +123,7 @@ impl TrackInput {
             other_runs: VecDeque::new(),
             announcement,
             version_1_upload_us: None,
+            version_1_part_us: None,
             requests: BTreeMap::new(),
         }
     }
@@ -181,6 +185,7 @@ impl TrackInput {
                 .ok()
         };
         let mut candidates = Vec::from_iter(results.into_iter().filter_map(filter));
+        self.attribute_burst(&mut candidates, context);
         self.refuse_conflicting_candidates(&mut candidates, context);
         candidates
     }
@@ -422,7 +427,7 @@ impl TrackInput {
                 <= context.reorder_timeout_us
                 || fragment.start_us <= current.origin_us
         });
-        let is_announced_start = |run: &Run| {
+        let is_announced_start = |run: &Run, fragment: &Fragment| {
             announcement.is_some_and(|announcement| {
                 let age_us = (waiting.arrival.wall_us - announcement.arrival.wall_us).max(0);
                 fragment.start_us - run.origin_us <= age_us + fragment.duration_us() / 2
@@ -435,17 +440,17 @@ impl TrackInput {
                     > context.get_hold_us()
         });
         if follows_silence
-            && is_announced_start(current)
+            && is_announced_start(current, &fragment)
             && current.is_before(&fragment)
             && !self.has_reconnected(current, context)
         {
             return Ok(Owner::NewRun);
         }
         if current.find_receipt(waiting.hash).is_some() {
-            if let Some(second) = self.find_second_encoder(&fragment, waiting, context) {
+            if let Some(second) = self.find_second_encoder(waiting, context) {
                 return Ok(Owner::OtherRun(second.id));
             }
-            let is_restart = is_announced_start(current)
+            let is_restart = is_announced_start(current, &fragment)
                 && self.excludes_reconnection(current, &fragment, waiting.hash, context);
             return Ok(if is_restart {
                 Owner::NewRun
@@ -458,24 +463,31 @@ impl TrackInput {
         let excess_us =
             current.measure_hole(&fragment) - waiting.arrival.measure_since(current.arrival);
         let is_forward = current.is_before(&fragment);
-        if let Some(other) = self.find_other_run(waiting) {
-            let [delay_us, other_delay_us] =
-                [current, other].map(|run| run.measure_delay(&fragment, waiting.arrival));
-            let has_outlived_current = other.arrival.running_us - current.arrival.running_us
-                > context.get_hold_us()
-                || (current.is_restored && !other.is_restored);
-            let fits_current = is_forward
-                && if has_outlived_current {
-                    delay_us.abs() <= other_delay_us.abs() + context.reorder_timeout_us
-                } else {
-                    delay_us >= -context.reorder_timeout_us
-                };
-            if !fits_current && (other.is_continued_by(&fragment) || !is_announced_start(other)) {
+        let closer_run = self.find_closer_run(current, request, waiting, context);
+        if let Some(other) = closer_run.or_else(|| self.find_other_run(waiting)) {
+            let other_fragment = other.parse_fragment(&waiting.bytes)?;
+            let delay_us = current.measure_delay(&fragment, waiting.arrival);
+            let other_delay_us = other.measure_delay(&other_fragment, waiting.arrival);
+            let continues_other = other.is_continued_by(&other_fragment);
+            let fits_current = if closer_run.is_some() || !is_forward {
+                false
+            } else if other.init.timescale != current.init.timescale
+                && current.is_continued_by(&fragment)
+                && (!continues_other || is_next_request(current, request, &fragment))
+            {
+                true
+            } else if has_outlived(other, current, context) {
+                delay_us.abs() <= other_delay_us.abs() + context.reorder_timeout_us
+            } else {
+                delay_us >= -context.reorder_timeout_us
+                    || (current.is_in_burst(waiting.arrival) && current.is_continued_by(&fragment))
+            };
+            if !fits_current && (continues_other || !is_announced_start(other, &other_fragment)) {
                 // A section can arrive after the first fragments of its run.
                 let has_late_init = !other.has_own_init
                     && announcement.is_some_and(|announcement| {
                         announcement.arrival.wall_us - other.id <= context.get_hold_us()
-                            || (other.is_before(&fragment)
+                            || (other.is_before(&other_fragment)
                                 && waiting.arrival.running_us - announcement.arrival.running_us
                                     >= context.get_hold_us())
                             || request.announcement.is_some()
@@ -489,7 +501,7 @@ impl TrackInput {
         }
         if !is_forward
             && current.lacks_media(&fragment, waiting.arrival.wall_us)
-            && !is_announced_start(current)
+            && !is_announced_start(current, &fragment)
         {
             return Ok(Owner::SkippedRange);
         }
@@ -516,8 +528,8 @@ impl TrackInput {
             false
         } else if is_next_request(current, request, &fragment) {
             true
-        } else if let Some(other) = self.find_nearby_run(&fragment, waiting, context) {
-            return Ok(if other.is_before(&fragment) {
+        } else if let Some(other) = self.find_nearby_run(waiting, context) {
+            return Ok(if other.is_before(&other.parse_fragment(&waiting.bytes)?) {
                 Owner::OtherRun(other.id)
             } else {
                 Owner::UnknownRun
@@ -547,7 +559,10 @@ impl TrackInput {
         };
         let end_us = Fragment::parse(waiting.bytes.clone(), &self.announcement.init)?.end_us;
         let delay_us = waiting.arrival.wall_us - uploaded_at_us - end_us;
-        Ok(delay_us > 2 * context.get_hold_us()
+        let may_be_new = (self.version_1_part_us)
+            .is_none_or(|time_us| end_us <= waiting.arrival.wall_us - time_us + context.target_us);
+        Ok(may_be_new
+            && delay_us > 2 * context.get_hold_us()
             && (delay_us > end_us || !self.other_runs.is_empty()))
     }
 
@@ -602,34 +617,46 @@ impl TrackInput {
         ranked.min_by_key(|(rank, _)| *rank).map(|(_, run)| run)
     }
 
-    /// Returns the refused encoder that is due to send `fragment`. It may have the same content as the
-    /// current one, so equal bytes prove nothing.
-    fn find_second_encoder(
+    /// Returns a refused run with another section that is due to send `waiting`, and has stronger
+    /// evidence for it than `current`. The fragment's times depend on each run's timescale.
+    fn find_closer_run(
         &self,
-        fragment: &Fragment,
+        current: &Run,
+        request: &Request,
         waiting: &WaitingFragment,
         context: &Context,
     ) -> Option<&Run> {
+        let rank_run = |run: &Run, other: &Run| {
+            let fragment = run.parse_fragment(&waiting.bytes).ok()?;
+            Some((
+                run.is_continued_by(&fragment),
+                is_next_request(run, request, &fragment),
+                !has_outlived(other, run, context),
+                -run.measure_delay(&fragment, waiting.arrival).abs(),
+            ))
+        };
         self.other_runs.iter().find(|run| {
-            run.has_own_init
-                && run.replaced_at_us.is_none()
-                && run.is_before(fragment)
-                && (-CLOCK_TOLERANCE_US..context.get_hold_us())
-                    .contains(&run.measure_delay(fragment, waiting.arrival))
+            run.refused_since_us.is_some()
+                && run.init != current.init
+                && is_due(run, waiting, 2 * context.get_hold_us())
+                && rank_run(run, current) > rank_run(current, run)
         })
     }
 
-    /// Returns the other run that could have reached the time of `fragment` by now.
-    fn find_nearby_run(
-        &self,
-        fragment: &Fragment,
-        waiting: &WaitingFragment,
-        context: &Context,
-    ) -> Option<&Run> {
+    /// Returns the refused encoder that is due to send `waiting`. It may have the same content as the
+    /// current one, so equal bytes prove nothing.
+    fn find_second_encoder(&self, waiting: &WaitingFragment, context: &Context) -> Option<&Run> {
+        (self.other_runs.iter())
+            .find(|run| run.replaced_at_us.is_none() && is_due(run, waiting, context.get_hold_us()))
+    }
+
+    /// Returns the other run that could have reached the time of `waiting` by now.
+    fn find_nearby_run(&self, waiting: &WaitingFragment, context: &Context) -> Option<&Run> {
         self.other_runs.iter().find(|run| {
             let limit_us =
                 run.latest.end_us + waiting.arrival.measure_since(run.arrival) + context.target_us;
-            (run.first_start_us..=limit_us).contains(&fragment.start_us)
+            run.parse_fragment(&waiting.bytes)
+                .is_ok_and(|fragment| (run.first_start_us..=limit_us).contains(&fragment.start_us))
         })
     }
 
@@ -691,6 +718,22 @@ impl TrackInput {
             Owner::Ambiguous
         }
     }
+}
+
+/// Whether `run` has continued to send after `other` had stopped.
+fn has_outlived(run: &Run, other: &Run, context: &Context) -> bool {
+    run.arrival.running_us - other.arrival.running_us > context.get_hold_us()
+        || (other.is_restored && !run.is_restored)
+}
+
+/// Whether `run` has its own section, and `waiting` follows it with less than `max_delay_us`.
+fn is_due(run: &Run, waiting: &WaitingFragment, max_delay_us: i64) -> bool {
+    run.has_own_init
+        && run.parse_fragment(&waiting.bytes).is_ok_and(|fragment| {
+            run.is_before(&fragment)
+                && (-CLOCK_TOLERANCE_US..max_delay_us)
+                    .contains(&run.measure_delay(&fragment, waiting.arrival))
+        })
 }
 
 /// Whether `waiting` can be a delayed request of `run`, if that has been replaced.

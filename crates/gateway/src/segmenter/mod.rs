@@ -11,6 +11,7 @@
 
 mod assembly;
 mod attribution;
+mod burst;
 mod key_frames;
 mod numbering;
 mod ordering;

@@ -131,8 +131,9 @@ impl Cursor {
         } else {
             let boundary_us = self.predict_boundary(session, nominal_us);
             // Without durations, the first video segment is still open.
-            let is_within_video =
-                durations.is_none() && session.video_end_us > boundary_us + TIMESTAMP_TOLERANCE_US;
+            let is_within_video = durations.is_none()
+                && self.segment >= session.anchor.segment
+                && session.video_end_us > boundary_us + TIMESTAMP_TOLERANCE_US;
             fragment.start_us.midpoint(fragment.end_us) >= boundary_us && !is_within_video
         }
     }

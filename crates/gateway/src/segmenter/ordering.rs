@@ -117,8 +117,13 @@ impl TrackInput {
             && hole_us <= MAX_DROPPED_FRAMES_US
             && (follows_in_request || is_next_in_sequence(run, fragment));
         // If the candidate is a delayed one, the run's own request arrives within this time.
+        let contested_since_us = if run.is_in_burst(candidate.arrival) {
+            candidate.arrival.running_us
+        } else {
+            run.advanced_at_us
+        };
         if candidate.is_contested
-            && context.now.running_us - run.advanced_at_us
+            && context.now.running_us - contested_since_us
                 < run.interval_us + context.reorder_timeout_us
             && candidate.arrival.running_us + MAX_REORDER_DELAY_US > context.now.running_us
         {

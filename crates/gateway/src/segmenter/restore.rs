@@ -93,6 +93,8 @@ impl Segmenter {
         let input = &mut track.input;
         // Version 1 stored no time, and wrote the file only at each upload.
         input.version_1_upload_us = (announced_at_us == 0).then_some(listened_until_us);
+        input.version_1_part_us = parts.last().map(|part| part.received_at_us);
+        self.timing.has_version_1_tracks |= announced_at_us == 0;
         if let Some(run) = &mut input.current {
             run.listened_until_us = listened_until_us;
             input.announcement.is_pending =

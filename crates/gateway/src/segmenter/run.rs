@@ -16,6 +16,9 @@ const HISTORY_US: i64 = 120_000_000;
 const MAX_HISTORY_FRAGMENTS: usize = 8192;
 /// A run's clock follows only drift, so that live media after a backlog does not seem early.
 const CLOCK_SLEW_DIVISOR: i64 = 1000;
+/// Media that gains this much on real time is a burst, and not jitter.
+pub(super) const MIN_BURST_LEAD_US: i64 = 500_000;
+const MAX_BURST_LEAD_US: i64 = 3_000_000;
 
 /// Identifies a fragment by its bytes and by the encoder's own timestamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub(super) struct Run {
     /// The expected time until the next fragment.
     pub interval_us: i64,
     pub clock: EncoderClock,
+    /// By how much the latest fragments have advanced `clock`. It decays in real time from `arrival` on.
+    lead_us: i64,
     /// The running time of the first refusal since the run was last the current one.
     pub refused_since_us: Option<i64>,
     /// No fragment has arrived since the gateway started, so it may have missed a restart.
@@ -86,6 +91,7 @@ impl Run {
             repeated_at: None,
             interval_us: 0,
             clock: EncoderClock::new(start_us, arrival.wall_us),
+            lead_us: 0,
             refused_since_us: None,
             is_restored: false,
             is_stream_deleted: false,
@@ -154,7 +160,20 @@ impl Run {
         entry.map(|(_, receipt)| receipt)
     }
 
+    /// Whether the run is faster than real time at `time`, so that its next fragment can be early.
+    pub fn is_in_burst(&self, time: Time) -> bool {
+        self.get_lead_us(time) > MIN_BURST_LEAD_US
+    }
+
+    fn get_lead_us(&self, time: Time) -> i64 {
+        (self.lead_us - time.measure_since(self.arrival).max(0)).max(0)
+    }
+
     pub fn record_arrival(&mut self, id: FragmentId, arrival: Time) {
+        if id.start_us != self.first_start_us {
+            let gain_us = (id.end_us - self.clock.estimate_media_time(arrival.wall_us)).max(0);
+            self.lead_us = (self.get_lead_us(arrival) + gain_us).min(MAX_BURST_LEAD_US);
+        }
         (self.latest, self.arrival) = (id, self.arrival.max(arrival));
         self.clock
             .record_arrival(id.end_us, arrival.wall_us, CLOCK_SLEW_DIVISOR);

@@ -8,6 +8,8 @@ use super::key_frames::KeyFrameVote;
 use crate::clock::Time;
 
 const DEFAULT_SEGMENT_DURATION_US: i64 = 2_000_000;
+/// The limit on joined fragments while the stream has no part target.
+const DEFAULT_PART_TARGET_US: i64 = 334_000;
 /// The origin refuses a segment that exceeds the target duration by this much.
 pub(super) const TARGET_MARGIN_US: i64 = 500_000;
 /// Covers timestamps that were rounded to milliseconds before the encoder.
@@ -33,6 +35,8 @@ pub(super) struct Timing {
     defined_durations: Option<SegmentDurations>,
     /// Those of the first video segment, until the stream has a definition.
     pub measured_durations: Option<SegmentDurations>,
+    /// The tracks were stored in format version 1, and no origin has described the stream since.
+    pub has_version_1_tracks: bool,
 }
 
 /// Media whose timestamps come from one clock. An encoder restart begins a new session.
@@ -79,6 +83,7 @@ pub(super) struct EncoderClock {
 
 impl Timing {
     pub fn set_durations(&mut self, durations: Option<SegmentDurations>) {
+        self.has_version_1_tracks = false;
         if self.defined_durations != durations {
             self.defined_durations = durations;
             self.measured_durations = None;
@@ -95,6 +100,17 @@ impl Timing {
             target_us: DEFAULT_SEGMENT_DURATION_US,
             part_target_us: None,
         })
+    }
+
+    /// Returns the longest part that fragments may be joined to. Release 0.1.0 joined none, so the
+    /// unknown part target of its stream can be as short as one fragment.
+    pub fn get_join_limit_us(&self) -> i64 {
+        let default_us = if self.has_version_1_tracks {
+            0
+        } else {
+            DEFAULT_PART_TARGET_US
+        };
+        (self.get_durations_or_default().part_target_us).unwrap_or(default_us)
     }
 
     /// A session exists for as long as a track refers to it.

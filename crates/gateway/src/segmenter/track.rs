@@ -6,6 +6,7 @@ use super::{
     attribution::{Announcement, Candidate, TrackInput},
     ordering::{Continuity, Decision, describe_fragment},
     placement::{Break, Destination, Peer, Placement},
+    run::TIMESTAMP_TOLERANCE_US,
     session::{Anchor, EncoderClock, Session, Timing},
 };
 use crate::health::{Failure, FailureReason};
@@ -116,6 +117,12 @@ impl Track {
         held_since_us: i64,
         context: &Context,
     ) -> Result<bool, Failure> {
+        if continuity == Continuity::Jump && self.may_be_published(timing, candidate, context) {
+            return Err(FailureReason::Late.with_message(format!(
+                "{} may have been published before the gateway's restart; repeat its segment from the start",
+                describe_fragment(candidate, context)
+            )));
+        }
         let event = Break {
             candidate,
             continuity,
@@ -213,6 +220,27 @@ impl Track {
             self.release_fragments(timing);
         }
         Ok(true)
+    }
+
+    /// Whether `candidate` is older than this process, and in the segment whose parts the previous
+    /// process may have published after its last checkpoint.
+    fn may_be_published(&self, timing: &Timing, candidate: &Candidate, context: &Context) -> bool {
+        let (Some(cursor), Some(placement), Some(run)) =
+            (self.assembler.cursor, self.placement, &self.input.current)
+        else {
+            return false;
+        };
+        let segment_start_us = if cursor.last {
+            cursor.end_us
+        } else {
+            cursor.segment_start_us
+        };
+        let segment_end_us = segment_start_us + timing.get_durations_or_default().nominal_us;
+        let started_at_us = context.now.wall_us - context.now.running_us;
+        cursor.is_uncertain
+            && (cursor.end_us..segment_end_us - TIMESTAMP_TOLERANCE_US)
+                .contains(&(candidate.fragment.start_us + placement.offset_us))
+            && candidate.fragment.end_us <= run.clock.estimate_media_time(started_at_us)
     }
 
     fn choose_destination(

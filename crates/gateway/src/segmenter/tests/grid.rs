@@ -385,3 +385,24 @@ fn long_audio_fragments_are_cut_at_the_boundaries_of_the_video() {
         assert_eq!(output.count_periods(), 1);
     }
 }
+
+#[test]
+fn audio_ends_its_segment_where_a_later_video_begins_before_the_durations_are_known() {
+    let video = Encoder {
+        first_timestamp_us: 2 * SECOND_US,
+        segment_frames: 300,
+        has_marks: true,
+        ..Encoder::new(1, &["v0"], 2..22)
+    };
+    let audio = Encoder {
+        started_at_us: 400_000,
+        has_marks: true,
+        ..Encoder::new(1, &["a0"], 0..22)
+    };
+    let output = Gateway::default()
+        .serve_uploads([video.list_uploads(), audio.list_uploads()].concat())
+        .check_complete();
+    assert_eq!(output.list_segments("v0"), [vec![1, 2]]);
+    let audio_start_ms = list_boundaries_ms(&output, "a0")[1];
+    assert!((1900..2100).contains(&audio_start_ms), "{audio_start_ms}");
+}

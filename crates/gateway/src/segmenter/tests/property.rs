@@ -266,9 +266,19 @@ fn retry_across_a_crash_is_cut_at_the_same_extra_key_frame() {
     }
 }
 
-/// A known issue: a long request is resumed inside parts that were published after the last checkpoint.
+#[test]
+fn audio_that_is_resumed_inside_its_published_parts_is_not_repeated() {
+    check_harmful_faults(Scenario::generate(18286));
+}
+
+#[test]
+fn late_request_of_the_previous_run_does_not_join_a_burst() {
+    check_harmful_faults(Scenario::generate(10733));
+}
+
+/// A known issue: a long request is resumed in a segment that began after the last checkpoint.
 #[test]
 #[should_panic(expected = "is published after")]
 fn long_request_that_is_resumed_across_a_crash_repeats_nothing() {
-    check_harmful_faults(Scenario::generate(18286));
+    check_harmful_faults(Scenario::generate(18064));
 }

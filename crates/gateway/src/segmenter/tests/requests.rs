@@ -13,7 +13,7 @@ use crate::{
     clock::Time,
     health::FailureReason,
     receipt::Receipt,
-    segmenter::{Environment, Segmenter},
+    segmenter::{Environment, PartInfo, Segmenter},
 };
 
 const TRACKS: [&str; 2] = ["v0", "a0"];
@@ -372,7 +372,18 @@ fn late_request_that_meets_the_same_timestamps_of_the_next_run_does_not_get_its_
 
 #[test]
 fn section_of_version_1_is_given_only_to_a_run_as_old_as_its_file() {
-    for (age_s, expected) in [(9, None), (600, Some(FailureReason::MissingInit))] {
+    let refusal = Some(FailureReason::MissingInit);
+    // The fragment ends at 8.3 s, so its run is older than a part that arrived 3 s ago.
+    for (age_s, part_age_s, expected) in [
+        (9, None, None),
+        (600, None, refusal),
+        (600, Some(9), refusal),
+        (600, Some(3), None),
+    ] {
+        let parts = Vec::from_iter(part_age_s.map(|part_age_s| PartInfo {
+            received_at_us: (1000 + age_s - part_age_s) * SECOND_US,
+            ..PartInfo::default()
+        }));
         let uploads = Encoder::new(1, &["v0"], 0..10).list_uploads();
         let create_environment = |running_us| Environment {
             now: Time {
@@ -384,7 +395,7 @@ fn section_of_version_1_is_given_only_to_a_run_as_old_as_its_file() {
         };
         let (mut segmenter, environment) = (Segmenter::new(0), create_environment(0));
         let init = InitSection::parse(&uploads[0].items[0].bytes).unwrap();
-        segmenter.restore_track("v0", (init, 0), &[], 1000 * SECOND_US, environment.now);
+        segmenter.restore_track("v0", (init, 0), &parts, 1000 * SECOND_US, environment.now);
         let key = segmenter.open_request("v0", Some(5)).unwrap();
         segmenter.submit_fragment(
             &key,
@@ -451,4 +462,111 @@ fn identical_restart_after_one_segment_without_a_manifest_is_published() {
         12 * 30,
         "the second run's first segment is missing"
     );
+}
+
+/// Returns 30 s of a video track from `start_us` on. Its timescale is `percent` of [`TIMESCALE`].
+fn list_rescaled_uploads(width: u32, percent: i64, start_us: i64) -> Vec<Upload> {
+    let encoder = Encoder {
+        width,
+        frame_ticks: TIMESCALE / 30 * percent / 100,
+        fragment_us: 3330 * percent,
+        ..Encoder::new(2, &["v0"], 0..30 * percent / 100)
+    };
+    let mut uploads = encoder.list_uploads();
+    let init = &mut uploads[0].items[0].bytes;
+    let [old, new] = [100, percent].map(|share| ((TIMESCALE * share / 100) as u32).to_be_bytes());
+    let offset = init.windows(4).position(|bytes| bytes == old).unwrap();
+    *init = [&init[..offset], &new, &init[offset + 4..]].concat().into();
+    for item in uploads.iter_mut().flat_map(|upload| &mut upload.items) {
+        item.sent_at_us = start_us + item.sent_at_us * 100 / percent;
+    }
+    uploads
+}
+
+#[test]
+fn refused_run_with_another_timescale_does_not_continue_the_previous_run() {
+    for (percent, first_end_s) in [(300, 4), (300, 12), (300, 20), (120, 4)] {
+        for lost_number in [0, 3, 4, 5, 6] {
+            let mut uploads = list_rescaled_uploads(0, percent, first_end_s * SECOND_US);
+            uploads.retain(|upload| upload.number != Some(lost_number));
+            uploads.extend(Encoder::new(1, &["v0"], 0..first_end_s).list_uploads());
+            let samples = serve_uploads(uploads).check_samples().list_samples("v0");
+            assert!(samples.iter().all(|sample| sample.content == 1));
+        }
+    }
+}
+
+#[test]
+fn second_encoder_with_another_timescale_does_not_displace_the_first() {
+    for percent in [120, 200] {
+        for start_ms in (3000..6000).step_by(100) {
+            let mut uploads = list_rescaled_uploads(640, percent, start_ms * MILLISECOND_US);
+            uploads.extend(Encoder::new(1, &["v0"], 0..40).list_uploads());
+            let samples = serve_uploads(uploads).check_samples().list_samples("v0");
+            assert_eq!(samples.len(), 1200, "{percent}%, {start_ms} ms");
+            assert!(samples.iter().all(|sample| sample.content == 1));
+        }
+    }
+}
+
+#[test]
+fn restarted_encoder_that_sends_a_burst_is_not_taken_for_its_predecessor() {
+    let mut errors = Vec::new();
+    for delivery in [Delivery::ChunkedSegments, Delivery::WholeSegments] {
+        for (first_s, pause_s) in [(12, 0), (12, 10), (6, 1), (2, 10), (2, 3)] {
+            for (speed, width) in [(5, 640), (20, 640), (20, 320), (200, 640)] {
+                let create_encoder = |content, seconds| Encoder {
+                    delivery,
+                    has_marks: true,
+                    ..Encoder::new(content, &TRACKS, seconds)
+                };
+                let mut uploads = Encoder {
+                    width,
+                    ..create_encoder(2, 0..30)
+                }
+                .list_uploads();
+                for item in uploads.iter_mut().flat_map(|upload| &mut upload.items) {
+                    item.sent_at_us = (first_s + pause_s) * SECOND_US + item.sent_at_us / speed;
+                }
+                uploads.extend(create_encoder(1, 0..first_s).list_uploads());
+                let check = || serve_uploads(uploads).check_complete().count_periods();
+                if !matches!(
+                    std::panic::catch_unwind(std::panic::AssertUnwindSafe(check)),
+                    Ok(2)
+                ) {
+                    errors.push((delivery, first_s, pause_s, speed, width));
+                }
+            }
+        }
+    }
+    assert_eq!(errors, []);
+}
+
+#[test]
+fn fragments_of_a_stream_of_version_1_are_joined_only_once_its_definition_is_known() {
+    let uploads = Encoder {
+        fragment_us: 1,
+        ..Encoder::new(1, &["v0"], 0..2)
+    }
+    .list_uploads();
+    let environment = Environment {
+        now: Time {
+            wall_us: SECOND_US,
+            running_us: 0,
+        },
+        reorder_timeout_us: 300 * MILLISECOND_US,
+        check_media: &|_, _, _| Ok(()),
+    };
+    let mut segmenter = Segmenter::new(0);
+    let init = InitSection::parse(&uploads[0].items[0].bytes).unwrap();
+    segmenter.restore_track("v0", (init, 0), &[], SECOND_US, environment.now);
+    let key = segmenter.open_request("v0", Some(1)).unwrap();
+    for (items, expected_count) in uploads[1].items.chunks(30).zip([30, 3]) {
+        for item in items {
+            segmenter.submit_fragment(&key, item.bytes.clone(), Receipt::default(), environment);
+            segmenter.poll_verdict(&key, environment).unwrap().unwrap();
+        }
+        assert_eq!(segmenter.take_parts().len(), expected_count);
+        segmenter.set_durations(Gateway::with_definition().durations);
+    }
 }

@@ -1,0 +1,24 @@
+# G67: a restarted encoder that sent a burst was taken for its predecessor
+
+**Found by** a model tester of the gateway. Release 0.1.0 did not have it.
+
+**Symptom.** When the burst reached the previous run's last timestamp, its segments were appended to that run with the old section, or got
+409 `other_encoder`. ffmpeg sends such a burst after it has probed a live source.
+
+**Cause.** The attribution assumed that no run is faster than real time.
+
+| Moment | Error | Fix |
+|---|---|---|
+| The first fragment still waits for the old run's silence | A later request continued the old run exactly. | It belongs to the new run if it follows a chain of waiting requests that has gained 0.5 s on real time (`burst.rs`). After a pause of the gateway, this does not apply. |
+| The new run is published | Its next fragment was too early for its clock, and fitted the old run. | A run tracks its recent gain. During a burst, an exact continuation is never too early. |
+| The same | Each such request waited for a competitor, so a queue grew until it timed out. | During a burst, that wait counts from the request's arrival. |
+
+**Failed attempt.** Accepting any later fragment during a burst took a retry of the old run for the new one's
+(`property::late_request_of_the_previous_run_does_not_join_a_burst`).
+
+**Limit.** The chain needs two requests before the old run's end. So it does not cover a run of one segment whose successor starts at once.
+
+**Cost.** During a burst, a delayed request of the old run with the very next timestamps has less time to meet its competitor.
+
+**Tests.** `requests::restarted_encoder_that_sends_a_burst_is_not_taken_for_its_predecessor` failed in 25 of its 40 variants before.
+`tests/cases/run G67`.
