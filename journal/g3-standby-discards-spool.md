@@ -98,8 +98,9 @@ segment, repeated it in 1 to 6 streams of a run. A sweep of the kill's time in t
 | Any refused completion dropped the retained parts. The tester suspected this, but no trace showed it. | They are dropped only if the next status shows the same positions. |
 
 The same tester saw the last 10 to 12 s published twice, once, after an encoder's pause and restarts of the gateways. The first cause
-explains that: the dates were late by the pause, and no checksum corrected them. Three runs of 12 streams with a pause of 11 s and restarts
-did not repeat media, but 7 streams lost some. Two of those runs were repeated after the fix, and lost none.
+gives that in the simulation: the dates are late by the pause, and no checksum corrects them
+(`redundancy::standby_that_restarts_after_an_encoder_pause_does_not_repeat_the_end_of_the_stream` failed before). On real processes, 7 of 36
+streams with a pause of 11 s and restarts failed, and the printed reports showed only losses. After the fix, the 24 streams of those runs passed.
 
 The wait delays such a period by 1.2 s, in which the standby often takes over. The tests are
 `redundancy::standby_that_gets_the_same_bytes_later_loses_and_repeats_nothing` and

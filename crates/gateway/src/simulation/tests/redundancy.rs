@@ -408,3 +408,24 @@ fn standby_that_gets_the_same_bytes_later_loses_and_repeats_nothing() {
         }
     }
 }
+
+#[test]
+fn standby_that_restarts_after_an_encoder_pause_does_not_repeat_the_end_of_the_stream() {
+    let faults = [
+        (8.1..19.1, EncoderPause(0)),
+        (8.1..19.1, EncoderPause(1)),
+        (6.0..30.0, GatewayDown(1)),
+        (0.0..END_S, PeerPartition),
+    ];
+    for end_s in 40..48 {
+        let mut simulation = Simulation {
+            has_shared_encoder: true,
+            ..Simulation::new(2, &faults)
+        };
+        simulation.run_until(31);
+        simulation.encoders[1].lag_us = [300_000; 2];
+        simulation.finish_at(end_s);
+        simulation.run_until(70);
+        simulation.check_timeline().unwrap();
+    }
+}
