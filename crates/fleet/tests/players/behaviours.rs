@@ -299,7 +299,7 @@ fn viewers_fail_over_and_are_judged_apart() {
         let (history, _) =
             play_without_violations(&create_config(&[&failing, &standby], group), |progress| {
                 has_failed.fetch_or(progress.traffic.viewers == 4, Ordering::Relaxed)
-                    && count_active_loaders(&standby) == 2 * 4
+                    && count_active_loaders(&standby) >= 2 * 4
             });
         let displaced = history.merge_cohorts(|key| key.failed_edge.as_deref() == Some("failing"));
         assert!(!is_silence || displaced.stalled_viewers > 0);
