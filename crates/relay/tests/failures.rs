@@ -8,7 +8,7 @@ use livetier_relay::{
 };
 use livetier_sequencer::Command;
 use livetier_timeline::{PartKey, PartLookup};
-use livetier_wire::{FetchError, Source};
+use livetier_wire::{FetchError, ProbeError, Source};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -211,6 +211,23 @@ async fn history_is_not_requested_from_silent_upstreams() {
     upstreams[0].set_history_held(false);
     sleep(Duration::from_millis(500)).await;
     assert!(has_record(&relay, oldest));
+}
+
+#[tokio::test(start_paused = true)]
+async fn shield_without_a_quorum_gets_every_rewind_that_its_preferred_origin_lacks() {
+    let (origins, oldest) = create_replicas::<2>(500);
+    let relay = start_relay(build_relay_options(RelayRole::Shield, &origins)).await;
+    for origin in &origins {
+        origin.set_probe_mode(ProbeMode::Fail(ProbeError::NoLeader));
+    }
+    sleep(Duration::from_secs(1)).await;
+    for index in 0..400 {
+        let key = PartKey { index, ..oldest };
+        origins[0].script_refusal(key, FetchError::UNAVAILABLE);
+        let fill = relay.get_part(key, Priority::Rewind);
+        assert_eq!(fill.wait_for_result().await, Ok("part".into()), "{index}");
+        assert_eq!(origins[0].count_fetches(key), 1);
+    }
 }
 
 fn has_record(relay: &Relay, key: PartKey) -> bool {

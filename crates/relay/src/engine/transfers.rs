@@ -19,6 +19,7 @@ use super::{
     job_table::JobTable,
     overtaken::OvertakenFetches,
     retry_budget::RetryBudget,
+    upstream::Health,
     upstreams::Upstreams,
 };
 use crate::{
@@ -530,6 +531,13 @@ impl Transfers {
             && upstream
                 .as_ref()
                 .is_some_and(|upstream| upstream.spec.is_peer);
+        // Nor is that of an origin without a leader, which cannot obtain the parts that it has missed.
+        let is_miss = is_peer_miss
+            || upstream.as_ref().is_some_and(|upstream| {
+                environment.is_shield()
+                    && !upstream.spec.is_peer
+                    && upstream.health == Health::Leaderless
+            });
         match (error, upstream) {
             (Some(FetchError::Gone), _) => {
                 return self.abort_job(job, FillError::Gone, environment);
@@ -550,7 +558,7 @@ impl Transfers {
             if error.is_some()
                 && job.priority != Priority::Live
                 && job.attempts.is_empty()
-                && (target.is_none() || !(is_peer_miss || self.retry_budget.try_acquire_retry()))
+                && (target.is_none() || !(is_miss || self.retry_budget.try_acquire_retry()))
             {
                 return self.abort_job(job, FillError::Unavailable, environment);
             }
