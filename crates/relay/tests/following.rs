@@ -163,6 +163,28 @@ async fn shield_waits_longer_for_its_peer_only_while_the_peer_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shield_asks_one_peer_and_then_a_second_origin_once_its_origin_has_failed() {
+    // The peers wait for the same origin, so they lack the part too.
+    for (silence_ms, fetch_delay_ms) in [(200, 380), (330, 250), (700, 180)] {
+        let upstreams = [0; 7].map(|_| create_upstream(1, 1));
+        let [silent_origin, origin, ..] = &upstreams;
+        let mut options = build_relay_options(RelayRole::Shield, &upstreams);
+        for peer in &mut options.upstreams[3..] {
+            peer.is_peer = true;
+        }
+        let (_relay, _) = Relay::start(options);
+        sleep(Duration::from_secs(3)).await;
+        silent_origin.set_probe_mode(ProbeMode::Hold);
+        sleep(Duration::from_millis(silence_ms)).await;
+        let key = publish_parts(origin, 1);
+        sleep(Duration::from_millis(fetch_delay_ms - 100)).await;
+        assert_eq!(origin.count_fetches(key), 0, "silence_ms={silence_ms}");
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(origin.count_fetches(key), 1, "silence_ms={silence_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn starved_shield_leaves_a_silent_origin_promptly_after_a_slow_election() {
     let origins = [0; 3].map(|_| create_upstream(1, 1));
     let _relay = start_warm_relay(RelayRole::Shield, &origins.each_ref()).await;

@@ -89,6 +89,7 @@ impl Job {
                 self.may_repeat_origin_fetch(first, parent, upstreams, environment)
             })
         };
+        let has_peer_timed_out = self.has_peer_timed_out(upstreams, now);
         let prefers_peers = self.has_used_origin || origin_attempt.is_some();
         // A region's overload must not spread to the others. Without one, a shield that refuses may have
         // no origin, and its peers fetch a part a second time only for an edge.
@@ -122,7 +123,7 @@ impl Job {
             (
                 self.tried_upstreams.contains(id) || upstream.health >= Health::Failing,
                 self.tried_upstreams.iter().position(|tried| tried == id),
-                prefers_peers && !upstream.spec.is_peer,
+                prefers_peers && !has_peer_timed_out && !upstream.spec.is_peer,
                 is_spread.then(|| (now < upstream.throttled_until, upstream.count_rewinds())),
                 (self.priority != Priority::Live && !environment.is_shield())
                     .then(|| upstream.refuses_until.max(now)),
@@ -170,6 +171,24 @@ impl Job {
         (origin.health == Health::Failing && environment.now < deadline).then_some(deadline)
     }
 
+    /// Returns until when a live fetch that is open at a failed, near origin is left to peers. They may
+    /// all wait for the same origin, so a second origin then comes before any further peer.
+    pub(super) fn get_peer_deadline(&self, upstreams: &Upstreams) -> Option<Instant> {
+        let mut used = (self.attempts.iter())
+            .filter(|attempt| !attempt.is_redundant && self.priority == Priority::Live)
+            .filter_map(|attempt| Some((attempt, upstreams.get(attempt.upstream)?)));
+        let (peer_attempt, _) = used.clone().find(|(_, upstream)| upstream.spec.is_peer)?;
+        let (_, origin) = (used.rfind(|(_, upstream)| !upstream.spec.is_peer))
+            .filter(|(_, origin)| origin.health == Health::Failing)
+            .filter(|(_, origin)| origin.min_round_trip.is_some() && !origin.is_distant())?;
+        let asked_at = peer_attempt.started_at.max(self.due_at?);
+        Some((origin.get_silence_start()? + CONCLUSIVE_SILENCE).max(asked_at + MIN_SILENCE_MARGIN))
+    }
+
+    fn has_peer_timed_out(&self, upstreams: &Upstreams, now: Instant) -> bool {
+        (self.get_peer_deadline(upstreams)).is_some_and(|deadline| now >= deadline)
+    }
+
     /// A second origin fetch needs evidence that the first origin is at fault, and not this shield
     /// or its network: `other` must have answered probes throughout the wait.
     fn may_repeat_origin_fetch(
@@ -195,10 +214,12 @@ impl Job {
             && !origin.is_distant()
             && origin.is_silent_for(CONCLUSIVE_SILENCE, environment.now)
         {
-            let start = self
-                .last_progress_at
-                .max(attempt.started_at)
-                .max(answering_since);
+            // A peer's connection that carries other parts also moves `last_progress_at`.
+            let start = match self.has_peer_timed_out(upstreams, environment.now) {
+                true => attempt.started_at,
+                false => attempt.started_at.max(self.last_progress_at),
+            };
+            let start = start.max(answering_since);
             return environment.now >= start + MIN_SILENCE_MARGIN;
         }
         let used_upstreams = self

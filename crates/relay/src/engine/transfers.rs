@@ -604,7 +604,9 @@ impl Transfers {
             .hedge_policy
             .get_check_delay(&job, upstreams, now)
             .map(|delay| now + delay);
-        job.check_at = latest_check_at.map(|latest| job.check_at.unwrap_or(latest).min(latest));
+        let peer_deadline = (job.get_peer_deadline(upstreams)).filter(|&deadline| now < deadline);
+        let check_times = [job.check_at, peer_deadline].into_iter().flatten();
+        job.check_at = latest_check_at.map(|latest| check_times.fold(latest, Instant::min));
         self.jobs.insert_job(job);
     }
 }
