@@ -37,6 +37,10 @@ At a shared address the limit follows the foremost viewer. After an outage, a ba
 time, or the fastest viewer would drop the others. After a silence, a new connection does not inherit it, and a steering poll
 during a silence shows that the viewer plays elsewhere. An extended playlist is never a delta, so P2b holds even if the number falls.
 
+A model tester of this fix found a gap in its first version. That counted one target duration of idle time for each new segment, so
+a backlog at 20 times real time ended the position of a viewer that was still downloading. It now counts no more than the time
+that has passed (`backlog_between_two_downloads_does_not_end_the_position`).
+
 ## Cost
 
 These viewers had no gap before, and now skip if they are over 30 s behind and their reload does not name their position:

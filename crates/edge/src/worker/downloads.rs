@@ -77,9 +77,10 @@ struct Downloads {
     live_msn: u64,
     /// The live segment before the newest advance that a request has seen.
     previous_live_msn: u64,
-    /// One target duration for each such advance since the last download. So neither an outage nor
-    /// a backlog counts.
+    /// The time since the last download, up to `idle_counted_at`. It grows by at most two target
+    /// durations for each such advance, so that an outage hardly counts.
     idle_duration: Duration,
+    idle_counted_at: Instant,
     /// Until then, the fastest of the viewers that share a key does not move the others' start.
     frozen_until: Instant,
     /// No reload has followed the last silence of over [`MAX_RETRY_DELAY`] yet.
@@ -182,7 +183,7 @@ impl DownloadTracker {
                 return;
             }
             downloads.max_first_msn.get_or_insert(msn);
-            downloads.idle_duration = Duration::ZERO;
+            downloads.reset_idle_duration();
             if is_shared {
                 downloads.freeze_start(now + DOWNLOAD_TIMEOUT);
             }
@@ -319,6 +320,7 @@ impl Downloads {
             live_msn: 0,
             previous_live_msn: 0,
             idle_duration: Duration::ZERO,
+            idle_counted_at: now,
             frozen_until: now,
             was_silent: false,
             requested_at: now,
@@ -333,6 +335,10 @@ impl Downloads {
     /// Whether segment `msn` precedes the viewer's playlist.
     fn is_rewind(&self, msn: u64) -> bool {
         msn < self.first_live_msn && self.max_first_msn.is_none_or(|first_msn| msn < first_msn)
+    }
+
+    fn reset_idle_duration(&mut self) {
+        (self.idle_duration, self.idle_counted_at) = (Duration::ZERO, self.requested_at);
     }
 
     fn freeze_start(&mut self, deadline: Instant) {
@@ -354,8 +360,10 @@ impl Downloads {
                 0 => live_msn,
                 previous_msn => previous_msn,
             };
-            self.idle_duration +=
-                Duration::from_micros(stream.listing.definition.target_duration_us());
+            let max_step =
+                Duration::from_micros(2 * stream.listing.definition.target_duration_us());
+            self.idle_duration += max_step.min(self.requested_at - self.idle_counted_at);
+            self.idle_counted_at = self.requested_at;
             if self.idle_duration >= DOWNLOAD_TIMEOUT {
                 self.raise_start(self.previous_live_msn.saturating_sub(DOWNLOAD_LAG_SEGMENTS));
             }
@@ -373,7 +381,7 @@ impl Downloads {
         }
         if self.max_first_msn.is_none() && reload.span == Span::Live {
             self.max_first_msn = named_msn.or(get_live_download_msn(view));
-            self.idle_duration = Duration::ZERO;
+            self.reset_idle_duration();
         }
         // After an outage, the other viewers of the address are still to retry.
         let is_after_outage = !reload.is_blocking && named_msn.is_some();
@@ -386,7 +394,7 @@ impl Downloads {
         if self.is_rewind(msn) {
             return;
         }
-        self.idle_duration = Duration::ZERO;
+        self.reset_idle_duration();
         if self.is_trailing() {
             // Playback trails the downloads by the player's buffer, and Shaka skips ahead if the playlist
             // starts after it. So the start moves only when the downloads are most of a short playlist ahead.

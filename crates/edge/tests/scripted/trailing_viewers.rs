@@ -304,3 +304,14 @@ async fn plain_reload_from_another_edge_after_an_outage_keeps_its_media_sequence
     let first_msn = playback.fetch_first_msn(0, "live.m3u8").await;
     assert!(first_msn >= previous_msn, "the media sequence number fell");
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_between_two_downloads_does_not_end_the_position() {
+    let mut playback = Playback::start(false).await;
+    playback.fetch_file(0, "s19.m4s").await;
+    for live_msn in 20..42 {
+        playback.publish_backlog(1).await;
+        let file = format!("live.m3u8?_HLS_msn={live_msn}&_HLS_part=5");
+        assert!(playback.fetch_first_msn(0, &file).await <= 17, "{file}");
+    }
+}
