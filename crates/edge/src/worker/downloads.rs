@@ -59,8 +59,10 @@ struct ConnectionRecord {
     epoch: Option<Epoch>,
     /// The segment of the last download, and when it was recorded.
     download: Option<(u64, Instant)>,
-    /// The live segment and [`Downloads::max_first_msn`] at a recent reload, and when they were read.
-    reload: Option<(u64, u64, Instant)>,
+    /// The live segment at the last reload.
+    reloaded_msn: Option<u64>,
+    /// [`Downloads::max_first_msn`] at a reload of `reloaded_msn`, and when it was read.
+    cached_limit: Option<(u64, Instant)>,
     /// When this connection last updated its viewer's [`Downloads`].
     updated_at: Option<Instant>,
     /// The viewer has polled for steering long after `updated_at`, so it plays at another edge.
@@ -75,6 +77,8 @@ struct Downloads {
     /// The highest start of the short playlist, and the highest live segment, at any request.
     first_live_msn: u64,
     live_msn: u64,
+    /// The live segment at the last reload.
+    reloaded_msn: Option<u64>,
     /// The live segment before the newest advance that a request has seen.
     previous_live_msn: u64,
     /// The time since the last download, up to `idle_counted_at`. It grows by at most two target
@@ -156,7 +160,7 @@ impl DownloadTracker {
                     is_blocking: directive.is_some(),
                     point: *resume_point,
                 };
-                *resume_point = self.record_reload(stream, track, reload, now);
+                *resume_point = Some(self.record_reload(stream, track, reload, now));
             }
             Target::Media { file, .. } => self.record_download(stream, track, *file, relay, now),
         }
@@ -210,40 +214,47 @@ impl DownloadTracker {
         track: TrackId,
         reload: Reload,
         now: Instant,
-    ) -> Option<ResumePoint> {
+    ) -> ResumePoint {
         let (view, media_type) = (
             &stream.tracks[usize::from(track)],
             get_media_type(stream, track),
         );
-        let (live_msn, is_shared) = (view.progress.incomplete_msn, self.is_shared());
-        let (max_first_msn, incomplete_msn) = match get_record(&mut self.records, media_type).reload
-        {
-            Some((msn, max_first_msn, read_at))
-                if msn == live_msn
+        let is_shared = self.is_shared();
+        let live_msn = (view.progress.last_listed).map(|_| view.progress.incomplete_msn);
+        let record = get_record(&mut self.records, media_type);
+        let connection_msn = std::mem::replace(&mut record.reloaded_msn, live_msn);
+        let (max_first_msn, viewer_msn) = match record.cached_limit {
+            Some((max_first_msn, read_at))
+                if connection_msn == live_msn
                     && max_first_msn > view.first_live_msn
                     && now < read_at + RENEWAL_INTERVAL =>
             {
-                (max_first_msn, live_msn)
+                (Some(max_first_msn), None)
             }
             _ => {
-                let (max_first_msn, incomplete_msn) =
+                let (max_first_msn, viewer_msn) =
                     self.update_downloads(stream, track, now, |downloads| {
                         downloads.record_reload(view, reload, is_shared);
-                        let max_first_msn = downloads.max_first_msn.unwrap_or(u64::MAX);
-                        (max_first_msn, downloads.previous_live_msn)
+                        let viewer_msn = std::mem::replace(&mut downloads.reloaded_msn, live_msn);
+                        (downloads.max_first_msn, viewer_msn)
                     });
-                get_record(&mut self.records, media_type).reload =
-                    Some((live_msn, max_first_msn, now)).filter(|_| max_first_msn < u64::MAX);
-                (max_first_msn, incomplete_msn)
+                get_record(&mut self.records, media_type).cached_limit =
+                    max_first_msn.map(|msn| (msn, now));
+                (max_first_msn, viewer_msn)
             }
         };
         let mut point = reload.point.unwrap_or(ResumePoint {
             download_msn: u64::MAX,
-            incomplete_msn,
+            incomplete_msn: u64::MAX,
             known_part_count: 0,
         });
-        point.download_msn = point.download_msn.min(max_first_msn);
-        Some(point).filter(|point| point.download_msn < u64::MAX)
+        point.download_msn = point.download_msn.min(max_first_msn.unwrap_or(u64::MAX));
+        // A plain delta must not skip what the last playlist lacked.
+        if !reload.is_blocking && point.known_part_count == 0 {
+            let msns = connection_msn.into_iter().chain(viewer_msn);
+            point.incomplete_msn = msns.fold(point.incomplete_msn, u64::min);
+        }
+        point
     }
 
     #[inline]
@@ -263,7 +274,7 @@ impl DownloadTracker {
         if let Some(msn) = find_download_msn(stream, track, file, relay)
             && !is_recorded(msn)
         {
-            (record.download, record.reload) = (Some((msn, now)), None);
+            (record.download, record.cached_limit) = (Some((msn, now)), None);
             self.update_downloads(stream, track, now, |downloads| {
                 downloads.record_download(msn)
             });
@@ -318,6 +329,7 @@ impl Downloads {
             max_first_msn: None,
             first_live_msn: 0,
             live_msn: 0,
+            reloaded_msn: None,
             previous_live_msn: 0,
             idle_duration: Duration::ZERO,
             idle_counted_at: now,

@@ -315,3 +315,23 @@ async fn backlog_between_two_downloads_does_not_end_the_position() {
         assert!(playback.fetch_first_msn(0, &file).await <= 17, "{file}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn plain_delta_after_a_backlog_skips_only_segments_of_the_last_playlist() {
+    for name in ["live.m3u8", "dvr.m3u8"] {
+        for (downloads, connection) in [(false, 0), (true, 0), (true, 1)] {
+            let mut playback = Playback::start(true).await;
+            playback.fetch_file(0, name).await;
+            for (segment_count, file) in [(10, "s18.m4s"), (1, "s19.m4s")] {
+                playback.publish_backlog(segment_count).await;
+                if downloads {
+                    playback.fetch_file(0, file).await;
+                }
+            }
+            let file = format!("{name}?_HLS_skip=YES");
+            let body = playback.fetch_file(connection, &file).await.body;
+            let playlist = String::from_utf8(body).unwrap();
+            assert!(playlist.contains("\ns20.m4s"), "{playlist}");
+        }
+    }
+}
