@@ -1,6 +1,7 @@
 //! The protocol state of one replica, and its interface to the code that drives it.
 
 mod election;
+mod exclusion;
 mod fencing;
 mod identity;
 mod lineage;
@@ -13,6 +14,7 @@ mod tests;
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
+use exclusion::PeerGeneration;
 pub use identity::PeerConflict;
 use identity::PeerIdentity;
 use reads::Reads;
@@ -61,6 +63,7 @@ pub struct Replica {
     reads: Reads,
     links: [Link; 3],
     identities: [PeerIdentity; 3],
+    generations: [PeerGeneration; 3],
     peer_start_count: u64,
     is_stopping: bool,
     /// The time for which this replica has been running. It stands still during a pause.
@@ -116,7 +119,7 @@ pub struct ReplicaStatus {
     pub write_age: Duration,
     /// Whether each replica answers pings, by [`ReplicaId::index`].
     pub is_reachable: [bool; 3],
-    /// Whether a forced recovery has left each peer out, and it has been silent since.
+    /// Whether a forced recovery has left each peer out, and it has been silent or rejected since.
     pub is_excluded: [bool; 3],
     /// By [`ReplicaId::index`].
     pub conflicts: [Option<PeerConflict>; 3],
@@ -137,10 +140,12 @@ impl ReplicaStatus {
     }
 
     /// Whether the applied entries are not those of the peers: they are from before a forced
-    /// recovery, or every peer that runs belongs to another cluster.
+    /// recovery, or every peer that runs belongs to another cluster or recovery.
     pub fn has_diverged(&self) -> bool {
-        self.is_fenced
-            || (self.is_alone() && self.conflicts.contains(&Some(PeerConflict::OtherCluster)))
+        let has_conflict = [PeerConflict::OtherCluster, PeerConflict::OtherRecovery]
+            .into_iter()
+            .any(|conflict| self.conflicts.contains(&Some(conflict)));
+        self.is_fenced || (self.is_alone() && has_conflict)
     }
 }
 
@@ -191,6 +196,7 @@ impl Replica {
             reads: Reads::default(),
             links: Default::default(),
             identities: Default::default(),
+            generations: Default::default(),
             peer_start_count: 0,
             is_stopping: false,
             now: Duration::ZERO,
@@ -235,7 +241,7 @@ impl Replica {
             }
             return;
         }
-        if !self.verify_sender(&envelope) {
+        if !self.verify_sender(&envelope) || !self.verify_generation(&envelope) {
             return;
         }
         let Envelope {
@@ -420,7 +426,7 @@ impl Replica {
             has_disk_failed: self.persistence.has_failed(),
             write_age: self.persistence.get_write_age(self.now),
             is_reachable,
-            is_excluded: self.identities.each_ref().map(|peer| peer.is_excluded),
+            is_excluded: self.summarize_history().is_excluded,
             conflicts: self
                 .identities
                 .each_ref()
@@ -474,6 +480,7 @@ impl Replica {
             incarnation: self.incarnation,
             lineage: self.get_announced_lineages()[self.id.index()],
             term: self.term,
+            history: self.summarize_history(),
             message,
         };
         if !measures_link && let Some(third) = self.find_detour(to) {

@@ -3,6 +3,7 @@
 mod checker;
 mod cluster;
 mod failover;
+mod generations;
 mod identity;
 mod machine;
 mod network;
