@@ -54,5 +54,15 @@ of that snapshot leaves the same disks, clock and peers, and there the promises 
 of the two cases must fail, and the limit only selects which. `restore_after_reboot_reuses_uris.py --snapshot` is an
 expected failure. Backups of 0.1.0 have no stamp.
 
+The two cases differ only outside the restored volumes, so a fix needs a witness there, or URIs that are safe in both:
+
+| Option, judged but not built | Why it does not close the case |
+|---|---|
+| A position on another volume, or a counter in hardware | A snapshot of the whole machine restores the former, and a restore to a new machine lacks both |
+| Positions stored by shields or gateways | The origins would have to wait for each of them, or one that is cut off is no witness |
+| A random value in the media URIs after each reboot | The bytes under a URI would be right. But the playlist keeps its URI, and would give other parts the sequence numbers that a player has seen. |
+| Skip the numbers that the downtime could have used | Clients choose the numbers, and upload faster than real time, so no bound exists |
+| New epochs after every reboot of all origins | It closes this case, and turns every power cut into [O45](o45-long-power-cut-renews-epochs.md) |
+
 **Tests.** `restore_that_only_the_stamps_can_detect_reuses_no_uri`, `two_possible_backups_begin_a_generation_and_one_does_not`
 and the unit tests of `log/stamp.rs`. `reboot_of_all_origins_keeps_the_epoch` guards the other side.

@@ -1,7 +1,7 @@
 //! Tells a restored `data_dir` from one that has only lost power, after a reboot has erased the position.
 //!
-//! The stamp file contains its own change time. No program can set that time, so a copy of the file
-//! contradicts its content. A snapshot of the whole volume keeps it, and shows only by its age.
+//! The stamp file contains its own change time and creation time. No program can set them, so a copy of
+//! the file contradicts its content. A snapshot of the whole volume keeps them, and shows only by its age.
 
 use std::{
     fs::{File, Metadata},
@@ -9,7 +9,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use livetier_consensus::BackupEvidence;
@@ -30,6 +30,8 @@ struct Stamp {
     /// By the file system's clock.
     changed_at_ms: i64,
     unix_time_s: u32,
+    /// Shows a copy that was made within [`MAX_WRITE_TIME_MS`]. See [`get_file_identity`].
+    file_identity: u64,
 }
 
 /// Returns the reason for which `data_dir` may be a backup. Without a stamp there is none.
@@ -44,8 +46,10 @@ pub(crate) fn detect_restore(
     let mut encoded = Vec::new();
     file.read_to_end(&mut encoded)?;
     let stamp: Stamp = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
+    let metadata = file.metadata()?;
     // After a power cut the change time can be the earlier one, because only the content is synced.
-    if get_change_time_ms(&file.metadata()?) > stamp.changed_at_ms.saturating_add(MAX_WRITE_TIME_MS)
+    if get_change_time_ms(&metadata) > stamp.changed_at_ms.saturating_add(MAX_WRITE_TIME_MS)
+        || get_file_identity(&metadata) != stamp.file_identity
     {
         return Ok(Some(BackupEvidence::CopiedFiles));
     }
@@ -83,9 +87,11 @@ fn write_stamp(data_dir: &Path, unix_time_s: u32) -> io::Result<()> {
         .truncate(false)
         .open(data_dir.join(STAMP_PATH))?;
     file.set_modified(SystemTime::now())?;
+    let metadata = file.metadata()?;
     let stamp = Stamp {
-        changed_at_ms: get_change_time_ms(&file.metadata()?),
+        changed_at_ms: get_change_time_ms(&metadata),
         unix_time_s,
+        file_identity: get_file_identity(&metadata),
     };
     file.write_all_at(&postcard::to_vec(&stamp).map_err(io::Error::other)?, 0)?;
     file.sync_data()
@@ -93,6 +99,15 @@ fn write_stamp(data_dir: &Path, unix_time_s: u32) -> io::Result<()> {
 
 fn get_change_time_ms(metadata: &Metadata) -> i64 {
     metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000
+}
+
+/// Returns the creation time in nanoseconds, or the inode number on a file system without one. The
+/// latter can repeat on another file system, and some file systems change it at each mount.
+fn get_file_identity(metadata: &Metadata) -> u64 {
+    let created_at = metadata.created().ok();
+    created_at
+        .and_then(|time| time.duration_since(UNIX_EPOCH).ok())
+        .map_or(metadata.ino(), |time| time.as_nanos() as u64)
 }
 
 #[cfg(test)]
@@ -117,6 +132,21 @@ mod tests {
     #[test]
     fn file_that_changed_after_its_stamp_is_a_copy() {
         let reason = detect_restore(create_directory(-1000).path(), 1000).unwrap();
+        assert_eq!(reason, Some(BackupEvidence::CopiedFiles));
+    }
+
+    #[test]
+    fn other_file_is_a_copy_whatever_its_change_time() {
+        let directory = create_directory(600_000);
+        let (path, copy_path) = (
+            directory.path().join(STAMP_PATH),
+            directory.path().join("copy"),
+        );
+        // Longer than a tick of the clock that the kernel uses for creation times.
+        std::thread::sleep(Duration::from_millis(50));
+        fs::copy(&path, &copy_path).unwrap();
+        fs::rename(copy_path, path).unwrap();
+        let reason = detect_restore(directory.path(), 1000).unwrap();
         assert_eq!(reason, Some(BackupEvidence::CopiedFiles));
     }
 
