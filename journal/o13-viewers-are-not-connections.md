@@ -10,6 +10,6 @@
 5 s. One that had several stops at once, so a drain does not wait for players that have moved.
 
 **Cost:** A drain within 5 s of such a request waits for the rest of that time. Each connection updates a hash table once a
-second. As before, a player that sends no request for over 5 s is not counted meanwhile.
+second. [O52](o52-drain-misses-long-segments.md) covers players that send no request for over 5 s.
 
 **Test:** `player_that_closes_each_connection_is_a_viewer_until_it_stops` and `drain_wait_misses_viewers.py`.

@@ -12,12 +12,14 @@ use parking_lot::Mutex;
 
 use crate::sessions::SessionKey;
 
-/// A connection counts for this long after its last recorded request.
+/// A connection counts for at least this long after its last recorded request.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection records at most one request in this time.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A low-latency HTTP/1.1 player holds a playlist and a part of both video and audio.
 const CONNECTIONS_PER_VIEWER: u32 = 4;
+/// A connection with a request in progress is renewed when it has less than this time left.
+const RENEWAL_MARGIN: Duration = Duration::from_secs(3);
 const MAX_CLOSED_CONNECTIONS: usize = 16_384;
 
 /// The viewers of all threads.
@@ -44,6 +46,7 @@ struct ActiveConnection {
     /// A connection without a key is one viewer.
     key: Option<SessionKey>,
     expires_at: Instant,
+    timeout: Duration,
 }
 
 /// The requests of one connection.
@@ -81,7 +84,8 @@ impl Audience {
 }
 
 impl ActiveConnections {
-    /// Records an admitted request for a playlist or media.
+    /// Records an admitted request for a playlist or media. `get_target_duration` returns that of its
+    /// stream: a whole-segment player can be idle for so long, and for longer after a short segment.
     #[inline]
     pub fn record_request(
         &mut self,
@@ -89,6 +93,7 @@ impl ActiveConnections {
         activity: &mut Activity,
         connection_id: u64,
         compute_key: impl FnOnce() -> Option<SessionKey>,
+        get_target_duration: impl FnOnce() -> Duration,
         now: Instant,
     ) {
         activity.request_count += 1;
@@ -97,13 +102,21 @@ impl ActiveConnections {
         }
         activity.connection_id = connection_id;
         activity.next_renewal_at = Some(now + RENEWAL_INTERVAL);
-        let expires_at = now + ACTIVITY_TIMEOUT;
+        let timeout = ACTIVITY_TIMEOUT.max(2 * get_target_duration() + RENEWAL_INTERVAL);
+        let expires_at = now + timeout;
         match self.open.entry(connection_id) {
-            Entry::Occupied(entry) => entry.into_mut().expires_at = expires_at,
+            Entry::Occupied(entry) => {
+                let connection = entry.into_mut();
+                (connection.expires_at, connection.timeout) = (expires_at, timeout);
+            }
             Entry::Vacant(entry) => {
                 let key = compute_key();
                 audience.adjust_connections(key, 1);
-                entry.insert(ActiveConnection { key, expires_at });
+                entry.insert(ActiveConnection {
+                    key,
+                    expires_at,
+                    timeout,
+                });
             }
         }
     }
@@ -125,7 +138,13 @@ impl ActiveConnections {
         }
     }
 
-    pub fn remove_expired(&mut self, audience: &Audience, now: Instant) {
+    /// `has_request` returns whether a connection has a request that is held or being answered.
+    pub fn remove_expired(
+        &mut self,
+        audience: &Audience,
+        has_request: impl Fn(u64) -> bool,
+        now: Instant,
+    ) {
         if Some(now) < self.next_scan_at {
             return;
         }
@@ -137,7 +156,51 @@ impl ActiveConnections {
             }
             is_active
         };
-        self.open.retain(|_, connection| retain_active(connection));
+        self.open.retain(|&connection_id, connection| {
+            if connection.expires_at < now + RENEWAL_MARGIN && has_request(connection_id) {
+                connection.expires_at = now + connection.timeout;
+            }
+            retain_active(connection)
+        });
         self.closed.retain(retain_active);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the whole seconds for which one request counts, if its answer takes `hold_time_s`.
+    fn measure_activity_s(target_duration_s: u64, hold_time_s: u64) -> u64 {
+        let (audience, start) = (Audience::default(), Instant::now());
+        let mut connections = ActiveConnections::default();
+        let get_target_duration = || Duration::from_secs(target_duration_s);
+        let activity = &mut Activity::default();
+        connections.record_request(&audience, activity, 1, || None, get_target_duration, start);
+        let has_expired = |&elapsed_s: &u64| {
+            let now = start + Duration::from_secs(elapsed_s);
+            connections.remove_expired(&audience, |_| elapsed_s < hold_time_s, now);
+            audience.count_viewers() == 0
+        };
+        (0..100).find(has_expired).unwrap()
+    }
+
+    #[test]
+    fn idle_connection_counts_for_two_target_durations() {
+        assert_eq!(
+            [1, 2, 10].map(|duration_s| measure_activity_s(duration_s, 0)),
+            [5, 5, 21]
+        );
+    }
+
+    #[test]
+    fn connection_counts_until_after_its_held_request() {
+        for hold_time_s in 4..30 {
+            let idle_time_s = measure_activity_s(2, hold_time_s).checked_sub(hold_time_s);
+            assert!(
+                matches!(idle_time_s, Some(2..=5)),
+                "hold_time_s={hold_time_s}"
+            );
+        }
     }
 }

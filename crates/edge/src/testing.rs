@@ -199,6 +199,17 @@ impl Responder for ManualServer {
         self.open.contains_key(&id)
     }
 
+    fn has_request(&self, connection: u64) -> bool {
+        let mut ids = self.open.range(
+            RequestId {
+                connection,
+                stream: 0,
+            }..,
+        );
+        ids.next()
+            .is_some_and(|(id, _)| id.connection == connection)
+    }
+
     fn now(&self) -> Instant {
         self.now
     }

@@ -87,6 +87,9 @@ pub trait Responder {
     /// Whether `id` still waits for the handler to start, continue or finish its response.
     fn is_open(&self, id: RequestId) -> bool;
 
+    /// Whether the connection with this [`RequestId::connection`] has a request that is not fully answered.
+    fn has_request(&self, connection: u64) -> bool;
+
     /// Returns the body bytes that wait on the HTTP/2 connection of `id`, and otherwise 0.
     fn count_queued_bytes(&self, id: RequestId) -> usize;
 

@@ -246,6 +246,14 @@ impl Responder for ConnectionTable {
             .is_some_and(Exchange::is_open)
     }
 
+    fn has_request(&self, connection: u64) -> bool {
+        let slot = self.slots.get(to_slot_index(RequestId {
+            connection,
+            stream: 0,
+        }));
+        slot.is_some_and(|slot| slot.id == connection && !slot.connection.session.is_idle())
+    }
+
     fn count_queued_bytes(&self, id: RequestId) -> usize {
         let slot = self
             .slots

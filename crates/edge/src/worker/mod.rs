@@ -334,6 +334,7 @@ impl Worker {
                 activity,
                 request.id.connection,
                 || connection.is_http1.then(compute_key),
+                || self.view.get_target_duration(route),
                 self.timer_fired_at,
             );
         } else {
@@ -501,8 +502,9 @@ impl Handler for Worker {
         }
         self.lingering_sessions
             .remove_expired(&self.shared.sessions, now);
+        let has_request = |connection_id| responder.has_request(connection_id);
         self.active_connections
-            .remove_expired(&self.shared.audience, now);
+            .remove_expired(&self.shared.audience, has_request, now);
         self.closed_viewers
             .remove_expired(&self.shared.downloads, now);
         self.is_busy = responder.get_load().utilization > BUSY_UTILIZATION;

@@ -18,6 +18,7 @@ use super::{
 use crate::{
     heads::{Caching, PLAYLIST_TYPE, Response},
     lister::StreamUpdate,
+    route::{Resource, Route},
     rules::{Confirmation, Situation, StreamLimits, TrackProgress},
 };
 
@@ -65,6 +66,17 @@ type CachedPlaylist = Box<(Extent, Response, Option<(Extent, Response)>)>;
 impl View {
     pub fn find_stream(&self, name: &str) -> Option<&StreamView> {
         self.streams.get(self.epochs.get(name)?)
+    }
+
+    /// Returns the target duration of the stream of `route`, or zero if it is unknown.
+    pub fn get_target_duration(&self, route: &Route) -> Duration {
+        let stream = match route.resource {
+            Resource::Track { epoch, .. } => self.streams.get(&epoch),
+            Resource::Document(_) => self.find_stream(route.stream_name),
+        };
+        Duration::from_micros(
+            stream.map_or(0, |stream| stream.listing.definition.target_duration_us()),
+        )
     }
 
     /// Returns the view of the stream in `update`, and creates it if the stream is new.
