@@ -89,8 +89,7 @@ async fn start_slow_miss(version: Version) -> (TestEdge, SlowBody, StartedBody) 
 }
 
 async fn thousand_misses_share_one_fetch_and_stream_before_it_ends(version: Version) {
-    // Raises the open-file limit. It fails if another test of this process has already done so.
-    let _ = livetier_node::initialize_process(false);
+    livetier_node::raise_open_file_limit().unwrap();
     let edge = TestEdge::start(version, HISTORY_PART_COUNT).await;
     let clients: Vec<_> = (0..20).map(|_| create_client(&edge.context)).collect();
     for client in &clients {
