@@ -86,8 +86,54 @@ MUTATIONS = [
     ),
 ]
 
+IO_ERROR_MUTATIONS = [
+    Mutation(
+        "count the copy in a file that cannot be opened",
+        "store/src/lib.rs",
+        "Err(error) if is_resource_exhaustion(&error) =>",
+        "Err(error) if error.kind() != io::ErrorKind::NotFound =>",
+    ),
+    Mutation(
+        "prefer the copy in the higher file, although it is corrupt",
+        "store/src/directory.rs",
+        "other == location || self.has_intact_copy(checksum)",
+        "other == location",
+    ),
+    Mutation(
+        "take an unreadable header for the end of a scan",
+        "store/src/format.rs",
+        "Err(error) if is_corruption(error.kind()) => break,",
+        "Err(_) => break,",
+    ),
+    Mutation(
+        "take an unreadable part for a corrupt one in a scan",
+        "store/src/format.rs",
+        "read_error.map_or(Ok(offset), Err)",
+        "read_error.map_or(Ok(offset), |_| Ok(offset))",
+    ),
+    Mutation(
+        "answer 404 while a file is not loaded",
+        "origin/src/parts/local.rs",
+        "None if has_unloaded_files =>",
+        "None if has_unloaded_files && false =>",
+    ),
+    Mutation(
+        "delete a file that is not loaded",
+        "store/src/garbage.rs",
+        "if parts.is_empty() {",
+        "if true {",
+    ),
+    Mutation(
+        "drop an unreadable copy",
+        "store/src/index.rs",
+        "error.is_some_and(is_corruption)",
+        "error.is_some()",
+    ),
+]
+
 TESTS = "-p livetier-origin --lib seeded_"
 SEED_RANGES = ("0..8", "8..64", "64..256", "256..1000")
 
 if __name__ == "__main__":
-    sys.exit(run_suites(Suite(MUTATIONS, "crates", TESTS, SEED_RANGES)))
+    io_error_suite = Suite(IO_ERROR_MUTATIONS, "crates", "-p livetier-origin --lib error_at_each_call_site")
+    sys.exit(run_suites(Suite(MUTATIONS, "crates", TESTS, SEED_RANGES), io_error_suite))

@@ -20,10 +20,11 @@ use tokio::{
 
 use super::{
     Random,
-    disk::{Disk, Image, run_on_disk},
+    disk::{Disk, Image},
     network::{Network, Server},
     process::{Process, SimulatedHost},
     publisher::{AcknowledgedPart, Publisher, STREAMS, list_setup_commands},
+    system_calls::run_on_disk,
 };
 use crate::{Origin, ingest, log::Operation, peers};
 
@@ -65,13 +66,19 @@ pub struct Machine {
 
 impl Cluster {
     /// Starts the origins with their files in `directory`, and a publisher for each stream.
-    pub async fn start(seed: u64, directory: &Path) -> Result<Self> {
+    /// Without `options`, `seed` chooses the size of the part files.
+    pub async fn start(seed: u64, directory: &Path, options: Option<Options>) -> Result<Self> {
         let mut random = StdRng::seed_from_u64(seed);
         let mut ports = 1..;
         let mut config =
             Topology::new(1, 0).build_local_config(|| ports.next().context("no port"))?;
         config.origin.snapshot_log_bytes = *[1 << 10, 8 << 10].choose(&mut random).unwrap();
         let file_bytes = *[1 << 10, 8 << 10, 64 << 20].choose(&mut random).unwrap();
+        let store_options = options.unwrap_or(Options {
+            file_bytes,
+            ..Options::default()
+        });
+        config.origin.max_disk_bytes = store_options.max_bytes;
         let config = provision_directory(directory, config)?;
         let random = Random::new(Mutex::new(random));
         let (sender, acknowledgements) = mpsc::unbounded_channel();
@@ -84,10 +91,7 @@ impl Cluster {
             publishers: Process::default(),
             acknowledgements,
             started_at: Instant::now(),
-            store_options: Options {
-                file_bytes,
-                ..Options::default()
-            },
+            store_options,
         };
         cluster.heal_faults().await?;
         let log = &cluster.machines[0].origin.as_ref().unwrap().log;
@@ -114,6 +118,7 @@ impl Cluster {
         for index in 0..NAMES.len() {
             *self.machines[index].max_job_delay.lock() = FAST_DELAY;
             self.machines[index].disk.lock().is_sync_failing = false;
+            self.machines[index].disk.lock().errors.clear_errors();
             self.start_origin(index).await?;
         }
         Ok(())
@@ -134,7 +139,7 @@ impl Cluster {
         }
     }
 
-    /// Starts the origin `index` if it is down.
+    /// Starts the origin `index` if it is down. It stays down if an injected error ends its start.
     pub async fn start_origin(&mut self, index: usize) -> Result<()> {
         if self.network.find_server(index).is_some() {
             return Ok(());
@@ -153,7 +158,11 @@ impl Cluster {
             epoch: self.started_at,
         });
         let open_origin = || Origin::open(machine.context.clone(), host, self.store_options);
-        let (origin, driver) = run_on_disk(&machine.disk, open_origin)?;
+        let error_count = machine.disk.lock().errors.error_count;
+        let (origin, driver) = match run_on_disk(&machine.disk, open_origin) {
+            Err(_) if machine.disk.lock().errors.error_count > error_count => return Ok(()),
+            result => result?,
+        };
         for task in origin.create_background_tasks() {
             process.spawn_task(task);
         }
@@ -207,6 +216,10 @@ impl Cluster {
     pub fn has_lost_parts(&self) -> bool {
         let mut origins = self.machines.iter().flat_map(|machine| &machine.origin);
         origins.any(|origin| origin.metrics.lost_parts.get() > 0)
+    }
+
+    pub fn list_unexpired_parts(&self) -> impl Iterator<Item = &AcknowledgedPart> {
+        (self.acknowledged.iter()).filter(|part| part.expires_at > Instant::now())
     }
 
     pub fn check_all_copies(&self) -> Result<()> {

@@ -1,18 +1,16 @@
 //! A directory of real files, with a record of what fsync has made durable in it.
 
 use std::{
-    cell::RefCell,
     collections::{BTreeMap, HashMap},
-    ffi::c_int,
     fs::{self, File},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
-use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng};
 use tokio_util::sync::CancellationToken;
+
+use super::{error_injector::ErrorInjector, system_calls::Call};
 
 const SUBDIRECTORIES: [&str; 2] = ["log", "parts"];
 
@@ -27,6 +25,7 @@ pub struct Disk {
     root: PathBuf,
     inodes: HashMap<u64, Inode>,
     synced_listings: HashMap<PathBuf, Listing>,
+    pub errors: ErrorInjector,
     pub is_sync_failing: bool,
     pub ignores_part_syncs: bool,
     /// The next fsync does not complete, and cancels this token instead.
@@ -39,40 +38,6 @@ struct Inode {
     synced_bytes: Vec<u8>,
 }
 
-thread_local! {
-    static ACTIVE_DISK: RefCell<Option<Arc<Mutex<Disk>>>> = const { RefCell::new(None) };
-}
-
-/// Directs each fsync of `work` to `disk`.
-pub fn run_on_disk<T>(disk: &Arc<Mutex<Disk>>, work: impl FnOnce() -> T) -> T {
-    ACTIVE_DISK.set(Some(disk.clone()));
-    let result = work();
-    ACTIVE_DISK.set(None);
-    result
-}
-
-// The linker prefers these two definitions to the C library's.
-#[allow(unsafe_code)]
-#[unsafe(no_mangle)]
-extern "C" fn fdatasync(descriptor: c_int) -> c_int {
-    fsync(descriptor)
-}
-
-#[allow(unsafe_code)]
-#[unsafe(no_mangle)]
-extern "C" fn fsync(descriptor: c_int) -> c_int {
-    let link = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
-    if ACTIVE_DISK.with_borrow(|disk| {
-        disk.as_ref()
-            .is_none_or(|disk| disk.lock().sync_path(&link))
-    }) {
-        return 0;
-    }
-    // SAFETY: the pointer is to this thread's errno.
-    unsafe { *libc::__errno_location() = libc::EIO };
-    -1
-}
-
 pub fn is_part_file(path: &Path) -> bool {
     path.extension()
         .is_some_and(|extension| extension == "parts")
@@ -81,6 +46,7 @@ pub fn is_part_file(path: &Path) -> bool {
 impl Disk {
     pub fn new(root: PathBuf) -> Self {
         Self {
+            errors: ErrorInjector::new(root.clone()),
             root,
             ..Self::default()
         }
@@ -88,9 +54,26 @@ impl Disk {
 
     /// Whether a part file would have `bytes` after any power loss.
     pub fn has_synced_copy(&self, bytes: &[u8]) -> bool {
+        self.has_copy_in(bytes, |_| true)
+    }
+
+    /// Whether a file without a lasting read error has a synced copy of `bytes`.
+    pub fn has_readable_copy(&self, bytes: &[u8]) -> bool {
+        self.has_copy_in(bytes, |path| self.errors.is_readable(path))
+    }
+
+    /// Changes the file at `path` in place, as a fault of the medium does.
+    pub fn overwrite_file(&mut self, path: &Path, bytes: Vec<u8>) {
+        let (_, inode) = self.open_inode(path);
+        inode.file.write_all_at(&bytes, 0).unwrap();
+        inode.synced_bytes = bytes;
+    }
+
+    fn has_copy_in(&self, bytes: &[u8], is_selected: impl Fn(&Path) -> bool) -> bool {
         let mut files = self.synced_listings.values().flatten();
         files.any(|(path, inode)| {
             is_part_file(path)
+                && is_selected(path)
                 && memchr::memmem::find(&self.inodes[inode].synced_bytes, bytes).is_some()
                 && path.exists()
         })
@@ -132,12 +115,14 @@ impl Disk {
     }
 
     /// Returns whether the fsync of the file or directory behind `link` succeeds.
-    fn sync_path(&mut self, link: &Path) -> bool {
+    pub fn sync_path(&mut self, link: &Path) -> bool {
         if let Some(token) = &self.power_cut {
             token.cancel();
             return false;
         }
-        let (path, is_failing) = (fs::read_link(link).unwrap(), self.is_sync_failing);
+        let path = fs::read_link(link).unwrap();
+        let is_failing =
+            self.errors.should_fail(Call::Sync, || Some(path.clone())) || self.is_sync_failing;
         if link.is_dir() {
             if !is_failing {
                 self.sync_directory(path);

@@ -10,11 +10,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{
-    Random,
-    disk::{Disk, run_on_disk},
-    network::Network,
-};
+use super::{Random, disk::Disk, network::Network, system_calls::run_on_disk};
 use crate::{host::Host, peers::Connection};
 
 /// The scheduling state that all tasks of a process share.

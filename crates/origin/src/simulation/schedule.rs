@@ -1,17 +1,20 @@
 //! Random fault schedules: durability during the faults, and full repair after them.
 
 use std::{
+    collections::BTreeSet,
     hash::{DefaultHasher, Hash, Hasher},
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use livetier_store::Options;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::runtime::Builder;
 
 use super::{
     cluster::{Cluster, Loss, Machine},
     disk::{Image, is_part_file},
+    error_injector::ErrorDuration,
     network::{METHODS, Route},
     publisher::STREAMS,
 };
@@ -58,6 +61,8 @@ enum Fault {
     FailFsync,
     SlowDisk,
     SlowNetwork,
+    /// Some call sites get a transient or a lasting I/O error.
+    FailCalls,
 }
 
 /// Each run scales these weights at random, so that runs differ in kind as well as in order.
@@ -92,7 +97,7 @@ pub fn run_schedule(seed: u64, defect: Option<Defect>) -> Result<Summary> {
         for machine in &schedule.cluster.machines {
             machine.disk.lock().ignores_part_syncs = defect == Some(Defect::IneffectivePartFsync);
         }
-        schedule.inject_faults().await?;
+        schedule.inject_faults(&[]).await?;
         for index in (0..3).filter(|_| defect == Some(Defect::LossOfAllPartFiles)) {
             schedule
                 .edit_disk(index, |image, _| {
@@ -101,6 +106,22 @@ pub fn run_schedule(seed: u64, defect: Option<Defect>) -> Result<Summary> {
                 .await?;
         }
         schedule.check_recovery().await
+    })
+}
+
+/// Like [`run_schedule`], with I/O errors on all origins in addition. Returns their number.
+pub fn run_schedule_with_io_errors(seed: u64) -> Result<usize> {
+    run_in_virtual_time(seed, async |mut schedule| {
+        let disks = (schedule.cluster.machines.each_ref()).map(|machine| machine.disk.clone());
+        for disk in &disks {
+            disk.lock().errors.visited_sites = Some(BTreeSet::new());
+        }
+        schedule.inject_faults(&[(Fault::FailCalls, 80)]).await?;
+        schedule.check_recovery().await?;
+        Ok(disks
+            .iter()
+            .map(|disk| disk.lock().errors.error_count)
+            .sum())
     })
 }
 
@@ -136,6 +157,14 @@ pub fn run_in_virtual_time<T>(
     seed: u64,
     run: impl AsyncFnOnce(Schedule) -> Result<T>,
 ) -> Result<T> {
+    run_with_store_options(seed, None, run)
+}
+
+pub fn run_with_store_options<T>(
+    seed: u64,
+    options: Option<Options>,
+    run: impl AsyncFnOnce(Schedule) -> Result<T>,
+) -> Result<T> {
     let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
     let runtime = Builder::new_current_thread()
         .enable_time()
@@ -143,7 +172,7 @@ pub fn run_in_virtual_time<T>(
         .build()?;
     let result = runtime.block_on(async {
         let schedule = Schedule {
-            cluster: Cluster::start(seed, directory.path()).await?,
+            cluster: Cluster::start(seed, directory.path(), options).await?,
             random: StdRng::seed_from_u64(!seed),
             loss_count: 0,
         };
@@ -153,10 +182,10 @@ pub fn run_in_virtual_time<T>(
 }
 
 impl Schedule {
-    async fn inject_faults(&mut self) -> Result<()> {
+    async fn inject_faults(&mut self, extra_weights: &[(Fault, u32)]) -> Result<()> {
         let weights =
             FAULT_WEIGHTS.map(|(fault, weight)| (fault, weight * self.random.random_range(0..3)));
-        let weights = [&weights[..], &[(Fault::Heal, 40)]].concat();
+        let weights = [&weights[..], &[(Fault::Heal, 40)], extra_weights].concat();
         for index in 0..FAULT_COUNT {
             let (fault, _) = *weights.choose_weighted(&mut self.random, |(_, weight)| *weight)?;
             let describe = || format!("after fault {index}, {fault:?}");
@@ -237,6 +266,14 @@ impl Schedule {
                 self.cut_routes(|route| route.to == index && route.method != METHODS[0])
             }
             Fault::FailFsync => self.cluster.machines[index].disk.lock().is_sync_failing = true,
+            Fault::FailCalls => {
+                let errors = &mut self.cluster.machines[index].disk.lock().errors;
+                let sites = Vec::from_iter(errors.visited_sites.iter().flatten());
+                for &site in sites.sample(&mut self.random, 4) {
+                    let duration = *ErrorDuration::ALL.choose(&mut self.random).unwrap();
+                    errors.pending_errors.push((site.clone(), duration));
+                }
+            }
             Fault::SlowDisk => {
                 let delay = self.choose_duration(&[50, 400, 3000]);
                 *self.cluster.machines[index].max_job_delay.lock() = delay;
