@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 type ChecksumGetter = fn(&NodeStatus) -> Option<&String>;
 
+/// A live stream with lasting errors is stuck once it has had no part for this long.
+const MAX_IDLE_MS: u64 = 10_000;
+
 /// The access rules and addresses that must be equal on all nodes that report them.
 const ACCESS_CHECKSUMS: [(&str, ChecksumGetter); 3] = [
     ("tokens or protected_streams", |status| {
@@ -107,7 +110,7 @@ impl ClusterReport {
     }
 
     /// Whether every node is ready or deliberately drained, all use the same configuration, and no
-    /// stream is degraded.
+    /// stream is degraded or stuck.
     pub fn is_healthy(&self) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
         let has_degraded_stream = statuses
@@ -124,6 +127,30 @@ impl ClusterReport {
             && statuses.into_iter().all(|status| !status.has_reload_failed)
             && has_equal_access
             && !has_degraded_stream
+            && !self.has_stuck_stream()
+    }
+
+    /// Whether some node keeps refusing the encoder of a live stream that does not advance.
+    fn has_stuck_stream(&self) -> bool {
+        let list_encoders = |role| {
+            let nodes = self.nodes.iter().filter(move |node| node.role == role);
+            nodes
+                .flat_map(|node| &node.status)
+                .flat_map(|status| &status.encoders)
+        };
+        let is_idle = |stream: &String| {
+            // Origins report only live streams, and one that has restarted may not know the time.
+            let mut reports = list_encoders(Role::Origin)
+                .filter(|other| other.stream == *stream)
+                .peekable();
+            reports.peek().is_some()
+                && reports
+                    .filter_map(|other| other.idle_ms)
+                    .all(|idle_ms| idle_ms >= MAX_IDLE_MS)
+        };
+        list_encoders(Role::Origin)
+            .chain(list_encoders(Role::Gateway))
+            .any(|encoder| encoder.has_lasting_errors && is_idle(&encoder.stream))
     }
 }
 
@@ -218,6 +245,34 @@ mod tests {
             let report = ClusterReport::new(serde_json::from_value(nodes).unwrap());
             assert_eq!(report.nodes[1].health, Health::Drained);
             assert_eq!(report.nodes[1].problems, expected);
+        }
+    }
+
+    #[test]
+    fn refused_encoder_fails_the_check_only_while_its_live_stream_is_idle() {
+        for (live_stream, idle_ms, has_lasting_errors, is_healthy) in [
+            ("final", Some(10_000), true, false),
+            ("final", None, true, false),
+            ("final", Some(300), true, true),
+            ("final", Some(10_000), false, true),
+            ("other", Some(10_000), true, true),
+        ] {
+            let nodes = json!([
+                {
+                    "name": "origin", "role": "origin", "region": "default", "health": "ready",
+                    "problems": [],
+                    "status": {"encoders": [{"stream": live_stream, "idle_ms": idle_ms}]},
+                },
+                {
+                    "name": "gateway", "role": "gateway", "region": "default", "health": "ready",
+                    "problems": [],
+                    "status": {
+                        "encoders": [{"stream": "final", "has_lasting_errors": has_lasting_errors}],
+                    },
+                },
+            ]);
+            let report = ClusterReport::new(serde_json::from_value(nodes.clone()).unwrap());
+            assert_eq!(report.is_healthy(), is_healthy, "{nodes}");
         }
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use axum::http::StatusCode;
-use livetier_node::{NodeContext, status::EncoderStatus};
+use livetier_node::{ErrorStreak, NodeContext, status::EncoderStatus};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 
@@ -72,6 +72,7 @@ pub(crate) struct Health {
 struct StreamFailures {
     count: u64,
     message: Option<String>,
+    streak: ErrorStreak,
     time: Instant,
 }
 
@@ -168,11 +169,17 @@ impl Health {
         }
         let mut streams = self.streams.lock();
         let count = streams.get(stream).map_or(0, |failures| failures.count) + 1;
+        let mut streak = streams
+            .get(stream)
+            .map(|failures| failures.streak)
+            .unwrap_or_default();
+        streak.record_error(time);
         streams.insert(
             stream.into(),
             StreamFailures {
                 count,
                 message: Some(message.into()),
+                streak,
                 time,
             },
         );
@@ -200,6 +207,7 @@ impl Health {
                 stream: stream.clone(),
                 rejected_requests: failures.count,
                 last_error: failures.message.clone(),
+                has_lasting_errors: failures.streak.is_lasting(Instant::now()),
                 ..EncoderStatus::default()
             };
             (stream.clone(), status)

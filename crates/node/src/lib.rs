@@ -8,6 +8,7 @@ mod certificate;
 mod client;
 mod config;
 mod context;
+mod error_streak;
 mod files;
 mod log_queue;
 mod metrics;
@@ -26,6 +27,7 @@ pub use config::{
     CONFIG_FILE_NAME, CONFIG_VERSION, Config, Listener, NodeConfig, Role, read_text_file,
 };
 pub use context::NodeContext;
+pub use error_streak::ErrorStreak;
 pub use files::{Durability, inherit_owner, replace_file};
 pub use log_queue::flush_logs;
 pub use process::{

@@ -96,6 +96,9 @@ pub struct EncoderStatus {
     pub rejected_requests: u64,
     /// The cause of the latest rejection, until the encoder recovers.
     pub last_error: Option<String>,
+    /// Errors have continued for 10 s, and the latest is less than 10 s old.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_lasting_errors: bool,
     /// A gateway's spool does not advance, or one track is silent while others continue.
     pub is_degraded: bool,
     /// For how long the gateway held the newest published media. Only the stream's writer reports it.

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, time::Instant};
 
-use livetier_node::status::EncoderStatus;
+use livetier_node::{ErrorStreak, status::EncoderStatus};
 use livetier_timeline::{Epoch, Record, Timeline};
 use parking_lot::Mutex;
 
@@ -17,6 +17,7 @@ struct Activity {
     last_part_at: Option<Instant>,
     rejected_count: u64,
     last_error: Option<String>,
+    streak: ErrorStreak,
 }
 
 impl EncoderMonitor {
@@ -37,6 +38,7 @@ impl EncoderMonitor {
         let mut streams = self.0.lock();
         let activity = streams.entry(epoch).or_default();
         activity.rejected_count += 1;
+        activity.streak.record_error(Instant::now());
         let error = &error[..error.floor_char_boundary(MAX_ERROR_BYTES)];
         activity.last_error = Some(error.replace(char::is_control, " "));
     }
@@ -54,6 +56,7 @@ impl EncoderMonitor {
                     .map(|time| time.elapsed().as_millis() as u64),
                 rejected_requests: activity.rejected_count,
                 last_error: activity.last_error,
+                has_lasting_errors: activity.streak.is_lasting(Instant::now()),
                 ..EncoderStatus::default()
             }
         });
