@@ -46,6 +46,19 @@ Of 14 rules removed (`bench/origin/mutate_parts.py`), 13 are detected: 12 by a r
 - Ignoring the pins of the previous process is still not detected, and is not in the list. It needs a restart and two
   collections between a copy and its commit, with no retry. The rule stays.
 
+## I/O errors
+
+The test program also defines `open`, `read`, `write`, `statx` and the other file functions. A call site is a call, the kind of its file and the call before it
+in the same job. One workload reaches 93 sites, and is run again with a transient and with a lasting EIO at each. That takes about 20 s on two cores.
+Another 16 random schedules add such errors to all other faults. Seeds 0 to 119 passed, and did not find the two bugs below.
+
+| Workload | Result |
+|---|---|
+| Only the newest parts have a single copy | 3 of 7 mutations detected, and no bug. An error hits the first file of a scan, whose parts had other copies. |
+| One origin never gets a part, and the error is armed again at the restart (chosen) | 9 of 9 detected, among them the reverts of S3, S4 and S13. It found [S30](s30-corrupt-copy-replaces-unreadable-one.md) and [S31](s31-own-unreadable-copy-counts-as-lost.md). |
+
+`statvfs`, `fadvise` and `fallocate` bypass the C library, and are not failed. Neither are the writes of the stamp, the position and the exclusions, nor the path for a full disk.
+
 ## Found by reading and by other tests
 
 - A read error dropped the copy from the index. The peer got one 500, then 404, and counted the part as lost, while

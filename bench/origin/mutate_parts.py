@@ -96,8 +96,20 @@ IO_ERROR_MUTATIONS = [
     Mutation(
         "prefer the copy in the higher file, although it is corrupt",
         "store/src/directory.rs",
-        "other == location || self.has_intact_copy(checksum)",
-        "other == location",
+        "let indexed_location = self.index.lock().find_location(checksum);",
+        "self.index.lock().insert_entries(&[entry]); let indexed_location = Some(location);",
+    ),
+    Mutation(
+        "replace an unreadable copy with a corrupt one",
+        "store/src/directory.rs",
+        "if has_unreadable_copy {",
+        "if false {",
+    ),
+    Mutation(
+        "count the origin's own unreadable copy as lost",
+        "origin/src/parts/repair.rs",
+        "!origin.parts.store.may_contain(part.checksum)",
+        "true",
     ),
     Mutation(
         "take an unreadable header for the end of a scan",
@@ -135,5 +147,7 @@ TESTS = "-p livetier-origin --lib seeded_"
 SEED_RANGES = ("0..8", "8..64", "64..256", "256..1000")
 
 if __name__ == "__main__":
-    io_error_suite = Suite(IO_ERROR_MUTATIONS, "crates", "-p livetier-origin --lib error_at_each_call_site")
+    io_error_suite = Suite(
+        IO_ERROR_MUTATIONS, "crates", "-p livetier-origin --lib error_at_each_call_site"
+    )
     sys.exit(run_suites(Suite(MUTATIONS, "crates", TESTS, SEED_RANGES), io_error_suite))

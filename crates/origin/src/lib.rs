@@ -55,6 +55,11 @@ pub async fn run(context: NodeContext) -> Result<()> {
             driver.mark_possible_backup(BackupEvidence::CopiedFiles);
         }
     }
+    // With a copy of its earlier log, release 0.1.0 would give new parts the URIs of this one's.
+    let write_marker = |origin: &Origin| origin.parts.store.write_upgrade_marker();
+    if let Err(error) = origin.run_blocking(write_marker).await {
+        tracing::warn!(%error, "cannot mark data_dir as upgraded");
+    }
     status::register_reports(&origin);
 
     let mut tasks = JoinSet::new();

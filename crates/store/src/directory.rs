@@ -1,13 +1,13 @@
 //! Keeps the index in agreement with the files of the directory.
 
 use std::{
-    fs,
+    fs::{self, File},
     io::{self, ErrorKind},
 };
 
 use crate::{
     Store,
-    format::{self, FileId},
+    format::{self, Entry, FileId},
 };
 
 impl Store {
@@ -42,6 +42,12 @@ impl Store {
         Ok(())
     }
 
+    /// Makes release 0.1.0 refuse this directory. It needs no free block.
+    pub fn write_upgrade_marker(&self) -> io::Result<()> {
+        File::create(self.directory.join(format::UPGRADE_MARKER_NAME))?;
+        File::open(&self.directory)?.sync_all()
+    }
+
     /// Whether a file could not be read to its end. It may hold parts that are not indexed.
     pub fn has_unloaded_files(&self) -> bool {
         self.index.lock().files.has_unloaded_files()
@@ -55,17 +61,13 @@ impl Store {
     fn load_file(&self, file: FileId) {
         let is_first_attempt = self.index.lock().files.begin_loading(file);
         let mut entries = Vec::new();
-        let result = fs::metadata(file.to_data_path(&self.directory)).and_then(|metadata| {
+        let mut result = fs::metadata(file.to_data_path(&self.directory)).and_then(|metadata| {
             self.index.lock().files.resize_file(file, metadata.len());
             format::load_entries(&self.directory, file, &mut entries)
         });
-        for entry @ (checksum, location) in entries {
-            // One of two copies may be the replacement of the other, whatever their order.
-            let indexed_location = self.index.lock().find_location(checksum);
-            let is_stored = indexed_location
-                .is_some_and(|other| other == location || self.has_intact_copy(checksum));
-            if !is_stored {
-                self.index.lock().insert_entries(&[entry]);
+        for entry in entries {
+            if let Err(error) = self.load_entry(entry) {
+                result = Err(error);
             }
         }
         match result {
@@ -78,5 +80,25 @@ impl Store {
             }
             Err(_) => {}
         }
+    }
+
+    /// One of two copies may be the replacement of the other, whatever their order. Fails if neither
+    /// can be read, so that their files are kept.
+    fn load_entry(&self, entry @ (checksum, location): Entry) -> io::Result<()> {
+        let indexed_location = self.index.lock().find_location(checksum);
+        if indexed_location.is_some_and(|other| other == location || self.has_intact_copy(checksum))
+        {
+            return Ok(());
+        }
+        let has_unreadable_copy = self.index.lock().find_location(checksum).is_some();
+        if has_unreadable_copy {
+            let data = File::open(location.file.to_data_path(&self.directory))?;
+            match format::read_part(&data, checksum, location) {
+                Err(error) if format::is_corruption(error.kind()) => return Ok(()),
+                result => result?,
+            };
+        }
+        self.index.lock().insert_entries(&[entry]);
+        Ok(())
     }
 }

@@ -167,6 +167,12 @@ impl Store {
         self.index.lock().find_readable_location(checksum).is_some()
     }
 
+    /// Whether the files can hold a copy, also one that cannot be read now. It performs no I/O.
+    pub fn may_contain(&self, checksum: Checksum) -> bool {
+        let index = self.index.lock();
+        index.find_location(checksum).is_some() || index.files.has_unloaded_files()
+    }
+
     /// Returns the copy that [`Self::contains`] reports. It performs no I/O.
     pub fn find_copy(&self, checksum: Checksum) -> Option<StoredCopy> {
         let location = self.index.lock().find_readable_location(checksum)?;

@@ -3,11 +3,14 @@
 Promise: P1c; CHANGELOG.md, "Going back to 0.1.0".
 LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: upgrade, publish, go back by the documented steps, and publish. `--control` publishes nothing in between.
-`--restore-logs` puts copies of `log/` back instead, which the document forbids, and fails.
-Expected: no URI is acknowledged for two bodies, and the edge serves the new parts.
+The document forbids two other ways. `--restore-logs` puts copies of `log/` back, and `--restore-directories` copies of
+the whole `data_dir`, which fails.
+Expected: the origins refuse to start, or no URI is acknowledged for two bodies and the edge serves the new parts.
 """
 
 from operator_procedure_support import *
+
+RESTORED_PATH = "log" if "--restore-logs" in sys.argv else "." if "--restore-directories" in sys.argv else None
 
 
 def find_violations(deployment: Deployment) -> list[str]:
@@ -26,8 +29,7 @@ def find_violations(deployment: Deployment) -> list[str]:
             bodies[publisher.send_ingest(f"/tracks/v0/parts/{msn}/{part}?{query}", body).headers["location"]] = body
         return bodies
 
-    def start_release() -> None:
-        start_nodes(deployment, ORIGINS)
+    def restart_caches() -> None:
         restart_nodes(deployment, ["shield-1", "edge-1"])
         deployment.require_ready()
 
@@ -35,20 +37,26 @@ def find_violations(deployment: Deployment) -> list[str]:
     deployment.apply_changes()
     stop_nodes(deployment, ORIGINS)
     for name in ORIGINS:
-        shutil.copytree(get_data_directory(deployment, name) / "log", deployment.directory / f"log-{name}")
-    start_release()
+        shutil.copytree(get_data_directory(deployment, name), deployment.directory / f"copy-{name}")
+    start_nodes(deployment, ORIGINS)
+    restart_caches()
     upgraded_bodies = publish_parts(0 if IS_CONTROL else 18)
     use_previous_release(deployment)
     stop_nodes(deployment, ORIGINS)
     for name in ORIGINS:
         data_directory = get_data_directory(deployment, name)
-        if "--restore-logs" in sys.argv:
-            shutil.rmtree(data_directory / "log")
-            shutil.copytree(deployment.directory / f"log-{name}", data_directory / "log")
+        if RESTORED_PATH:
+            shutil.rmtree(data_directory / RESTORED_PATH)
+            shutil.copytree(deployment.directory / f"copy-{name}" / RESTORED_PATH, data_directory / RESTORED_PATH)
         else:
             data_directory.rename(data_directory.with_suffix(".upgraded"))
-    start_release()
-    if "--restore-logs" not in sys.argv:
+    start_nodes(deployment, ORIGINS)
+    processes = [deployment.get_process(deployment.nodes[name]) for name in ORIGINS]
+    if RESTORED_PATH and wait_until(lambda: all(process.poll() for process in processes), 3):
+        log_event("the origins refuse to start")
+        return []
+    restart_caches()
+    if not RESTORED_PATH:
         Publisher(deployment).stop()
     new_bodies = publish_parts(18)
     if count := len(new_bodies.keys() & upgraded_bodies.keys()):

@@ -211,7 +211,10 @@ async fn repair_batch(origin: &Arc<Origin>, batch: &[(PartKey, Part)]) -> Vec<(P
                 fetched_keys.push(key);
                 fetched.push((part.checksum, bytes));
             }
-            Err(error) if error.kind() == ErrorKind::NotFound => {
+            Err(error)
+                if error.kind() == ErrorKind::NotFound
+                    && !origin.parts.store.may_contain(part.checksum) =>
+            {
                 failures.push((key, Failure::NoCopy))
             }
             Err(_) => failures.push((key, Failure::Fetch)),

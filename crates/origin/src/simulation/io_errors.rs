@@ -3,10 +3,12 @@
 //! "Could not read" must mean neither "present" nor "absent". So the workload checks that a ready
 //! origin has replaced its unreadable copies, and then makes that origin's copies the only ones.
 
-use std::{collections::BTreeSet, fs, time::Duration};
+use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use http::Method;
+use axum::Router;
+use bytes::Bytes;
+use http::{Method, StatusCode};
 use livetier_store::Options;
 use livetier_timeline::Checksum;
 use rayon::prelude::*;
@@ -15,7 +17,7 @@ use super::{
     cluster::{Cluster, Loss, Machine},
     disk::{Image, is_part_file},
     error_injector::{CallSite, ErrorDuration},
-    schedule::{Schedule, run_with_store_options},
+    schedule::run_with_store_options,
     system_calls::{Call, run_on_disk},
 };
 
@@ -23,7 +25,7 @@ use super::{
 const FAULTY: usize = 0;
 /// The origin that loses its disk.
 const REPLACED: usize = 1;
-/// The origin that lacks the newest parts at that time.
+/// The origin that has no part until then.
 const LAGGING: usize = 2;
 /// Files of a few parts, which are sealed soon, and compacted in several batches.
 const STORE_OPTIONS: Options = Options {
@@ -39,7 +41,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[test]
 fn error_at_each_call_site_loses_no_part() {
-    let sites = run_workload(None).unwrap();
+    let [early_sites, mut sites] =
+        [false, true].map(|has_idle_period| run_workload(None, has_idle_period).unwrap());
+    sites.extend(early_sites.iter().cloned());
     let calls = BTreeSet::from_iter(sites.iter().map(|site| (site.call, &site.file_kind[..])));
     println!("{} call sites", sites.len());
     for expected in [
@@ -64,7 +68,12 @@ fn error_at_each_call_site_loses_no_part() {
     let failures: Vec<_> = Vec::from_iter(errors)
         .into_par_iter()
         .filter_map(|error| {
-            let failure = run_workload(Some(error.clone())).err()?;
+            // The idle period takes most of the time, and matters only to the scrub and the collection.
+            let (site, _) = &error;
+            let is_part_read =
+                matches!(site.call, Call::Open | Call::Read) && site.file_kind.ends_with(".parts");
+            let has_idle_period = is_part_read || !early_sites.contains(site);
+            let failure = run_workload(Some(error.clone()), has_idle_period).err()?;
             Some(format!("{error:?}: {failure}"))
         })
         .collect();
@@ -77,28 +86,48 @@ fn error_at_each_call_site_loses_no_part() {
 }
 
 /// Returns the call sites that the faulty origin has reached. Up to `error`, all runs are equal.
-fn run_workload(error: Option<(CallSite, ErrorDuration)>) -> Result<BTreeSet<CallSite>> {
+fn run_workload(
+    error: Option<(CallSite, ErrorDuration)>,
+    has_idle_period: bool,
+) -> Result<BTreeSet<CallSite>> {
     run_with_store_options(0, Some(STORE_OPTIONS), async |mut schedule| {
         let disk = schedule.cluster.machines[FAULTY].disk.clone();
         disk.lock().errors.visited_sites = Some(BTreeSet::new());
         disk.lock().errors.pending_errors.extend(error.clone());
 
-        // The first repair opens a file that is older than the files of later uploads.
-        schedule.cut_routes(|route| route.to == FAULTY && route.method == Method::PUT);
-        run_for_parts(&mut schedule.cluster, 2).await?;
-        run_for(&mut schedule.cluster, Duration::from_millis(300)).await?;
-        schedule.cluster.network.cuts.lock().clear();
-        run_for_parts(&mut schedule.cluster, 20).await?;
-        check_unreadable_copies(&mut schedule.cluster).await?;
-        lose_other_copies(&mut schedule).await?;
-        check_recovery(&mut schedule.cluster).await?;
+        // The lagging origin gets no bytes, neither from its peers nor from a publisher.
+        schedule.cut_routes(|route| route.to == LAGGING && route.method != Method::POST);
+        if let Some(server) = &mut schedule.cluster.network.servers.lock()[LAGGING] {
+            server.ingest = Router::new().fallback(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        let cluster = &mut schedule.cluster;
+        run_for_parts(cluster, 24).await?;
+        if has_idle_period {
+            check_unreadable_copies(cluster).await?;
+        }
+        // The second replacement goes to a file that is older than that of the corrupt copy.
+        repair_corrupt_copy(cluster).await?;
+        run_for_parts(cluster, 24).await?;
+        cluster.publishers.pause_for(Duration::from_secs(4));
+        let stale_index = repair_corrupt_copy(cluster).await?;
+        // The caches in memory would still supply the bytes.
+        for index in 0..3 {
+            cluster.kill_origin(index).await;
+        }
+        // Index files are not synced, so an update can be lost.
+        if let Some((path, bytes)) = stale_index {
+            fs::write(path, bytes)?;
+        }
+        disk.lock().errors.pending_errors = Vec::from_iter(error.clone());
+        lose_other_copies(cluster).await?;
+        let sites = disk.lock().errors.visited_sites.take().unwrap();
+        check_recovery(cluster).await?;
 
-        let errors = &mut disk.lock().errors;
         ensure!(
-            error.is_none() || errors.error_count > 0,
+            error.is_none() || disk.lock().errors.error_count > 0,
             "the site was not reached"
         );
-        Ok(errors.visited_sites.take().unwrap())
+        Ok(sites)
     })
 }
 
@@ -118,67 +147,71 @@ async fn check_unreadable_copies(cluster: &mut Cluster) -> Result<()> {
     run_for(cluster, COLLECTION_DURATION - SCRUB_DURATION * 2).await
 }
 
-/// Restarts the faulty origin while it has the only copies of some parts, one of them a repaired one.
-async fn lose_other_copies(schedule: &mut Schedule) -> Result<()> {
-    schedule.cut_routes(|route| route.to == LAGGING && route.method != Method::POST);
-    let cluster = &mut schedule.cluster;
-    run_for_parts(cluster, 12).await?;
-    cluster.publishers.pause_for(Duration::from_secs(10));
-    run_for(cluster, Duration::from_secs(1)).await?;
+/// Starts the origins while the faulty one has the only copy of each part.
+async fn lose_other_copies(cluster: &mut Cluster) -> Result<()> {
     cluster.check_all_copies()?;
-    if let Some(bytes) = corrupt_newest_copy(cluster) {
-        let has_copy = |cluster: &Cluster| {
-            let disk = cluster.machines[FAULTY].disk.lock();
-            disk.has_synced_copy(&bytes)
-        };
-        // Disks are lost one at a time, so the error ends if it prevents the repair.
-        if !cluster.run_until(Duration::from_secs(3), has_copy).await? {
-            cluster.machines[FAULTY].disk.lock().errors.clear_errors();
-            ensure!(cluster.run_until(RECOVERY_TIMEOUT, has_copy).await?);
-        }
-    }
-    // The caches in memory would still supply the bytes.
-    for index in 0..3 {
-        cluster.kill_origin(index).await;
-    }
     cluster.loss = Some(Loss::Replaced { index: REPLACED });
     let disk = &cluster.machines[REPLACED].disk;
     disk.lock().restore_image(&Image::new());
+    cluster.network.cuts.lock().clear();
     for index in 0..3 {
         cluster.start_origin(index).await?;
     }
-    run_for(cluster, Duration::from_secs(3)).await
+    run_for(cluster, Duration::from_secs(3)).await?;
+    let origin = cluster.machines[FAULTY].origin.clone().unwrap();
+    if origin.parts.store.has_unloaded_files() {
+        cluster.publishers.pause_for(COLLECTION_DURATION);
+        run_for(cluster, COLLECTION_DURATION).await?;
+    }
+    Ok(())
 }
 
-/// Changes one part that the lagging origin lacks, and has a read find that. Returns its bytes.
-fn corrupt_newest_copy(cluster: &Cluster) -> Option<Vec<u8>> {
-    let [machine, lagging] = [FAULTY, LAGGING].map(|index| &cluster.machines[index]);
-    let origin = machine.origin.as_ref()?;
-    let directory = origin.context.node().data_dir.join("parts");
-    let paths = fs::read_dir(directory).ok()?.flatten();
-    let paths = BTreeSet::from_iter(paths.map(|entry| entry.path()));
-    let paths = paths.iter().rev().filter(|path| is_part_file(path));
-    for (path, mut content) in paths.map(|path| (path, fs::read(path).unwrap())) {
-        for part in cluster.list_unexpired_parts() {
-            if part.stream != "expiring"
-                && let Some(offset) = memchr::memmem::find(&content, &part.bytes)
-                && !lagging.disk.lock().has_synced_copy(&part.bytes)
-            {
-                content[offset..][..part.bytes.len()].fill(0);
-                machine.disk.lock().overwrite_file(path, content);
-                let checksum = Checksum::compute(&part.bytes);
-                let _ = run_on_disk(&machine.disk, || origin.parts.store.get(checksum));
-                return Some(part.bytes.to_vec());
-            }
-        }
+/// Corrupts a part of the newest sealed file, and waits for its repair. Returns the path of that
+/// file's index, and its previous content.
+async fn repair_corrupt_copy(cluster: &mut Cluster) -> Result<Option<(PathBuf, Vec<u8>)>> {
+    let Some((path, offset, bytes)) = find_sealed_part(cluster) else {
+        return Ok(None);
+    };
+    let (machine, index_path) = (&cluster.machines[FAULTY], path.with_extension("index"));
+    let (mut content, index) = (fs::read(&path)?, fs::read(&index_path)?);
+    content[offset..][..bytes.len()].fill(0);
+    machine.disk.lock().overwrite_file(&path, content);
+    let (disk, origin) = (machine.disk.clone(), machine.origin.clone().unwrap());
+    let _ = run_on_disk(&disk, || origin.parts.store.get(Checksum::compute(&bytes)));
+    let has_copy = |_: &Cluster| disk.lock().has_synced_copy(&bytes);
+    cluster.loss = Some(Loss::Corrupted { scrubbed_at: None });
+    // Disks are lost one at a time, so the error ends if it prevents the repair.
+    if !cluster.run_until(Duration::from_secs(3), has_copy).await? {
+        disk.lock().errors.clear_errors();
+        let is_repaired = cluster.run_until(RECOVERY_TIMEOUT, has_copy).await?;
+        ensure!(is_repaired, "a corrupt copy is not replaced");
     }
-    None
+    cluster.loss = None;
+    Ok(Some((index_path, index)))
+}
+
+/// Returns the file, the offset and the bytes of an acknowledged part that does not expire.
+fn find_sealed_part(cluster: &Cluster) -> Option<(PathBuf, usize, Bytes)> {
+    let origin = cluster.machines[FAULTY].origin.as_ref()?;
+    let entries = fs::read_dir(origin.context.node().data_dir.join("parts")).ok()?;
+    let paths = BTreeSet::from_iter(entries.flatten().map(|entry| entry.path()));
+    let is_sealed = |path: &PathBuf| {
+        is_part_file(path)
+            && fs::read(path.with_extension("index")).is_ok_and(|index| !index.is_empty())
+    };
+    paths.into_iter().rev().filter(is_sealed).find_map(|path| {
+        let content = fs::read(&path).unwrap();
+        let mut parts = (cluster.acknowledged.iter()).filter(|part| part.stream != "expiring");
+        parts.find_map(|part| {
+            let offset = memchr::memmem::find(&content, &part.bytes)?;
+            Some((path.clone(), offset, part.bytes.clone()))
+        })
+    })
 }
 
 /// Once the error has ended, every origin must get every part without a further restart.
 async fn check_recovery(cluster: &mut Cluster) -> Result<()> {
     cluster.heal_faults().await?;
-    cluster.publishers.pause_for(Duration::ZERO);
     let part_count = cluster.acknowledged.len();
     let has_recovered = |cluster: &Cluster| {
         cluster.acknowledged.len() > part_count

@@ -110,6 +110,25 @@ fn replacement_of_a_corrupt_copy_survives_reopening() {
 }
 
 #[test]
+fn corrupt_copy_does_not_replace_an_unreadable_one_when_reopening() {
+    let directory = tempdir().unwrap();
+    let store = create_store(directory.path(), 0);
+    let repair_part =
+        |seed| store.put_bulk(&[(compute_checksum(seed), vec![seed; PART_BYTES].into())]);
+    repair_part(9).unwrap();
+    (0..4).for_each(|seed| put_part(&store, seed).unwrap());
+    edit_file(&get_data_path(directory.path(), 1), |bytes| bytes[100] ^= 1);
+    store.get(compute_checksum(0)).unwrap_err();
+    repair_part(0).unwrap();
+    // This seals the replacement's file, which the next start then does not scan.
+    create_store(directory.path(), 0);
+    FAILING_OFFSET.set(Some(1040));
+    let reopened = create_store(directory.path(), 0);
+    FAILING_OFFSET.set(None);
+    assert_stored(&reopened, 0..4);
+}
+
+#[test]
 fn known_corrupt_copy_does_not_count_after_reopening() {
     let directory = tempdir().unwrap();
     let store = create_store(directory.path(), 4);
