@@ -11,6 +11,7 @@ mod metrics;
 mod parts;
 mod peers;
 mod rewind;
+mod rewind_budget;
 #[cfg(all(test, target_os = "linux"))]
 mod simulation;
 mod source;

@@ -10,10 +10,11 @@ use livetier_store::StoredCopy;
 use livetier_wire::ConnectionMap;
 use tokio::{
     runtime::{Builder, Handle},
-    sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::rewind_budget::RewindBudget;
 
 /// A ninth of the CPU share of other threads. Linux derives the I/O priority from it too.
 const NICE_INCREMENT: i32 = 10;
@@ -23,21 +24,11 @@ const READ_TIMEOUT: Duration = Duration::from_millis(60);
 const MAX_SENDING_THREADS: usize = 2;
 /// Few, so that rewinds never fill the disk's queue ahead of an fsync.
 const MAX_READING_THREADS: usize = 4;
-/// The parts that have been read for one connection, and not yet written to its socket.
-const CONNECTION_BUDGET_BYTES: u32 = 4 << 20;
 
 pub(crate) struct RewindThreads {
     pub runtime: Handle,
     /// By connection, so that a stalled shield blocks neither the others nor its own next process.
-    budgets: ConnectionMap<Semaphore>,
-}
-
-/// A share of a connection's budget.
-pub(crate) struct Reservation(OwnedSemaphorePermit);
-
-struct ReservedBytes {
-    bytes: Bytes,
-    _permit: OwnedSemaphorePermit,
+    budgets: ConnectionMap<RewindBudget>,
 }
 
 impl RewindThreads {
@@ -56,13 +47,8 @@ impl RewindThreads {
         })
     }
 
-    /// Waits until the connection has room for a part of `length` bytes.
-    pub async fn reserve_memory(&self, connection_id: u64, length: u32) -> Reservation {
-        let budget = self.budgets.get_or_create(connection_id, || {
-            Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize))
-        });
-        let permit = budget.acquire_many_owned(length.min(CONNECTION_BUDGET_BYTES));
-        Reservation(permit.await.expect("the semaphore is never closed"))
+    pub fn get_budget(&self, connection_id: u64) -> Arc<RewindBudget> {
+        self.budgets.get_or_create(connection_id, Arc::default)
     }
 
     /// Returns `None` if `copy` is bad, has moved, or is not read within [`READ_TIMEOUT`].
@@ -73,22 +59,6 @@ impl RewindThreads {
         });
         let result = timeout(READ_TIMEOUT, AbortOnDropHandle::new(task)).await;
         result.ok()?.ok()?.ok()
-    }
-}
-
-impl Reservation {
-    /// The reservation then lasts until the last slice of the result is dropped.
-    pub fn attach_to_bytes(self, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(ReservedBytes {
-            bytes,
-            _permit: self.0,
-        })
-    }
-}
-
-impl AsRef<[u8]> for ReservedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
     }
 }
 

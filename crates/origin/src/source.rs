@@ -14,7 +14,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Origin, log::Operation, peers::Urgency, rewind::RewindThreads};
+use crate::{
+    Origin, log::Operation, peers::Urgency, rewind::RewindThreads,
+    rewind_budget::find_large_segment,
+};
 
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// After this time, a read from the local disk is also sent to the peers.
@@ -53,10 +56,12 @@ impl OriginSource {
         let bytes = match request.priority {
             Priority::Live | Priority::Join => self.read_any_copy(&part, Urgency::Live).await?,
             Priority::Rewind => {
-                let reservation = self
-                    .rewinds
-                    .reserve_memory(caller.connection_id, part.length)
-                    .await;
+                let large_segment = find_large_segment(
+                    self.origin.log.read_state().sequencer.timeline(),
+                    request.key,
+                );
+                let budget = self.rewinds.get_budget(caller.connection_id);
+                let reservation = budget.reserve_memory(part.length, large_segment).await;
                 reservation.attach_to_bytes(self.read_for_rewind(&part).await?)
             }
         };
@@ -80,7 +85,7 @@ impl OriginSource {
         {
             return Ok(bytes);
         }
-        self.read_any_copy(part, Urgency::Bulk).await
+        self.read_any_copy(part, Urgency::Rewind).await
     }
 
     async fn read_any_copy(&self, part: &Part, urgency: Urgency) -> Result<Bytes, FetchError> {

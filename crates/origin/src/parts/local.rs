@@ -32,6 +32,8 @@ pub(crate) struct StagedParts {
     pub parts: Arc<[(Checksum, Bytes)]>,
     /// When the proposal expires, by the replicated clock.
     pub pinned_until_ms: u64,
+    /// This origin had all the bytes already, so its peers probably have them too.
+    pub is_repeated: bool,
 }
 
 /// Bounds the memory that a slow disk or a silent peer can hold.
@@ -81,13 +83,30 @@ impl Origin {
         } else {
             self.run_blocking(|_| parts.collect()).await
         };
+        let mut is_repeated = true;
         for (checksum, bytes) in parts.iter() {
-            self.parts.cache.lock().insert_part(*checksum, bytes);
+            is_repeated &= !self.parts.cache.lock().insert_part(*checksum, bytes);
         }
         StagedParts {
             parts,
             pinned_until_ms,
+            is_repeated,
         }
+    }
+
+    /// Returns `None` unless the cache has the bytes of all `checksums`.
+    pub fn stage_cached_parts(
+        &self,
+        checksums: &[Checksum],
+        pinned_until_ms: u64,
+    ) -> Option<StagedParts> {
+        let cache = self.parts.cache.lock();
+        let find_part = |checksum: &Checksum| Some((*checksum, cache.parts.get(checksum)?.clone()));
+        Some(StagedParts {
+            parts: checksums.iter().map(find_part).collect::<Option<_>>()?,
+            pinned_until_ms,
+            is_repeated: true,
+        })
     }
 
     /// Returns when `staged` is synced on this origin.
@@ -115,7 +134,7 @@ impl Origin {
         }
         let reads = match urgency {
             Urgency::Live => &self.parts.live_reads,
-            Urgency::Bulk => &self.parts.bulk_reads,
+            Urgency::Rewind | Urgency::Bulk => &self.parts.bulk_reads,
         };
         let permit = reads.clone().acquire_owned().await;
         self.run_blocking(move |origin| {
@@ -194,8 +213,10 @@ impl LocalParts {
 }
 
 impl Cache {
-    fn insert_part(&mut self, checksum: Checksum, bytes: &Bytes) {
-        if self.parts.insert(checksum, bytes.clone()).is_none() {
+    /// Returns whether the part is new.
+    fn insert_part(&mut self, checksum: Checksum, bytes: &Bytes) -> bool {
+        let is_new = self.parts.insert(checksum, bytes.clone()).is_none();
+        if is_new {
             self.order.push_back(checksum);
             self.total_bytes += bytes.len();
         }
@@ -204,5 +225,6 @@ impl Cache {
         {
             self.total_bytes -= self.parts.remove(&oldest).map_or(0, |bytes| bytes.len());
         }
+        is_new
     }
 }

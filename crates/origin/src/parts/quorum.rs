@@ -81,7 +81,7 @@ impl Origin {
         let mut fetches = FuturesUnordered::from_iter([first]);
         let early_result = match urgency {
             Urgency::Live => None,
-            Urgency::Bulk => timeout(BULK_HEDGE_DELAY, fetches.next())
+            Urgency::Rewind | Urgency::Bulk => timeout(BULK_HEDGE_DELAY, fetches.next())
                 .await
                 .ok()
                 .flatten(),
@@ -130,7 +130,11 @@ impl Origin {
             let permit = self.parts.write_budget.reserve_write(&staged).await;
             tokio::spawn(async move { origin.write_local_parts(staged, permit).await })
         } else {
-            let permit = self.peers.get_peer(id).reserve_write(&staged).await;
+            let peer = self.peers.get_peer(id);
+            if staged.is_repeated && peer.write_cached_parts(&staged).await.is_ok() {
+                return Ok(());
+            }
+            let permit = peer.reserve_write(&staged).await;
             tokio::spawn(async move { origin.peers.get_peer(id).write_parts(staged, permit).await })
         };
         task.await?.map_err(|error| {

@@ -13,7 +13,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH, connection::Connection};
+use super::{CACHED_PARTS_PATH, MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH, connection::Connection};
 use crate::{
     host::Host,
     log::MAX_QUORUM_TIMEOUT,
@@ -28,16 +28,18 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
 pub(crate) enum Urgency {
     Live,
-    /// Repair and rewind.
+    Rewind,
+    /// Repair.
     Bulk,
 }
 
-/// Three connections keep heartbeats from queueing behind media, and live media behind repair.
+/// Four connections keep heartbeats from queueing behind media, and viewers' media behind repair.
 pub(crate) struct Peer {
     pub name: String,
     messages: broadcast::Sender<Bytes>,
     control: Box<dyn Connection>,
     live: Box<dyn Connection>,
+    rewind: Box<dyn Connection>,
     bulk: Box<dyn Connection>,
     write_budget: WriteBudget,
 }
@@ -48,6 +50,7 @@ impl Peer {
             messages: broadcast::Sender::new(MESSAGE_QUEUE_LENGTH),
             control: host.open_connection(&name),
             live: host.open_connection(&name),
+            rewind: host.open_connection(&name),
             bulk: host.open_connection(&name),
             write_budget: WriteBudget::default(),
             name,
@@ -76,10 +79,23 @@ impl Peer {
         timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
     }
 
+    /// Like [`Self::write_parts`], but sends only the checksums. Fails if the peer lacks the bytes.
+    pub async fn write_cached_parts(&self, staged: &StagedParts) -> io::Result<()> {
+        let path = format!(
+            "{CACHED_PARTS_PATH}?pinned_until_ms={}",
+            staged.pinned_until_ms
+        );
+        let checksums = Vec::from_iter(staged.parts.iter().map(|(checksum, _)| *checksum));
+        let body = postcard::to_vec(&checksums).expect("checksums can be serialized");
+        let request = self.live.send_request(Method::PUT, &path, body.into());
+        timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
+    }
+
     /// The caller must verify the bytes. A peer without them gives [`io::ErrorKind::NotFound`].
     pub async fn fetch_part(&self, checksum: Checksum, urgency: Urgency) -> io::Result<Bytes> {
         let connection = match urgency {
             Urgency::Live => &self.live,
+            Urgency::Rewind => &self.rewind,
             Urgency::Bulk => &self.bulk,
         };
         let path = format!("{PARTS_PATH}/{checksum}?urgency={urgency:?}");

@@ -21,6 +21,7 @@ const VERSION_PATH: &str = "/v2";
 const MESSAGES_PATH: &str = "/v2/messages";
 const SNAPSHOT_PATH: &str = "/v2/snapshot";
 const PARTS_PATH: &str = "/v2/parts";
+const CACHED_PARTS_PATH: &str = "/v2/cached-parts";
 const VERSION_ERROR: &str = "one origin has replication protocol version 2 and the other does not; \
                              upgrade all origins to one release";
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;

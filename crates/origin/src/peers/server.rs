@@ -25,10 +25,13 @@ use tokio_util::{
 };
 
 use super::{
-    CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH,
-    STREAM_WINDOW_BYTES, Urgency, VERSION_ERROR, VERSION_PATH, limit_unsent_bytes,
+    CACHED_PARTS_PATH, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH,
+    SNAPSHOT_PATH, STREAM_WINDOW_BYTES, Urgency, VERSION_ERROR, VERSION_PATH, limit_unsent_bytes,
 };
-use crate::{Origin, parts::is_disk_full};
+use crate::{
+    Origin,
+    parts::{StagedParts, is_disk_full},
+};
 
 /// The largest upload, with room for the checksums and lengths of a batch.
 const MAX_BODY_BYTES: usize = MAX_PART_BYTES as usize + (64 << 10);
@@ -55,6 +58,7 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(SNAPSHOT_PATH, get(get_snapshot))
         .route(&format!("{PARTS_PATH}/{{checksum}}"), get(get_part))
         .route(PARTS_PATH, put(put_parts))
+        .route(CACHED_PARTS_PATH, put(put_cached_parts))
         .fallback((StatusCode::UPGRADE_REQUIRED, VERSION_ERROR))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(origin)
@@ -145,10 +149,7 @@ async fn put_parts(
     Query(query): Query<WriteQuery>,
     body: Bytes,
 ) -> PeerResult<()> {
-    if origin.log.get_status().has_diverged() {
-        let message = "this origin's log is not that of its peers";
-        return Err((StatusCode::CONFLICT, message.into()));
-    }
+    reject_if_diverged(&origin)?;
     let create_error = || {
         (
             StatusCode::BAD_REQUEST,
@@ -167,6 +168,36 @@ async fn put_parts(
     {
         return Err(create_error());
     }
+    write_parts(&origin, staged).await
+}
+
+async fn put_cached_parts(
+    State(origin): State<Arc<Origin>>,
+    Query(query): Query<WriteQuery>,
+    body: Bytes,
+) -> PeerResult<()> {
+    reject_if_diverged(&origin)?;
+    let checksums: Vec<Checksum> = postcard::from_bytes(&body).map_err(|_| {
+        (
+            StatusCode::BAD_REQUEST,
+            "the body is not a list of checksums".into(),
+        )
+    })?;
+    let staged = origin
+        .stage_cached_parts(&checksums, query.pinned_until_ms)
+        .ok_or_else(|| (StatusCode::NOT_FOUND, "a part is not in the cache".into()))?;
+    write_parts(&origin, staged).await
+}
+
+fn reject_if_diverged(origin: &Origin) -> PeerResult<()> {
+    if origin.log.get_status().has_diverged() {
+        let message = "this origin's log is not that of its peers";
+        return Err((StatusCode::CONFLICT, message.into()));
+    }
+    Ok(())
+}
+
+async fn write_parts(origin: &Arc<Origin>, staged: StagedParts) -> PeerResult<()> {
     let permit = origin.parts.write_budget.reserve_write(&staged).await;
     origin
         .write_local_parts(staged, permit)

@@ -4,12 +4,14 @@ use std::{io, time::Duration};
 
 use anyhow::{Result, ensure};
 use http::Method;
+use livetier_timeline::Checksum;
 use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
 };
 
 use super::{cluster::Cluster, disk::Image, network::Route, schedule::run_in_virtual_time};
+use crate::peers::Urgency;
 
 const BODY: &[u8] = b"<the part under test>";
 
@@ -76,4 +78,57 @@ fn failed_copy_is_repeated_or_reported_while_one_origin_is_down() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn hedged_upload_sends_its_bytes_only_to_a_peer_that_lacks_them() {
+    const PART_BYTES: u64 = 10_000;
+    run_without_publishers(async |mut cluster| {
+        let body = vec![7; PART_BYTES as usize];
+        let count_transfers = async |cluster: &Cluster, index: usize| {
+            let origin = cluster.machines[index].origin.as_ref().unwrap();
+            let staged = origin
+                .stage_parts(vec![body.clone().into()], u64::MAX)
+                .await;
+            origin.write_to_quorum(&staged).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+            std::mem::take(&mut *cluster.network.request_bytes.lock()) / PART_BYTES
+        };
+        *cluster.network.request_bytes.lock() = 0;
+        assert_eq!(count_transfers(&cluster, 0).await, 2);
+        assert_eq!(count_transfers(&cluster, 1).await, 0);
+
+        cluster.kill_origin(0).await;
+        cluster.kill_origin(2).await;
+        cluster.machines[2].disk.lock().restore_image(&Image::new());
+        cluster.start_origin(2).await?;
+        assert_eq!(count_transfers(&cluster, 1).await, 1);
+        ensure!(cluster.machines[2].disk.lock().has_synced_copy(&body));
+        Ok(())
+    });
+}
+
+#[test]
+fn rewind_does_not_wait_behind_a_refill() {
+    run_in_virtual_time(0, async |schedule| {
+        let mut cluster = schedule.cluster;
+        cluster
+            .run_until(Duration::from_secs(10), |_| false)
+            .await?;
+        cluster.kill_origin(0).await;
+        cluster.machines[0].disk.lock().restore_image(&Image::new());
+        *cluster.network.part_transfer_time.lock() = Duration::from_millis(100);
+        cluster.start_origin(0).await?;
+        sleep(Duration::from_secs(2)).await;
+        let origin = cluster.machines[0].origin.clone().unwrap();
+        ensure!(
+            origin.metrics.missing_parts.get() > 50,
+            "no refill is in progress"
+        );
+        let checksum = Checksum::compute(&cluster.acknowledged[0].bytes);
+        let fetch = origin.fetch_from_peers(checksum, Urgency::Rewind);
+        timeout(Duration::from_millis(200), fetch).await??;
+        Ok(())
+    })
+    .unwrap();
 }

@@ -32,6 +32,10 @@ pub struct Network {
     pub servers: Mutex<[Option<Server>; 3]>,
     pub cuts: Mutex<Vec<Route>>,
     pub max_delay: Mutex<Duration>,
+    /// The total size of the bodies of all requests but the log's.
+    pub request_bytes: Mutex<u64>,
+    /// The time that a connection needs to return one part. Later ones wait for it.
+    pub part_transfer_time: Mutex<Duration>,
     random: Random,
 }
 
@@ -55,6 +59,7 @@ pub struct SimulatedConnection {
     network: Arc<Network>,
     client: usize,
     server: usize,
+    transfer_lock: tokio::sync::Mutex<()>,
 }
 
 impl Network {
@@ -63,6 +68,8 @@ impl Network {
             servers: Mutex::default(),
             cuts: Mutex::default(),
             max_delay: Mutex::default(),
+            request_bytes: Mutex::default(),
+            part_transfer_time: Mutex::default(),
             random,
         }
     }
@@ -71,6 +78,7 @@ impl Network {
         SimulatedConnection {
             network: self.clone(),
             client,
+            transfer_lock: Default::default(),
             server: NAMES.iter().position(|&other| other == name).unwrap(),
         }
     }
@@ -132,6 +140,7 @@ impl Connection for SimulatedConnection {
             let server = network
                 .find_server(self.server)
                 .ok_or(ErrorKind::NotConnected)?;
+            *network.request_bytes.lock() += request.body().size_hint().exact().unwrap_or(0);
             let request = request.map(|body| network.delay_frames(outbound.clone(), body));
             let arrival = network.transmit_bytes(outbound.clone());
             let handler = server.process.spawn_task(async move {
@@ -145,6 +154,11 @@ impl Connection for SimulatedConnection {
                 timeout(KEEPALIVE_TIMEOUT, network.transmit_bytes(outbound)).await?;
             }
             let Ok(response) = handler.await?.ok_or(ErrorKind::ConnectionReset)?;
+            let transfer_time = *network.part_transfer_time.lock();
+            if inbound.method == Method::GET && !transfer_time.is_zero() {
+                let _guard = self.transfer_lock.lock().await;
+                sleep(transfer_time).await;
+            }
             timeout(KEEPALIVE_TIMEOUT, network.transmit_bytes(inbound)).await?;
             Ok(response)
         })
