@@ -5,6 +5,8 @@ Trigger: a client without Livetier-Epoch or Livetier-Revision sends DELETE throu
 connection open, repeats the request at another origin, and creates the stream again.
 Expected: the new stream exists afterwards.
 --control: the proxy connects at once, and holds only the request.
+--second-deletion: the origins get the same requests at the same times, but the last one is an operator's, and must
+delete the stream. No origin can pass both with and without this option.
 """
 
 from audit_support import *
@@ -27,8 +29,9 @@ async def run_scenario(cluster) -> None:
     writer.write(request.encode())
     log_event(f"the held DELETE got {await reader.readline()}")
     writer.close()
-    if (status := (await stream.send_request("GET", "")).status) != 200:
-        cluster.add_violation("data loss", f"the new stream gets {status}")
+    expected_status = 404 if "--second-deletion" in sys.argv else 200
+    if (status := (await stream.send_request("GET", "")).status) != expected_status:
+        cluster.add_violation("deletion", f"the new stream gets {status}, expected {expected_status}")
 
 
 if __name__ == "__main__":
