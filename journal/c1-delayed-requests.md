@@ -53,3 +53,23 @@ simply sends the request late. The same pair exists for an end, a section and a 
 | Require `Livetier-Epoch` or `Livetier-Revision` | Exact, but it removes the documented requests from the public interface |
 
 Only the client can tell the histories apart, with either header.
+
+### The attempt, and the proof as scripts
+
+An origin's reply and effect depend only on the bytes that it receives, their times and its own random numbers. So it is enough to
+give two histories with equal input and contradictory requirements. Each pair below is one script, whose option changes only the
+expected result. Any build, also a randomized one, has pass rates that sum to at most 1 within a pair.
+
+A build was made with both remaining options. It refused a deletion of a reused name without `Livetier-Epoch`, and compared parts
+without `Livetier-Revision` with the latest discontinuity, by their connection's last reply. Each script ran once.
+
+| Script | Requirement | Unchanged build | Attempt |
+|---|---|---|---|
+| `request_held_by_proxy_reaches_next_stream.py` | The new stream survives | Fails | Passes |
+| The same, `--second-deletion` | `DELETE` deletes the stream | Passes | Fails: the stream stays |
+| `delayed_request_crosses_discontinuity.py part no-headers` | The old encoder's part is refused | Fails | Passes |
+| The same, `own-part` | A valid part gets 201 while a quorum exists | Passes | Fails: 503 |
+
+The attempt was not kept. Its first half takes the deletion of a reused name away from every client without the headers. Its second half is
+only a trade: a client that repeats after 503 would be safe from a delay on an open connection, though not from one in a proxy.
+In exchange, each idle connection of a client without the headers gets a 503 after every discontinuity, with no fault at all.
