@@ -19,4 +19,5 @@ No viewer with a large window stalled in any run.
 **Cost:** These viewers now get their CPU time during the wave. Of 1,500 arrivals, 721 and 504 joined without a refusal, against 939 in
 the one earlier run that was compared.
 
-**Test:** `window_update_of_an_established_client_does_not_queue_with_joins`.
+**Test:** `window_update_of_an_established_client_does_not_queue_with_joins` checks the choice of the queue. It still passed when the
+worker never served that queue, so `window_updates_of_an_established_client_are_served` checks that on a running server.

@@ -203,3 +203,32 @@ async fn concurrent_streams_complete_through_small_windows() {
     }
     requests.join_all().await;
 }
+
+#[tokio::test]
+async fn window_updates_of_an_established_client_are_served() {
+    let server = TestServer::start();
+    let (mut sender, connection) = h2::client::Builder::new()
+        .initial_window_size(5000)
+        .handshake::<_, bytes::Bytes>(connect_tcp(&server, false).await)
+        .await
+        .unwrap();
+    tokio::spawn(connection);
+    // After the first 24 requests, nothing but a window update continues each body.
+    for _ in 0..40 {
+        sender = sender.ready().await.unwrap();
+        let request = http::Request::get("http://localhost/whole?12000");
+        let (response, _) = sender
+            .send_request(request.body(()).unwrap(), true)
+            .unwrap();
+        let receive_body = async {
+            let (mut body, mut received) = (response.await.unwrap().into_body(), Vec::new());
+            while let Some(data) = body.data().await.transpose().unwrap() {
+                body.flow_control().release_capacity(data.len()).unwrap();
+                received.extend_from_slice(&data);
+            }
+            received
+        };
+        let received = tokio::time::timeout(std::time::Duration::from_secs(60), receive_body).await;
+        assert!(received.expect("the body stalled for 60 s") == PATTERN[..12000]);
+    }
+}
