@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use livetier_consensus::ReplicaId;
 use livetier_timeline::Checksum;
 use tokio::time::{sleep, timeout};
@@ -75,8 +75,11 @@ impl Origin {
         let mut peers = self.peers.local_id.peers();
         peers.rotate_left(usize::from(checksum.0[0] % 2));
         let is_reachable = self.log.get_status().is_reachable;
-        peers.sort_by_key(|peer| !is_reachable[peer.index()]);
-        let [first, second] = peers.map(|peer| self.fetch_copy(peer, checksum, urgency));
+        peers.sort_by_key(|&id| (!is_reachable[id.index()], self.peers.get_peer(id).is_slow()));
+        let [first, second] = peers.map(|id| {
+            self.fetch_copy(id, checksum, urgency)
+                .map(move |result| (id, result))
+        });
 
         let mut fetches = FuturesUnordered::from_iter([first]);
         let early_result = match urgency {
@@ -87,9 +90,14 @@ impl Origin {
                 .flatten(),
         };
         fetches.push(second);
+        let mut is_first_overdue = urgency != Urgency::Live && early_result.is_none();
         let mut results = futures::stream::iter(early_result).chain(fetches);
         let mut cause = io::Error::new(ErrorKind::NotFound, "neither peer has the part");
-        while let Some(result) = results.next().await {
+        while let Some((id, result)) = results.next().await {
+            is_first_overdue &= id != peers[0];
+            if is_first_overdue && result.is_ok() {
+                self.peers.get_peer(peers[0]).mark_slow();
+            }
             match result {
                 Ok(bytes) => return Ok(bytes),
                 Err(error) if error.kind() != ErrorKind::NotFound => cause = error,

@@ -8,9 +8,10 @@ use futures::StreamExt;
 use http::Method;
 use livetier_consensus::{Envelope, HEARTBEAT_INTERVAL};
 use livetier_timeline::Checksum;
+use parking_lot::Mutex;
 use tokio::{
     sync::broadcast::{self, error::RecvError},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{CACHED_PARTS_PATH, MESSAGES_PATH, PARTS_PATH, SNAPSHOT_PATH, connection::Connection};
@@ -23,6 +24,8 @@ use crate::{
 /// Beyond this, the oldest unsent messages are dropped.
 const MESSAGE_QUEUE_LENGTH: usize = 512;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// A slow peer is asked second for this long. Trying it first again costs one hedge delay.
+const SLOW_PEER_DURATION: Duration = Duration::from_secs(10);
 
 /// Which connection and which disk queue a read uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
@@ -42,6 +45,7 @@ pub(crate) struct Peer {
     rewind: Box<dyn Connection>,
     bulk: Box<dyn Connection>,
     write_budget: WriteBudget,
+    slow_until: Mutex<Option<Instant>>,
 }
 
 impl Peer {
@@ -53,6 +57,7 @@ impl Peer {
             rewind: host.open_connection(&name),
             bulk: host.open_connection(&name),
             write_budget: WriteBudget::default(),
+            slow_until: Mutex::default(),
             name,
         }
     }
@@ -104,6 +109,15 @@ impl Peer {
             connection.send_request(Method::GET, &path, Body::empty()),
         )
         .await?
+    }
+
+    /// Records that the other peer has returned a part sooner, although it was asked later.
+    pub fn mark_slow(&self) {
+        *self.slow_until.lock() = Some(Instant::now() + SLOW_PEER_DURATION);
+    }
+
+    pub fn is_slow(&self) -> bool {
+        *self.slow_until.lock() > Some(Instant::now())
     }
 
     /// A snapshot can have any size, so the timeout applies to each chunk.

@@ -132,3 +132,26 @@ fn rewind_does_not_wait_behind_a_refill() {
     })
     .unwrap();
 }
+
+#[test]
+fn repair_prefers_the_peer_that_returns_parts_sooner() {
+    run_in_virtual_time(0, async |mut schedule| {
+        schedule
+            .cluster
+            .run_until(Duration::from_secs(3), |_| false)
+            .await?;
+        schedule.cut_routes(|route| route.to == 1 && route.method == Method::GET);
+        let cluster = schedule.cluster;
+        let origin = cluster.machines[0].origin.clone().unwrap();
+        let fetch_all = async {
+            for part in &cluster.acknowledged[..20] {
+                origin
+                    .fetch_from_peers(Checksum::compute(&part.bytes), Urgency::Bulk)
+                    .await?;
+            }
+            anyhow::Ok(())
+        };
+        timeout(Duration::from_secs(2), fetch_all).await?
+    })
+    .unwrap();
+}
