@@ -24,6 +24,23 @@ impl ControlClient {
         Ok(status.encoders)
     }
 
+    /// Fails unless each gateway reports no input for the stream `name` within `min_idle_ms`.
+    pub async fn require_idle_encoders(&self, name: &str, min_idle_ms: u64) -> Result<()> {
+        for node in self.config.nodes_with_role(Role::Gateway) {
+            let is_running = |encoder: &EncoderStatus| {
+                encoder.stream == name
+                    && encoder.idle_ms.is_some_and(|idle_ms| idle_ms < min_idle_ms)
+            };
+            let encoders = self.fetch_encoders(node).await?;
+            ensure!(
+                !encoders.iter().any(is_running),
+                "{} has received its media within {min_idle_ms} ms",
+                node.name
+            );
+        }
+        Ok(())
+    }
+
     /// Waits until no gateway that answers has a backlog of the stream `name`, or a part from before
     /// this call. With `requires_all`, fails if a gateway does not answer.
     pub async fn wait_for_spools(

@@ -1,6 +1,6 @@
 //! Requests to the origins while a gateway has confirmed media that it has not published.
 
-use std::{fs, process::Command, time::Duration};
+use std::{cell::Cell, fs, process::Command, time::Duration};
 
 use livetier_cluster::{Signal, testing::wait_until};
 use livetier_node::TokenScope;
@@ -88,4 +88,21 @@ async fn discontinuity_without_a_writer_waits_for_the_backlog() {
     .await;
     let expected = Vec::from_iter((0..12).map(|number| 2 * number));
     assert_timeline(&fixture.finish_stream(STREAM).await, &expected, &[]);
+}
+
+#[tokio::test]
+async fn discontinuity_without_a_writer_is_refused_while_the_encoder_may_be_running() {
+    let fixture = Fixture::start().await;
+    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
+    let next_number = Cell::new(2);
+    wait_until("the refusal names the encoder's input", async || {
+        let number = next_number.replace(next_number.get() + 1);
+        encoder.send_segments(ALL_TRACKS, number..number + 1).await;
+        let (status, body) = send_action(&fixture, "discontinuity").await;
+        status == 503 && body.contains("gateway-1 has received its media")
+    })
+    .await;
+    fixture.kill_node(GATEWAY).await.unwrap();
+    let (status, body) = send_action(&fixture, "discontinuity").await;
+    assert_eq!(status, 503, "{body}");
 }

@@ -38,7 +38,7 @@ pub(super) async fn prepare_end(
         return Ok(());
     }
     origin.require_current_state().await?;
-    let Some((writer, track_count)) = find_writer(origin, name, epoch) else {
+    let Some((writer, track_count, _)) = find_writer(origin, name, epoch) else {
         return Ok(());
     };
     let requires_all = writer != WriterKind::OtherProgram && !is_forced;
@@ -51,18 +51,24 @@ pub(super) async fn prepare_end(
     })
 }
 
-/// Waits for the backlog of the stream `name`, if a gateway writes it.
+/// Waits for the backlog of the stream `name`, if a gateway writes it. Fails if its encoder may be
+/// running, because the gateway can confirm the rest of a segment before it learns of the request.
 pub(super) async fn prepare_discontinuity(
     origin: &Origin,
     name: &str,
     epoch: Option<Epoch>,
 ) -> IngestResult<()> {
-    let Some((WriterKind::Gateway, track_count)) = find_writer(origin, name, epoch) else {
+    let Some((WriterKind::Gateway, track_count, max_idle_ms)) = find_writer(origin, name, epoch)
+    else {
         return Ok(());
     };
     origin.require_current_state().await?;
-    let result = wait_for_spools(origin, name, track_count, false).await;
-    result.map_err(|error| {
+    let result = async {
+        let client = ControlClient::new(origin.context.config())?;
+        client.wait_for_spools(name, track_count, true).await?;
+        client.require_idle_encoders(name, max_idle_ms).await
+    };
+    result.await.map_err(|error| {
         IngestError::PendingSpool(anyhow!(
             "stream {name:?} has no new discontinuity, because {error:#}; \
              add ?writer=NAME to replace that gateway"
@@ -70,8 +76,13 @@ pub(super) async fn prepare_discontinuity(
     })
 }
 
-/// Returns the stream's writer and its track count, or `None` if it is absent or has ended.
-fn find_writer(origin: &Origin, name: &str, epoch: Option<Epoch>) -> Option<(WriterKind, usize)> {
+/// Returns the stream's writer, its track count and the time in ms after which a writer has stopped.
+/// Returns `None` if the stream is absent or has ended.
+fn find_writer(
+    origin: &Origin,
+    name: &str,
+    epoch: Option<Epoch>,
+) -> Option<(WriterKind, usize, u64)> {
     let config = origin.context.config();
     let sequencer = &origin.log.read_state().sequencer;
     let stream = match sequencer.find_incarnation(name, epoch) {
@@ -99,7 +110,7 @@ fn find_writer(origin: &Origin, name: &str, epoch: Option<Epoch>) -> Option<(Wri
     } else {
         WriterKind::Absent
     };
-    Some((writer, stream.tracks.len()))
+    Some((writer, stream.tracks.len(), max_idle_ms))
 }
 
 async fn wait_for_spools(
