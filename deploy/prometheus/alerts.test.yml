@@ -160,6 +160,15 @@ tests:
 
   - interval: 10s
     input_series:
+      - { series: 'livetier_gateway_failures_total{reason="stalled"}', values: 0x30 1+10x60 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 5m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{ labels: '{alertname="LivetierGatewaySpooling"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
       - { series: 'livetier_certificate_expiry_timestamp_seconds', values: 1815000x91 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 5m, exp_samples: [] }

@@ -116,6 +116,12 @@ groups:
         annotations:
           summary: An encoder is being rejected. Run livetier status for the cause.
 
+      - alert: LivetierGatewaySpooling
+        expr: increase(livetier_gateway_failures_total{reason=~"origin_unavailable|stalled"}[1m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A gateway cannot publish, and spools its encoders' media. Leave the encoders running.
+
       - alert: LivetierCertificateExpiring
         expr: livetier_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: warning }

@@ -70,6 +70,8 @@ pub(crate) struct Health {
 }
 
 struct StreamFailures {
+    /// The time of the latest failure that an outage of the origins does not explain.
+    rejected_at: Option<Instant>,
     count: u64,
     message: Option<String>,
     streak: ErrorStreak,
@@ -168,6 +170,15 @@ impl Health {
             );
         }
         let mut streams = self.streams.lock();
+        let rejected_at = match reason {
+            FailureReason::OriginUnavailable
+            | FailureReason::UnknownDefinition
+            | FailureReason::Stalled => (streams
+                .get(stream)
+                .and_then(|failures| failures.rejected_at))
+            .filter(|rejected_at| time - *rejected_at < RECOVERY_TIME),
+            _ => Some(time),
+        };
         let count = streams.get(stream).map_or(0, |failures| failures.count) + 1;
         let mut streak = streams
             .get(stream)
@@ -177,6 +188,7 @@ impl Health {
         streams.insert(
             stream.into(),
             StreamFailures {
+                rejected_at,
                 count,
                 message: Some(message.into()),
                 streak,
@@ -204,6 +216,7 @@ impl Health {
         streams.retain(|_, failures| failures.time.elapsed() < ERROR_RETENTION);
         let describe_failures = |(stream, failures): (&String, &StreamFailures)| {
             let status = EncoderStatus {
+                is_outage: failures.rejected_at.is_none(),
                 stream: stream.clone(),
                 rejected_requests: failures.count,
                 last_error: failures.message.clone(),

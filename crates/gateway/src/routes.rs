@@ -55,6 +55,8 @@ async fn serve_request(registry: Arc<Registry>, peer: SocketAddr, request: Reque
     let headers = request.headers();
     let expects_challenge =
         headers.contains_key(header::EXPECT) && !headers.contains_key(header::AUTHORIZATION);
+    // A browser or a health check is no encoder.
+    let is_read = request.method().is_safe();
     let result = match target {
         Some((stream, path)) => receive_upload(&registry, stream, path, request).await,
         None => Err(FailureReason::UnknownPath
@@ -62,7 +64,7 @@ async fn serve_request(registry: Arc<Registry>, peer: SocketAddr, request: Reque
     };
     result.unwrap_or_else(|failure| {
         let is_unauthorized = failure.reason == FailureReason::InvalidToken;
-        if !(is_unauthorized && expects_challenge) {
+        if !(is_read || (is_unauthorized && expects_challenge)) {
             let stream = target
                 .map(|(stream, _)| stream)
                 .filter(|name| validate_name("stream", name).is_ok());

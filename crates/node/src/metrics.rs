@@ -18,7 +18,7 @@ fn collect_common_metrics(context: &NodeContext) -> Registry {
     let rejected_count = status
         .encoders
         .iter()
-        .filter(|encoder| encoder.last_error.is_some())
+        .filter(|encoder| encoder.last_error.is_some() && !encoder.is_outage)
         .count();
     for (name, help, value) in [
         ("ready", "Whether /readyz succeeds", status.ready.into()),

@@ -101,6 +101,9 @@ pub struct EncoderStatus {
     pub has_lasting_errors: bool,
     /// A gateway's spool does not advance, or one track is silent while others continue.
     pub is_degraded: bool,
+    /// `last_error` only reports that the origins were unavailable. The gateway has spooled the media.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_outage: bool,
     /// For how long the gateway held the newest published media. Only the stream's writer reports it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub publish_delay_ms: Option<u32>,

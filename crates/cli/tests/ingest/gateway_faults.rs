@@ -128,6 +128,16 @@ async fn spool_and_init_sections_survive_a_crash_without_quorum() {
     fixture
         .wait_for_error(STREAM, "no origin acknowledged")
         .await;
+    let stray_url = fixture.node(GATEWAY).http_url().unwrap() + "/favicon.ico";
+    let stray_response = fixture.client().get(stray_url).send().await.unwrap();
+    assert_eq!(stray_response.status(), 404);
+    wait_until("no encoder counts as rejected", async || {
+        fixture
+            .sum_metric(GATEWAY, "livetier_rejected_encoders")
+            .await
+            == 0.0
+    })
+    .await;
     fixture.kill_node(GATEWAY).await.unwrap();
     fixture.restart_node(GATEWAY).await;
     encoder.send_segments(ALL_TRACKS, 18..20).await;

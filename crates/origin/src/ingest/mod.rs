@@ -128,6 +128,7 @@ async fn record_response(
     if let Some(ErrorMessage(message)) = response.extensions_mut().remove()
         && is_from_encoder
         && !is_stale
+        && response.status() != StatusCode::SERVICE_UNAVAILABLE
         && let Some(name) = uri.path().split('/').nth(3)
         && let Some(stream) = origin
             .log
