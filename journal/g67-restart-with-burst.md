@@ -9,14 +9,18 @@
 
 | Moment | Error | Fix |
 |---|---|---|
-| The first fragment still waits for the old run's silence | A later request continued the old run exactly. | It belongs to the new run if it follows a chain of waiting requests that has gained 0.5 s on real time (`burst.rs`). After a pause of the gateway, this does not apply. |
+| The first fragment still waits for the old run's silence | A later request continued the old run exactly. | If it follows waiting requests that have gained 0.5 s on real time, it waits for half a target duration. It belongs to the new run if the burst goes on after it (`burst.rs`). After a pause of the gateway, this does not apply. |
 | The new run is published | Its next fragment was too early for its clock, and fitted the old run. | A run tracks its recent gain. During a burst, an exact continuation is never too early. |
 | The same | Each such request waited for a competitor, so a queue grew until it timed out. | During a burst, that wait counts from the request's arrival. |
 
-**Failed attempt.** Accepting any later fragment during a burst took a retry of the old run for the new one's
-(`property::late_request_of_the_previous_run_does_not_join_a_burst`).
+**Failed attempts.**
 
-**Limit.** The chain needs two requests before the old run's end. So it does not cover a run of one segment whose successor starts at once.
+- Accepting any later fragment during a burst took a retry of the old run for the new one's
+  (`property::late_request_of_the_previous_run_does_not_join_a_burst`).
+- Giving the new run every request after its burst let a second encoder displace a healthy one, as a model reviewer showed
+  (`requests::second_encoder_that_starts_with_a_burst_does_not_displace_the_first`).
+
+**Limit.** The burst needs two requests before the old run's end, and one after the request that continues it.
 
 **Cost.** During a burst, a delayed request of the old run with the very next timestamps has less time to meet its competitor.
 

@@ -80,7 +80,13 @@ pub(crate) fn derive_from_spool(state: &StreamState, window_s: u32) -> Option<St
     }
     let (samples, descriptions): (Vec<_>, _) = tracks.into_iter().map(|(.., track)| track).unzip();
     // The few fragments of an aborted run must not set limits that the next run exceeds.
-    let (min_segment_us, min_part_s) = complete_segment_us.map_or(DEFAULT_DURATIONS, |_| (0, 0.0));
+    let (min_segment_us, mut min_part_s) =
+        complete_segment_us.map_or(DEFAULT_DURATIONS, |_| (0, 0.0));
+    let has_single_parts = (state.spool.list_queues().flatten()).all(|part| part.info().part == 0);
+    if has_single_parts && first_segment_us as f64 > 1.25e6 * min_part_s {
+        // The encoder may upload whole segments, and have cut this one short.
+        min_part_s = min_part_s.max(min_segment_us as f64 / 1e6);
+    }
     let mut definition =
         derive_definition(&samples, segment_duration_us.max(min_segment_us), window_s);
     definition.part_target_s = definition.part_target_s.max(min_part_s);
@@ -186,4 +192,50 @@ fn get_spool_age_us(state: &StreamState) -> i64 {
         .map(|part| get_time_us() - part.info().received_at_us)
         .max()
         .unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::{
+        clock::Time,
+        segmenter::{PartInfo, Segmenter},
+        spool::Spool,
+    };
+
+    /// Returns the part target for an aborted run whose only segment has parts of `durations_us`.
+    fn derive_part_target_s(durations_us: &[i64]) -> f64 {
+        let file = Bytes::from_static(include_bytes!("../../publisher/demo/video-180p.mp4"));
+        let items = livetier_cmaf::Splitter::split_bytes(&file).unwrap();
+        let livetier_cmaf::Item::Init(init) = &items[0] else {
+            panic!("the file must start with its initialization section");
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let mut spool = Spool::open(directory.path(), Default::default()).unwrap();
+        for (&duration_us, part) in durations_us.iter().zip(0..) {
+            let info = PartInfo {
+                track: "video".into(),
+                part,
+                duration_us,
+                sample_count: duration_us as u64 / 33_333,
+                init: (part == 0).then(|| init.clone()),
+                ..PartInfo::default()
+            };
+            spool.push_part(info, Bytes::from_static(b"media"));
+        }
+        let mut segmenter = Segmenter::new(0);
+        let stored_init = (InitSection::parse(init).unwrap(), 1);
+        segmenter.restore_track("video", stored_init, &[], 0, Time::default());
+        let state = StreamState::new(segmenter, spool, Default::default());
+        derive_from_spool(&state, 60).unwrap().part_target_s
+    }
+
+    #[test]
+    fn aborted_run_with_one_long_fragment_leaves_room_for_whole_segments() {
+        assert_eq!(derive_part_target_s(&[1_200_000]), 2.0);
+        assert_eq!(derive_part_target_s(&[333_333]), DEFAULT_DURATIONS.1);
+        assert!(derive_part_target_s(&[500_000, 500_000]) < 0.6);
+    }
 }

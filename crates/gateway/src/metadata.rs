@@ -12,6 +12,9 @@ pub(crate) struct SpoolMetadata {
     /// The `original_epoch` of the stream to which encoder runs are bound.
     pub epoch: Option<String>,
     pub status: Option<StreamStatus>,
+    /// An origin has answered a request for the status, even if the stream did not exist.
+    #[serde(default)]
+    pub has_lookup_result: bool,
     /// The stream `epoch` had already ended when a forced recovery brought it back.
     #[serde(default)]
     pub is_earlier_stream: bool,

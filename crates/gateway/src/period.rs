@@ -315,6 +315,9 @@ impl PeriodForwarder {
         let Err(error) = result else {
             track.batch_sizer.record_upload(now_us - started_at_us);
             (track.refusal_count, track.file_missing_since_us) = (0, None);
+            if spool.get_metadata().epoch.as_ref() == Some(&batch.epoch) {
+                spool.bind_started_runs(started_at_us);
+            }
             for (part, upload) in &batch.parts {
                 self.handle_acknowledgement(spool, part, upload, now_us);
             }

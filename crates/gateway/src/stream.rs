@@ -75,18 +75,7 @@ impl Stream {
         segmenter.set_durations(spool.get_status().map(crate::definition::get_durations));
         let spooled = spool.list_queues().flatten().map(|part| part.info());
         let checkpoints = Checkpoints::load(&directory, spooled, &mut segmenter)?;
-        let state = Mutex::new(StreamState {
-            segmenter,
-            spool,
-            is_degraded: false,
-            publish_delay_us: None,
-            has_lookup_result: false,
-            checkpoints,
-            declarations: Declarations::new(),
-            encoder_start_time: None,
-            track_updates: TrackUpdates::default(),
-            init_uploads: VecDeque::new(),
-        });
+        let state = Mutex::new(StreamState::new(segmenter, spool, checkpoints));
         let stream = Self {
             name: name.into(),
             directory,
@@ -165,6 +154,21 @@ impl Stream {
 }
 
 impl StreamState {
+    pub fn new(segmenter: Segmenter, spool: Spool, checkpoints: Checkpoints) -> Self {
+        Self {
+            segmenter,
+            spool,
+            is_degraded: false,
+            publish_delay_us: None,
+            has_lookup_result: false,
+            checkpoints,
+            declarations: Declarations::new(),
+            encoder_start_time: None,
+            track_updates: TrackUpdates::default(),
+            init_uploads: VecDeque::new(),
+        }
+    }
+
     /// The time since the latest input of any track.
     pub fn get_idle_us(&self) -> Option<i64> {
         self.segmenter

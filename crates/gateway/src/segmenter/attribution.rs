@@ -100,6 +100,8 @@ pub(super) struct Candidate {
     pub owner: Owner,
     /// It fits the current run, and also the missing media of a replaced run with another section.
     pub is_contested: bool,
+    /// It waits until the pace of the track's requests shows whether the current run has ended.
+    pub is_suspended: bool,
     pub init: InitSection,
     pub fragment: Fragment,
     pub hash: u64,
@@ -333,6 +335,13 @@ impl TrackInput {
         if let (Owner::ReconfiguredRun, Some(current)) = (candidate.owner, &self.current) {
             run.first_id = current.first_id;
         }
+        if candidate.owner == Owner::NewRun
+            && self.current.is_none()
+            && self.announcement.arrival.wall_us == 0
+        {
+            // The section is of version 1, so the encoder is that of the parts which name no run.
+            run.first_id = 0;
+        }
         run.has_own_init = matches!(candidate.owner, Owner::NewRun | Owner::ReconfiguredRun);
         if run.has_own_init && self.announcement.init == run.init {
             let age_us = candidate.arrival.wall_us - self.announcement.arrival.wall_us;
@@ -391,6 +400,7 @@ impl TrackInput {
             request_id,
             owner,
             is_contested,
+            is_suspended: false,
             init: init.clone(),
             fragment,
             hash: waiting.hash,
@@ -471,9 +481,10 @@ impl TrackInput {
             let continues_other = other.is_continued_by(&other_fragment);
             let fits_current = if closer_run.is_some() || !is_forward {
                 false
-            } else if other.init.timescale != current.init.timescale
-                && current.is_continued_by(&fragment)
-                && (!continues_other || is_next_request(current, request, &fragment))
+            } else if repeats_content(current, other)
+                || (other.init.timescale != current.init.timescale
+                    && current.is_continued_by(&fragment)
+                    && (!continues_other || is_next_request(current, request, &fragment)))
             {
                 true
             } else if has_outlived(other, current, context) {
@@ -502,6 +513,7 @@ impl TrackInput {
         if !is_forward
             && current.lacks_media(&fragment, waiting.arrival.wall_us)
             && !is_announced_start(current, &fragment)
+            && (announcement.is_none() || !current.has_overlap(&fragment))
         {
             return Ok(Owner::SkippedRange);
         }
@@ -528,7 +540,9 @@ impl TrackInput {
             false
         } else if is_next_request(current, request, &fragment) {
             true
-        } else if let Some(other) = self.find_nearby_run(waiting, context) {
+        } else if let Some(other) = (self.find_nearby_run(waiting, context))
+            .filter(|other| !(is_forward && repeats_content(current, other)))
+        {
             return Ok(if other.is_before(&other.parse_fragment(&waiting.bytes)?) {
                 Owner::OtherRun(other.id)
             } else {
@@ -617,7 +631,7 @@ impl TrackInput {
         ranked.min_by_key(|(rank, _)| *rank).map(|(_, run)| run)
     }
 
-    /// Returns a refused run with another section that is due to send `waiting`, and has stronger
+    /// Returns a refused run with another timescale that is due to send `waiting`, and has stronger
     /// evidence for it than `current`. The fragment's times depend on each run's timescale.
     fn find_closer_run(
         &self,
@@ -628,16 +642,17 @@ impl TrackInput {
     ) -> Option<&Run> {
         let rank_run = |run: &Run, other: &Run| {
             let fragment = run.parse_fragment(&waiting.bytes).ok()?;
+            let is_continued = run.is_continued_by(&fragment);
             Some((
-                run.is_continued_by(&fragment),
+                is_continued,
                 is_next_request(run, request, &fragment),
                 !has_outlived(other, run, context),
-                -run.measure_delay(&fragment, waiting.arrival).abs(),
+                (!is_continued).then(|| -run.measure_delay(&fragment, waiting.arrival).abs()),
             ))
         };
         self.other_runs.iter().find(|run| {
             run.refused_since_us.is_some()
-                && run.init != current.init
+                && run.init.timescale != current.init.timescale
                 && is_due(run, waiting, 2 * context.get_hold_us())
                 && rank_run(run, current) > rank_run(current, run)
         })
@@ -718,6 +733,11 @@ impl TrackInput {
             Owner::Ambiguous
         }
     }
+}
+
+/// Whether `current` has replaced `other` with the same bytes, so that it will send that run's later ones too.
+fn repeats_content(current: &Run, other: &Run) -> bool {
+    other.replaced_at_us.is_some() && other.find_receipt(current.latest.hash).is_some()
 }
 
 /// Whether `run` has continued to send after `other` had stopped.

@@ -6,11 +6,15 @@ use livetier_cmaf::Fragment;
 use super::{
     Context,
     attribution::{Candidate, Owner, TrackInput},
+    ordering::MAX_DROPPED_FRAMES_US,
     run::MIN_BURST_LEAD_US,
 };
+use crate::clock::Time;
 
 impl TrackInput {
-    /// Gives the announced run each candidate that follows a burst of that run's waiting requests.
+    /// Decides on a candidate that continues both the current run and a burst of the announced run's
+    /// waiting requests. It is the announced run's if the burst goes on after it. Otherwise the burst
+    /// is from a second encoder, and the current one is still running.
     pub fn attribute_burst(&self, candidates: &mut [Candidate], context: &Context) {
         let Some(current) = self
             .current
@@ -43,21 +47,43 @@ impl TrackInput {
                 .then_some((fragment, candidate))
         }));
         successors.sort_by_key(|(fragment, _)| fragment.start_us);
-        let (mut previous_start_us, mut is_burst) = (first_start_us, false);
-        for (fragment, candidate) in successors {
-            // A request can overtake its predecessor, so one may be missing.
-            if fragment.start_us - previous_start_us > 2 * context.get_hold_us() {
-                return;
-            }
-            previous_start_us = fragment.start_us;
-            let lead_us =
-                fragment.start_us - first_start_us - candidate.arrival.measure_since(first_arrival);
-            if !is_burst {
-                is_burst = lead_us > MIN_BURST_LEAD_US && !current.is_before(&candidate.fragment);
-            } else if current.find_receipt(candidate.hash).is_none() {
-                (candidate.owner, candidate.is_contested) = (Owner::NewRun, false);
-                (candidate.init, candidate.fragment) = (init.clone(), fragment);
-            }
+        let Some(index) = successors.iter().position(|(_, candidate)| {
+            candidate.owner == Owner::CurrentRun
+                && current.is_before(&candidate.fragment)
+                && current.measure_hole(&candidate.fragment) <= MAX_DROPPED_FRAMES_US
+        }) else {
+            return;
+        };
+        let arrivals = Vec::from_iter(
+            (successors.iter()).map(|(fragment, candidate)| (fragment.start_us, candidate.arrival)),
+        );
+        let follows_early = |(start_us, arrival): (i64, Time),
+                             (next_us, next_arrival): (i64, Time)| {
+            next_us - start_us - next_arrival.measure_since(arrival) > MIN_BURST_LEAD_US
+        };
+        // A request can overtake its predecessor, so one may be missing.
+        let is_near = |start_us: i64, next_us: i64| next_us - start_us <= 2 * context.get_hold_us();
+        let (own, earlier) = (arrivals[index], &arrivals[..index]);
+        if !earlier.last().is_some_and(|&previous| {
+            follows_early((first_start_us, first_arrival), previous) && is_near(previous.0, own.0)
+        }) {
+            return;
+        }
+        let (fragment, candidate) = successors.swap_remove(index);
+        if (arrivals[index + 1..].iter())
+            .any(|&next| is_near(own.0, next.0) && follows_early(own, next))
+        {
+            (candidate.owner, candidate.is_contested) = (Owner::NewRun, false);
+            (candidate.init, candidate.fragment) = (init.clone(), fragment);
+            return;
+        }
+        let waited_us = context.now.running_us - own.1.running_us;
+        candidate.is_suspended = waited_us < context.target_us / 2;
+        for claimant in candidates
+            .iter_mut()
+            .filter(|other| other.owner == Owner::NewRun)
+        {
+            claimant.is_suspended = waited_us < context.target_us;
         }
     }
 }

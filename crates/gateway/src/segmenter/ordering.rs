@@ -45,6 +45,9 @@ impl TrackInput {
         candidates: &[Candidate],
         context: &Context,
     ) -> Decision {
+        if candidate.is_suspended {
+            return Decision::Wait;
+        }
         let run = match candidate.owner {
             Owner::CurrentRun => self.current.as_ref(),
             Owner::OtherRun(id) => self.find_run(id),

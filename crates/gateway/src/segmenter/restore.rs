@@ -140,6 +140,7 @@ fn restore_part(
             .for_each(|run| run.replaced_at_us = Some(source.run_id));
     }
     let run = input.current.as_mut()?;
+    run.first_id = source.first_run_id;
     (run.arrival, run.path_number, run.is_restored) = (arrival, source.path_number, true);
     for &id in &source.fragments {
         run.record_accepted(id, Receipt::default());

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use livetier_cmaf::{CmafError, Fragment, InitSection};
 use serde::{Deserialize, Serialize};
 
-use super::session::EncoderClock;
+use super::session::{EncoderClock, ROUNDING_TOLERANCE_US};
 use crate::{clock::Time, receipt::Receipt};
 
 /// A smaller jump of the timestamps is absorbed into the next part's duration.
@@ -152,6 +152,14 @@ impl Run {
                 .history
                 .iter()
                 .any(|(id, _)| (id.start_us..id.end_us).contains(&middle_us))
+    }
+
+    /// Whether an accepted fragment has media of the same time as `fragment`, beyond rounding.
+    pub fn has_overlap(&self, fragment: &Fragment) -> bool {
+        self.history.iter().any(|(id, _)| {
+            id.end_us.min(fragment.end_us) - id.start_us.max(fragment.start_us)
+                > ROUNDING_TOLERANCE_US
+        })
     }
 
     /// Returns the receipt of the accepted fragment whose bytes have `hash`.

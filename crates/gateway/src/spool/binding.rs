@@ -60,6 +60,16 @@ impl Spool {
             StreamLookup::Deleted { .. } | StreamLookup::Unknown => None,
         };
         let epoch = status.as_ref().map(|status| status.original_epoch.clone());
+        let is_first_lookup = !std::mem::replace(&mut self.metadata.has_lookup_result, true);
+        self.is_metadata_changed |= is_first_lookup;
+        if let Some(time_us) = deleted_at_us
+            && is_first_lookup
+            && self.metadata.epoch.is_none()
+        {
+            self.bind_runs_before(time_us);
+            self.bind_version_1_runs(time_us);
+            self.unbind_runs(true);
+        }
         if self.metadata.epoch != epoch {
             if let Some(time_us) = deleted_at_us
                 && self.get_status().is_some_and(|status| !status.ended)
@@ -104,6 +114,33 @@ impl Spool {
         if *bound_run_id < Some(run_id) {
             *bound_run_id = Some(run_id);
             self.is_metadata_changed = true;
+        }
+    }
+
+    /// Binds the runs that had begun at `time_us`, when an upload was sent that the stream has taken.
+    pub fn bind_started_runs(&mut self, time_us: i64) {
+        let parts = self.list_queues().filter_map(|queue| {
+            let newest = queue.back()?.info();
+            let bound_run_id =
+                (self.metadata.tracks.get(&newest.track)).and_then(|track| track.bound_run_id);
+            (bound_run_id < Some(newest.get_run_id())).then(|| {
+                queue
+                    .iter()
+                    .rfind(|part| part.info().received_at_us <= time_us)
+            })?
+        });
+        for part in Vec::from_iter(parts.cloned()) {
+            self.bind_run(&part.info().track, part.info().get_run_id());
+        }
+    }
+
+    /// Release 0.1.0 stored no runs, and its origins no deletion times. So its parts precede `time_us`
+    /// unless the gateway was upgraded after the origins.
+    fn bind_version_1_runs(&mut self, time_us: i64) {
+        let heads = self.list_heads().map(|head| head.info());
+        let heads = heads.filter(|head| head.get_run_id() == 0 && head.received_at_us < time_us);
+        for track in Vec::from_iter(heads.map(|head| head.track.clone())) {
+            self.bind_run(&track, 0);
         }
     }
 

@@ -570,3 +570,67 @@ fn fragments_of_a_stream_of_version_1_are_joined_only_once_its_definition_is_kno
         segmenter.set_durations(Gateway::with_definition().durations);
     }
 }
+
+#[test]
+fn second_encoder_that_starts_with_a_burst_does_not_displace_the_first() {
+    for delivery in [Delivery::ChunkedSegments, Delivery::WholeSegments] {
+        for start_ms in (6500..12_000).step_by(100) {
+            let second = Encoder {
+                delivery,
+                width: 640,
+                started_at_us: start_ms * MILLISECOND_US - 5 * SECOND_US,
+                ..Encoder::new(2, &TRACKS, 0..6)
+            };
+            let first = Encoder {
+                delivery,
+                ..Encoder::new(1, &TRACKS, 0..20)
+            };
+            let uploads = (second.list_uploads().into_iter())
+                .map(|upload| upload.postpone_until(start_ms * MILLISECOND_US))
+                .chain(first.list_uploads());
+            let samples = serve_uploads(uploads.collect()).list_samples("v0");
+            assert_eq!(samples.len(), 600, "{delivery:?}, {start_ms} ms");
+            assert!(samples.iter().all(|sample| sample.content == 1));
+        }
+    }
+}
+
+#[test]
+fn late_request_does_not_continue_a_refused_encoder_with_the_same_timescale() {
+    for (offset_ms, delay_ms, second_s) in [(600, 400, 16), (1000, 700, 16), (1000, 700, 10)] {
+        let mut uploads = Encoder::new(1, &TRACKS, 0..20).list_uploads();
+        let late = find_video_segment(&mut uploads, 6);
+        *late = late.postpone_until(late.get_start_us() + delay_ms * MILLISECOND_US);
+        let second = Encoder {
+            width: 640,
+            started_at_us: offset_ms * MILLISECOND_US,
+            ..Encoder::new(2, &TRACKS, 0..second_s)
+        };
+        uploads.extend(second.list_uploads());
+        let samples = serve_uploads(uploads).list_samples("v0");
+        assert_eq!(samples.len(), 600);
+        assert!(samples.iter().all(|sample| sample.content == 1));
+    }
+}
+
+#[test]
+fn stall_at_the_start_of_an_identical_restart_loses_nothing() {
+    for (stall_ms, delay_ms) in [(2500, 600), (4500, 600), (2500, 2700), (4500, 2700)] {
+        let mut uploads = Encoder::new(1, &TRACKS, 0..8).list_uploads();
+        let resumed_at_us = 14 * SECOND_US + stall_ms * MILLISECOND_US;
+        for upload in Encoder::new(1, &TRACKS, 14..26).list_uploads() {
+            let mut upload = upload.postpone_until(resumed_at_us);
+            if upload.number == Some(1) {
+                upload.items.last_mut().unwrap().sent_at_us += delay_ms * MILLISECOND_US;
+            }
+            uploads.push(upload);
+        }
+        let output = serve_uploads(uploads);
+        assert_eq!(
+            output.list_samples("v0").len(),
+            600,
+            "{stall_ms}, {delay_ms} ms"
+        );
+        assert_eq!(output.list_refusals(), []);
+    }
+}

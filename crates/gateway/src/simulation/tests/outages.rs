@@ -438,3 +438,27 @@ fn deletion_discards_a_run_that_began_and_continues_in_a_partition() {
     simulation.finish_at(40);
     simulation.assert_tracks("", "");
 }
+
+#[test]
+fn deletion_discards_a_run_that_waits_behind_a_backlog() {
+    let faults = [(6.0..40.0, Outage), (38.1..39.0, EncoderDown(0))];
+    let mut simulation = Simulation::new(1, &faults);
+    simulation.run_until(46);
+    simulation.origins.delete_stream();
+    simulation.finish_at(60);
+    simulation.assert_tracks("", "");
+}
+
+#[test]
+fn deletion_discards_a_stopped_run_of_a_gateway_that_has_had_no_status() {
+    let faults = [(0.0..30.0, Partition(0)), (16.1..31.0, EncoderDown(0))];
+    let mut simulation = Simulation::new(1, &faults);
+    simulation.run_until(22);
+    let origins = &mut simulation.origins;
+    origins
+        .handle_request(&Request::CreateStream, &[], 0)
+        .unwrap();
+    origins.delete_stream();
+    simulation.finish_at(40);
+    simulation.assert_tracks("a16-19", "a16-19");
+}
