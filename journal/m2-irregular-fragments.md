@@ -13,6 +13,8 @@ a reply must not confirm samples that are only in memory.
 
 **Cost.** A cut fragment gets a new `moof` without sample groups. A part next to a frame that is too long to fit can
 still be under 85% of the target: no cut between samples meets both limits, so a fix would have to misstate a duration.
+Joining the long frame to the short part, and declaring the excess in later parts, was considered and not built. At 5 frames a second,
+every part would exceed a target of 0.342 s, and the gateway starts a period whenever that excess reaches 1 s.
 
 **Tests.** `grid::fragment_with_dropped_frames_is_cut_to_the_part_target`, `grid::fragments_of_one_frame_are_joined`,
 `grid::extra_key_frame_of_all_renditions_starts_a_segment`.

@@ -65,17 +65,27 @@ impl StreamListing {
         };
         let first_msn_with_parts = match self.has_unplayable_last_part(track) {
             true => msns.end,
-            false => {
-                listing
-                    .find_window(PART_WINDOW * definition.target_duration_us())
-                    .start
-            }
+            false => self.find_first_msn_with_parts(track),
         };
         Extent {
             msns,
             first_written_msn,
             first_msn_with_parts,
         }
+    }
+
+    /// A part window that begins with a gap is extended to the media before it, up to the skip boundary.
+    /// Shaka revises its index only from the first segment with parts. If that is the one after the
+    /// gaps, it keeps an earlier hint in its place, and stops. See `journal/v26-shaka-freezes-after-gap.md`.
+    fn find_first_msn_with_parts(&self, track: TrackId) -> u64 {
+        let listing = &self.tracks[usize::from(track)];
+        let [oldest_msn, first_msn] = [SKIP_BOUNDARY, PART_WINDOW].map(|count| {
+            let duration_us = count * self.definition.target_duration_us();
+            listing.find_window(duration_us).start
+        });
+        (oldest_msn..=first_msn)
+            .rfind(|&msn| listing.get_entry(msn).is_some_and(|entry| !entry.is_gap))
+            .unwrap_or(first_msn)
     }
 
     /// Whether `track` has ended, and a track of the other kind has ended before the middle of its last part.

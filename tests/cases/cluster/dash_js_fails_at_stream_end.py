@@ -1,16 +1,20 @@
 """A live dash.js viewer gets an error event when the stream ends. No fault.
 
+Usage: dash_js_fails_at_stream_end.py [END_DELAY_SECONDS, default 0.3] [--control]
 Promise: PB-21, IN-3. V8 is the same promise for Shaka's preload hint.
-Trigger: ffmpeg exits, and `POST .../end` follows 0.3 s later. dash.js requests the next segment by the clock, and gets 404.
+Trigger: ffmpeg exits, and `POST .../end` follows. If that is late, dash.js has requested a predicted segment, and gets 404.
 Expected: the video element reaches `ended` without an error.
 --control: dash.js only opens the stream after its end.
 """
 
 import asyncio
+import sys
 
 from encoder_support import count_published_samples, start_dash_encoder, wait_for_exit
 from gateway_support import IS_CONTROL, GatewayCluster, log_event, run_case
 from players_support import Browser, get_edge_url, wait_for_segment
+
+END_DELAY_S = next((float(argument) for argument in sys.argv[1:] if not argument.startswith("--")), 0.3)
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
@@ -25,7 +29,7 @@ async def run_scenario(cluster: GatewayCluster) -> None:
             if not IS_CONTROL
         }
         await wait_for_exit(encoder)
-        await asyncio.sleep(0.3)
+        await asyncio.sleep(END_DELAY_S)
         response = await cluster.send_to_origin("/v1/streams/final/end", "POST")
         assert response.is_success, response.describe()
         await asyncio.sleep(1)

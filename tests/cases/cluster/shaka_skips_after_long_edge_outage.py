@@ -1,16 +1,18 @@
 """P2a: Shaka keeps its position through an edge's outage that is longer than the short playlist.
 
 Trigger: the edge is cut off for 45 s. `--control` cuts it for 10 s.
-Expected: Shaka plays again, and skips at most the 2 segments whose parts have left the playlist (V2).
+Expected: Shaka plays again, and skips in total at most the 2 segments whose parts have left the playlist (V2).
 """
 
 import asyncio
 import itertools
 
 from audit_support import LINK_SILENT, get_time, log_event
-from players_support import IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
+from players_support import FRAME_RATE, IS_CONTROL, get_edge_url, run_player_audit, start_encoder, wait_for_segment
 
-MAX_FRAME_STEP = 130
+MAX_SKIPPED_FRAME_COUNT = 130
+# A step of up to this many frames beyond real time is the jitter of the samples.
+JITTER_FRAME_COUNT = 12
 
 
 async def run_scenario(cluster, browser) -> None:
@@ -27,8 +29,14 @@ async def run_scenario(cluster, browser) -> None:
     requests = (await player.get_observation(start + 3))["requests"]
     log_event(f"{[url.rpartition('/')[2] for _, url, status in requests if 'stream0' in url and status == 200][:12]}")
     log_event(description := await player.describe(start))
-    steps = [later - earlier for earlier, later in itertools.pairwise(await player.get_frame_numbers(start))]
-    if max(steps) > MAX_FRAME_STEP or not await player.wait_until_playing(10):
+    samples = [sample for sample in (await player.get_observation(start))["samples"] if sample[1] is not None]
+    steps = [
+        (later[1] - earlier[1], FRAME_RATE * min(0.7, later[0] - earlier[0]))
+        for earlier, later in itertools.pairwise(samples)
+    ]
+    skipped_count = sum(step for step, expected_step in steps if step > expected_step + JITTER_FRAME_COUNT)
+    log_event(f"skipped frames: {skipped_count}")
+    if skipped_count > MAX_SKIPPED_FRAME_COUNT or not await player.wait_until_playing(10):
         cluster.add_violation("gap", description)
 
 

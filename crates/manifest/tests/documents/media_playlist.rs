@@ -197,6 +197,20 @@ fn gap_after_an_idle_period_does_not_name_an_expired_initialization_section() {
 }
 
 #[test]
+fn segment_before_gaps_keeps_its_parts_up_to_the_skip_boundary() {
+    for (gap_count, expected) in [(3, true), (5, true), (6, false)] {
+        let mut fixture = Fixture::new(&["a0", "v0"], 7200);
+        fixture.publish_segments(&["a0", "v0"], 2);
+        fixture.publish_parts("v0", 2 * gap_count);
+        fixture.insert_gaps("a0", 102 + gap_count as u64);
+        fixture.publish_parts("a0", 1);
+        let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, true).unwrap();
+        let has_part = |index| playlist.contains(&format!("URI=\"p{index}.m4s\""));
+        assert_eq!([1, 2].map(has_part), [false, expected], "{playlist}");
+    }
+}
+
+#[test]
 fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_parts("v0", 7300);
