@@ -97,6 +97,15 @@ pub struct SegmentHeader {
     pub decode_time_us: Option<u64>,
 }
 
+impl SegmentHeader {
+    /// Sets the date, and shifts the decode time by the same amount.
+    pub fn move_to_date(&mut self, date_us: i64) {
+        let shift_us = date_us.saturating_sub(std::mem::replace(&mut self.date_us, date_us));
+        self.decode_time_us =
+            (self.decode_time_us).map(|time_us| time_us.saturating_add_signed(shift_us));
+    }
+}
+
 impl Record {
     /// The stream that this record changes.
     pub fn epoch(&self) -> Option<Epoch> {

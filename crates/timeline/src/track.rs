@@ -380,13 +380,10 @@ impl Track {
         self.period_starts.push(start);
     }
 
-    /// Sets the date of the run that begins with segment `msn`, if any, and moves its decode time along.
+    /// Sets the date of the run that begins with segment `msn`, if any.
     pub(crate) fn move_period_start(&mut self, msn: u64, date_us: i64) {
         if let Ok(index) = (self.period_starts).binary_search_by_key(&msn, |start| start.msn) {
-            let start = &mut self.period_starts[index];
-            let shift_us = date_us.saturating_sub(std::mem::replace(&mut start.date_us, date_us));
-            start.decode_time_us =
-                (start.decode_time_us).map(|time_us| time_us.saturating_add_signed(shift_us));
+            self.period_starts[index].move_to_date(date_us);
         }
     }
 

@@ -93,6 +93,9 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
         if first.discontinuity_sequence != origin.discontinuity_sequence {
             origin = first;
         }
+        if first.msn != origin.msn && !stream.ended && is_video_pending(stream, first.msn) {
+            break;
+        }
         // Without stated decode times, the media is taken to start at 0 after each discontinuity.
         let elapsed_us = first.date_us - origin.date_us;
         let tracks = stream.definition.track_ids();
@@ -144,6 +147,26 @@ fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
         || newest_msns().any(|msn| msn > Some(first_msn))
 }
 
+/// Whether no video track has reached segment `msn`, whose date would move the start of a period there.
+fn is_video_pending(stream: &StreamListing, msn: u64) -> bool {
+    iter_video_tracks(stream)
+        .map(|track| track.last_position().map(|last| last.msn))
+        .max()
+        .is_some_and(|newest_msn| newest_msn < Some(msn))
+}
+
+fn find_video_header(stream: &StreamListing, msn: u64) -> Option<SegmentHeader> {
+    iter_video_tracks(stream)
+        .find_map(|track| track.get_entry(msn).filter(|entry| !entry.is_gap))
+        .map(|entry| entry.header)
+}
+
+fn iter_video_tracks(stream: &StreamListing) -> impl Iterator<Item = &TrackListing> {
+    (stream.definition.tracks.iter().zip(&stream.tracks))
+        .filter(|(definition, _)| definition.kind == TrackKind::Video)
+        .map(|(_, track)| &**track)
+}
+
 /// Returns the first segment of each period by its number, from a video track where there is one.
 fn find_period_starts(stream: &StreamListing) -> BTreeMap<u64, SegmentHeader> {
     let mut tracks: Vec<_> = (stream.definition.tracks.iter().zip(&stream.tracks))
@@ -159,7 +182,13 @@ fn find_period_starts(stream: &StreamListing) -> BTreeMap<u64, SegmentHeader> {
                 .any(|(other_kind, other)| *other_kind == kind && has_media(other, msn))
         };
         let mut media_sequence = None;
-        for (start, msns) in track.iter_runs_from(0) {
+        for (mut start, msns) in track.iter_runs_from(0) {
+            // The timeline does the same, but the listing may have copied the run before that.
+            if kind == TrackKind::Audio
+                && let Some(header) = find_video_header(stream, start.msn)
+            {
+                start.move_to_date(header.date_us);
+            }
             let first = discontinuity_starts
                 .entry(start.discontinuity_sequence)
                 .or_insert(start);

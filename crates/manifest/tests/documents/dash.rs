@@ -1,4 +1,4 @@
-use livetier_manifest::{Delivery, MediaFile, Pathway};
+use livetier_manifest::{Delivery, MediaFile, Pathway, StreamListing};
 use proptest::{prelude::*, test_runner::RngSeed};
 
 use crate::{
@@ -205,6 +205,46 @@ fn period_of_audio_that_rejoins_inside_a_segment_starts_with_the_video() {
             assert_eq!((&*period.id, period.start_s), ("0-104", 1_800_000_008.0));
             assert_eq!(period.representations[0].time_offset_us, 8_000_000);
         }
+    }
+}
+
+#[test]
+fn period_of_rejoined_audio_is_listed_only_with_its_final_start() {
+    let mut fixture = Fixture::new(&["v0", "a0", "a1"], 7200);
+    fixture.publish_segments(&["v0", "a0", "a1"], 3);
+    fixture.publish_segments(&["v0", "a1"], 1);
+    rejoin_audio(&mut fixture, &["a1"], 104, true);
+    fixture.publish_parts("a0", 1);
+    let earlier = fixture.extend_listing(0);
+    assert_eq!(parse_periods(&earlier, true).unwrap().len(), 1);
+
+    // An edge extends only the listing of the track that has grown.
+    fixture.publish_parts("v0", 1);
+    let mut tracks = earlier.tracks.clone();
+    tracks[0] = fixture.extend_listing(0).tracks[0].clone();
+    let periods = parse_periods(&StreamListing::new(fixture.stream(), tracks), true).unwrap();
+    assert_eq!(periods[1].start_s, 1_800_000_008.0);
+    assert_eq!(periods, list_periods(&mut fixture, true));
+}
+
+#[test]
+fn restart_between_the_first_parts_of_two_tracks_lists_only_the_begun_segment() {
+    for (begun_track, expected) in [
+        ("v0", "0-100@0 v0:100+3 a0:100+2"),
+        ("a0", "0-100@0 v0:100+2 a0:100+3"),
+    ] {
+        let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+        fixture.publish_segments(&["v0", "a0"], 2);
+        fixture.publish_parts(begun_track, 1);
+        fixture.insert_discontinuity();
+        fixture.received_at_us += 6_000_000;
+        fixture.publish_segments(&["v0", "a0"], 1);
+        let periods = list_periods(&mut fixture, true);
+        assert_eq!(
+            summarize_periods(&periods),
+            [expected, "1-103@6 v0:103+1 a0:103+1"]
+        );
+        assert_eq!(periods[0].duration_s, Some(4.25));
     }
 }
 
