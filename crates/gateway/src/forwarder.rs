@@ -295,7 +295,7 @@ impl Forwarder {
                     }
                     period
                 });
-            period.set_positions(&status);
+            period.set_positions(&status, context.now_us);
             self.period = Some(period);
         } else if writer.is_some() || status.started {
             if let Some(period) = previous.filter(|period| period.is_same_stream(&status)) {

@@ -18,7 +18,7 @@ use crate::{
     definition,
     discard::DiscardReason,
     forwarder::{ForwarderContext, POLL_INTERVAL_US, RECOVERY_SKEW_US, Request, RequestError},
-    handover::HandoverPause,
+    handover::{HandoverPause, get_pause_duration_us},
     health::FailureReason,
     pacing::{BatchSizer, Pacer},
     part::SegmentKey,
@@ -62,6 +62,8 @@ pub(crate) struct PeriodForwarder {
     tracks: BTreeMap<String, TrackProgress>,
     pacer: Pacer,
     acknowledged_at_us: i64,
+    /// The latest status that showed parts which this gateway had not uploaded.
+    completed_at_us: Option<i64>,
     pause: HandoverPause,
     /// A whole segment fits between the published media and `first_segment`.
     pub follows_hole: bool,
@@ -129,6 +131,7 @@ impl PeriodForwarder {
             tracks: BTreeMap::new(),
             pacer: Pacer::default(),
             acknowledged_at_us: now_us,
+            completed_at_us: None,
             pause: HandoverPause::default(),
             follows_hole,
         }
@@ -173,20 +176,22 @@ impl PeriodForwarder {
     }
 
     /// Whether the next period must wait, because its discontinuity would end a segment that a
-    /// standby may be about to complete.
+    /// standby may be about to complete. A standby that has done so gets the time to take over,
+    /// since the spool may start with media that it has just published.
     pub fn awaits_completion(&self, spool: &Spool, context: ForwarderContext) -> bool {
         let end_position = (self.find_first_unused_segment(), 0);
         let is_open = |track: &TrackProgress| track.next_position < end_position;
-        let arrived_at_us = spool
-            .list_heads()
+        let waiting_since_us = (spool.list_heads())
             .map(|head| head.info().received_at_us)
-            .min();
-        let waiting_since_us = self
-            .acknowledged_at_us
-            .max(arrived_at_us.unwrap_or(i64::MIN));
+            .fold(self.acknowledged_at_us, i64::max);
+        let timeout_us = context.takeover_delay_us + COMPLETION_MARGIN_US;
+        let pause_us = get_pause_duration_us(&self.status, context.takeover_delay_us);
+        let is_completed =
+            (self.completed_at_us).is_some_and(|time_us| context.now_us - time_us < pause_us);
         context.may_have_standby
-            && self.tracks.values().any(is_open)
-            && context.now_us - waiting_since_us < context.takeover_delay_us + COMPLETION_MARGIN_US
+            && (is_completed
+                || (self.tracks.values().any(is_open)
+                    && context.now_us - waiting_since_us < timeout_us))
     }
 
     /// Whether `status` has this period's epoch and tracks.
@@ -203,7 +208,7 @@ impl PeriodForwarder {
     }
 
     /// Adopts the tracks and positions of `status`. They move back after a forced recovery.
-    pub fn set_positions(&mut self, status: &StreamStatus) {
+    pub fn set_positions(&mut self, status: &StreamStatus, now_us: i64) {
         if (self.status.revision.zip(status.revision))
             .is_some_and(|(earlier, later)| has_recovery_between(earlier, later))
         {
@@ -224,9 +229,17 @@ impl PeriodForwarder {
                 self.tracks
                     .entry(track.definition.name.clone())
                     .or_insert(TrackProgress {
+                        next_position,
                         inherited_position: next_position,
                         ..TrackProgress::default()
                     });
+            // A failed request may have been committed.
+            if next_position > progress.next_position
+                && progress.retry_at_us < Some(self.acknowledged_at_us)
+                && !track.in_gap
+            {
+                self.completed_at_us = Some(now_us);
+            }
             progress.inherited_position = progress.inherited_position.min(next_position);
             (progress.next_position, progress.sent_init) = (next_position, None);
         }

@@ -429,3 +429,15 @@ fn standby_that_restarts_after_an_encoder_pause_does_not_repeat_the_end_of_the_s
         simulation.check_timeline().unwrap();
     }
 }
+
+#[test]
+fn writer_leaves_the_next_period_to_the_standby_that_has_completed_its_segment() {
+    let mut simulation = Simulation {
+        has_shared_encoder: true,
+        ..Simulation::new(2, &[(20.7..21.0, GatewayDown(0))])
+    };
+    simulation.encoders[1].lag_us = [600_000; 2];
+    simulation.run_until(30);
+    let (writer, _) = &simulation.origins.leases[0];
+    assert!(writer.starts_with("gateway-1."), "{writer}");
+}

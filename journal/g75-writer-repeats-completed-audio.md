@@ -1,0 +1,16 @@
+# G75: a writer repeated audio with which the standby had completed its segment
+
+**Found by** a model reviewer of the fix of G3.
+
+**Symptom.** One encoder fed two gateways with requests shorter than a segment, and the writer missed some. Up to 1.3 s of audio was
+published twice, and at times the next video segment became a gap.
+
+**Cause.** Audio can resume inside a segment. The writer began its next period with that audio as soon as the standby had closed the segment.
+
+**Fix.** A writer whose segment another gateway has extended waits as long as before a hole, so that the standby takes over. It then discards
+its covered audio as any standby does. The wait before the completion now counts from the arrival of the last track.
+
+**Cost.** If that standby fails before its takeover, the stream pauses for 3.7 s, and the audio is repeated.
+
+**Tests.** `redundancy::writer_leaves_the_next_period_to_the_standby_that_has_completed_its_segment` failed before. `tests/cases/run G75`
+failed in 6 of 24 streams before, and passed with all 24.
