@@ -41,6 +41,8 @@ A model tester of this fix found a gap in its first version. That counted one ta
 a backlog at 20 times real time ended the position of a viewer that was still downloading. It now counts no more than the time
 that has passed (`backlog_between_two_downloads_does_not_end_the_position`). That version also let a download move the end of the viewer's
 last playlist, so a plain delta after a backlog skipped unseen segments (`plain_delta_after_a_backlog_skips_only_segments_of_the_last_playlist`).
+Another model tester found that a refused reload did the same, and that one step of idle time was the whole timeout at a target duration of 10 s.
+Both are fixed, and have tests beside these.
 
 ## Cost
 

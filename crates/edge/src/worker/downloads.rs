@@ -82,7 +82,7 @@ struct Downloads {
     /// The live segment before the newest advance that a request has seen.
     previous_live_msn: u64,
     /// The time since the last download, up to `idle_counted_at`. It grows by at most two target
-    /// durations for each such advance, so that an outage hardly counts.
+    /// durations or 10 s for each such advance, so that an outage hardly counts.
     idle_duration: Duration,
     idle_counted_at: Instant,
     /// Until then, the fastest of the viewers that share a key does not move the others' start.
@@ -222,7 +222,13 @@ impl DownloadTracker {
         let is_shared = self.is_shared();
         let live_msn = (view.progress.last_listed).map(|_| view.progress.incomplete_msn);
         let record = get_record(&mut self.records, media_type);
-        let connection_msn = std::mem::replace(&mut record.reloaded_msn, live_msn);
+        // Around an outage this reload may be refused, and the viewer then keeps its last playlist.
+        let may_be_refused = view.outage_position.get_msn(now).is_some();
+        let replace_msn = |msn: &mut Option<u64>| match *msn {
+            Some(_) if may_be_refused => *msn,
+            _ => std::mem::replace(msn, live_msn),
+        };
+        let connection_msn = replace_msn(&mut record.reloaded_msn);
         let (max_first_msn, viewer_msn) = match record.cached_limit {
             Some((max_first_msn, read_at))
                 if connection_msn == live_msn
@@ -235,7 +241,7 @@ impl DownloadTracker {
                 let (max_first_msn, viewer_msn) =
                     self.update_downloads(stream, track, now, |downloads| {
                         downloads.record_reload(view, reload, is_shared);
-                        let viewer_msn = std::mem::replace(&mut downloads.reloaded_msn, live_msn);
+                        let viewer_msn = replace_msn(&mut downloads.reloaded_msn);
                         (downloads.max_first_msn, viewer_msn)
                     });
                 get_record(&mut self.records, media_type).cached_limit =
@@ -373,7 +379,8 @@ impl Downloads {
                 previous_msn => previous_msn,
             };
             let max_step =
-                Duration::from_micros(2 * stream.listing.definition.target_duration_us());
+                Duration::from_micros(2 * stream.listing.definition.target_duration_us())
+                    .min(DOWNLOAD_TIMEOUT / 2);
             self.idle_duration += max_step.min(self.requested_at - self.idle_counted_at);
             self.idle_counted_at = self.requested_at;
             if self.idle_duration >= DOWNLOAD_TIMEOUT {

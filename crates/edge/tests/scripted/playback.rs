@@ -7,7 +7,7 @@ use livetier_relay::{
     Event, Relay, RelayRole, read_clock,
     testing::{ScriptedUpstream, build_definition, build_relay_options},
 };
-use livetier_timeline::Epoch;
+use livetier_timeline::{Epoch, StreamDefinition};
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::fixture::{STREAM, create_part};
@@ -23,8 +23,12 @@ pub struct Playback {
 
 impl Playback {
     pub async fn start(uses_http1: bool) -> Self {
+        Self::start_with_definition(uses_http1, build_definition(1)).await
+    }
+
+    pub async fn start_with_definition(uses_http1: bool, definition: StreamDefinition) -> Self {
         let upstream = ScriptedUpstream::new();
-        let epoch = upstream.create_stream(STREAM, build_definition(1));
+        let epoch = upstream.create_stream(STREAM, definition);
         let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&upstream));
         let (relay, events) = Relay::start(options);
         let mut edge = ManualEdge::new(relay.clone(), read_clock());

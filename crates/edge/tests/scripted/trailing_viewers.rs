@@ -1,6 +1,8 @@
 //! The playlist of a viewer that is refused, or whose downloads trail, has no gap. Time is virtual.
 
 use livetier_edge::testing::Load;
+use livetier_relay::testing::build_definition;
+use livetier_timeline::StreamDefinition;
 
 use crate::playback::Playback;
 
@@ -334,4 +336,34 @@ async fn plain_delta_after_a_backlog_skips_only_segments_of_the_last_playlist() 
             assert!(playlist.contains("\ns20.m4s"), "{playlist}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_silence_does_not_end_the_position_with_a_long_target_duration() {
+    let definition = StreamDefinition {
+        target_duration_s: 10,
+        ..build_definition(1)
+    };
+    let mut playback = Playback::start_with_definition(false, definition).await;
+    playback.fetch_file(0, "s17.m4s").await;
+    playback.publish_backlog(200).await;
+    let first_msn = playback.fetch_first_msn(0, "live.m3u8").await;
+    playback.publish_segments(11).await;
+    assert_eq!(playback.fetch_first_msn(0, "live.m3u8").await, first_msn);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reload_that_a_stale_edge_refuses_does_not_let_the_next_delta_skip_more() {
+    let mut playback = Playback::start(false).await;
+    playback.fetch_file(0, "dvr.m3u8").await;
+    playback.publish_backlog(3).await;
+    playback.upstream.set_running(false);
+    playback.publish_segments(1).await;
+    assert_eq!(playback.fetch_file(0, "dvr.m3u8").await.status, Some(503));
+    playback.publish_backlog(8).await;
+    playback.upstream.set_running(true);
+    playback.publish_segments(2).await;
+    let body = playback.fetch_file(0, "dvr.m3u8?_HLS_skip=YES").await.body;
+    let playlist = String::from_utf8(body).unwrap();
+    assert!(playlist.contains("\ns20.m4s"), "{playlist}");
 }
