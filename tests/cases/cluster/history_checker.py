@@ -640,12 +640,12 @@ class Checker:
                 request,
                 "the playlist trails by over 3 parts",
             )
-        if not is_ended and self.model.no_path["certain"][edge].overlaps(sent, end):
+        if self.model.no_path["certain"][edge].overlaps(sent, end):
             self.check(
                 "PB-17",
                 not self.model.no_path["certain"][edge].contains(sent - 1.5, end) or not is_edge_healthy,
                 request,
-                "a live playlist without a path",
+                "a playlist without a path",
             )
         earlier_index = bisect.bisect_left(track.positions, (playlist.first_msn, 0)) - 1
         if not playlist.skipped_count and last:
@@ -944,6 +944,31 @@ class Checker:
         else:
             self.check_playlist(request, stream, epoch, track_name, name.partition(".")[0], query)
 
+    def is_known_fall(self, request, previous, earlier_reloads) -> bool:
+        """Whether the lower media sequence number of `request` has one of the triggers that README.md lists for R41."""
+        edge, sent, end, first_msn = (request[key] for key in ("edge", "sent", "end", "first_msn"))
+        epoch, outages = request["path"].split("/")[3], self.model.no_path["strict"][edge]
+        if request["directive"] is None and outages.overlaps(sent - 11, end):
+            return True
+        if request["directive"] and first_msn == request["directive"][0] - 3:
+            return True
+        if edge == previous["edge"]:
+            return False
+        if any(other["edge"] == edge and other["first_msn"] <= first_msn for other in earlier_reloads):
+            return True
+        # All HTTP/1.1 players share an address. One at the live edge ends an extension, unless all were held back.
+        has_live_player = any(
+            other.get("is_hint")
+            and other["edge"] == edge
+            and not other["is_http2"]
+            and epoch in other["path"]
+            and other["session"] != request["session"]
+            and sent - 2 < other["sent"] < sent
+            for other in self.records["request"]
+        )
+        was_held_back = outages.overlaps(sent - 21, end) or self.bursts[epoch].overlaps(sent - 11, end)
+        return not request["is_http2"] and (was_held_back or not has_live_player)
+
     def check_media_sequence(self) -> None:
         """Compares each playlist of a player with the last one of that URI that it had received before the request."""
         received = collections.defaultdict(list)
@@ -957,8 +982,8 @@ class Checker:
                 request["base_msn"] = previous["first_msn"]
                 has_fallen = request["first_msn"] < request["base_msn"]
                 message = f"MEDIA-SEQUENCE fell from {previous['first_msn']} to {request['first_msn']}"
-                is_ambiguous = request["directive"] is None or request["edge"] != previous["edge"]
-                self.check("RFC 8216", not has_fallen, request, message, "R41" if is_ambiguous else None)
+                known = "R41" if has_fallen and self.is_known_fall(request, previous, earlier) else None
+                self.check("RFC 8216", not has_fallen, request, message, known)
                 if request["is_delta"]:
                     self.check("P2b", not has_fallen, request, f"a delta starts before its base: {message}")
             earlier.append(request)
