@@ -25,4 +25,13 @@ fetches, against none before. The edge's own queues can still refuse a rewind be
 The checker now has that rule. In `shield-overload-cpu`, an edge refused two named rewinds after 865 ms while its shield
 had shed nothing: in 1 of 5 light runs, and in a run with `--viewers 35`. A shield that does not run cannot answer within
 the remaining time, and the edge must answer within 1 s. Waiting longer would break the same predicate by a late start.
-No fix was tried. **Test:** `tests/cases/run J5`, an expected failure.
+
+The taps show it at the start of the overload: a fetch with under 850 ms left got its 503 after 960 ms. The shield shortens its waits by the
+lateness of its earlier refusals, so the first ones are not shortened.
+
+**Failed attempt:** `experiments/relay-variants/sampled-lateness.patch`, on 72aa65d8, measures the lateness with a timer 350 ms before the
+deadline. In `shield-overload-cpu --viewers 35`, an edge still refused first in 3 of 4 runs, against 1 of 2 without it, and the other run broke P3b.
+Goodput was 274 to 366 Mbit/s, against 348 and 381. A variant that shortened the waits twice had no such refusal in two runs, against 2 of 2, but all
+four were void on two cores. It was not pursued, because it refuses after 250 ms throughout an overload.
+
+**Test:** `tests/cases/run J5`, an expected failure.

@@ -37,6 +37,14 @@ At a shared address the limit follows the foremost viewer. After an outage, a ba
 time, or the fastest viewer would drop the others. After a silence, a new connection does not inherit it, and a steering poll
 during a silence shows that the viewer plays elsewhere. An extended playlist is never a delta, so P2b holds even if the number falls.
 
+| `history_load.py --duration 120`, one run each | Falls before | After | Gaps before | After |
+|---|---|---|---|---|
+| Seed 1, no faults | 111 in 16,673 reloads | 0 in 14,779 | 0 | 0 |
+| Seed 2, overlapping faults | 97 in 12,609 | 4 in 13,082 | 3 | 2 |
+
+Of the falls before, 96 were deltas, and of those after, none. The four were plain reloads just after a downtime of 32 s. Only the later
+runs had HTTP/2 players, about 30%.
+
 A model tester of this fix found a gap in its first version. That counted one target duration of idle time for each new segment, so
 a backlog at 20 times real time ended the position of a viewer that was still downloading. It now counts no more than the time
 that has passed (`backlog_between_two_downloads_does_not_end_the_position`). That version also let a download move the end of the viewer's
@@ -57,7 +65,8 @@ A trailing viewer gets whole playlists instead of deltas.
 
 The number falls for a viewer that brings a later playlist to an edge that holds an earlier position for it: by a plain reload
 in the 10 s after that edge's outage, by its own earlier visit, or at an address whose other viewers all trail. It also falls by up to
-3 segments if a directive names one of the first three of the viewer's playlist.
+3 segments if a directive names one of the first three of the viewer's playlist. A model tester also saw it when a backward seek and a backlog
+met one held reload.
 
 ## Tests
 

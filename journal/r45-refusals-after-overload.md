@@ -9,6 +9,11 @@ refused 46 fetches that arrived after that, at 20.19 to 20.29 s. A void run of `
 **Cause, inferred from these times:** The edges still send the queued fetches of viewers who have left, and the shields'
 queues are still full.
 
-**Fix:** None tried. Extending the scenario's overload would hide it, and was rejected.
+**Failed attempt:** An edge keeps a rewind's fills after its last viewer has left. `experiments/edge-variants/cancel-unread-rewinds.patch`, on 72aa65d8, drops
+those without a byte. Shields then refused 144 fetches after the overload, against 220, in one void run each on two cores. That build also had a variant of
+[J5's attempt](j5-timeouts-do-not-nest.md). It cannot reach zero: a request that a viewer sends just before 20 s reaches a full queue
+just after, and the edge notices a departure only at its next timer. It was not landed, because those fills also limit a client that cancels its requests.
+
+Extending the scenario's overload would hide it, and was rejected.
 
 **Test:** `tests/cases/run R45`, an expected failure.
