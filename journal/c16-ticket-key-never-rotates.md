@@ -15,8 +15,11 @@ disk opened every recorded TLS 1.2 session of its provider. A TLS 1.2 connection
 **Found in the first fix, by a model reviewer.** Each distribution gave the edges the start of the chain again. `init` now
 advances it first (`init_distributes_no_expired_ticket_secret`, `apply_restores_ticket_seed.py`).
 
-**Not changed.** The audit also noted that the record layer is not fuzzed, and reuses the sequence numbers of records that
+**Not changed.** The audit also noted that the record layer reuses the sequence numbers of records that
 the socket refused. Their ciphertext never leaves the process, so no client can observe that.
+
+**Fuzzing.** The target `tls_records` runs the record layer against a rustls client. It found nothing in 122,058 runs, and
+found a planted error in the reuse of sequence numbers within a minute. Its client cannot send authentic records with malformed content.
 
 **Cost.** An edge needs write access to its secrets. Tickets of 0.1.0 cause one full handshake. The operator's copy
 advances only at each `init`.

@@ -1,9 +1,12 @@
 //! Entry points for the fuzz targets and the property tests. Each panics on a broken invariant.
 
+mod records;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use records::run_record_script;
 
 use crate::batch::Batch;
 use crate::exchange::Exchange;
