@@ -307,7 +307,9 @@ impl TrackInput {
             // An encoder that uploads whole segments is silent between its requests.
             let silence_us = arrival.running_us - run.arrival.running_us;
             run.interval_us = if run.is_continued_by(fragment) {
-                silence_us.min(context.target_us)
+                // Another run's burst may have suspended the previous request, which shortens the silence.
+                let min_interval_us = i64::from(self.announcement.is_pending) * run.interval_us;
+                silence_us.max(min_interval_us).min(context.target_us)
             } else {
                 0
             };

@@ -574,11 +574,14 @@ fn fragments_of_a_stream_of_version_1_are_joined_only_once_its_definition_is_kno
 #[test]
 fn second_encoder_that_starts_with_a_burst_does_not_displace_the_first() {
     for delivery in [Delivery::ChunkedSegments, Delivery::WholeSegments] {
-        for start_ms in (6500..12_000).step_by(100) {
+        let starts_ms = (6500..12_000).step_by(100).map(|start_ms| (start_ms, 5));
+        for (start_ms, burst_s) in
+            starts_ms.chain((8500..14_000).step_by(100).map(|start_ms| (start_ms, 7)))
+        {
             let second = Encoder {
                 delivery,
                 width: 640,
-                started_at_us: start_ms * MILLISECOND_US - 5 * SECOND_US,
+                started_at_us: start_ms * MILLISECOND_US - burst_s * SECOND_US,
                 ..Encoder::new(2, &TRACKS, 0..6)
             };
             let first = Encoder {
@@ -588,7 +591,9 @@ fn second_encoder_that_starts_with_a_burst_does_not_displace_the_first() {
             let uploads = (second.list_uploads().into_iter())
                 .map(|upload| upload.postpone_until(start_ms * MILLISECOND_US))
                 .chain(first.list_uploads());
-            let samples = serve_uploads(uploads.collect()).list_samples("v0");
+            let output = serve_uploads(uploads.collect());
+            assert_eq!(output.count_periods(), 1, "{delivery:?}, {start_ms} ms");
+            let samples = output.list_samples("v0");
             assert_eq!(samples.len(), 600, "{delivery:?}, {start_ms} ms");
             assert!(samples.iter().all(|sample| sample.content == 1));
         }
