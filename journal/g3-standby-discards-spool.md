@@ -136,12 +136,12 @@ standby's first poll fixed only one.
 | The gateway that has the media is down, cut off or without its disk during the pause | 38 | The writer cannot tell it from one that never returns, so it must go on, and the media then cannot be published in order. |
 | That gateway lacked a track in that segment or in the one before | 3 | All tracks of a period share one encoder's timestamps. Media that arrives after the stream has passed it gets 200, because the standby knows only where the stream ends. |
 
-That test passes seeds 0 to 999. Of the seeds 10,000 to 19,999, six lose media for another cause, and none repeats any.
+That test passes seeds 0 to 999. Of the seeds 10,000 to 19,999, six lost media for another cause, and none repeated any. Seed 12590 has passed since the writer waits for a completion.
 
 | Seeds | Cause, by their traces |
 |---|---|
 | 12590, 14838, 15308 | Slow commits or a short outage keep the standby from taking over within the writer's pause |
-| 10273 | Not traced. It passed before the changes of the last two sections. |
+| 10273 | The writer's audio was 7 s late, and arrived 50 ms before the other gateway's takeover was committed. The writer confirmed it before it could learn of that. This is the third cause above, but the new writer was replaced before its first part, so the test does not excuse it. |
 | 13811 | A returned standby gets whole segments, each after the writer has passed it without a track |
 | 17538 | A track that is 27 s late gets 200 for a segment that its gateway's takeover has skipped |
 

@@ -38,9 +38,13 @@ cases in which the requests hold no evidence.
 **Cost.** After a restart with a changed section, the segments at the old run's final timestamps are up to
 `reorder_timeout_ms` late.
 
-**Open.** Of the unused seeds 14,000 to 22,000, 10 failed before the last two fixes and 8 after them. One
-of those has a wrong section. In seven, a retry across a crash is cut differently or published twice.
-In seed 11542, a run's first request is 12 s late and claims the next run's section. In seed 10747, the backlog of
+In seed 11542, a run's first request was 12 s late and claimed the next run's section. If the current run lacks its start and is under 30 s old,
+such a request now waits for one segment, and both get 409 if the new run's own arrives
+(`property::delayed_first_request_of_a_run_does_not_claim_the_next_section`).
+
+**Open.** The other failures among the seeds 10,000 to 22,000 are 10747 and 14693, and three in which a retry across a crash is cut
+differently (G7). That attempt changed neither. In seed 14693, a run began while the gateway was down, and its last requests arrive with the next run's section.
+Accepting a section that follows a run's first fragments is needed for an encoder whose own section is late, and the requests are the same. In seed 10747, the backlog of
 a run that began while the gateway was down arrives out of order, and the track keeps getting 412. Accepting that
 fragment would also accept an old repetition of the previous run.
 

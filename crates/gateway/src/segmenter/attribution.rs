@@ -98,7 +98,7 @@ pub(super) enum Owner {
 pub(super) struct Candidate {
     pub request_id: RequestId,
     pub owner: Owner,
-    /// It fits the current run, and also the missing media of a replaced run with another section.
+    /// It fits its owner, and also the missing media of an earlier run with another section.
     pub is_contested: bool,
     /// It waits until the pace of the track's requests shows whether the current run has ended.
     pub is_suspended: bool,
@@ -392,12 +392,19 @@ impl TrackInput {
                 (init, Fragment::parse(waiting.bytes.clone(), init)?)
             }
         };
-        let is_contested = owner == Owner::CurrentRun
-            && request.run_id.is_none()
+        let is_contested = request.run_id.is_none()
             && request.announcement.is_none()
-            && run.is_some_and(|run| run.is_before(&fragment))
-            && (self.other_runs.iter())
-                .any(|other| other.init != *init && may_be_delayed(other, waiting));
+            && self.current.as_ref().is_some_and(|current| match owner {
+                Owner::CurrentRun => {
+                    current.is_before(&fragment)
+                        && (self.other_runs.iter())
+                            .any(|other| other.init != *init && may_be_delayed(other, waiting))
+                }
+                Owner::NewRun => {
+                    current.init != *init && may_be_lost_start(current, &fragment, waiting)
+                }
+                _ => false,
+            });
         Ok(Candidate {
             request_id,
             owner,
@@ -756,6 +763,12 @@ fn is_due(run: &Run, waiting: &WaitingFragment, max_delay_us: i64) -> bool {
                 && (-CLOCK_TOLERANCE_US..max_delay_us)
                     .contains(&run.measure_delay(&fragment, waiting.arrival))
         })
+}
+
+/// Whether `fragment` can be from a delayed request with which `run` began.
+fn may_be_lost_start(run: &Run, fragment: &Fragment, waiting: &WaitingFragment) -> bool {
+    (fragment.end_us..MAX_REQUEST_DELAY_US).contains(&run.first_start_us)
+        && run.measure_delay(fragment, waiting.arrival) <= 2 * MAX_REQUEST_DELAY_US
 }
 
 /// Whether `waiting` can be a delayed request of `run`, if that has been replaced.

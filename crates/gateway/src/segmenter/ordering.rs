@@ -192,7 +192,11 @@ impl TrackInput {
         context: &Context,
     ) -> Decision {
         let (request, fragment) = (&self.requests[&candidate.request_id], &candidate.fragment);
-        if self.has_predecessor(candidate, candidates) {
+        // If the candidate is a delayed one, the new run's own request arrives within this time.
+        let waited_us = context.now.running_us - candidate.arrival.running_us;
+        if self.has_predecessor(candidate, candidates)
+            || (candidate.is_contested && waited_us < context.get_hold_us())
+        {
             return Decision::Wait;
         }
         // A wrong setting shows in the first fragment. A later long fragment is cut.

@@ -252,11 +252,16 @@ fn late_request_of_a_run_without_a_section_gets_no_other_section() {
     }
 }
 
-/// A known issue: a run's delayed first request arrives with the next run's section, and claims it.
+#[test]
+fn delayed_first_request_of_a_run_does_not_claim_the_next_section() {
+    check_harmful_faults(Scenario::generate(11542));
+}
+
+/// A known issue: the last requests of a run whose section was lost get the next run's.
 #[test]
 #[should_panic(expected = "has the section of another run")]
 fn overlapping_faults_around_a_restart_keep_each_section() {
-    check_harmful_faults(Scenario::generate(11542));
+    check_harmful_faults(Scenario::generate(14693));
 }
 
 #[test]
