@@ -1,4 +1,4 @@
-# O50: an origin that `recover` left out erased later parts, after a clock error
+# O50: an origin that `recover` left out erased later parts, after a clock error (open)
 
 **Found by** a model tester of the operator's tools. A first recovery ran with a clock that was an hour ahead, and a second
 left out its survivor. When that origin returned, 24 of 24 parts acknowledged since were lost, and `status --check` passed.
@@ -6,7 +6,7 @@ left out its survivor. When that origin returned, 24 of 24 parts acknowledged si
 **Cause.** A [generation](c2-origin-returns-after-recover.md) is the Unix time of its recovery, so the abandoned log had the
 higher one. Its first message cleared the mark that it was excluded, and the others adopted its term.
 
-**Fix.** A later recovery needs two replicas. So a replica drops the messages of an excluded peer whose log has a higher
+**Attempt, undone** (719d4f09, kept as `experiments/reject-abandoned-log.patch`). A later recovery needs two replicas. So a replica drops the messages of an excluded peer whose log has a higher
 generation, until the third replica has that generation too. Both sides report the conflict, and the rejected origin
 takes no copy of a part. Three related orders are covered:
 
@@ -25,12 +25,19 @@ takes no copy of a part. Three related orders are covered:
 
 The options were judged by reading, and not built.
 
-**Cost.** Three more fields in each message between origins, within the unreleased protocol version 2. After a clock error the
-operator must empty the rejected origin. After two recoveries, the origin that the second left out needs both others to rejoin.
+The attempt passed the tester's script, but left a backup of the abandoned log winning while the other two had no leader.
 
-**Still open.** The clocks decide if a backup of the abandoned log starts while the other two have no leader, and have not
-excluded its origin. If they reboot, the three disks equal a current one beside two backups from before a recovery, where
-the higher generation must win. `backup_of_an_abandoned_log_is_rejected_while_its_peers_reboot` is an expected failure. And two recoveries get one generation if their clocks show the same second, or
-are both behind the current generation and differ by a multiple of 1,024 s.
+**Why it was undone.** A model reviewer of the origins showed that a mark of exclusion can be stale, with correct clocks:
 
-**Tests.** `tests/simulation/generations.rs` of the consensus crate, and `abandoned_log_with_fast_clock_returns.py`.
+| Trigger | With the attempt | Without |
+|---|---|---|
+| Two lossless recoveries leave out different origins, and then one origin is emptied | The only current log is rejected, and all origins stay down (3 of 3) | Ready in 2 s |
+| Two origins are restored from backups that contain an exclusion, beside the current third | The same (2 of 2) | Nothing is lost |
+
+In both, an operator who followed the printed advice lost every part. The original bug needs two recoveries and a wrong clock, so
+it is the lesser one. The reviewer's idea, to ignore the exclusions of a restored or unvalidated disk, was not built.
+
+Two recoveries also get one generation if their clocks show the same second, or are both behind the current generation.
+
+**Tests.** `abandoned_log_with_fast_clock_returns.py` is an expected failure. `stale_exclusion_rejects_current_log.py` and
+`restored_exclusion_rejects_current_log.py` fail with the attempt.

@@ -4,8 +4,6 @@
 //! identifier, no crash can separate that fact from the recovery.
 
 const GENERATION_SHIFT: u32 = 32;
-/// Limits how many generations a recovery skips if its clock is behind the current generation.
-const MAX_GENERATION_STEP: u32 = 1024;
 
 /// Whether committed entries may have been lost between two consecutive entries with these terms.
 pub fn follows_data_loss(previous_term: u64, term: u64) -> bool {
@@ -17,12 +15,7 @@ pub(crate) fn get_generation(term: u64) -> u32 {
 }
 
 /// Returns the first term of a generation that follows that of `term`, and is at least `minimum`.
-/// It depends on a lower `minimum` too, so that two recoveries from one `term` differ.
 pub(crate) fn begin_generation(term: u64, minimum: u32) -> u64 {
-    let current = get_generation(term);
-    let generation = match current.checked_sub(minimum) {
-        Some(lag) => current + 1 + lag % MAX_GENERATION_STEP,
-        None => minimum,
-    };
+    let generation = minimum.max(get_generation(term) + 1);
     u64::from(generation) << GENERATION_SHIFT
 }

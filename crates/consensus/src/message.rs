@@ -48,18 +48,7 @@ pub struct Envelope {
     pub(crate) lineage: Lineage,
     /// The sender's term.
     pub(crate) term: u64,
-    pub(crate) history: History,
     pub(crate) message: Message,
-}
-
-/// What a recipient needs to order the sender's generation and its own without a clock.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct History {
-    /// The generation of the sender's last entry.
-    pub log_generation: u32,
-    pub is_recovering: bool,
-    /// The sender's [`crate::ReplicaStatus::is_excluded`].
-    pub is_excluded: [bool; 3],
 }
 
 /// An `incarnation` is that of the replica that asked. It keeps a reply to an earlier process, which

@@ -114,9 +114,6 @@ fn list_warnings(origin: &Origin, status: &ReplicaStatus) -> Vec<String> {
             Some(PeerConflict::DuplicateProcess) => format!(
                 "A second process claims to be {name}, and is ignored. Stop it on the replaced machine."
             ),
-            Some(PeerConflict::OtherRecovery) => format!(
-                "The log of {name} is from another forced recovery. Empty the data_dir of the origin that the latest `livetier recover` left out."
-            ),
             None if status.is_reachable[id.index()] => continue,
             None => match peer.get_connection_error() {
                 Some(error) => format!("Peer {name} does not answer: {error}."),

@@ -4,8 +4,7 @@ Promise: P4a (O50).
 Trigger: in a first recovery, the empty replacement has a clock that is 1 hour ahead (libfaketime). A second recovery,
 on machines with correct clocks, leaves out the survivor of the first. That survivor returns with its disk.
 `--control` gives the first replacement a correct clock.
-Expected: a stream that was published after the second recovery stays fetchable. `status --check` fails until the
-returning origin has an empty `data_dir`, and passes at once in the control.
+Expected: a stream that was published after the second recovery stays fetchable.
 """
 
 from operator_procedure_support import *
@@ -39,13 +38,10 @@ def find_violations(deployment: Deployment) -> list[str]:
     require_condition(publisher.count_unfetchable_parts() == 0, "parts are unfetchable before origin-1 returns")
     start_nodes(deployment, ["origin-1"])
     time.sleep(8)
-    is_healthy = log_command(deployment, "status", "--check").returncode == 0
     log_event(f"the state of stream final: {str(get_stream(deployment, 'final'))[:100]}")
     lost_count = publisher.count_unfetchable_parts()
     if lost_count:
         return [f"{lost_count} of {len(publisher.parts)} acknowledged parts are lost"]
-    if is_healthy != IS_CONTROL:
-        return [f"status --check has is_healthy={is_healthy}"]
     stop_nodes(deployment, ["origin-1"])
     shutil.rmtree(get_data_directory(deployment, "origin-1"))
     start_nodes(deployment, ["origin-1"])

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::{HEARTBEAT_INTERVAL, Replica};
-use crate::{Envelope, ReplicaId, message::Message};
+use crate::{Envelope, ReplicaId, generation::get_generation, message::Message};
 
 /// A conflict is reported until this long after the latest message that showed it.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -19,15 +19,16 @@ pub enum PeerConflict {
     OtherCluster,
     /// A second process sends messages in the peer's name.
     DuplicateProcess,
-    /// The logs of the peer and of this replica are from two forced recoveries, and the one with the
-    /// higher generation may be the earlier one.
-    OtherRecovery,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct PeerIdentity {
     pub incarnation: Option<u64>,
     cluster: Option<u64>,
+    /// A forced recovery has begun a generation without this peer, which has been silent since.
+    pub is_excluded: bool,
+    /// The generation of the peer's latest message.
+    generation: u32,
     last_message_at: Duration,
     next_request_at: Duration,
     /// The latest other process that has sent a message, and the time of its first one.
@@ -40,10 +41,6 @@ impl PeerIdentity {
         let (conflict, seen_at) = self.conflict?;
         (now < seen_at + CONFLICT_TIMEOUT).then_some(conflict)
     }
-
-    pub fn record_conflict(&mut self, conflict: PeerConflict, now: Duration) {
-        self.conflict = Some((conflict, now));
-    }
 }
 
 impl Replica {
@@ -52,9 +49,25 @@ impl Replica {
         self.cluster = cluster.or(self.cluster);
     }
 
+    /// Restores [`super::ReplicaStatus::is_excluded`] of the previous process.
+    pub fn restore_exclusions(&mut self, is_excluded: [bool; 3]) {
+        for (peer, is_excluded) in self.identities.iter_mut().zip(is_excluded) {
+            peer.is_excluded = is_excluded;
+        }
+    }
+
     /// Returns whether `envelope` comes from the process that is the peer in this cluster.
     pub(super) fn verify_sender(&mut self, envelope: &Envelope) -> bool {
         self.verify_process(envelope) && self.verify_cluster(envelope)
+    }
+
+    /// Notes the peers that have not been seen in the generation of `term`, if that is a new one.
+    pub(super) fn exclude_absent_peers(&mut self, term: u64) {
+        if get_generation(term) > get_generation(self.term) {
+            for peer in &mut self.identities {
+                peer.is_excluded = peer.generation < get_generation(term);
+            }
+        }
     }
 
     fn verify_process(&mut self, envelope: &Envelope) -> bool {
@@ -96,6 +109,7 @@ impl Replica {
             .or(self.get_peer_cluster(self.id.get_third(envelope.from)));
         let peer = &mut self.identities[envelope.from.index()];
         (peer.cluster, peer.last_message_at) = (envelope.cluster, self.now);
+        (peer.generation, peer.is_excluded) = (get_generation(envelope.term), false);
         let is_foreign = expected
             .zip(envelope.cluster)
             .is_some_and(|(expected, actual)| expected != actual);

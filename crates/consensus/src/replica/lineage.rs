@@ -20,7 +20,7 @@ pub(super) struct DiskProof {
     /// The disk reaches `position`, and no new lineage has been announced.
     is_valid: bool,
     /// The latest lineage of this replica that each peer has reported.
-    pub reported_lineages: [Option<Lineage>; 3],
+    reported_lineages: [Option<Lineage>; 3],
     has_new_lineage: bool,
 }
 

@@ -1,7 +1,6 @@
 //! The protocol state of one replica, and its interface to the code that drives it.
 
 mod election;
-mod exclusion;
 mod fencing;
 mod identity;
 mod lineage;
@@ -14,7 +13,6 @@ mod tests;
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use exclusion::PeerGeneration;
 pub use identity::PeerConflict;
 use identity::PeerIdentity;
 use reads::Reads;
@@ -63,7 +61,6 @@ pub struct Replica {
     reads: Reads,
     links: [Link; 3],
     identities: [PeerIdentity; 3],
-    generations: [PeerGeneration; 3],
     peer_start_count: u64,
     is_stopping: bool,
     /// The time for which this replica has been running. It stands still during a pause.
@@ -119,7 +116,7 @@ pub struct ReplicaStatus {
     pub write_age: Duration,
     /// Whether each replica answers pings, by [`ReplicaId::index`].
     pub is_reachable: [bool; 3],
-    /// Whether a forced recovery has left each peer out, and it has been silent or rejected since.
+    /// Whether a forced recovery has left each peer out, and it has been silent since.
     pub is_excluded: [bool; 3],
     /// By [`ReplicaId::index`].
     pub conflicts: [Option<PeerConflict>; 3],
@@ -140,12 +137,10 @@ impl ReplicaStatus {
     }
 
     /// Whether the applied entries are not those of the peers: they are from before a forced
-    /// recovery, or every peer that runs belongs to another cluster or recovery.
+    /// recovery, or every peer that runs belongs to another cluster.
     pub fn has_diverged(&self) -> bool {
-        let has_conflict = [PeerConflict::OtherCluster, PeerConflict::OtherRecovery]
-            .into_iter()
-            .any(|conflict| self.conflicts.contains(&Some(conflict)));
-        self.is_fenced || (self.is_alone() && has_conflict)
+        self.is_fenced
+            || (self.is_alone() && self.conflicts.contains(&Some(PeerConflict::OtherCluster)))
     }
 }
 
@@ -196,7 +191,6 @@ impl Replica {
             reads: Reads::default(),
             links: Default::default(),
             identities: Default::default(),
-            generations: Default::default(),
             peer_start_count: 0,
             is_stopping: false,
             now: Duration::ZERO,
@@ -241,7 +235,7 @@ impl Replica {
             }
             return;
         }
-        if !self.verify_sender(&envelope) || !self.verify_generation(&envelope) {
+        if !self.verify_sender(&envelope) {
             return;
         }
         let Envelope {
@@ -426,7 +420,7 @@ impl Replica {
             has_disk_failed: self.persistence.has_failed(),
             write_age: self.persistence.get_write_age(self.now),
             is_reachable,
-            is_excluded: self.summarize_history().is_excluded,
+            is_excluded: self.identities.each_ref().map(|peer| peer.is_excluded),
             conflicts: self
                 .identities
                 .each_ref()
@@ -480,7 +474,6 @@ impl Replica {
             incarnation: self.incarnation,
             lineage: self.get_announced_lineages()[self.id.index()],
             term: self.term,
-            history: self.summarize_history(),
             message,
         };
         if !measures_link && let Some(third) = self.find_detour(to) {

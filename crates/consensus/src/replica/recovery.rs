@@ -36,9 +36,8 @@ impl Replica {
     /// Lets this replica recover with one peer's report, or although two replicas have lost entries.
     /// Entries that only the missing replica and a lost disk held are lost.
     ///
-    /// `min_generation` should grow from one call to the next on any replica, as the Unix time does.
-    /// It orders two recoveries that know nothing of each other. Otherwise the log of the earlier one
-    /// is a [`super::PeerConflict::OtherRecovery`].
+    /// `min_generation` must grow from one call to the next on any replica, as the Unix time does.
+    /// It orders two recoveries that know nothing of each other.
     pub fn force_recovery(&mut self, min_generation: u32) {
         let expires_at = self.now + FORCE_TIMEOUT + self.get_election_timeout();
         if let Some(recovery) = &mut self.recovery {
@@ -135,16 +134,6 @@ impl Replica {
         if self.is_validated() || self.announce_lineage() {
             self.recovery.get_or_insert_default().is_validated = true;
             self.adopt_term(term);
-        }
-    }
-
-    /// Continues as if `peer` had not reported, unless this replica has acted on its report.
-    pub(super) fn discard_report(&mut self, peer: ReplicaId) {
-        if let Some(recovery) = &mut self.recovery
-            && !recovery.is_validated
-        {
-            recovery.reports[peer.index()] = None;
-            recovery.proof.reported_lineages[peer.index()] = None;
         }
     }
 

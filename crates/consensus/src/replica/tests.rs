@@ -20,7 +20,6 @@ fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: 
         incarnation: PEER_INCARNATION,
         lineage: Lineage::default(),
         term,
-        history: Default::default(),
         message,
     });
     while replica.take_write().is_some() {

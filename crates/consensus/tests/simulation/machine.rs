@@ -17,7 +17,6 @@ pub struct Files {
     pub snapshot: Vec<u8>,
     pub commit: LogId,
     pub cluster: Option<u64>,
-    pub exclusions: [bool; 3],
 }
 
 pub struct Machine {
@@ -78,7 +77,6 @@ impl Machine {
             let snapshot = Snapshot::decode(&self.files.snapshot).unwrap_or_default();
             let incarnation = random.random();
             let mut replica = Replica::new(self.id, incarnation, &self.files.log, snapshot.last);
-            replica.restore_exclusions(self.files.exclusions);
             replica.restore_commit(self.files.commit);
             replica.set_cluster(self.files.cluster);
             if let Some(position) = self.disk_position {
@@ -161,8 +159,7 @@ impl Machine {
                 checker.check_state(snapshot.last.index, process.state)?;
             }
         }
-        let status = process.replica.get_status();
-        (self.files.commit, self.files.exclusions) = (status.applied, status.is_excluded);
+        self.files.commit = process.replica.get_status().applied;
         self.disk_position = process.replica.get_disk_position();
         if let Some(write) = process.replica.take_write() {
             process.write = Some((now_ms + random.random_range(self.sync_ms.clone()), write));

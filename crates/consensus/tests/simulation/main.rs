@@ -3,7 +3,6 @@
 mod checker;
 mod cluster;
 mod failover;
-mod generations;
 mod identity;
 mod machine;
 mod network;

@@ -168,9 +168,7 @@ impl Driver {
         }
         let (applied, is_excluded) = (status.applied, status.is_excluded);
         let (stored, synced_at) = self.stored_commit;
-        // A failed write is repeated only with the next entry.
-        let has_new_exclusions = self.stored_exclusions.is_some_and(|old| old != is_excluded);
-        if (applied == stored && !has_new_exclusions) || !self.commit_task.is_empty() {
+        if applied == stored || !self.commit_task.is_empty() {
             return;
         }
         let should_sync = self.now - synced_at >= COMMIT_SYNC_INTERVAL;
