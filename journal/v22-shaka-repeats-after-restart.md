@@ -16,6 +16,11 @@ resolution it left 6, and after an outage of 3 s Shaka loaded whole segments aga
 independent part, before which alone it appends a new initialization section. Shaka has requested the hint before
 anyone knows of the restart, and P2d allows no other answer than the next part.
 
+A response filter in the page then removed the hint, so that Shaka requests only listed parts. On a busy machine, three runs of 6 restarts
+had 0, 0 and 4 skips, against 4 in one run without it. The cause of the remaining skips is unknown, and so is the effect on a change of
+provider, so the filter was not added to `shaka-preload-hints.js`. Shaka also ignores a hint in the playlist's header, by its source. That
+was not built, because it would change the playlist of every client, and put the hint before the tags that apply to it.
+
 **Cost.** An attribute that the standard does not define, and that other clients must ignore.
 
 **Test.** `hint_has_a_duration_only_after_a_full_open_segment`. `tests/cases/run V22` is an expected failure.
