@@ -19,6 +19,8 @@
   (`property::late_request_of_the_previous_run_does_not_join_a_burst`).
 - Giving the new run every request after its burst let a second encoder displace a healthy one, as a model reviewer showed
   (`requests::second_encoder_that_starts_with_a_burst_does_not_displace_the_first`).
+- A second encoder that kept running overtook the waiting request with its own. The rule now ends once the current run has sent newer media, or
+  two requests continue it (`requests::second_encoder_that_continues_after_its_burst_does_not_replace_segments`).
 - The wait first shortened the measured interval of an encoder with whole segments, which then seemed silent. That interval no longer shrinks while a section is pending.
 
 **Limit.** The burst needs two requests before the old run's end, and one after the request that continues it.

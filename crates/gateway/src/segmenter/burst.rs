@@ -33,7 +33,9 @@ impl TrackInput {
         // After a pause of the gateway, the backlog of the current run arrives as a burst too.
         let pause_us = first_arrival.measure_since(current.arrival)
             - (first_arrival.running_us - current.arrival.running_us);
-        if pause_us > MIN_BURST_LEAD_US {
+        let is_running =
+            current.arrival.running_us - first_arrival.running_us > context.reorder_timeout_us;
+        if pause_us > MIN_BURST_LEAD_US || is_running {
             return;
         }
         let init = &self.announcement.init;
@@ -47,13 +49,16 @@ impl TrackInput {
                 .then_some((fragment, candidate))
         }));
         successors.sort_by_key(|(fragment, _)| fragment.start_us);
-        let Some(index) = successors.iter().position(|(_, candidate)| {
+        let continues_current = |(_, candidate): &(Fragment, &mut Candidate)| {
             candidate.owner == Owner::CurrentRun
                 && current.is_before(&candidate.fragment)
                 && current.measure_hole(&candidate.fragment) <= MAX_DROPPED_FRAMES_US
-        }) else {
+        };
+        let Some(index) = successors.iter().position(continues_current) else {
             return;
         };
+        // Two requests for the same time show that both encoders are running.
+        let has_rival = successors[index + 1..].iter().any(continues_current);
         let arrivals = Vec::from_iter(
             (successors.iter()).map(|(fragment, candidate)| (fragment.start_us, candidate.arrival)),
         );
@@ -70,15 +75,16 @@ impl TrackInput {
             return;
         }
         let (fragment, candidate) = successors.swap_remove(index);
-        if (arrivals[index + 1..].iter())
-            .any(|&next| is_near(own.0, next.0) && follows_early(own, next))
+        if !has_rival
+            && (arrivals[index + 1..].iter())
+                .any(|&next| is_near(own.0, next.0) && follows_early(own, next))
         {
             (candidate.owner, candidate.is_contested) = (Owner::NewRun, false);
             (candidate.init, candidate.fragment) = (init.clone(), fragment);
             return;
         }
         let waited_us = context.now.running_us - own.1.running_us;
-        candidate.is_suspended = waited_us < context.target_us / 2;
+        candidate.is_suspended = !has_rival && waited_us < context.target_us / 2;
         for claimant in candidates
             .iter_mut()
             .filter(|other| other.owner == Owner::NewRun)

@@ -639,3 +639,27 @@ fn stall_at_the_start_of_an_identical_restart_loses_nothing() {
         assert_eq!(output.list_refusals(), []);
     }
 }
+
+#[test]
+fn second_encoder_that_continues_after_its_burst_does_not_replace_segments() {
+    for (delivery, burst_s) in [(Delivery::ChunkedSegments, 5), (Delivery::WholeSegments, 7)] {
+        for offset_ms in (400..2000).step_by(100) {
+            let [first, second] =
+                [(1, 320, 0), (2, 640, offset_ms)].map(|(content, width, start_ms)| Encoder {
+                    delivery,
+                    width,
+                    started_at_us: start_ms * MILLISECOND_US,
+                    ..Encoder::new(content, &TRACKS, 0..22 - 2 * i64::from(content))
+                });
+            let uploads = (second.list_uploads().into_iter())
+                .map(|upload| upload.postpone_until(second.started_at_us + burst_s * SECOND_US))
+                .chain(first.list_uploads());
+            let output = serve_uploads(uploads.collect());
+            for track in TRACKS {
+                let samples = output.list_samples(track);
+                let is_first_only = samples.iter().all(|sample| sample.content == 1);
+                assert!(is_first_only, "{delivery:?}, {offset_ms} ms");
+            }
+        }
+    }
+}
