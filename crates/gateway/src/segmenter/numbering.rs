@@ -14,8 +14,6 @@ const MAX_TARGET_DURATION_US: i64 = 30_000_000;
 const MAX_MARK_INTERVAL_US: i64 = 10_000_000;
 /// Audio is cut inside a fragment only if both of its ends are further than this from the video's boundary.
 const MAX_BOUNDARY_DISTANCE_US: i64 = TARGET_MARGIN_US / 2;
-/// After a restart, video that starts up to this long after the audio shares its first segment.
-const MAX_VIDEO_DELAY_US: i64 = 150_000;
 
 /// The end of a track's numbered media.
 #[derive(Clone, Copy, Debug)]
@@ -64,22 +62,8 @@ impl Cursor {
         // A segment before the session's first would be a gap in the other tracks.
         let merged_us =
             session.predict_start(1, nominal_us) - fragment.start_us + fragment.duration_us() / 2;
-        let is_restart = previous.is_some_and(|previous| previous.session != session_id);
-        let lead_us = session.predict_start(0, nominal_us) - fragment.start_us;
-        if is_restart && !is_video && session.anchor.is_video && lead_us > MAX_VIDEO_DELAY_US {
-            segment = segment.min(-1);
-        } else if segment == -1 && merged_us < target_us + TARGET_MARGIN_US {
+        if segment == -1 && merged_us < target_us + TARGET_MARGIN_US {
             segment = 0;
-        }
-        // At a discontinuity, Shaka shifts each track by its own jump of the dates. So late video
-        // starts after a gap, if the audio can still end its segment there.
-        if is_restart
-            && is_video
-            && !session.anchor.is_video
-            && fragment.start_us - session.predict_start(segment, nominal_us) > MAX_VIDEO_DELAY_US
-            && session.newest_end_us - fragment.start_us < nominal_us / 2
-        {
-            segment += 1;
         }
         let mut min_period = 0;
         if let Some(previous) = previous.filter(|previous| previous.session == session_id) {

@@ -333,36 +333,3 @@ fn restart_at_the_last_key_frame_of_the_previous_run_loses_nothing() {
         }
     }
 }
-
-#[test]
-fn video_that_starts_late_after_a_restart_leaves_the_first_segment_to_the_audio() {
-    for (delay_ms, delivery, first_segment) in [
-        (100, Delivery::ChunkedSegments, 0),
-        (400, Delivery::ChunkedSegments, 1),
-        (800, Delivery::ChunkedSegments, 1),
-        (800, Delivery::WholeSegments, 0),
-    ] {
-        let audio = Encoder {
-            delivery,
-            ..Encoder::new(2, &["a0"], 12..20)
-        };
-        let video = Encoder {
-            tracks: vec!["v0", "v1"],
-            started_at_us: audio.started_at_us + delay_ms * 1000,
-            first_timestamp_us: delay_ms * 1000,
-            ..audio.clone()
-        };
-        let encoders = [Encoder::new(1, &["v0", "v1", "a0"], 0..8), audio, video];
-        let uploads = encoders.iter().flat_map(Encoder::list_uploads).collect();
-        let output = Gateway::with_definition()
-            .serve_uploads(uploads)
-            .check_complete();
-        let first_segments = ["v0", "v1", "a0"].map(|track| output.list_segments(track)[1][0]);
-        let distances = first_segments.map(|segment| segment - first_segments[2]);
-        assert_eq!(
-            distances,
-            [first_segment, first_segment, 0],
-            "{delay_ms} ms"
-        );
-    }
-}
