@@ -18,7 +18,9 @@ lost a running encoder's stream to a clock error of 20 s. It also counted the ag
 so a request that waited for a link hid the deletion. The age now counts from the reply.
 
 **Open.** A run that began while its gateway was cut off, and continues through the deletion, opens a new stream
-(`outages::deletion_discards_a_run_that_began_and_continues_in_a_partition`).
+(`outages::deletion_discards_a_run_that_began_and_continues_in_a_partition`). So does a stopped run on a gateway that has never had the stream's status.
+Discarding that one lost media, as G72 records. Both need a deletion to record more: whether the stream had ended, and a lower bound on its time
+from the sequencer's clock. That changes the snapshot, and has not been tried.
 
 **Tests.** `outages::deletion_discards_a_run_that_began_in_an_outage_before_it` failed before.
 `state::tests::snapshot_opens_with_and_without_deletion_times`, `tests/cases/run G58`.

@@ -11,4 +11,4 @@ track took that part for one of the previous segment.
 
 **Cost.** None.
 
-**Tests.** `tests/cases/run G64`.
+**Tests.** `requests::retry_gets_the_same_positions_if_only_the_later_parts_of_its_segment_were_stored`, `tests/cases/run G64`.

@@ -10,4 +10,4 @@
 
 **Cost.** They also apply if the creation fails.
 
-**Tests.** `tests/cases/run G65`.
+**Tests.** `tests/cases/run G65`. `requests::durations_of_a_stream_that_is_being_created_limit_its_segments` covers the segmenter's part.

@@ -18,6 +18,6 @@ itself. The tracks are then apart by the difference of their jumps. The dates ar
 
 The last one was reverted, because lost media is worse. By the logs, the writer pauses before a segment that lacks a track, and the standby takes over.
 It continues after the end of the published audio, which lies inside the first video segment. Video that starts over half a segment late has
-always had such a gap, so it may be exposed too. That was not tested.
+always had such a gap, and has that loss too (G76).
 
 **Test.** `tests/cases/run V21`, an expected failure.

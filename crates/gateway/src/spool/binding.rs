@@ -66,7 +66,6 @@ impl Spool {
             && is_first_lookup
             && self.metadata.epoch.is_none()
         {
-            self.bind_runs_before(time_us);
             self.bind_version_1_runs(time_us);
             self.unbind_runs(true);
         }

@@ -663,3 +663,67 @@ fn second_encoder_that_continues_after_its_burst_does_not_replace_segments() {
         }
     }
 }
+
+fn create_environment() -> Environment<'static> {
+    Environment {
+        now: Time {
+            wall_us: 10 * SECOND_US,
+            running_us: 0,
+        },
+        reorder_timeout_us: 300 * MILLISECOND_US,
+        check_media: &|_, _, _| Ok(()),
+    }
+}
+
+/// Sends all fragments of `upload` at once, and returns the parts.
+fn submit_upload(segmenter: &mut Segmenter, upload: &Upload) -> Vec<PartInfo> {
+    let key = segmenter.open_request(upload.track, upload.number).unwrap();
+    for item in &upload.items {
+        let (bytes, environment) = (item.bytes.clone(), create_environment());
+        segmenter.submit_fragment(&key, bytes, Receipt::default(), environment);
+        segmenter.poll_verdict(&key, environment).unwrap().unwrap();
+    }
+    segmenter.close_request(&key);
+    Vec::from_iter(segmenter.take_parts().into_iter().map(|part| part.info))
+}
+
+fn create_segmenter(init_upload: &Upload, parts: &[PartInfo]) -> Segmenter {
+    let init = InitSection::parse(&init_upload.items[0].bytes).unwrap();
+    let (mut segmenter, now) = (Segmenter::new(0), create_environment().now);
+    segmenter.restore_track(init_upload.track, (init, 1), parts, now.wall_us, now);
+    segmenter
+}
+
+#[test]
+fn retry_gets_the_same_positions_if_only_the_later_parts_of_its_segment_were_stored() {
+    let uploads = Encoder::new(1, &["v0"], 0..4).list_uploads();
+    let list_positions =
+        |parts: &[PartInfo]| Vec::from_iter(parts.iter().map(|part| (part.segment, part.part)));
+    let mut segmenter = create_segmenter(&uploads[0], &[]);
+    segmenter.set_durations(Gateway::with_definition().durations);
+    let mut stored = submit_upload(&mut segmenter, &uploads[1]);
+    let original = submit_upload(&mut segmenter, &uploads[2]);
+    stored.extend_from_slice(&original[3..5]);
+
+    let mut segmenter = create_segmenter(&uploads[0], &stored);
+    segmenter.set_durations(Gateway::with_definition().durations);
+    let retry = submit_upload(&mut segmenter, &uploads[2]);
+    assert_eq!(list_positions(&retry), list_positions(&original));
+}
+
+#[test]
+fn durations_of_a_stream_that_is_being_created_limit_its_segments() {
+    let encoder = Encoder {
+        segment_frames: 120,
+        has_marks: true,
+        ..Encoder::new(1, &["a0"], 0..4)
+    };
+    let uploads = encoder.list_uploads();
+    let mut segmenter = create_segmenter(&uploads[0], &[]);
+    segmenter.assume_durations(Gateway::with_definition().durations.unwrap());
+    let parts = submit_upload(&mut segmenter, &uploads[1]);
+    for segment in parts.chunk_by(|first, second| first.segment == second.segment) {
+        let duration_us: i64 = segment.iter().map(|part| part.duration_us).sum();
+        assert!(duration_us < 2_500_000, "{duration_us}");
+    }
+}

@@ -449,8 +449,9 @@ fn deletion_discards_a_run_that_waits_behind_a_backlog() {
     simulation.assert_tracks("", "");
 }
 
+/// The simulation's first run has the identifier of version 1.
 #[test]
-fn deletion_discards_a_stopped_run_of_a_gateway_that_has_had_no_status() {
+fn deletion_discards_a_run_of_version_1_on_a_gateway_that_has_had_no_status() {
     let faults = [(0.0..30.0, Partition(0)), (16.1..31.0, EncoderDown(0))];
     let mut simulation = Simulation::new(1, &faults);
     simulation.run_until(22);
@@ -461,4 +462,26 @@ fn deletion_discards_a_stopped_run_of_a_gateway_that_has_had_no_status() {
     origins.delete_stream();
     simulation.finish_at(40);
     simulation.assert_tracks("a16-19", "a16-19");
+}
+
+#[test]
+fn deletion_of_an_ended_stream_keeps_the_run_of_a_gateway_that_has_had_no_status() {
+    let faults = [
+        (0.0..30.0, Partition(0)),
+        (0.1..3.0, EncoderDown(0)),
+        (16.1..END_S, EncoderDown(0)),
+    ];
+    let mut simulation = Simulation::new(1, &faults);
+    let origins = &mut simulation.origins;
+    origins
+        .handle_request(&Request::CreateStream, &[], 0)
+        .unwrap();
+    let command = Command::EndStream {
+        stream: STREAM.into(),
+    };
+    origins.apply_command(command).unwrap();
+    simulation.run_until(22);
+    simulation.origins.delete_stream();
+    simulation.finish_at(40);
+    simulation.assert_tracks("a2-7", "a2-7");
 }
