@@ -50,7 +50,9 @@ a backlog at 20 times real time ended the position of a viewer that was still do
 that has passed (`backlog_between_two_downloads_does_not_end_the_position`). That version also let a download move the end of the viewer's
 last playlist, so a plain delta after a backlog skipped unseen segments (`plain_delta_after_a_backlog_skips_only_segments_of_the_last_playlist`).
 Another model tester found that a refused reload did the same, and that one step of idle time was the whole timeout at a target duration of 10 s.
-Both are fixed, and have tests beside these.
+Both are fixed, and have tests beside these. In 1 of 5 runs of `shaka_skips_after_long_edge_outage.py`, Shaka reloaded for about 16 s after the outage without
+a download, and lost its position. The outage had used 4 s of the 20 s, so a reload that names a trailing position now restarts that time.
+Why Shaka waited is not known.
 
 ## Cost
 
@@ -66,7 +68,8 @@ A trailing viewer gets whole playlists instead of deltas.
 The number falls for a viewer that brings a later playlist to an edge that holds an earlier position for it: by a plain reload
 in the 10 s after that edge's outage, by its own earlier visit, or at an address whose other viewers all trail. It also falls by up to
 3 segments if a directive names one of the first three of the viewer's playlist. A model tester also saw it when a backward seek and a backlog
-met one held reload.
+met one held reload. It falls for a held-back address while a restarted edge loads its history. In one history with 153 faults in 120 s, whose
+outages counted as one, it fell 65 times.
 
 ## Tests
 

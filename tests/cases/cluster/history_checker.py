@@ -953,7 +953,8 @@ class Checker:
         if request["directive"] and first_msn == request["directive"][0] - 3:
             return True
         if edge == previous["edge"]:
-            return False
+            # A restarted edge extends the playlist of an address only as far as its history has loaded.
+            return not request["is_http2"] and self.model.outages[edge].overlaps(sent - 21, end)
         if any(other["edge"] == edge and other["first_msn"] <= first_msn for other in earlier_reloads):
             return True
         # All HTTP/1.1 players share an address. One at the live edge ends an extension, unless all were held back.

@@ -402,6 +402,12 @@ impl Downloads {
             self.max_first_msn = named_msn.or(get_live_download_msn(view));
             self.reset_idle_duration();
         }
+        // A returning viewer's first download can follow many reloads.
+        if reload.point.is_some_and(|point| {
+            point.download_msn < self.first_live_msn && !self.is_rewind(point.incomplete_msn)
+        }) {
+            self.reset_idle_duration();
+        }
         // After an outage, the other viewers of the address are still to retry.
         let is_after_outage = !reload.is_blocking && named_msn.is_some();
         if is_shared && is_after_outage && self.is_trailing() {

@@ -367,3 +367,18 @@ async fn reload_that_a_stale_edge_refuses_does_not_let_the_next_delta_skip_more(
     let playlist = String::from_utf8(body).unwrap();
     assert!(playlist.contains("\ns20.m4s"), "{playlist}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn returning_viewer_has_the_whole_timeout_for_its_first_download() {
+    let mut playback = Playback::start(false).await;
+    playback.fetch_file(0, "s19.m4s").await;
+    playback.publish_segments(25).await;
+    playback
+        .fetch_file(0, "live.m3u8?_HLS_msn=20&_HLS_part=0")
+        .await;
+    for live_msn in 45..54 {
+        playback.publish_segments(1).await;
+        let file = format!("live.m3u8?_HLS_msn={live_msn}&_HLS_part=5");
+        assert_eq!(playback.fetch_first_msn(0, &file).await, 17, "{file}");
+    }
+}
