@@ -23,7 +23,9 @@
   two requests continue it (`requests::second_encoder_that_continues_after_its_burst_does_not_replace_segments`).
 - The wait first shortened the measured interval of an encoder with whole segments, which then seemed silent. That interval no longer shrinks while a section is pending.
 
-**Limit.** The burst needs two requests before the old run's end, and one after the request that continues it.
+**Open.** The burst needs two requests before the old run's end, and one after the request that continues it. Otherwise that request looks like the next one of a
+running encoder beside a second one. A model reviewer got the old section in 4 of 24 such streams with a scripted encoder, and in none of 7 with ffmpeg.
+The second failed attempt decided these for the new run. `restart_burst_ends_at_previous_run.py` is an expected failure.
 
 **Cost.** During a burst, a delayed request of the old run with the very next timestamps has less time to meet its competitor.
 

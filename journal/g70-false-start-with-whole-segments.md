@@ -10,6 +10,6 @@
 
 **Limit.** A false start of under 0.43 s, or whole segments of over 2.5 s, still define a stream that has to be deleted.
 
-**Cost.** An encoder with fragments of 1 s that stops after its first one gets a part target of 2 s.
+**Cost.** An encoder with fragments of 0.5 or 1 s that stops after its first one gets a part target of 2 s, until the stream is deleted.
 
 **Tests.** `definition::tests::aborted_run_with_one_long_fragment_leaves_room_for_whole_segments` failed before. `tests/cases/run G70`.

@@ -1,0 +1,57 @@
+"""A restarted encoder whose burst ends just after the previous run's timestamps is published under that run's section.
+
+Promise: docs/encoders.md, a restart is one discontinuity, with its own initialization section (G67).
+Trigger: the first run lasts 4 s. The second one has another width, and sends its first 4 to 5 s at once.
+Expected: both runs, complete. `--control` omits the burst.
+"""
+
+import asyncio
+
+from audit_support import get_time
+from gateway_support import (
+    IS_CONTROL,
+    GatewayCluster,
+    ScriptedEncoder,
+    format_segments,
+    log_event,
+    read_track,
+    run_case,
+)
+
+SEGMENT_COUNT = 8
+
+
+async def run_encoder(encoder: ScriptedEncoder, start_time: float, count: int, delay_s=0.0, burst_s=0.0) -> None:
+    """Delays the start of request 5 by `delay_s`, and sends the first `burst_s` of media at once."""
+
+    async def send_request(track: str, index: int) -> None:
+        media_time = start_time + 2 * index - burst_s
+        await asyncio.sleep(max(media_time + delay_s * (index == 5) - get_time(), 0.01 * index))
+        await encoder.send_segment(track, index, start_time=media_time)
+
+    await asyncio.sleep(start_time - get_time())
+    await encoder.send_inits()
+    await asyncio.gather(*(send_request(track, index) for track in encoder.tracks for index in range(count)))
+
+
+async def check_stream(cluster: GatewayCluster, index: int, burst_s: float) -> None:
+    stream = f"burst-{round(burst_s * 1000)}-{index}"
+    first, second = ScriptedEncoder(cluster, "a", stream), ScriptedEncoder(cluster, "b", stream, width=640)
+    start_time = get_time() + 0.17 * index
+    await asyncio.gather(
+        run_encoder(first, start_time, 2),
+        run_encoder(second, start_time + 4.2, SEGMENT_COUNT, burst_s=0 if IS_CONTROL else burst_s),
+    )
+    await asyncio.sleep(3)
+    text = format_segments([segment for segment in await read_track(cluster, "video", stream) if not segment.is_gap])
+    log_event(f"{stream}: {text}")
+    if text != "a0 a1 | " + " ".join(f"b{number}" for number in range(SEGMENT_COUNT)):
+        cluster.add_violation("unrecognized restart", f"{stream}: {text}")
+
+
+async def run_scenario(cluster: GatewayCluster) -> None:
+    await asyncio.gather(*(check_stream(cluster, *case) for case in enumerate((4, 4.3, 4.6, 5) * 2)))
+
+
+if __name__ == "__main__":
+    run_case(run_scenario)
