@@ -17,7 +17,12 @@ an acknowledgement takes 100 ms, the script sends each part to further origins, 
 Later runs on three shared cores isolated that cause, twice each. The script got 52 and 52 parts; without the cap 46 and
 44; and with the cap but a hedge delay of 2 s, 62 and 64. With its data in tmpfs it got 47 once, so the disk is not the limit.
 The leader resigns in time, and the remainder is the cost of hedged copies, in the origins and in the script's Python proxy.
-Sending only checksums for a part that a peer already has would reduce it, and is untried.
+
+**Checksums instead of bytes.** An origin that already has an upload's bytes in memory now sends its peers only the checksums, and the bytes
+to a peer that lacks them. In virtual time, a hedged upload then transfers no copy instead of two
+(`hedged_upload_sends_its_bytes_only_to_a_peer_that_lacks_them`). It costs a round trip where a peer lacks them. It does not help if the hedge
+arrives before the first origin's copy. On two cores that also ran compilers, the script got 31, 30 and 33 parts with it, and 30, 23 and 28
+without, in alternation. That is far from 54, so the case stays open. No idle machine was available.
 
 **Cost.** A leader that is over 100 ms from two origins that are close to each other now hands over to one of them.
 

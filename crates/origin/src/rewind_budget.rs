@@ -11,13 +11,14 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 const BUDGET_BYTES: u32 = 4 << 20;
-/// What a large segment takes of [`BUDGET_BYTES`]. The remainder lets its audio pass.
-const LARGE_SEGMENT_SHARE_BYTES: u32 = BUDGET_BYTES / 2;
+/// Large segments take nothing of [`BUDGET_BYTES`], so that their audio does not wait for them.
+const MAX_LARGE_SEGMENTS: usize = 2;
 /// The limit for the parts of the large segments that have their share.
 const LARGE_SEGMENT_BUDGET_BYTES: u32 = 32 << 20;
 
 pub(crate) struct RewindBudget {
     bytes: Arc<Semaphore>,
+    large_segment_slots: Arc<Semaphore>,
     large_segment_bytes: Arc<Semaphore>,
     /// By the key of each segment's first part.
     shares: Mutex<HashMap<PartKey, Weak<SegmentShare>>>,
@@ -52,6 +53,7 @@ impl Default for RewindBudget {
     fn default() -> Self {
         Self {
             bytes: Arc::new(Semaphore::new(BUDGET_BYTES as usize)),
+            large_segment_slots: Arc::new(Semaphore::new(MAX_LARGE_SEGMENTS)),
             large_segment_bytes: Arc::new(Semaphore::new(LARGE_SEGMENT_BUDGET_BYTES as usize)),
             shares: Mutex::default(),
         }
@@ -70,15 +72,15 @@ impl RewindBudget {
         let permit = match &share {
             Some(share) => {
                 share
-                    .get_or_init(|| acquire_bytes(&self.bytes, LARGE_SEGMENT_SHARE_BYTES))
+                    .get_or_init(|| acquire_permits(&self.large_segment_slots, 1))
                     .await;
-                acquire_bytes(
+                acquire_permits(
                     &self.large_segment_bytes,
                     length.min(LARGE_SEGMENT_BUDGET_BYTES),
                 )
                 .await
             }
-            None => acquire_bytes(&self.bytes, length.min(BUDGET_BYTES)).await,
+            None => acquire_permits(&self.bytes, length.min(BUDGET_BYTES)).await,
         };
         Reservation {
             _permit: permit,
@@ -114,8 +116,8 @@ impl AsRef<[u8]> for ReservedBytes {
     }
 }
 
-async fn acquire_bytes(semaphore: &Arc<Semaphore>, length: u32) -> OwnedSemaphorePermit {
-    let permit = semaphore.clone().acquire_many_owned(length).await;
+async fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32) -> OwnedSemaphorePermit {
+    let permit = semaphore.clone().acquire_many_owned(count).await;
     permit.expect("the semaphore is never closed")
 }
 
@@ -138,11 +140,12 @@ mod tests {
             budget.clone().reserve_memory(length, key).now_or_never()
         };
         let first_segment = [(); 6].map(|()| reserve_part(4 << 20, Some(0)).unwrap());
-        assert!(reserve_part(100_000, None).is_some());
         let _second_segment = [(); 2].map(|()| reserve_part(4 << 20, Some(6)).unwrap());
         assert!(reserve_part(1, Some(6)).is_none());
-        assert!(reserve_part(1, None).is_none());
+        assert!(reserve_part(100_000, None).is_some());
         drop(first_segment);
         assert!(reserve_part(4 << 20, Some(12)).is_some());
+        let _third_segment = reserve_part(1, Some(12)).unwrap();
+        assert!(reserve_part(1, Some(18)).is_none());
     }
 }
