@@ -18,6 +18,10 @@ with a declared gap gets no predictions.
 200 a violation. Status 204 and a redirect to the next segment are other content too, and were not built. The predictions
 must stay, because dash.js needs them after a failed reload.
 
+**Still open.** On a busy machine, `dash_players_cross_encoder_outages.py` left dash.js frozen after a restart with late video in 3 of 5 runs:
+2 of 3 with the fixes of V23 to V26, and 1 of 2 without them. One steered player was still frozen 5 minutes later. The cause is unknown, and no
+fix was tried.
+
 **Cost.** One line in the manifest. dash.js still sends 16 requests for the gap, and can raise error 27 while it plays on.
 
 **Test.** `manifest_after_a_gap_has_a_service_location_that_did_not_predict_it`, `declared_gap_is_not_predicted`, and
