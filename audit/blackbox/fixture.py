@@ -94,7 +94,8 @@ class Stream:
         origin = self.case.generator.choice(self.origins)
         for _ in range(MAX_STALE_ATTEMPTS):
             response = await origin.send_request(method, f"/v1/streams/{self.name}{suffix}", headers, body)
-            if b'"stale_request"' not in response.body or isinstance(body, AsyncIterator):
+            is_stale = response.status == 503 and b'"stale_request"' in response.body
+            if not is_stale or isinstance(body, AsyncIterator):
                 break
             await asyncio.sleep(STALE_RETRY_DELAY_S)
         return response
