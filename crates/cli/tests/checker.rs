@@ -311,7 +311,7 @@ fn shift_numbering(playlist: &[u8], offset: u64) -> Vec<u8> {
     String::from_iter(str::from_utf8(playlist).unwrap().lines().map(shift_line)).into()
 }
 
-/// Returns a publisher that has written segments 0 to 4 as history, and is live.
+/// Returns a publisher that has written at least segments 0 to 4 as history, and is live.
 async fn start_publisher(cluster: &TestCluster, extra_arguments: &[&str]) -> Process {
     let record = build_record_path(cluster);
     let arguments = [
@@ -327,14 +327,16 @@ async fn start_publisher(cluster: &TestCluster, extra_arguments: &[&str]) -> Pro
     publisher
 }
 
+/// Ignores history, which can extend to any segment on a slow machine, and needs the real origins.
 async fn wait_for_acknowledgement(cluster: &TestCluster, lowest_msn: u64, sent_after_us: u64) {
     let is_expected = |event: &UploadEvent| {
         matches!(event, UploadEvent::Upload(upload)
-            if upload.is_acknowledged() && upload.msn >= lowest_msn && upload.first_byte_us > sent_after_us)
+            if upload.is_acknowledged() && !upload.prefill
+                && upload.msn >= lowest_msn && upload.first_byte_us > sent_after_us)
     };
     let read_events =
         || read_upload_events(build_record_path(cluster).as_ref()).unwrap_or_default();
-    wait_until("a part is acknowledged", async || {
+    wait_until("a live part is acknowledged", async || {
         read_events().iter().any(is_expected)
     })
     .await;

@@ -373,6 +373,18 @@ async fn standby_takes_over_all_tracks_and_fences_the_paused_gateway() {
     .await;
     fixture.signal_node(GATEWAY, Signal::CONT).unwrap();
     send_until(&encoders, GATEWAY, "livetier_gateway_standby_streams").await;
+    // If the writer's encoder stopped first, the fenced gateway would rightly take over again.
+    wait_until("the writer has passed the fenced gateway", async || {
+        let next_number = 1000 + number;
+        number += 1;
+        standby
+            .send_segments(ALL_TRACKS, next_number..next_number + 1)
+            .await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let status = fixture.fetch_encoder_status(GATEWAY, STREAM).await;
+        status.pending_parts == 0
+    })
+    .await;
     fixture.wait_for_empty_spool(STANDBY_GATEWAY, STREAM).await;
     fixture.ingest.end_stream(STREAM).await.unwrap();
 
