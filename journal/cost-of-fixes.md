@@ -23,3 +23,11 @@ The same again, after the fixes of G32, O19, E6 and C3's race. Memory per viewer
 |---|---|---|
 | a62ee36 | 113.2, 115.0, 120.8 | 63.5, 65.5, 82.9 |
 | 317e374 | 116.3, 128.4, 115.9 | 66.6, 85.0, 72.7 |
+
+The final code takes 9% more CPU time at the median, which is beyond the spread of the runs. The cause was not profiled. It held every
+gate, and one run of a62ee36 refused one viewer.
+
+| Commit | µs per viewer and part | Lag p99, ms | Join, ms | KiB per viewer |
+|---|---|---|---|---|
+| a62ee36 | 113.2, 115.7, 115.0 | 446, 467, 516 | 65.0, 76.8, 69.6 | 59.4, 59.8, 59.4 |
+| 3695c13 | 125.3, 129.2, 122.5 | 500, 508, 487 | 68.6, 100, 63.5 | 61.3, 61.6, 61.6 |
