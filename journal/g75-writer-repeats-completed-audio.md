@@ -10,6 +10,10 @@ published twice, and at times the next video segment became a gap.
 **Fix.** A writer whose segment another gateway has extended waits as long as before a hole, so that the standby takes over. It then discards
 its covered audio as any standby does. The wait before the completion now counts from the arrival of the last track.
 
+**Open.** A model tester ran the unchanged script beside two other clusters on six cores. It failed in 3 of 5 runs, with 7 of 120 streams, and in
+none of 3 on idle cores. Link delays and pauses did not trigger it. In the two streams whose logs were read, both gateways began a period
+within 0.3 s. The fix relies on timeouts, but the cause is not established. So the case is marked open, and usually passes.
+
 **Cost.** If that standby fails before its takeover, the stream pauses for 3.7 s, and the audio is repeated.
 
 **Tests.** `redundancy::writer_leaves_the_next_period_to_the_standby_that_has_completed_its_segment` failed before. `tests/cases/run G75`

@@ -12,3 +12,6 @@ own release.
 **Cost.** Until the origins run, a restarted gateway answers 503 `unknown_definition`, although it spools the media.
 
 **Test.** `upgrade_with_standby_discards_spool.py`, which needs a binary of 0.1.0. `--gateways-last` has the old order.
+
+It failed once after the fix, with four clusters on two cores: one of 10 streams lacked 10 s that both gateways had confirmed, and
+the writer had changed twice. That run was not diagnosed. It resembles the open takeover losses of G3.

@@ -96,6 +96,7 @@ async fn reload_gets_the_final_segments_before_it_turns_static(version: Version)
                 && !manifest.contains("<next:S"),
             "{manifest}"
         );
+        assert!(expected_type == "dynamic" || !manifest.contains("forecast"));
     }
 }
 

@@ -168,7 +168,8 @@ async fn playlist_stays_short_for_a_paused_viewer_after_a_rewind_and_beside_a_tr
 #[tokio::test(start_paused = true)]
 async fn viewer_that_has_played_at_another_edge_loses_its_earlier_position() {
     for (uses_http1, downloads_first) in [(false, false), (true, false), (true, true)] {
-        for (next_msn, expected_msns) in [(49, 34..=34), (19, 16..=17)] {
+        let later_msn = if downloads_first { 16 } else { 17 };
+        for (next_msn, expected_msns) in [(49, [34, 34]), (19, [16, later_msn])] {
             let mut playback = Playback::start(uses_http1).await;
             playback.fetch_file(0, "live.m3u8").await;
             playback.fetch_file(0, "p119.m4s").await;
@@ -178,10 +179,9 @@ async fn viewer_that_has_played_at_another_edge_loses_its_earlier_position() {
                     .fetch_file(1, &format!("p{}.m4s", 6 * next_msn))
                     .await;
             }
-            for msn in [next_msn, 49] {
+            for (msn, expected_msn) in [next_msn, 49].into_iter().zip(expected_msns) {
                 let file = format!("live.m3u8?_HLS_msn={msn}&_HLS_part=5&_HLS_skip=YES");
-                let first_msn = playback.fetch_first_msn(0, &file).await;
-                assert!(expected_msns.contains(&first_msn), "{file}: {first_msn}");
+                assert_eq!(playback.fetch_first_msn(0, &file).await, expected_msn);
             }
         }
     }
