@@ -17,6 +17,10 @@ A release build of 317e374 then ran it once with 20,000 players on 32 cores, and
 checked. D3, D4 and D5 failed and D1 was void: 70.96% of the players were free of stalls, 99.11% of the parts were on time, and
 players resumed 2,081 ms after a silence. The cause was not diagnosed.
 
+The final code (a6658eb) ran it with `--viewers 6000` on 18 cores, beside other tests. The run was void. P1, P2 and P4a held over 11.6 million
+bodies, with no gap. P3, P5, D1, D3 and D5 first missed their time limits from 274.5 to 280 s, and D4 failed too. At 275 s all nodes of
+provider a restart at once, which on one machine takes CPU time from every other node.
+
 **Test:** `tests/cases/run J9`, which needs an idle machine.
 
 ## J6: unexplained P4a and P5b failures

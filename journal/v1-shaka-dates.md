@@ -19,3 +19,7 @@ A 2-hour video playlist of such a stream has as many dates as an audio playlist,
 ## Test
 
 `every_segment_after_a_discontinuity_has_a_date`.
+
+On a6658eb, `tests/cases/run V1` failed once beside nine other cases on 12 cores, and then passed in 3 of 3 runs with 3 cores each. In the
+failed run, Shaka froze at irregular times and still played the old run 13 and 30 s after the restart. Lack of CPU time is likely, but not shown.
+The other 418 fixed cases passed in that sweep.
