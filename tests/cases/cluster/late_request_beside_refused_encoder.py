@@ -9,53 +9,8 @@ Expected: only the first encoder's segments, with its section. `--control` omits
 
 import asyncio
 
-from audit_support import get_time
-from gateway_support import (
-    IS_CONTROL,
-    GatewayCluster,
-    ScriptedEncoder,
-    format_segments,
-    log_event,
-    read_track,
-    run_case,
-)
-
-SEGMENT_COUNT = 10
-
-
-async def run_encoder(encoder: ScriptedEncoder, start_time: float, count: int, delay_s=0.0, burst_s=0.0) -> None:
-    """Delays the start of request 5 by `delay_s`, and sends the first `burst_s` of media at once."""
-
-    async def send_request(track: str, index: int) -> None:
-        media_time = start_time + 2 * index - burst_s
-        await asyncio.sleep(max(media_time + delay_s * (index == 5) - get_time(), 0.01 * index))
-        await encoder.send_segment(track, index, start_time=media_time)
-
-    await asyncio.sleep(start_time - get_time())
-    await encoder.send_inits()
-    await asyncio.gather(*(send_request(track, index) for track in encoder.tracks for index in range(count)))
-
-
-async def check_stream(
-    cluster: GatewayCluster, stream: str, offset_s: float, count: int, delay_s=0.0, burst_s=0.0
-) -> None:
-    first, second = ScriptedEncoder(cluster, "a", stream), ScriptedEncoder(cluster, "b", stream, width=640)
-    start_time = get_time()
-    await asyncio.gather(
-        run_encoder(first, start_time, SEGMENT_COUNT, delay_s=0 if IS_CONTROL else delay_s),
-        run_encoder(second, start_time + offset_s, count, burst_s=0 if IS_CONTROL else burst_s),
-    )
-    await asyncio.sleep(3)
-    segments = await read_track(cluster, "video", stream)
-    text = format_segments(segments)
-    log_event(f"{stream}: {text}")
-    if text != " ".join(f"a{index}" for index in range(SEGMENT_COUNT)):
-        cluster.add_violation("displaced encoder", f"{stream}: {text}")
-    own_segments = [segment for segment in segments if any(run == "a" for run, _, _ in segment.list_tags())]
-    if numbers := [segment.msn for segment in own_segments if segment.init != first.inits["video"]]:
-        cluster.add_violation(
-            "wrong section", f"{stream}: msn={numbers} of the first encoder have the second one's section"
-        )
+from gateway_support import GatewayCluster, run_case
+from second_encoder_support import check_stream
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:

@@ -17,21 +17,9 @@ from gateway_support import (
     read_track,
     run_case,
 )
+from second_encoder_support import run_encoder
 
 SEGMENT_COUNT = 8
-
-
-async def run_encoder(encoder: ScriptedEncoder, start_time: float, count: int, delay_s=0.0, burst_s=0.0) -> None:
-    """Delays the start of request 5 by `delay_s`, and sends the first `burst_s` of media at once."""
-
-    async def send_request(track: str, index: int) -> None:
-        media_time = start_time + 2 * index - burst_s
-        await asyncio.sleep(max(media_time + delay_s * (index == 5) - get_time(), 0.01 * index))
-        await encoder.send_segment(track, index, start_time=media_time)
-
-    await asyncio.sleep(start_time - get_time())
-    await encoder.send_inits()
-    await asyncio.gather(*(send_request(track, index) for track in encoder.tracks for index in range(count)))
 
 
 async def check_stream(cluster: GatewayCluster, index: int, burst_s: float) -> None:

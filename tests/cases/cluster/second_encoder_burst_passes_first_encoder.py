@@ -9,7 +9,7 @@ Expected: only the first encoder's segments, with its section. `--control` omits
 import asyncio
 
 from gateway_support import GatewayCluster, run_case
-from second_encoder_continues_after_burst import check_stream
+from second_encoder_support import check_stream
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
