@@ -21,6 +21,10 @@ The final code (a6658eb) ran it with `--viewers 6000` on 18 cores, beside other 
 bodies, with no gap. P3, P5, D1, D3 and D5 first missed their time limits from 274.5 to 280 s, and D4 failed too. At 275 s all nodes of
 provider a restart at once, which on one machine takes CPU time from every other node.
 
+On all 32 cores the same run failed. P1, P2, P3a, P4a and P5a held with no gap. P3b, P5b and D1 were void, from 276 s. D3, D4 and D5 failed:
+94.33% of the parts were on time, and 17.42% of the players were free of stalls. The worst 10 s again included the restart. The hypervisor
+withheld up to 20% of one edge's CPU time. No run without that restart has confirmed the explanation.
+
 **Test:** `tests/cases/run J9`, which needs an idle machine.
 
 ## J6: unexplained P4a and P5b failures
