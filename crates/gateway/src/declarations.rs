@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use livetier_publisher::api::Role;
+use livetier_timeline::{MAX_TRACKS, Role};
 use roxmltree::{Document, Node};
+use serde::{Deserialize, Serialize};
 
-use crate::{input::MAX_TRACKS, paths::derive_init_track};
+use crate::paths::derive_init_track;
 
 /// A larger manifest is ignored.
 pub(crate) const MAX_MPD_BYTES: usize = 128 << 10;
@@ -14,7 +15,8 @@ const MAX_TEXT_BYTES: usize = 256;
 const MAX_LANGUAGE_BYTES: usize = 35;
 const MAX_ROLES: usize = 8;
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Declaration {
     pub language: Option<String>,
     pub roles: Vec<Role>,

@@ -2,6 +2,10 @@
 
 use std::path::Path;
 
+use livetier_timeline::validate_name;
+
+use crate::failure::{Failure, FailureReason};
+
 const MANIFEST_EXTENSIONS: [&str; 2] = [".mpd", ".m3u8"];
 const MEDIA_EXTENSIONS: [&str; 11] = [
     "m4s", "mp4", "m4v", "m4a", "m4f", "fmp4", "cmfv", "cmfa", "cmaf", "ismv", "isma",
@@ -10,6 +14,17 @@ const MEDIA_EXTENSIONS: [&str; 11] = [
 const ROLE_WORDS: [&str; 7] = [
     "init", "header", "chunk", "segment", "seg", "media", "streams",
 ];
+
+/// Returns the run name of a request to `path`, which follows `/v1/cmaf/STREAM/`, and its file.
+pub(crate) fn split_run(path: &str) -> Result<(Option<&str>, &str), Failure> {
+    let Some(rest) = path.strip_prefix("run=") else {
+        return Ok((None, path));
+    };
+    let (run, file) = rest.split_once('/').unwrap_or((rest, ""));
+    validate_name("run name", run)
+        .map_err(|error| FailureReason::InvalidInput.with_message(error))?;
+    Ok((Some(run), file))
+}
 
 /// Whether `path` is the encoder's own manifest, which the gateway does not need.
 pub(crate) fn is_manifest(path: &str) -> bool {

@@ -1,0 +1,79 @@
+//! A stream's view of the cluster clock, and the time for which the origins have been reachable.
+
+use livetier_sequencer::sources::ClusterClock;
+
+use super::types::Time;
+
+/// The origins count as reachable for this long after a reply. It exceeds the heartbeat interval.
+const REACHABLE_US: i64 = 400_000;
+
+/// Until an origin has answered, the clock continues from its highest stored value. That is a lower
+/// bound, which the first reply corrects by a [`TimeShift`].
+pub(crate) struct StreamClock {
+    clock: ClusterClock,
+    /// The first reading that no reply has corrected.
+    estimated_from_us: Option<i64>,
+    replied_at_running_us: Option<i64>,
+    /// The reachable time up to the latest reply.
+    reachable_us: i64,
+}
+
+/// Corrects the readings from `from_us` on.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeShift {
+    pub from_us: i64,
+    pub delta_us: i64,
+}
+
+impl StreamClock {
+    /// `stored_us` is the highest reading that an earlier process has stored.
+    pub fn new(stored_us: i64, time: Time) -> Self {
+        let (mut clock, start_us) = (ClusterClock::default(), stored_us.saturating_add(1));
+        clock.raise(time.monotonic_us, start_us);
+        Self {
+            clock,
+            estimated_from_us: Some(start_us),
+            replied_at_running_us: None,
+            reachable_us: 0,
+        }
+    }
+
+    pub fn get_time_us(&self, time: Time) -> i64 {
+        (self.clock.get_time_us(time.monotonic_us)).expect("the constructor raises the clock")
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.estimated_from_us.is_none()
+    }
+
+    /// Makes later readings estimates, because the clock drifts while no reply raises it.
+    pub fn expire_synchronization(&mut self, time: Time) {
+        let now_us = self.get_time_us(time);
+        self.estimated_from_us.get_or_insert(now_us);
+    }
+
+    pub fn get_reachable_us(&self, time: Time) -> i64 {
+        let since_reply_us = (self.replied_at_running_us).map_or(0, |at_us| time.running_us - at_us);
+        self.reachable_us + since_reply_us.min(REACHABLE_US)
+    }
+
+    /// Applies an origin's clock. Returns the correction of the estimated readings, if there are any.
+    pub fn record_reply(&mut self, sent_at_us: i64, time: Time) -> Option<TimeShift> {
+        self.reachable_us = self.get_reachable_us(time);
+        self.replied_at_running_us = Some(time.running_us);
+        let previous_us = self.get_time_us(time);
+        self.clock.raise(time.monotonic_us, sent_at_us);
+        Some(TimeShift {
+            from_us: self.estimated_from_us.take()?,
+            delta_us: self.get_time_us(time) - previous_us,
+        })
+    }
+}
+
+impl TimeShift {
+    pub fn apply_to(self, time_us: &mut i64) {
+        if *time_us >= self.from_us {
+            *time_us += self.delta_us;
+        }
+    }
+}

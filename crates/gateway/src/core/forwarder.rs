@@ -1,0 +1,233 @@
+//! Schedules a stream's requests to the origins: the tracks' uploads, and the heartbeats that report
+//! its backlog.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use livetier_sequencer::sources::{AppendRequest, SourceStatus, StreamLimits};
+
+use super::{
+    cutter::Grid,
+    sources::{Source, Sources},
+    spool::FragmentInfo,
+    types::{Action, CallError, CallId, Context},
+    upload::{Upload, UploadContext},
+};
+use crate::declarations::Declarations;
+
+const HEARTBEAT_INTERVAL_US: i64 = 250_000;
+/// The tracks of a backlog are uploaded within this much arrival time of each other.
+const MAX_SKEW_US: i64 = 4_000_000;
+/// Names the source in a heartbeat that concerns none.
+const NO_SOURCE: &str = "heartbeat";
+
+#[derive(Default)]
+pub(crate) struct Forwarder {
+    calls: BTreeMap<CallId, Call>,
+    next_call: CallId,
+    /// In running time.
+    next_heartbeat_at_us: i64,
+    /// The origins may count this gateway as one that receives the stream.
+    pub is_registered: bool,
+    /// From the reply to the latest call that has one.
+    limits: (CallId, Option<StreamLimits>),
+}
+
+/// A request in progress.
+pub(crate) struct Call {
+    pub source: String,
+    pub kind: CallKind,
+}
+
+pub(crate) enum CallKind {
+    Upload { track: String },
+    Heartbeat {
+        is_idle: bool,
+    },
+    SectionLookup,
+}
+
+/// What uploads need to know about the encoders' requests.
+pub(crate) trait Inputs {
+    fn get_declarations(&self, source: &str) -> Option<&Declarations>;
+    /// Whether an open request may still bring the samples of `hole_us`, which `next` follows.
+    fn may_fill_hole(&self, hole_us: Range<i64>, next: &FragmentInfo) -> bool;
+}
+
+impl Forwarder {
+    pub fn get_limits(&self) -> Option<StreamLimits> {
+        self.limits.1
+    }
+
+    /// Returns the uploads that are due.
+    pub fn start_uploads(
+        &mut self,
+        stream: &str,
+        sources: &mut Sources,
+        inputs: &dyn Inputs,
+        context: &Context,
+    ) -> Vec<Action> {
+        let tracks = sources.sources.values().flat_map(|source| source.tracks.values());
+        let heads = tracks.filter_map(|(track, uploader)| {
+            let head = sources.spool.get_fragment(track.get_head()?);
+            (!uploader.is_refused).then_some(head.info.arrived_at_us)
+        });
+        let max_arrival_us = heads.min().map_or(i64::MAX, |time_us| time_us + MAX_SKEW_US);
+        let mut uploads = Vec::new();
+        for (id, source) in &mut sources.sources {
+            for (name, (track, uploader)) in &mut source.tracks {
+                let upload_context = UploadContext {
+                    context: *context,
+                    track: name,
+                    grid: Grid {
+                        limits: context.limits,
+                        boundary_us: source.boundary_us,
+                    },
+                    declaration: (inputs.get_declarations(id)).and_then(|tracks| tracks.get(name)),
+                    max_arrival_us,
+                    may_fill_hole: &|hole_us, next| inputs.may_fill_hole(hole_us, next),
+                };
+                let upload = uploader.start_upload(track, &mut sources.spool, &upload_context);
+                uploads.extend(upload.map(|upload| (id.clone(), upload)));
+            }
+        }
+        let start_upload = |(id, Upload { append, bodies }): (String, Upload)| {
+            let kind = CallKind::Upload {
+                track: append.track.clone(),
+            };
+            let mut request = create_request(stream, &id, sources.sources.get(&id), context);
+            request.tracks.push(append);
+            request.complete_at_us = compute_watermark(sources, &request);
+            self.start_call(request, kind, bodies)
+        };
+        uploads.into_iter().map(start_upload).collect()
+    }
+
+    /// Returns a heartbeat if one is due. That of an idle stream is the last.
+    pub fn start_heartbeat(
+        &mut self,
+        stream: &str,
+        sources: Option<&Sources>,
+        is_idle: bool,
+        context: &Context,
+    ) -> Option<Action> {
+        if context.running_us < self.next_heartbeat_at_us
+            || (is_idle && !self.is_registered)
+            || (self.calls.values()).any(|call| matches!(call.kind, CallKind::Heartbeat { .. }))
+        {
+            return None;
+        }
+        self.next_heartbeat_at_us = context.running_us + HEARTBEAT_INTERVAL_US;
+        let newest = (sources.iter().flat_map(|sources| &sources.sources))
+            .max_by_key(|(_, source)| source.received_at_us);
+        let id = newest.map_or(NO_SOURCE, |(id, _)| id);
+        let mut request = create_request(stream, id, newest.map(|(_, source)| source), context);
+        request.is_idle = is_idle;
+        request.complete_at_us = sources.map_or(0, |sources| compute_watermark(sources, &request));
+        Some(self.start_call(request, CallKind::Heartbeat { is_idle }, Vec::new()))
+    }
+
+    /// Returns a request for the initialization sections of `source`, unless one is in progress.
+    pub fn start_section_lookup(
+        &mut self,
+        stream: &str,
+        source: &str,
+        context: &Context,
+    ) -> Option<Action> {
+        let mut calls = self.calls.values();
+        if calls.any(|call| matches!(call.kind, CallKind::SectionLookup) && call.source == source) {
+            return None;
+        }
+        let mut request = create_request(stream, source, None, context);
+        request.include_sections = true;
+        Some(self.start_call(request, CallKind::SectionLookup, Vec::new()))
+    }
+
+    /// Passes the result of the call `id` to its source and its track, and returns the call.
+    pub fn handle_reply(
+        &mut self,
+        id: CallId,
+        result: Result<&SourceStatus, CallError>,
+        sources: &mut Sources,
+        running_us: i64,
+    ) -> Option<Call> {
+        let call = self.calls.remove(&id)?;
+        if let Ok(status) = result {
+            if id >= self.limits.0 {
+                self.limits = (id, status.limits);
+            }
+            if matches!(call.kind, CallKind::Heartbeat { is_idle: true }) {
+                self.is_registered = id + 1 < self.next_call;
+            }
+        }
+        let Some(source) = sources.sources.get_mut(&call.source) else {
+            return Some(call);
+        };
+        if let Ok(status) = result
+            && Some(id) > source.status_call
+            && !matches!(call.kind, CallKind::SectionLookup)
+        {
+            source.status_call = Some(id);
+            (source.state, source.boundary_us) = (status.state, status.boundary_us);
+            source.refusals = (status.tracks.iter())
+                .filter_map(|(name, track)| Some((name.clone(), track.refusal.clone()?)))
+                .collect();
+        }
+        if let CallKind::Upload { track } = &call.kind
+            && let Some((_, uploader)) = source.tracks.get_mut(track)
+        {
+            let status = result.map(|status| status.tracks.get(track).cloned().unwrap_or_default());
+            uploader.handle_reply(status, running_us);
+        }
+        Some(call)
+    }
+
+    fn start_call(
+        &mut self,
+        request: AppendRequest,
+        kind: CallKind,
+        bodies: Vec<bytes::Bytes>,
+    ) -> Action {
+        let (id, source) = (self.next_call, request.source.clone());
+        self.next_call += 1;
+        self.is_registered = true;
+        self.calls.insert(id, Call { source, kind });
+        Action::CallOrigin(id, Box::new(request), bodies)
+    }
+}
+
+fn create_request(
+    stream: &str,
+    id: &str,
+    source: Option<&Source>,
+    context: &Context,
+) -> AppendRequest {
+    AppendRequest {
+        stream: stream.into(),
+        source: id.into(),
+        gateway: context.settings.gateway.clone(),
+        sent_at_us: context.now_us,
+        started_at_us: source.map_or(context.now_us, |source| source.started_at_us),
+        continues_stream: source.is_some_and(|source| source.continues_stream),
+        settings: context.settings.source,
+        ..AppendRequest::default()
+    }
+}
+
+/// Returns the oldest arrival among the fragments that are neither stored nor in `request`. Those
+/// that the origins refuse do not count, or they would stop the stream's other runs.
+fn compute_watermark(sources: &Sources, request: &AppendRequest) -> i64 {
+    let mut watermark_us = request.sent_at_us;
+    for (id, source) in &sources.sources {
+        for (name, (track, _)) in (source.tracks.iter()).filter(|(_, (_, upload))| !upload.is_refused)
+        {
+            let mut appends = request.tracks.iter().filter(|_| *id == request.source);
+            let append = appends.find(|append| append.track == *name);
+            let sent_until_us = append.and_then(|append| Some(append.parts.last()?.end_us));
+            let mut infos = (track.list_arrivals()).map(|id| &sources.spool.get_fragment(id).info);
+            if let Some(info) = infos.find(|info| Some(info.end_us) > sent_until_us) {
+                watermark_us = watermark_us.min(info.arrived_at_us);
+            }
+        }
+    }
+    watermark_us
+}

@@ -1,0 +1,30 @@
+//! All decisions of a gateway about one stream. No I/O: events and times go into a [`Stream`], and
+//! [`Action`]s come out.
+//!
+//! A `request` finds the run and the track of its fragments in `runs`. `sources` refuses conflicts,
+//! and keeps the fragments in the `spool` until the origins hold their samples. For each track, the
+//! `upload` has the `cutter` form parts from the recording's end on, which the `forwarder` sends.
+
+mod clock;
+mod cutter;
+mod description;
+mod disk;
+mod forwarder;
+mod monitor;
+mod named_runs;
+mod request;
+mod runs;
+mod sources;
+mod spool;
+mod state_file;
+mod stream;
+mod track;
+mod types;
+mod upload;
+
+pub use self::{
+    disk::{Disk, DiskOperation, DiskReply, DiskRequest},
+    stream::{Counts, Stream, StreamStatus},
+    types::{Action, CallError, CallId, RequestId, Settings, Time, Usage},
+};
+pub use crate::failure::{Failure, FailureReason};

@@ -1,0 +1,189 @@
+//! The initialization sections of the runs that have a name in their URL.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use livetier_cmaf::InitSection;
+use livetier_timeline::MAX_TRACKS;
+use serde::{Deserialize, Serialize};
+
+use super::clock::TimeShift;
+use crate::{
+    declarations::Declarations,
+    failure::{Failure, FailureReason},
+    fixed_url::Assignment,
+    paths,
+};
+
+/// Beyond these limits, the least recently used run is forgotten. The origins keep its sections.
+const MAX_RUNS: usize = 16;
+const MAX_SECTION_BYTES: usize = 16 << 20;
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct NamedRuns {
+    runs: BTreeMap<String, NamedRun>,
+    #[serde(skip)]
+    is_changed: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct NamedRun {
+    started_at_us: i64,
+    used_at_us: i64,
+    /// By track.
+    sections: BTreeMap<String, Section>,
+    declarations: Declarations,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Section {
+    bytes: Bytes,
+    /// Where it was uploaded.
+    file: String,
+    /// The track has had another section too, so a segment without its own may need either.
+    is_ambiguous: bool,
+}
+
+impl NamedRuns {
+    /// Records a request of the run `name`, and returns when the run started.
+    pub fn record_use(&mut self, name: &str, now_us: i64) -> i64 {
+        self.get_run(name, now_us).started_at_us
+    }
+
+    /// Stores the section of `track`. Fails if the run has had another.
+    pub fn insert_section(
+        &mut self,
+        (name, track): (&str, &str),
+        file: &str,
+        bytes: &Bytes,
+        now_us: i64,
+    ) -> Result<(), Failure> {
+        let sections = &mut self.get_run(name, now_us).sections;
+        let track_count = sections.len();
+        match sections.get_mut(track) {
+            Some(section) if section.bytes == *bytes => return Ok(()),
+            Some(section) => {
+                self.is_changed |= !std::mem::replace(&mut section.is_ambiguous, true);
+                return Err(describe_reuse(name, track));
+            }
+            None if track_count >= MAX_TRACKS => {
+                return Err(FailureReason::InvalidInput
+                    .with_message(format!("a run can have at most {MAX_TRACKS} tracks")));
+            }
+            None => {}
+        }
+        let section = Section {
+            bytes: bytes.clone(),
+            file: file.into(),
+            is_ambiguous: false,
+        };
+        sections.insert(track.into(), section);
+        self.is_changed = true;
+        self.remove_old_runs(name);
+        Ok(())
+    }
+
+    /// Adds the section that the origins have for `track`, unless the encoder has sent one.
+    pub fn restore_section(&mut self, (name, track): (&str, &str), bytes: &Bytes, now_us: i64) {
+        if !self.get_run(name, now_us).sections.contains_key(track) {
+            self.insert_section((name, track), "", bytes, now_us).ok();
+        }
+    }
+
+    pub fn set_declarations(&mut self, name: &str, declarations: Declarations, now_us: i64) {
+        let run = self.get_run(name, now_us);
+        if run.declarations != declarations {
+            run.declarations = declarations;
+            self.is_changed = true;
+        }
+    }
+
+    pub fn get_declarations(&self, name: &str) -> Option<&Declarations> {
+        Some(&self.runs.get(name)?.declarations)
+    }
+
+    /// Returns the track and the section of the segment at `file`, or `Wait` if the run has none.
+    pub fn assign_segment(&mut self, name: &str, file: &str, now_us: i64) -> Assignment {
+        let Some(run) = self.runs.get_mut(name) else {
+            return Assignment::Wait;
+        };
+        let unnumbered = run.sections.get(&paths::derive_init_track(file));
+        let tracks = paths::list_segment_tracks(file, unnumbered.map(|section| &*section.file));
+        let Some((track, section)) =
+            (tracks.iter()).find_map(|(track, _)| run.sections.get_key_value(track))
+        else {
+            return Assignment::Wait;
+        };
+        run.used_at_us = now_us;
+        match InitSection::parse(&section.bytes) {
+            Ok(_) if section.is_ambiguous => Assignment::Refuse(describe_reuse(name, track)),
+            Ok(init) => Assignment::Run {
+                run: name.into(),
+                track: track.clone(),
+                init,
+                began_at_us: run.started_at_us,
+            },
+            Err(error) => Assignment::Refuse(error.into()),
+        }
+    }
+
+    pub fn describe_missing_section(&self, name: &str, file: &str) -> Failure {
+        let tracks = Vec::from_iter(self.runs.get(name).iter().flat_map(|run| run.sections.keys()));
+        FailureReason::MissingInit.with_message(format!(
+            "track {:?} of run {name:?} has no initialization section, and the tracks with one are {tracks:?}; restart the encoder, and name its files like TRACK/init.mp4 and TRACK/1.m4s",
+            paths::derive_segment_track(file)
+        ))
+    }
+
+    pub fn shift_times(&mut self, shift: TimeShift) {
+        for run in self.runs.values_mut() {
+            self.is_changed |= run.started_at_us >= shift.from_us;
+            shift.apply_to(&mut run.started_at_us);
+            shift.apply_to(&mut run.used_at_us);
+        }
+    }
+
+    /// Returns the highest reading of the cluster clock.
+    pub fn find_latest_time_us(&self) -> Option<i64> {
+        self.runs.values().map(|run| run.used_at_us).max()
+    }
+
+    /// Returns whether the value must be stored again.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.is_changed)
+    }
+
+    fn get_run(&mut self, name: &str, now_us: i64) -> &mut NamedRun {
+        if !self.runs.contains_key(name) {
+            let run = self.runs.entry(name.into()).or_default();
+            (run.started_at_us, self.is_changed) = (now_us, true);
+            self.remove_old_runs(name);
+        }
+        let run = self.runs.entry(name.into()).or_default();
+        run.used_at_us = now_us;
+        run
+    }
+
+    fn remove_old_runs(&mut self, kept_name: &str) {
+        loop {
+            let sections = self.runs.values().flat_map(|run| run.sections.values());
+            let byte_count: usize = sections.map(|section| section.bytes.len()).sum();
+            let others = self.runs.iter().filter(|(name, _)| *name != kept_name);
+            match others.min_by_key(|(_, run)| run.used_at_us) {
+                Some((name, _)) if self.runs.len() > MAX_RUNS || byte_count > MAX_SECTION_BYTES => {
+                    self.runs.remove(&name.clone());
+                }
+                _ => return,
+            }
+        }
+    }
+}
+
+fn describe_reuse(name: &str, track: &str) -> Failure {
+    FailureReason::RunReused.with_message(format!(
+        "run {name:?} has had two initialization sections for track {track:?}; give each start of an encoder a new run name"
+    ))
+}

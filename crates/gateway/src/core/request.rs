@@ -1,0 +1,430 @@
+//! One request of an encoder, from its body to its reply.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use livetier_cmaf::{CmafError, Fragment, FragmentReader, InitSection, Item, Splitter};
+use livetier_timeline::validate_name;
+
+use super::{
+    runs::{Runs, Version},
+    sources::Sources,
+    spool::{FragmentId, FragmentInfo, Media, WRITE_DELAY_US},
+    types::{Context, RequestId},
+};
+use crate::{
+    declarations::{MAX_MPD_BYTES, parse_declarations},
+    failure::{Failure, FailureReason},
+    fixed_url::Assignment,
+    paths,
+};
+
+const MAX_MANIFEST_BYTES: usize = 16 << 20;
+/// How long a segment of a named run waits for an initialization section on another connection.
+const SECTION_TIMEOUT_US: i64 = 2_000_000;
+/// A request with its own section is ended by a refusal only within this time. Ending it later could
+/// stop an encoder that a supervisor then restarts as a new run.
+const EARLY_REFUSAL_US: i64 = 2_000_000;
+
+pub(crate) struct Request {
+    id: RequestId,
+    run: Option<String>,
+    file: String,
+    /// On the cluster clock, and in running time.
+    opened_at_us: i64,
+    opened_at_running_us: i64,
+    /// The start of the body, if that is the encoder's manifest.
+    manifest: Option<Vec<u8>>,
+    splitter: Splitter,
+    /// The bytes of the body that have not been handled.
+    buffered_bytes: usize,
+    /// Complete items, each with its arrival on the cluster clock and in running time.
+    items: VecDeque<(Item, i64, i64)>,
+    /// Present once the body has ended, or the rest of it is of no use.
+    end: Option<Result<(), Failure>>,
+    /// All items are handled, and only the reply remains.
+    is_closed: bool,
+    has_section: bool,
+    binding: Option<Binding>,
+    /// The accepted fragments that may not be on the origins yet.
+    fragments: VecDeque<FragmentId>,
+    has_fragment: bool,
+    /// The run has another section, which matters only if no fragment follows this request's.
+    section_conflict: Option<Failure>,
+    awaited_version: Option<Version>,
+    /// The first failure that did not end the request.
+    failure: Option<Failure>,
+}
+
+/// The run, track and section of a request's fragments.
+struct Binding {
+    source: String,
+    track: String,
+    init: Arc<InitSection>,
+    started_at_us: i64,
+    reader: FragmentReader,
+    /// The start of the latest fragment's last sample, and its end.
+    latest_us: Option<(i64, i64)>,
+    /// The latest fragment was accepted, so the next one follows it without a loss.
+    is_continuous: bool,
+}
+
+/// The parts of a stream that a request changes.
+pub(crate) struct Target<'a> {
+    pub runs: &'a mut Runs,
+    pub sources: &'a mut Sources,
+    pub context: Context<'a>,
+    /// Failures to show now, because the request may last for hours.
+    pub reports: Vec<Failure>,
+}
+
+impl Request {
+    /// `path` follows `/v1/cmaf/STREAM/`.
+    pub fn new(id: RequestId, path: &str, context: &Context) -> Self {
+        let location = paths::split_run(path);
+        let (run, file) = location.clone().unwrap_or((None, path));
+        Self {
+            id,
+            run: run.map(String::from),
+            file: file.into(),
+            opened_at_us: context.now_us,
+            opened_at_running_us: context.running_us,
+            manifest: paths::is_manifest(file).then(Vec::new),
+            splitter: Splitter::default(),
+            buffered_bytes: 0,
+            items: VecDeque::new(),
+            end: location.err().map(Err),
+            is_closed: false,
+            has_section: false,
+            binding: None,
+            fragments: VecDeque::new(),
+            has_fragment: false,
+            section_conflict: None,
+            awaited_version: None,
+            failure: None,
+        }
+    }
+
+    /// Returns whether the request has something new to handle.
+    pub fn push_bytes(&mut self, bytes: &[u8], context: &Context) -> bool {
+        if self.end.is_some() {
+            return false;
+        }
+        let item_count = self.items.len();
+        self.buffered_bytes += bytes.len();
+        self.end = self.split_items(bytes, context).err().map(|error| Err(error.into()));
+        self.end.is_some() || self.items.len() > item_count
+    }
+
+    /// Returns the size of the body's bytes that the request holds.
+    pub fn count_bytes(&self) -> usize {
+        self.manifest.as_ref().map_or(self.buffered_bytes, Vec::len)
+    }
+
+    pub fn finish_body(&mut self, result: Result<(), Failure>) {
+        let result = result.and_then(|()| Ok(self.splitter.check_end()?));
+        self.end.get_or_insert(result);
+    }
+
+    /// Handles the items that need not wait. Returns the reply once it is known.
+    pub fn advance(&mut self, target: &mut Target) -> Option<Result<(), Failure>> {
+        while let Some((item, arrived_at_us, running_us)) = self.items.front().cloned() {
+            let (Item::Init(bytes) | Item::Fragment(bytes)) = &item;
+            let result = match &item {
+                Item::Init(_) => self.handle_section(bytes, target),
+                Item::Fragment(_) => {
+                    self.handle_fragment(bytes, (arrived_at_us, running_us), target)?
+                }
+            };
+            self.items.pop_front();
+            self.buffered_bytes -= bytes.len();
+            if let Err(failure) = result {
+                self.items.clear();
+                self.end = Some(Err(failure));
+            }
+        }
+        let end = self.end.clone()?;
+        if !self.is_closed {
+            self.close(end.is_ok(), target);
+        }
+        if let Some(failure) = end.err().or(self.failure.take()) {
+            return Some(Err(failure));
+        }
+        let spool = &mut target.sources.spool;
+        if !self.fragments.iter().all(|&id| spool.is_durable(id)) {
+            return None;
+        }
+        if let Some(version) = self.awaited_version
+            && let Err(failure) = target.runs.get_result(version)?
+        {
+            return Some(Err(failure));
+        }
+        for &id in &self.fragments {
+            if let Some(fragment) = spool.find_fragment_mut(id) {
+                fragment.is_confirmed = true;
+            }
+        }
+        let binding = self.binding.as_ref().filter(|_| self.has_fragment);
+        Some(binding.map_or(Ok(()), |binding| {
+            target.sources.check_track(&binding.source, &binding.track)
+        }))
+    }
+
+    /// Makes the reply `failure` if the request has brought the fragment `id`.
+    pub fn record_loss(&mut self, id: FragmentId, failure: &Failure) {
+        if self.fragments.contains(&id) {
+            self.failure.get_or_insert_with(|| failure.clone());
+        }
+    }
+
+    /// Makes the reply `failure` if that only waits for the write of a fragment.
+    pub fn record_write_failure(&mut self, sources: &Sources, running_us: i64, failure: &Failure) {
+        if self.is_closed && (self.fragments.iter()).any(|&id| sources.spool.is_write_due(id, running_us)) {
+            self.failure.get_or_insert_with(|| failure.clone());
+        }
+    }
+
+    /// Returns the name of the request's run, if a fragment waits for a section of that run.
+    pub fn find_run_without_section(&self) -> Option<&str> {
+        self.run.as_deref().filter(|_| !self.items.is_empty())
+    }
+
+    /// Whether the request may still bring the samples of `hole_us`, which `next` follows.
+    pub fn may_fill_hole(&self, hole_us: &Range<i64>, next: &FragmentInfo) -> bool {
+        let binding = self.binding.as_ref();
+        match binding.and_then(|binding| Some((binding, binding.latest_us?))) {
+            _ if self.is_closed || self.manifest.is_some() => false,
+            Some((binding, (_, end_us))) => {
+                (&binding.source, &binding.track) == (&next.source, &next.track)
+                    && hole_us.contains(&end_us)
+            }
+            None => {
+                self.opened_at_us <= next.arrived_at_us
+                    && self.run.as_ref().is_none_or(|run| *run == next.source)
+                    && paths::derive_segment_track(&self.file) == next.track
+            }
+        }
+    }
+
+    /// Yields the request's readings of the cluster clock.
+    pub fn list_times_mut(&mut self) -> impl Iterator<Item = &mut i64> {
+        (self.items.iter_mut().map(|(_, arrived_at_us, _)| arrived_at_us))
+            .chain((self.binding.as_mut()).map(|binding| &mut binding.started_at_us))
+            .chain([&mut self.opened_at_us])
+    }
+
+    fn split_items(&mut self, bytes: &[u8], context: &Context) -> Result<(), CmafError> {
+        let Some(prefix) = &mut self.manifest else {
+            self.splitter.push_bytes(bytes);
+            while let Some(item) = self.splitter.poll_item()? {
+                (self.items).push_back((item, context.now_us, context.running_us));
+            }
+            return Ok(());
+        };
+        prefix.extend(bytes.iter().take(MAX_MPD_BYTES - prefix.len()));
+        if self.buffered_bytes > MAX_MANIFEST_BYTES {
+            return Err(CmafError::TooLarge {
+                object: "the manifest",
+                limit_bytes: MAX_MANIFEST_BYTES,
+            });
+        }
+        Ok(())
+    }
+
+    fn handle_section(&mut self, bytes: &Bytes, target: &mut Target) -> Result<(), Failure> {
+        let (init, context) = (InitSection::parse(bytes)?, target.context);
+        let previous = self.binding.take();
+        if let Some(run) = &self.run {
+            let track = (previous.map(|binding| binding.track))
+                .unwrap_or_else(|| paths::derive_init_track(&self.file));
+            validate_name("track", &track)
+                .map_err(|error| FailureReason::InvalidInput.with_message(error))?;
+            let named = &mut target.runs.named;
+            self.section_conflict = named
+                .insert_section((run, &track), &self.file, &init.bytes, context.now_us)
+                .err();
+            let started_at_us = named.record_use(run, context.now_us);
+            self.bind(run.clone(), track, init, started_at_us, target.sources);
+        } else {
+            (target.runs.fixed).handle_section(self.id, &self.file, init, &context.to_fixed_url())?;
+        }
+        self.has_section = true;
+        Ok(())
+    }
+
+    /// Returns `None` while the fragment waits for its run. An error ends the request.
+    fn handle_fragment(
+        &mut self,
+        bytes: &Bytes,
+        arrival_us: (i64, i64),
+        target: &mut Target,
+    ) -> Option<Result<(), Failure>> {
+        if self.binding.is_none() {
+            match self.assign_fragment(bytes, arrival_us, target) {
+                Assignment::Run {
+                    run,
+                    track,
+                    init,
+                    began_at_us,
+                } => self.bind(run, track, init, began_at_us, target.sources),
+                Assignment::Wait => return None,
+                Assignment::Refuse(failure) => return Some(Err(failure)),
+            }
+        }
+        self.section_conflict = None;
+        let binding = self.binding.as_mut()?;
+        let fragments = match binding.read_fragments(bytes, target.sources) {
+            Ok(fragments) => fragments,
+            Err(error) => return Some(self.handle_refusal(error.into(), target)),
+        };
+        let jumps_back = (fragments.first().zip(binding.latest_us))
+            .is_some_and(|(first, (last_sample_us, _))| first.start_us <= last_sample_us);
+        if jumps_back && self.run.is_none() {
+            self.binding = None;
+            return self.handle_fragment(bytes, arrival_us, target);
+        }
+        Some(fragments.into_iter().try_for_each(|fragment| {
+            (self.accept_fragment(fragment, target))
+                .or_else(|failure| self.handle_refusal(failure, target))
+        }))
+    }
+
+    fn assign_fragment(
+        &self,
+        bytes: &Bytes,
+        (arrived_at_us, arrived_at_running_us): (i64, i64),
+        Target { runs, context, .. }: &mut Target,
+    ) -> Assignment {
+        let Some(run) = &self.run else {
+            let context = context.to_fixed_url();
+            return (runs.fixed).assign_fragment(self.id, &self.file, bytes, arrived_at_us, &context);
+        };
+        match runs.named.assign_segment(run, &self.file, context.now_us) {
+            Assignment::Wait if context.running_us - arrived_at_running_us >= SECTION_TIMEOUT_US => {
+                Assignment::Refuse(runs.named.describe_missing_section(run, &self.file))
+            }
+            assignment => assignment,
+        }
+    }
+
+    fn bind(
+        &mut self,
+        source: String,
+        track: String,
+        init: InitSection,
+        started_at_us: i64,
+        sources: &Sources,
+    ) {
+        let known = sources.find_track(&source, &track);
+        let sample_duration = known.and_then(|track| track.sample_duration);
+        self.binding = Some(Binding {
+            source,
+            track,
+            init: Arc::new(init),
+            started_at_us,
+            reader: (sample_duration.map(FragmentReader::with_sample_duration)).unwrap_or_default(),
+            latest_us: None,
+            is_continuous: false,
+        });
+    }
+
+    fn accept_fragment(&mut self, fragment: Fragment, target: &mut Target) -> Result<(), Failure> {
+        let (binding, context) = (self.binding.as_mut(), target.context);
+        let binding = binding.expect("a fragment is read with its binding");
+        let media = Media {
+            init: binding.init.clone(),
+            fragment: Arc::new(fragment),
+        };
+        let was_continuous = std::mem::take(&mut binding.is_continuous);
+        let info = FragmentInfo {
+            source: binding.source.clone(),
+            track: binding.track.clone(),
+            started_at_us: binding.started_at_us,
+            arrived_at_us: context.now_us,
+            previous_end_us: (binding.latest_us.map(|(_, end_us)| end_us)).filter(|_| was_continuous),
+            ..FragmentInfo::describe_media(&media)
+        };
+        binding.latest_us = Some((info.last_sample_us, info.end_us));
+        let fragment = media.fragment.clone();
+        let (id, is_new) = target.sources.accept_fragment(info, media, &context)?;
+        (binding.is_continuous, self.has_fragment) = (true, true);
+        match &self.run {
+            Some(run) => _ = target.runs.named.record_use(run, context.now_us),
+            None if is_new => {
+                let (fixed, context) = (&mut target.runs.fixed, context.to_fixed_url());
+                fixed.record_fragment(&binding.source, &binding.track, &fragment, &context);
+            }
+            None => {}
+        }
+        let spool = &mut target.sources.spool;
+        while (self.fragments.pop_front_if(|id| spool.find_fragment_mut(*id).is_none())).is_some() {}
+        self.fragments.push_back(id);
+        target.sources.check_track(&binding.source, &binding.track)
+    }
+
+    /// Ends a request that cannot succeed. Otherwise it reports the failure now and reads on: later
+    /// fragments may be usable, and closing the request could end the encoder.
+    fn handle_refusal(&mut self, failure: Failure, target: &mut Target) -> Result<(), Failure> {
+        let age_us = target.context.running_us - self.opened_at_running_us;
+        let is_fatal = match failure.reason {
+            FailureReason::InvalidInput | FailureReason::TooLarge => !self.has_fragment,
+            FailureReason::Incompatible
+            | FailureReason::StreamEnded
+            | FailureReason::StreamDeleted => self.has_section && age_us < EARLY_REFUSAL_US,
+            _ => false,
+        };
+        if is_fatal {
+            return Err(failure);
+        }
+        target.reports.push(failure.clone());
+        self.failure.get_or_insert(failure);
+        Ok(())
+    }
+
+    /// Runs once, after the last item.
+    fn close(&mut self, is_complete: bool, target: &mut Target) {
+        let Target { runs, context, .. } = target;
+        (self.is_closed, self.buffered_bytes) = (true, 0);
+        self.splitter = Splitter::default();
+        let manifest = self.manifest.take().filter(|_| is_complete);
+        match (&self.run, &manifest) {
+            (Some(run), Some(bytes)) => {
+                if let Some(declarations) = parse_declarations(&self.file, bytes) {
+                    (runs.named).set_declarations(run, declarations, context.now_us);
+                }
+            }
+            (None, Some(bytes)) => {
+                (runs.fixed).handle_manifest(&self.file, bytes, &context.to_fixed_url());
+            }
+            (_, None) => {}
+        }
+        if self.run.is_none() {
+            runs.fixed.close_request(self.id);
+        }
+        if self.has_section {
+            self.awaited_version = Some(runs.request_version(self.run.is_some()));
+        }
+        self.failure = self.failure.take().or(self.section_conflict.take());
+        let spool = &mut target.sources.spool;
+        for &id in &self.fragments {
+            spool.advance_write(id, context.running_us + WRITE_DELAY_US);
+        }
+        if let Some(last) = (self.fragments.back()).and_then(|&id| spool.find_fragment_mut(id)) {
+            last.flush_at_us = context.running_us;
+        }
+    }
+}
+
+impl Binding {
+    fn read_fragments(&mut self, bytes: &Bytes, sources: &Sources) -> Result<Vec<Fragment>, CmafError> {
+        let was_continuous = std::mem::take(&mut self.is_continuous);
+        let track = sources.find_track(&self.source, &self.track);
+        let expected_us = track.and_then(|track| track.get_received_end_us());
+        let fragments = self.reader.read_fragments(bytes.clone(), &self.init)?.into_iter();
+        let fragments = fragments
+            .map(|fragment| fragment.extend_wrapped_time(&self.init, expected_us.unwrap_or(0)))
+            .collect::<Result<_, _>>()?;
+        self.is_continuous = was_continuous;
+        Ok(fragments)
+    }
+}

@@ -1,0 +1,108 @@
+//! What the gateway remembers about encoder runs apart from their media, and the files that hold it.
+
+use std::io;
+
+use super::{
+    clock::TimeShift,
+    disk::{Disk, DiskRequest},
+    named_runs::NamedRuns,
+    state_file::StateFile,
+    types::Context,
+};
+use crate::{
+    declarations::Declarations,
+    failure::Failure,
+    fixed_url::{self, FixedUrlRuns},
+};
+
+pub(crate) const FIXED_URL_FILE: &str = "runs.fixed";
+const NAMED_FILE: &str = "runs.named";
+
+pub(crate) struct Runs {
+    pub named: NamedRuns,
+    pub fixed: FixedUrlRuns,
+    named_file: StateFile,
+    fixed_file: StateFile,
+}
+
+/// A state of one of the two files that a request waits for.
+#[derive(Clone, Copy)]
+pub(crate) struct Version {
+    is_named: bool,
+    number: u64,
+}
+
+impl Runs {
+    pub fn load(disk: &dyn Disk) -> io::Result<Self> {
+        let (named_file, named) = StateFile::load(disk, NAMED_FILE)?;
+        let (fixed_file, fixed) = StateFile::load(disk, FIXED_URL_FILE)?;
+        Ok(Self {
+            named,
+            fixed,
+            named_file,
+            fixed_file,
+        })
+    }
+
+    pub fn get_declarations(&self, source: &str) -> Option<&Declarations> {
+        (self.named.get_declarations(source)).or_else(|| self.fixed.get_declarations(source))
+    }
+
+    /// Returns the version that has all changes so far to the runs with or without a name.
+    pub fn request_version(&mut self, is_named: bool) -> Version {
+        self.record_changes();
+        let number = match is_named {
+            true => self.named_file.request_version(),
+            false => self.fixed_file.request_version(),
+        };
+        Version { is_named, number }
+    }
+
+    /// Returns whether `version` is stored, or `None` while that is unknown.
+    pub fn get_result(&self, version: Version) -> Option<Result<(), Failure>> {
+        match version.is_named {
+            true => self.named_file.get_result(version.number),
+            false => self.fixed_file.get_result(version.number),
+        }
+    }
+
+    pub fn has_pending_write(&self) -> bool {
+        self.named_file.is_pending() || self.fixed_file.is_pending()
+    }
+
+    pub fn start_writes(&mut self, running_us: i64) -> impl Iterator<Item = DiskRequest> + use<> {
+        self.record_changes();
+        let named = self.named_file.start_write(&self.named, running_us);
+        (named.into_iter()).chain(self.fixed_file.start_write(&self.fixed, running_us))
+    }
+
+    pub fn find_file(&mut self, name: &str) -> Option<&mut StateFile> {
+        let files = [&mut self.named_file, &mut self.fixed_file];
+        files.into_iter().find(|file| file.name == name)
+    }
+
+    pub fn shift_times(&mut self, shift: TimeShift) {
+        self.named.shift_times(shift);
+        self.fixed.shift_times(shift.from_us, shift.delta_us);
+    }
+
+    fn record_changes(&mut self) {
+        if self.named.take_change() {
+            self.named_file.record_change();
+        }
+        if self.fixed.take_change() {
+            self.fixed_file.record_change();
+        }
+    }
+}
+
+impl Context<'_> {
+    pub fn to_fixed_url(self) -> fixed_url::Context {
+        fixed_url::Context {
+            now_us: self.now_us,
+            running_us: self.running_us,
+            target_duration_us: self.get_target_duration_us(),
+            process_id: self.settings.process_id,
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! The encoder runs that have sent media to a stream, and their spooled fragments.
+
+use std::{collections::BTreeMap, io};
+
+use livetier_sequencer::sources::SourceState;
+
+use super::{
+    clock::TimeShift,
+    cutter::{Grid, MIN_FRAGMENT_US},
+    disk::{Disk, compute_hash},
+    spool::{FragmentId, FragmentInfo, Media, Spool, SpooledFragment, WRITE_DELAY_US},
+    track::{Relation, Track},
+    types::{CallId, Context},
+    upload::{Mismatch, Uploader},
+};
+use crate::failure::{Failure, FailureReason};
+
+const MAX_SOURCES: usize = 1024;
+/// Of the sources without spooled fragments, this many are remembered.
+const MAX_IDLE_SOURCES: usize = 32;
+/// An incomplete part is sent once the next fragment is overdue by this much.
+const FLUSH_DELAY_US: i64 = 700_000;
+
+#[derive(Default)]
+pub(crate) struct Sources {
+    pub spool: Spool,
+    pub sources: BTreeMap<String, Source>,
+    /// Fragments that have left the spool without reaching the origins.
+    pub losses: Vec<(FragmentId, Failure)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Source {
+    pub started_at_us: i64,
+    pub continues_stream: bool,
+    /// The running time of the latest fragment.
+    pub received_at_us: Option<i64>,
+    pub tracks: BTreeMap<String, (Track, Uploader)>,
+    /// The following fields are from the reply to this call, which is the latest that has one.
+    pub status_call: Option<CallId>,
+    pub state: SourceState,
+    pub boundary_us: Option<i64>,
+    /// Why the stream cannot take a track.
+    pub refusals: BTreeMap<String, String>,
+}
+
+impl Sources {
+    /// Loads the spool. Also returns the number of corrupt files.
+    pub fn load(disk: &dyn Disk, gateway: &str) -> io::Result<(Self, usize)> {
+        let (spool, corrupt_count) = Spool::load(disk)?;
+        let ids = Vec::from_iter(spool.list_fragments().map(|(id, _)| *id));
+        let mut sources = Self {
+            spool,
+            ..Self::default()
+        };
+        for id in ids {
+            sources.attach_fragment(id, gateway);
+        }
+        Ok((sources, corrupt_count))
+    }
+
+    pub fn find_track(&self, source: &str, track: &str) -> Option<&Track> {
+        Some(&self.sources.get(source)?.tracks.get(track)?.0)
+    }
+
+    /// Spools a fragment from an encoder, unless it repeats a known one. Returns the identifier of
+    /// either, and whether it is new.
+    pub fn accept_fragment(
+        &mut self,
+        mut info: FragmentInfo,
+        media: Media,
+        context: &Context,
+    ) -> Result<(FragmentId, bool), Failure> {
+        self.check_capacity(&info)?;
+        let source = get_source(&mut self.sources, &info);
+        if source.state == SourceState::Deleted {
+            return Err(describe_deletion());
+        }
+        source.received_at_us = Some(context.running_us);
+        let (track, _) = source.tracks.entry(info.track.clone()).or_default();
+        track.received_at_us = Some(context.running_us);
+        match track.classify_fragment(&info) {
+            Relation::Repeats(id) => return Ok((id, false)),
+            Relation::Conflicts => {
+                track.conflict_end_us = Some(info.end_us);
+                return Err(describe_conflict(&info));
+            }
+            Relation::New => {}
+        }
+        if self.spool.count_bytes() >= context.settings.spool_limit_bytes {
+            return Err(FailureReason::Storage.with_message(format!(
+                "the stream's share of gateway.spool_limit_mib is full at {} bytes",
+                self.spool.count_bytes()
+            )));
+        }
+        track.sample_duration = media.fragment.samples.last().map(|sample| sample.duration);
+        info.has_marks |= track.has_marks;
+        info.previous_end_us = (info.previous_end_us).or(track.find_numbered_predecessor(&info));
+        let duration_us = info.end_us - info.start_us;
+        let grid = Grid {
+            limits: context.limits,
+            boundary_us: None,
+        };
+        // A short fragment is uploaded only with the next ones.
+        let join_us = match duration_us < MIN_FRAGMENT_US {
+            true => grid.get_join_limit_us(),
+            false => 0,
+        };
+        let mut fragment = SpooledFragment::new(info, Some(media));
+        fragment.flush_at_us = context.running_us + duration_us + FLUSH_DELAY_US;
+        let write_at_us = context.running_us + join_us + WRITE_DELAY_US;
+        let id = self.spool.insert_fragment(fragment, write_at_us);
+        track.insert_fragment(id, &self.spool.get_fragment(id).info);
+        Ok((id, true))
+    }
+
+    /// Returns why the origins do not publish the track, by their latest reply.
+    pub fn check_track(&self, source: &str, track: &str) -> Result<(), Failure> {
+        let Some(source) = self.sources.get(source) else {
+            return Ok(());
+        };
+        match (source.state, source.refusals.get(track)) {
+            (SourceState::Deleted, _) => Err(describe_deletion()),
+            (SourceState::Ended, _) => Err(FailureReason::StreamEnded.with_message(
+                "the stream has ended, so the media is only recorded; delete the stream and restart the encoder, or use another name",
+            )),
+            (_, Some(refusal)) => Err(FailureReason::Incompatible.with_message(refusal)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Removes the fragments that the origins hold, and those that they can never store in their
+    /// source. Returns the number of the former.
+    pub fn remove_stored_fragments(&mut self, context: &Context) -> usize {
+        let (mut stored_count, mut mismatches) = (0, Vec::new());
+        for source in self.sources.values_mut() {
+            for (track, uploader) in source.tracks.values_mut() {
+                match uploader.remove_stored_fragments(track, &mut self.spool) {
+                    Ok(count) => stored_count += count,
+                    Err(mismatch) => {
+                        let ids = detach_mismatch(track, &self.spool, mismatch);
+                        mismatches.push((ids, mismatch, source.state));
+                    }
+                }
+            }
+        }
+        for (ids, mismatch, state) in mismatches {
+            for id in ids {
+                self.resolve_mismatch(id, mismatch, state, context);
+            }
+        }
+        stored_count
+    }
+
+    /// Removes a fragment that cannot be read.
+    pub fn discard_fragment(&mut self, id: FragmentId, failure: Failure) {
+        if let Some(SpooledFragment { info, .. }) = self.spool.remove_fragment(id) {
+            let source = self.sources.get_mut(&info.source);
+            if let Some((track, _)) = source.and_then(|source| source.tracks.get_mut(&info.track)) {
+                track.forget_fragment(id, &info);
+            }
+            self.losses.push((id, failure));
+        }
+    }
+
+    /// Forgets the least recently used source that has no work, if there are too many.
+    pub fn remove_idle_source(&mut self) {
+        let idle = self.sources.iter().filter(|(_, source)| {
+            let mut tracks = source.tracks.values();
+            tracks.all(|(track, uploader)| track.get_head().is_none() && !uploader.is_calling())
+        });
+        if idle.clone().count() > MAX_IDLE_SOURCES
+            && let Some((id, _)) = idle.min_by_key(|(_, source)| source.received_at_us)
+        {
+            self.sources.remove(&id.clone());
+        }
+    }
+
+    pub fn shift_times(&mut self, shift: TimeShift) {
+        for source in self.sources.values_mut() {
+            shift.apply_to(&mut source.started_at_us);
+            (source.tracks.values_mut()).for_each(|(track, _)| track.shift_times(shift));
+        }
+        for info in self.spool.list_infos_mut() {
+            shift.apply_to(&mut info.started_at_us);
+            shift.apply_to(&mut info.arrived_at_us);
+        }
+    }
+
+    fn check_capacity(&self, info: &FragmentInfo) -> Result<(), Failure> {
+        let max_tracks = livetier_timeline::MAX_TRACKS;
+        match self.sources.get(&info.source) {
+            None if self.sources.len() >= MAX_SOURCES => Err(FailureReason::Overloaded
+                .with_message(format!("the spool has media of {MAX_SOURCES} runs"))),
+            Some(Source { tracks, .. })
+                if tracks.len() >= max_tracks && !tracks.contains_key(&info.track) =>
+            {
+                Err(FailureReason::InvalidInput
+                    .with_message(format!("a run can have at most {max_tracks} tracks")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Moves a confirmed fragment that its source cannot store to a source of its own, and discards
+    /// any other.
+    fn resolve_mismatch(
+        &mut self,
+        id: FragmentId,
+        mismatch: Mismatch,
+        state: SourceState,
+        context: &Context,
+    ) {
+        let Some(fragment) = self.spool.find_fragment_mut(id) else {
+            return;
+        };
+        let (info, settings) = (&mut fragment.info, context.settings);
+        let window_us = i64::from(settings.source.window_s) * 1_000_000;
+        let is_deleted = state == SourceState::Deleted;
+        let is_obsolete = mismatch == Mismatch::Expired
+            && (is_deleted || context.now_us - info.arrived_at_us > window_us);
+        if fragment.is_confirmed && !is_obsolete {
+            info.source = derive_fork_id(&info.source, &settings.gateway);
+            fragment.pending_from_us = info.start_us;
+            return self.attach_fragment(id, &settings.gateway);
+        }
+        let failure = match is_deleted {
+            true => describe_deletion(),
+            false => describe_conflict(info),
+        };
+        self.spool.remove_fragment(id);
+        self.losses.push((id, failure));
+    }
+
+    /// Adds a spooled fragment to its track, or to a fork of its source if it conflicts there.
+    fn attach_fragment(&mut self, id: FragmentId, gateway: &str) {
+        while let Some(SpooledFragment { info, .. }) = self.spool.find_fragment_mut(id) {
+            let tracks = &mut get_source(&mut self.sources, info).tracks;
+            let (track, _) = tracks.entry(info.track.clone()).or_default();
+            match track.classify_fragment(info) {
+                Relation::New => return track.insert_fragment(id, info),
+                Relation::Repeats(_) => drop(self.spool.remove_fragment(id)),
+                Relation::Conflicts => info.source = derive_fork_id(&info.source, gateway),
+            }
+        }
+    }
+}
+
+fn get_source<'a>(sources: &'a mut BTreeMap<String, Source>, info: &FragmentInfo) -> &'a mut Source {
+    let source = sources.entry(info.source.clone()).or_default();
+    // A file that was written before the clock's correction has a lower bound of the same time.
+    source.started_at_us = source.started_at_us.max(info.started_at_us);
+    source.continues_stream |= info.continues_stream;
+    source
+}
+
+/// Removes the head from `track`, with the fragments that come from the same encoder. Returns them.
+fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<FragmentId> {
+    let mut ids: Vec<FragmentId> = Vec::new();
+    for id in track.list_pending() {
+        let continues_previous = ids.last().is_none_or(|&previous| {
+            mismatch == Mismatch::OtherSamples
+                && previous < id
+                && spool.get_fragment(previous).info.end_us == spool.get_fragment(id).info.start_us
+        });
+        if !continues_previous {
+            break;
+        }
+        ids.push(id);
+    }
+    for &id in &ids {
+        let info = &spool.get_fragment(id).info;
+        track.forget_fragment(id, info);
+        if mismatch == Mismatch::OtherSamples {
+            track.conflict_end_us = Some(info.end_us);
+        }
+    }
+    ids
+}
+
+/// The result is the same after a restart, so that a fragment is never stored in two forks.
+fn derive_fork_id(source: &str, gateway: &str) -> String {
+    let hash = compute_hash([source.as_bytes(), gateway.as_bytes()]);
+    format!("{source:.47}.{hash:016x}")
+}
+
+fn describe_deletion() -> Failure {
+    FailureReason::StreamDeleted.with_message(
+        "the stream was deleted after this encoder run began; restart the encoder as a new run",
+    )
+}
+
+fn describe_conflict(info: &FragmentInfo) -> Failure {
+    FailureReason::RunReused.with_message(format!(
+        "run {:?} has had other media for track {:?} at or before decode time {} µs; give each start of an encoder a new run name",
+        info.source, info.track, info.start_us
+    ))
+}

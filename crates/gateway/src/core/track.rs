@@ -1,0 +1,140 @@
+//! The fragments of one track of one source, in decode order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{clock::TimeShift, spool::{FragmentId, FragmentInfo, Spool}};
+
+/// Repetitions and conflicts are recognized without the origins for this long.
+const HISTORY_US: i64 = 120_000_000;
+const MAX_HISTORY_LENGTH: usize = 8192;
+/// Consecutive `mfhd` numbers prove a dropout of up to this long. They can repeat after a longer one.
+const MAX_NUMBERED_DROPOUT_US: i64 = 1_000_000;
+
+#[derive(Default)]
+pub(crate) struct Track {
+    /// The spooled fragments by their start.
+    pending: BTreeMap<i64, FragmentId>,
+    pending_ids: BTreeSet<FragmentId>,
+    /// The spooled fragments and the latest earlier ones, by their start.
+    history: BTreeMap<i64, KnownFragment>,
+    /// The end of the latest fragment that was refused as a conflict.
+    pub conflict_end_us: Option<i64>,
+    pub has_marks: bool,
+    /// The duration of the latest sample, in ticks.
+    pub sample_duration: Option<u32>,
+    /// The running time of the latest fragment.
+    pub received_at_us: Option<i64>,
+}
+
+#[derive(Clone, Copy)]
+struct KnownFragment {
+    id: FragmentId,
+    arrived_at_us: i64,
+    last_sample_us: i64,
+    end_us: i64,
+    hash: u64,
+    sequence_number: u32,
+}
+
+/// How a fragment relates to those that its track has had.
+pub(crate) enum Relation {
+    New,
+    Repeats(FragmentId),
+    /// It has other samples for a known decode time, or continues a fragment that has.
+    Conflicts,
+}
+
+impl Track {
+    pub fn classify_fragment(&self, info: &FragmentInfo) -> Relation {
+        match self.history.range(..=info.last_sample_us).next_back() {
+            Some((&start_us, known))
+                if (start_us, known.end_us, known.hash)
+                    == (info.start_us, info.end_us, info.hash) =>
+            {
+                Relation::Repeats(known.id)
+            }
+            Some((_, known)) if known.last_sample_us >= info.start_us => Relation::Conflicts,
+            _ if self.conflict_end_us == Some(info.start_us) => Relation::Conflicts,
+            _ => Relation::New,
+        }
+    }
+
+    /// Returns the end of the fragment that `info` follows by the numbers in their `mfhd` boxes.
+    /// Some encoders number segments instead, so the numbers must have advanced before too.
+    pub fn find_numbered_predecessor(&self, info: &FragmentInfo) -> Option<i64> {
+        let mut earlier = self.history.range(..info.start_us).rev();
+        let ((_, previous), (_, second)) = earlier.next().zip(earlier.next())?;
+        let is_consecutive = second.sequence_number.wrapping_add(1) == previous.sequence_number
+            && previous.sequence_number.wrapping_add(1) == info.sequence_number;
+        (is_consecutive && info.start_us - previous.end_us <= MAX_NUMBERED_DROPOUT_US)
+            .then_some(previous.end_us)
+    }
+
+    /// Adds a spooled fragment, which must be [`Relation::New`].
+    pub fn insert_fragment(&mut self, id: FragmentId, info: &FragmentInfo) {
+        self.pending.insert(info.start_us, id);
+        self.pending_ids.insert(id);
+        self.has_marks |= info.has_marks;
+        let known = KnownFragment {
+            id,
+            arrived_at_us: info.arrived_at_us,
+            last_sample_us: info.last_sample_us,
+            end_us: info.end_us,
+            hash: info.hash,
+            sequence_number: info.sequence_number,
+        };
+        self.history.insert(info.start_us, known);
+    }
+
+    /// Removes the oldest pending fragment, whose samples the origins hold, from the track and `spool`.
+    pub fn remove_stored_head(&mut self, spool: &mut Spool) {
+        let Some((head_start_us, id)) = self.pending.pop_first() else {
+            return;
+        };
+        self.pending_ids.remove(&id);
+        spool.remove_fragment(id);
+        while let Some((&start_us, _)) = self.history.first_key_value()
+            && start_us < head_start_us
+            && (head_start_us - start_us > HISTORY_US
+                || self.history.len() > MAX_HISTORY_LENGTH + self.pending.len())
+        {
+            self.history.pop_first();
+        }
+    }
+
+    /// Forgets a pending fragment that the origins will not get in this track.
+    pub fn forget_fragment(&mut self, id: FragmentId, info: &FragmentInfo) {
+        if self.pending_ids.remove(&id) {
+            self.pending.remove(&info.start_us);
+            self.history.remove(&info.start_us);
+        }
+    }
+
+    pub fn shift_times(&mut self, shift: TimeShift) {
+        (self.history.values_mut()).for_each(|known| shift.apply_to(&mut known.arrived_at_us));
+    }
+
+    /// Yields the spooled fragments in decode order.
+    pub fn list_pending(&self) -> impl Iterator<Item = FragmentId> + Clone {
+        self.pending.values().copied()
+    }
+
+    pub fn get_head(&self) -> Option<FragmentId> {
+        self.list_pending().next()
+    }
+
+    /// Yields the spooled fragments in the order of their arrival.
+    pub fn list_arrivals(&self) -> impl Iterator<Item = FragmentId> {
+        self.pending_ids.iter().copied()
+    }
+
+    /// Returns the end of the fragment with the highest decode time.
+    pub fn get_received_end_us(&self) -> Option<i64> {
+        Some(self.history.values().next_back()?.end_us)
+    }
+
+    /// Returns the arrival time of the last fragment that starts before `time_us`.
+    pub fn find_arrival_before(&self, time_us: i64) -> Option<i64> {
+        Some(self.history.range(..time_us).next_back()?.1.arrived_at_us)
+    }
+}

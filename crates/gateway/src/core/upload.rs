@@ -1,0 +1,338 @@
+//! Moves one track's fragments to its recording on the origins, one request at a time.
+//!
+//! Every reply has the same effect, whether or not its append was accepted: samples that the
+//! recording holds leave the spool, and the next parts are cut from the first one that it lacks.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use livetier_sequencer::sources::{Fingerprint, TrackAppend, TrackStatus};
+
+use super::{
+    cutter::{Cutter, Grid, Part},
+    description::Describer,
+    spool::{FragmentId, FragmentInfo, Media, Spool, SpooledFragment},
+    track::Track,
+    types::{CallError, Context},
+};
+use crate::declarations::Declaration;
+
+/// A status has the fingerprints of this many parts, so one reply can confirm a whole append.
+const MAX_APPEND_PARTS: usize = 16;
+/// A larger body is among the first that an origin refuses when it is short of memory.
+const MAX_APPEND_BYTES: usize = 2 << 20;
+/// This many fragments are read from disk before their upload.
+const READ_AHEAD_FRAGMENTS: usize = 32;
+const RETRY_INTERVAL_US: i64 = 50_000;
+const INVALID_RETRY_INTERVAL_US: i64 = 1_000_000;
+/// The longest wait for missing media that may still be on its way.
+const MAX_HOLE_WAIT_US: i64 = 3_000_000;
+/// A run whose timestamps count from 0 has its first sample before this time.
+const MAX_FIRST_SAMPLE_US: i64 = 250_000;
+/// The same append is rejected this often only if the recording has other samples at its times.
+const MAX_REJECTIONS: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Uploader {
+    /// The latest reply, and the decode time from which it describes the recording.
+    status: Option<(TrackStatus, i64)>,
+    /// The `pending_from_us` of the request in progress.
+    call_from_us: Option<i64>,
+    /// In running time.
+    retry_at_us: i64,
+    /// The origins have refused the latest request as invalid.
+    pub is_refused: bool,
+    /// The start and the `previous_end_us` of the latest append.
+    attempt: Option<(i64, Option<i64>)>,
+    /// How often the same append was sent and rejected before.
+    rejection_count: u32,
+    /// The start of the hole before the head, and the reachable time at which the recording got there.
+    hole: Option<(i64, i64)>,
+    describer: Describer,
+}
+
+/// What an append depends on, apart from its track.
+pub(crate) struct UploadContext<'a> {
+    pub context: Context<'a>,
+    pub track: &'a str,
+    pub grid: Grid,
+    pub declaration: Option<&'a Declaration>,
+    /// A part may not start with a fragment that arrived later.
+    pub max_arrival_us: i64,
+    /// Whether an open request may still bring the samples of a hole before a fragment.
+    pub may_fill_hole: &'a dyn Fn(Range<i64>, &FragmentInfo) -> bool,
+}
+
+/// Why the head of a track can never be stored in its recording.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Mismatch {
+    OtherSamples,
+    /// The recording has passed its time, and no longer has the samples there.
+    Expired,
+}
+
+pub(crate) struct Upload {
+    pub append: TrackAppend,
+    pub bodies: Vec<Bytes>,
+}
+
+impl Uploader {
+    pub fn is_calling(&self) -> bool {
+        self.call_from_us.is_some()
+    }
+
+    pub fn handle_reply(&mut self, result: Result<TrackStatus, CallError>, running_us: i64) {
+        let from_us = self.call_from_us.take();
+        self.is_refused = result == Err(CallError::Invalid);
+        match result {
+            Ok(status) => self.status = Some(status).zip(from_us),
+            Err(_) => {
+                self.rejection_count = 0;
+                self.retry_at_us = running_us
+                    + match self.is_refused {
+                        true => INVALID_RETRY_INTERVAL_US,
+                        false => RETRY_INTERVAL_US,
+                    };
+            }
+        }
+    }
+
+    /// Removes the fragments whose samples the recording holds. Returns their number, or why the
+    /// remaining head must leave the track.
+    pub fn remove_stored_fragments(
+        &mut self,
+        track: &mut Track,
+        spool: &mut Spool,
+    ) -> Result<usize, Mismatch> {
+        let mut removed_count = 0;
+        while let Some(head) = track.get_head().and_then(|id| spool.find_fragment_mut(id))
+            && let Some(status) = self.get_status(head)
+        {
+            if status.expired_until_us >= Some(head.info.end_us) && !self.is_attempted(head) {
+                return Err(Mismatch::Expired);
+            }
+            if !skip_stored_samples(status, head)? {
+                if self.rejection_count >= MAX_REJECTIONS
+                    && !self.is_calling()
+                    && (self.attempt).is_some_and(|(start_us, _)| start_us == head.pending_from_us)
+                {
+                    self.rejection_count = 0;
+                    return Err(Mismatch::OtherSamples);
+                }
+                break;
+            }
+            track.remove_stored_head(spool);
+            removed_count += 1;
+        }
+        Ok(removed_count)
+    }
+
+    /// Returns the next request, if one is due. It must get a reply.
+    pub fn start_upload(
+        &mut self,
+        track: &Track,
+        spool: &mut Spool,
+        context: &UploadContext,
+    ) -> Option<Upload> {
+        let (head, running_us) = (track.get_head()?, context.context.running_us);
+        if self.status.is_some() {
+            read_ahead(track, spool, running_us);
+        }
+        if self.is_calling() || running_us < self.retry_at_us {
+            return None;
+        }
+        let head = spool.get_fragment(head);
+        let from_us = head.pending_from_us;
+        let mut upload = Upload {
+            append: TrackAppend {
+                track: context.track.into(),
+                pending_from_us: Some(from_us),
+                ..TrackAppend::default()
+            },
+            bodies: Vec::new(),
+        };
+        if let Some(status) = self.get_status(head) {
+            let media = head.media.as_ref()?;
+            if !is_stored(status, media, media.find_sample(from_us)) {
+                self.add_parts(&mut upload, track, spool, context)?;
+            }
+        }
+        self.call_from_us = Some(from_us);
+        Some(upload)
+    }
+
+    /// Returns the latest status, if it describes the recording at the first pending sample of `head`.
+    fn get_status(&self, head: &SpooledFragment) -> Option<&TrackStatus> {
+        let (status, from_us) = self.status.as_ref()?;
+        (*from_us <= head.pending_from_us).then_some(status)
+    }
+
+    /// Whether the latest append has started at or before `head`, which may then have been stored
+    /// and deleted since.
+    fn is_attempted(&self, head: &SpooledFragment) -> bool {
+        (self.attempt).is_some_and(|(start_us, _)| start_us <= head.pending_from_us)
+    }
+
+    /// Adds the parts from the head on, which the recording lacks. Returns `None` if none is ready.
+    fn add_parts(
+        &mut self,
+        upload: &mut Upload,
+        track: &Track,
+        spool: &mut Spool,
+        context: &UploadContext,
+    ) -> Option<()> {
+        let (head, (status, _)) = (spool.get_fragment(track.get_head()?), self.status.as_ref()?);
+        let start_us = head.pending_from_us;
+        let index = (status.ranges).partition_point(|range| range.start <= start_us);
+        let previous_end_us = status.ranges[..index].last().map(|range| range.end);
+        let until_us = (status.ranges.get(index)).map_or(i64::MAX, |range| range.start);
+        let follows_hole = match previous_end_us {
+            Some(end_us) => !is_contiguous(end_us, head),
+            None => start_us > MAX_FIRST_SAMPLE_US,
+        };
+        let hole_us = previous_end_us.unwrap_or(0)..start_us;
+        // Later media has been stored already if the head only fills a part of a hole.
+        if follows_hole && until_us == i64::MAX && !self.is_hole_final(hole_us, head, track, context)
+        {
+            return None;
+        }
+        let parts = cut_parts(track, spool, until_us, context);
+        let (append, (status, _)) = (&mut upload.append, self.status.as_ref()?);
+        let mut byte_count = 0;
+        for part in parts {
+            let (mut description, bytes) = part.encode();
+            byte_count += bytes.len();
+            if !append.parts.is_empty() && byte_count > MAX_APPEND_BYTES {
+                break;
+            }
+            description.follows_hole = follows_hole && append.parts.is_empty();
+            if !status.section_ids.contains(&description.section)
+                && !append.sections.contains(&part.init.bytes)
+            {
+                append.sections.push(part.init.bytes.clone());
+            }
+            self.describer.record_part(&part);
+            append.parts.push(description);
+            upload.bodies.push(bytes);
+        }
+        append.parts.first()?;
+        append.previous_end_us = previous_end_us;
+        let stored = Some(&status.description).filter(|_| !status.ranges.is_empty());
+        append.description =
+            (self.describer).update_description(context.track, context.declaration, stored);
+        let attempt = Some((start_us, previous_end_us));
+        let is_repeated = std::mem::replace(&mut self.attempt, attempt) == attempt;
+        self.rejection_count = if is_repeated { self.rejection_count + 1 } else { 0 };
+        Some(())
+    }
+
+    /// Whether the wait for the samples of `hole_us`, which `head` follows, is over. Another gateway
+    /// can deliver them only while the origins are reachable.
+    fn is_hole_final(
+        &mut self,
+        hole_us: Range<i64>,
+        head: &SpooledFragment,
+        track: &Track,
+        upload_context: &UploadContext,
+    ) -> bool {
+        let context = &upload_context.context;
+        self.hole.take_if(|(start_us, _)| *start_us != hole_us.start);
+        let (_, since_us) = (self.hole).get_or_insert((hole_us.start, context.reachable_us));
+        let waited_us = context.reachable_us - *since_us;
+        // A request that has overtaken another arrives before the missing media was due.
+        let is_early = (track.find_arrival_before(hole_us.end))
+            .is_some_and(|arrival_us| context.now_us - arrival_us < hole_us.end - hole_us.start);
+        waited_us >= context.settings.reorder_timeout_us
+            && (waited_us >= MAX_HOLE_WAIT_US
+                || !(is_early || (upload_context.may_fill_hole)(hole_us, &head.info)))
+    }
+}
+
+/// Moves `pending_from_us` past the samples that `status` shows as stored, and returns whether that
+/// is all of them. A fingerprint among them must match.
+fn skip_stored_samples(status: &TrackStatus, head: &mut SpooledFragment) -> Result<bool, Mismatch> {
+    let Some(media) = &head.media else {
+        return Ok(false);
+    };
+    let pending_us = head.pending_from_us..=head.info.last_sample_us;
+    let mut fingerprints = status.fingerprints.iter();
+    if fingerprints.any(|stored| pending_us.contains(&stored.time_us) && !has_sample(media, stored)) {
+        return Err(Mismatch::OtherSamples);
+    }
+    // Later samples need another request for their fingerprints.
+    let checked_until_us =
+        (status.fingerprints.get(MAX_APPEND_PARTS - 1)).map_or(i64::MAX, |stored| stored.time_us);
+    let mut indices = media.find_sample(head.pending_from_us)..media.fragment.samples.len();
+    let pending_index = indices.find(|&index| {
+        media.get_time_us(index) > checked_until_us || !is_stored(status, media, index)
+    });
+    head.pending_from_us = pending_index.map_or(head.info.end_us, |index| media.get_time_us(index));
+    Ok(pending_index.is_none())
+}
+
+fn has_sample(media: &Media, stored: &Fingerprint) -> bool {
+    let indices = media.find_sample(stored.time_us)..media.find_sample(stored.time_us + 1);
+    (media.fragment.samples[indices].iter())
+        .any(|sample| Fingerprint::compute(stored.time_us, &sample.data) == *stored)
+}
+
+/// A sample that only starts inside a range follows it with an overlap.
+fn is_stored(status: &TrackStatus, media: &Media, index: usize) -> bool {
+    let (start_us, end_us) = (media.get_time_us(index), media.get_time_us(index + 1));
+    (status.ranges.iter()).any(|range| range.start <= start_us && end_us <= range.end)
+}
+
+/// Whether no sample is missing between the decode time `end_us` and the pending ones of `fragment`.
+fn is_contiguous(end_us: i64, fragment: &SpooledFragment) -> bool {
+    let info = &fragment.info;
+    // A shorter distance has no room for a sample.
+    fragment.pending_from_us - end_us <= (info.end_us - info.last_sample_us).min(20_000) / 2
+        || (fragment.pending_from_us == info.start_us && info.previous_end_us == Some(end_us))
+}
+
+/// Returns the complete parts from the track's head up to its next hole, or up to `until_us`.
+fn cut_parts(track: &Track, spool: &mut Spool, until_us: i64, context: &UploadContext) -> Vec<Part> {
+    let (mut cutter, running_us) = (Cutter::new(context.grid), context.context.running_us);
+    let mut previous: Option<FragmentId> = None;
+    for id in track.list_pending() {
+        let fragment = spool.get_fragment(id);
+        let previous_end_us = previous.map(|id| spool.get_fragment(id).info.end_us);
+        if fragment.pending_from_us >= until_us
+            || previous_end_us.is_some_and(|end_us| !is_contiguous(end_us, fragment))
+        {
+            break;
+        }
+        let byte_count: usize = cutter.parts.iter().map(Part::count_bytes).sum();
+        if cutter.parts.len() >= MAX_APPEND_PARTS
+            || byte_count >= MAX_APPEND_BYTES
+            || (fragment.info.arrived_at_us > context.max_arrival_us
+                && (previous.is_none() || !cutter.parts.is_empty()))
+        {
+            return cutter.parts;
+        }
+        let Some(media) = &fragment.media else {
+            spool.start_read(id, running_us);
+            return cutter.parts;
+        };
+        let times_us = fragment.pending_from_us..until_us;
+        cutter.push_fragment(&fragment.info, media, times_us, MAX_APPEND_PARTS);
+        previous = Some(id);
+    }
+    if until_us < i64::MAX
+        || previous.is_some_and(|id| spool.get_fragment(id).flush_at_us <= running_us)
+    {
+        cutter.finish_part();
+    }
+    cutter.parts
+}
+
+fn read_ahead(track: &Track, spool: &mut Spool, running_us: i64) {
+    let mut byte_count = 0;
+    for id in track.list_pending().take(READ_AHEAD_FRAGMENTS) {
+        if byte_count >= 2 * MAX_APPEND_BYTES {
+            return;
+        }
+        byte_count += spool.get_fragment(id).info.length;
+        spool.start_read(id, running_us);
+    }
+}

@@ -1,0 +1,43 @@
+//! Reads the clocks that the core takes as input.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::core::Time;
+
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The rest of a longer interval between two ticks is not running time.
+const MAX_TICK_US: i64 = 50_000;
+
+pub(crate) struct Clock {
+    started_at: Instant,
+    latest_tick: Mutex<Time>,
+}
+
+impl Clock {
+    pub fn new() -> Self {
+        Self {
+            started_at: Instant::now(),
+            latest_tick: Mutex::default(),
+        }
+    }
+
+    pub fn get_time(&self) -> Time {
+        self.compute_time(&self.latest_tick.lock())
+    }
+
+    /// Must be called every [`TICK_INTERVAL`], on the runtime that serves the requests.
+    pub fn record_tick(&self) {
+        let mut tick = self.latest_tick.lock();
+        *tick = self.compute_time(&tick);
+    }
+
+    fn compute_time(&self, tick: &Time) -> Time {
+        let monotonic_us = self.started_at.elapsed().as_micros() as i64;
+        Time {
+            monotonic_us,
+            running_us: tick.running_us + (monotonic_us - tick.monotonic_us).min(MAX_TICK_US),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The gateway's streams.
+
+use std::{collections::BTreeMap, fs::File, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use livetier_node::{NodeContext, status::NodeStatus};
+use livetier_timeline::validate_name;
+use parking_lot::Mutex;
+use tokio::time::MissedTickBehavior;
+use tokio_util::task::TaskTracker;
+
+use super::{
+    clock::TICK_INTERVAL, directory::lock_directory, driver::Driver, services::Services,
+};
+use crate::core::{Failure, FailureReason, StreamStatus};
+
+const MAX_STREAMS: usize = 256;
+/// A stream without input for this long may be forgotten to make room for another.
+const ABANDONED_US: i64 = 600_000_000;
+/// How long a shutdown waits for a disk that fails or hangs.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Registry {
+    pub services: Arc<Services>,
+    /// The tasks that read the encoders' requests.
+    pub requests: TaskTracker,
+    directory: PathBuf,
+    _directory_lock: File,
+    streams: Mutex<BTreeMap<String, Arc<Driver>>>,
+}
+
+impl Registry {
+    /// Loads the streams in the data directory, and resumes their uploads.
+    pub fn open(context: &NodeContext) -> anyhow::Result<Arc<Self>> {
+        let directory = context.node().data_dir.join("streams");
+        let registry = Arc::new(Self {
+            services: Arc::new(Services::new(context)?),
+            requests: TaskTracker::new(),
+            _directory_lock: lock_directory(&directory)?,
+            directory,
+            streams: Mutex::default(),
+        });
+        registry.load_streams().with_context(|| {
+            format!("cannot load the spool in {}", registry.directory.display())
+        })?;
+        let source = registry.clone();
+        context.add_status_source(move |status| source.fill_status(status));
+        Ok(registry)
+    }
+
+    /// Returns the stream called `name`, which must be a valid name. Creates it if needed.
+    pub fn open_stream(&self, name: &str) -> Result<Arc<Driver>, Failure> {
+        let mut streams = self.streams.lock();
+        if let Some(driver) = streams.get(name) {
+            return Ok(driver.clone());
+        }
+        if streams.len() >= MAX_STREAMS {
+            // Requests, calls and disk operations each hold a reference.
+            let is_unused = |_: &_, driver: &mut Arc<Driver>| Arc::strong_count(driver) == 1 && is_abandoned(&driver.get_status());
+            let Some((name, _)) = streams.extract_if(.., is_unused).next() else {
+                return Err(FailureReason::Overloaded.with_message(format!(
+                    "the gateway has reached its limit of {MAX_STREAMS} streams"
+                )));
+            };
+            std::fs::remove_dir_all(self.directory.join(name)).ok();
+        }
+        let driver = Driver::load(name, self.directory.join(name), self.services.clone());
+        let driver = driver
+            .map_err(|error| FailureReason::Storage.with_message(format!("{name}: {error}")))?;
+        streams.insert(name.into(), driver.clone());
+        Ok(driver)
+    }
+
+    /// Advances the running time, and the timeouts of every stream.
+    pub async fn run_timer(self: Arc<Self>) {
+        let mut interval = tokio::time::interval(TICK_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            interval.tick().await;
+            self.services.clock.record_tick();
+            self.list_drivers().iter().for_each(Driver::handle_timeout);
+        }
+    }
+
+    /// Returns once all received media is on disk or on the origins.
+    pub async fn wait_until_durable(&self) {
+        self.requests.close();
+        let wait = async {
+            self.requests.wait().await;
+            while !self.list_drivers().iter().all(|driver| driver.is_durable()) {
+                tokio::time::sleep(TICK_INTERVAL).await;
+            }
+        };
+        tokio::time::timeout(SHUTDOWN_TIMEOUT, wait).await.ok();
+    }
+
+    fn list_drivers(&self) -> Vec<Arc<Driver>> {
+        self.streams.lock().values().cloned().collect()
+    }
+
+    fn load_streams(&self) -> anyhow::Result<()> {
+        for entry in std::fs::read_dir(&self.directory)? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if validate_name("stream", &name).is_ok() {
+                self.open_stream(&name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn fill_status(&self, node: &mut NodeStatus) {
+        let streams = self.streams.lock();
+        let statuses = streams.iter().map(|(name, driver)| (name.clone(), driver.get_status()));
+        let statuses = BTreeMap::from_iter(statuses.filter(|(_, status)| !is_abandoned(status)));
+        let has_backlog =
+            |name: &str| (statuses.get(name)).is_some_and(|status| status.pending_fragments > 0);
+        let mut encoders = self.services.health.list_failures(has_backlog);
+        let convert_to_ms = |time_us: i64| time_us.max(0) as u64 / 1000;
+        for (name, status) in &statuses {
+            let encoder = encoders.entry(name.clone()).or_default();
+            encoder.stream.clone_from(name);
+            encoder.idle_ms = status.idle_us.map(convert_to_ms);
+            encoder.is_degraded = status.is_degraded;
+            encoder.pending_parts = status.pending_fragments as u64;
+            encoder.pending_age_ms = status.pending_age_us.map(convert_to_ms);
+        }
+        node.encoders = encoders.into_values().collect();
+        node.requests = self.services.health.requests.get();
+    }
+}
+
+/// Whether the stream has no fragments, no open request and no recent input.
+fn is_abandoned(status: &StreamStatus) -> bool {
+    status.pending_fragments == 0
+        && !status.has_requests
+        && status.idle_us.is_none_or(|idle_us| idle_us > ABANDONED_US)
+}

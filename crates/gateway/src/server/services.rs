@@ -1,0 +1,164 @@
+//! What the gateway's streams share.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use livetier_ingest_client::{IngestClient, IngestError};
+use livetier_node::{ClusterAccess, Config, NodeContext, TokenScope};
+use livetier_sequencer::sources::{AppendRequest, SourceSettings, SourceStatus};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::{clock::Clock, health::Health};
+use crate::core::{CallError, FailureReason, Settings, Usage};
+
+const RECONFIGURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Services {
+    pub context: NodeContext,
+    pub health: Health,
+    pub clock: Clock,
+    client: IngestClient,
+    process_id: u64,
+    totals: Mutex<Share>,
+}
+
+/// The resources of one stream, or of all.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Share {
+    pub usage: Usage,
+    /// The number of streams with a running encoder or a backlog.
+    pub active_count: usize,
+}
+
+impl Services {
+    pub fn new(context: &NodeContext) -> anyhow::Result<Self> {
+        let config = context.config();
+        Ok(Self {
+            context: context.clone(),
+            health: Health::register(context),
+            clock: Clock::new(),
+            client: IngestClient::new(
+                config.create_client_builder()?,
+                &list_origin_urls(&config),
+                config.read_token(TokenScope::Ingest)?,
+            )?,
+            process_id: rand::random(),
+            totals: Mutex::default(),
+        })
+    }
+
+    /// Returns the current settings of a stream that holds `own`.
+    pub fn create_settings(&self, own: Share) -> Settings {
+        let (config, totals) = (self.context.config(), *self.totals.lock());
+        let settings = &config.gateway;
+        Settings {
+            gateway: self.context.node().name.clone(),
+            process_id: self.process_id,
+            source: SourceSettings {
+                window_s: settings.window_s,
+                takeover_delay_ms: settings.takeover_delay_ms,
+            },
+            reorder_timeout_us: i64::from(settings.reorder_timeout_ms) * 1000,
+            spool_limit_bytes: compute_spool_share(
+                (settings.spool_limit_mib as usize) << 20,
+                totals.usage.spool_bytes - own.usage.spool_bytes,
+                totals.active_count,
+            ),
+        }
+    }
+
+    /// Whether a stream that holds `own` may buffer `byte_count` more. It may only while it holds
+    /// less than is free, so it cannot take the memory that other streams need.
+    pub fn has_buffer_capacity(&self, own: Share, byte_count: usize) -> bool {
+        let limit_bytes = (self.context.config().gateway.buffer_limit_mib as usize) << 20;
+        let free_bytes = limit_bytes.saturating_sub(self.totals.lock().usage.buffer_bytes);
+        own.usage.buffer_bytes.max(byte_count) <= free_bytes
+    }
+
+    pub fn replace_share(&self, previous: Share, next: Share) {
+        let totals = &mut *self.totals.lock();
+        let replace = |total: &mut usize, previous, next| *total = *total - previous + next;
+        let (usage, Share { usage: old, .. }) = (&mut totals.usage, previous);
+        replace(&mut usage.buffer_bytes, old.buffer_bytes, next.usage.buffer_bytes);
+        replace(&mut usage.spool_bytes, old.spool_bytes, next.usage.spool_bytes);
+        self.health.spool_bytes.set(usage.spool_bytes as i64);
+        replace(&mut totals.active_count, previous.active_count, next.active_count);
+    }
+
+    /// Sends `request` to the origins, and reports a failure.
+    pub async fn call_origins(
+        &self,
+        request: &AppendRequest,
+        bodies: &[Bytes],
+    ) -> Result<SourceStatus, CallError> {
+        let result = self.client.append_source(request, bodies).await;
+        result.map_err(|error| {
+            let (reason, kind) = match error {
+                IngestError::Rejected { status: 401, .. } => {
+                    // The token may have been rotated.
+                    if let Ok(token) = self.context.config().read_token(TokenScope::Ingest) {
+                        self.client.set_token(token);
+                    }
+                    (FailureReason::InvalidToken, CallError::Unavailable)
+                }
+                IngestError::Rejected {
+                    status: 400 | 413, ..
+                } => (FailureReason::Incompatible, CallError::Invalid),
+                _ => (FailureReason::OriginUnavailable, CallError::Unavailable),
+            };
+            // An idle stream has no media that the failure could delay.
+            if !request.is_idle {
+                (self.health).report_failure(&request.stream, &reason.with_message(error));
+            }
+            kind
+        })
+    }
+
+    /// Keeps the client's origins, authorities and token up to date with the configuration.
+    pub async fn follow_config(&self, mut configs: watch::Receiver<Arc<Config>>) {
+        while configs.changed().await.is_ok() {
+            let config = configs.borrow_and_update().clone();
+            if let Err(error) = self.reconfigure_client(&config) {
+                tracing::error!("cannot apply the configuration to the origins' client: {error:#}");
+                tokio::time::sleep(RECONFIGURE_RETRY_INTERVAL).await;
+                configs.mark_changed();
+            }
+        }
+    }
+
+    fn reconfigure_client(&self, config: &Config) -> anyhow::Result<()> {
+        self.client
+            .reconfigure(config.create_client_builder()?, &list_origin_urls(config))?;
+        self.client
+            .set_token(config.read_token(TokenScope::Ingest)?);
+        Ok(())
+    }
+}
+
+fn list_origin_urls(config: &Config) -> Vec<String> {
+    let config = config.clone();
+    ClusterAccess { config }.origin_urls()
+}
+
+/// Returns how much of `limit_bytes` a stream may use while the others use `other_bytes`. It may
+/// exceed an equal share only while it leaves as much free as it holds. A single stream leaves an
+/// eighth for those that start later.
+fn compute_spool_share(limit_bytes: usize, other_bytes: usize, stream_count: usize) -> usize {
+    let available_bytes = limit_bytes.saturating_sub(other_bytes);
+    let equal_bytes = (limit_bytes / stream_count.max(1)).min(limit_bytes / 8 * 7);
+    equal_bytes.clamp(available_bytes / 2, available_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_stream_leaves_spool_capacity_for_the_others() {
+        assert_eq!(compute_spool_share(64, 0, 1), 56);
+        assert_eq!(compute_spool_share(64, 56, 2), 8);
+        assert_eq!(compute_spool_share(64, 0, 2), 32);
+        assert_eq!(compute_spool_share(64, 4, 8), 30);
+    }
+}
