@@ -1,6 +1,6 @@
 //! Finds the closed captions that H.264 and HEVC samples carry.
 
-use bytes::Buf;
+use crate::bitstream::Bitstream;
 
 /// Starts `cc_data` in an SEI message (ATSC A/53, part 4).
 const CAPTION_PREFIX: &[u8] = b"\xb5\x00\x31GA94\x03";
@@ -11,16 +11,20 @@ const CAPTION_PREFIX: &[u8] = b"\xb5\x00\x31GA94\x03";
 pub struct CaptionServices(pub u16);
 
 impl CaptionServices {
-    /// Returns the services in the SEI messages of `samples`, whose track has `codecs`.
-    pub fn find_in_samples<'a>(codecs: &str, samples: impl Iterator<Item = &'a [u8]>) -> Self {
-        let is_sei: fn(u8) -> bool = match codecs.get(..3) {
-            Some("avc") => |header| header & 0x1f == 6,
-            Some("hvc" | "hev") => |header| header >> 1 == 39,
+    /// Returns the services in the SEI messages of `samples`.
+    pub(crate) fn find_in_samples<'a>(
+        bitstream: Bitstream,
+        samples: impl Iterator<Item = &'a [u8]>,
+    ) -> Self {
+        let (format, is_sei): (_, fn(u8) -> bool) = match bitstream {
+            Bitstream::H264(format) => (format, |header| header & 0x1f == 6),
+            Bitstream::Hevc(format) => (format, |header| header >> 1 == 39),
             _ => return Self(0),
         };
-        let messages = samples
-            .flat_map(iterate_nal_units)
-            .filter(|unit| unit.first().copied().is_some_and(is_sei));
+        let units = samples
+            .filter_map(|data| format.split_units(data))
+            .flatten();
+        let messages = units.filter(|unit| is_sei(unit[0]));
         Self(
             messages
                 .filter_map(read_caption_services)
@@ -36,14 +40,6 @@ impl CaptionServices {
             _ => format!("SERVICE{}", bit - 3),
         })
     }
-}
-
-/// CMAF prescribes lengths of 4 bytes.
-fn iterate_nal_units(mut data: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let length = data.try_get_u32().ok()?;
-        data.split_off(..length as usize)
-    })
 }
 
 /// `CC1` counts as present from its first padding on, because players read the multivariant
@@ -81,8 +77,10 @@ mod tests {
                 b"\xc1\xff\xfc\xc8\x49\xff",
             ]
             .concat();
-            let services =
-                CaptionServices::find_in_samples("avc1.64001e", [&sample[..]].into_iter());
+            let services = CaptionServices::find_in_samples(
+                Bitstream::from_sample_entry(b"avc1", &[], "avc1.64001e"),
+                [&sample[..]].into_iter(),
+            );
             assert_eq!(Vec::from_iter(services.list_names()), expected);
         }
     }

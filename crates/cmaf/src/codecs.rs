@@ -4,6 +4,7 @@ use bytes::Buf;
 
 use crate::{
     CmafError, Result,
+    audio_config::AudioConfig,
     boxes::{find_box, skip_bytes},
 };
 
@@ -41,14 +42,9 @@ pub(crate) fn count_channels(kind: &[u8; 4], children: &[u8]) -> Result<Option<u
     let count_ac3_channels =
         |bits: u64| [2, 1, 2, 3, 3, 4, 4, 5][(bits >> 1 & 7) as usize] + (bits & 1) as u16;
     Ok(match kind {
-        b"mp4a" => match parse_audio_config(children)?
+        b"mp4a" => parse_audio_config(children)?
             .1
-            .map(|config| config.channel_configuration)
-        {
-            Some(channels @ 1..=6) => Some(channels),
-            Some(7) => Some(8),
-            _ => None,
-        },
+            .and_then(|config| config.channel_count),
         b"Opus" => Some(
             skip_bytes(find_box(children, "dOps")?, 1)?
                 .try_get_u8()?
@@ -62,12 +58,6 @@ pub(crate) fn count_channels(kind: &[u8; 4], children: &[u8]) -> Result<Option<u
         )),
         _ => None,
     })
-}
-
-/// The leading fields of an AudioSpecificConfig (ISO/IEC 14496-3).
-struct AudioConfig {
-    object_type: u64,
-    channel_configuration: u16,
 }
 
 /// ISO/IEC 14496-15, annex E.
@@ -108,37 +98,22 @@ fn parse_audio_config(children: &[u8]) -> Result<(u8, Option<AudioConfig>)> {
         return Ok((object_type_indication, None));
     }
     let config = enter_descriptor(skip_bytes(decoder, 12)?, 5)?;
-    let mut bits = config
-        .iter()
-        .flat_map(|byte| (0..8).rev().map(move |shift| byte >> shift & 1));
-    let mut read_bits = |count| {
-        bits.by_ref()
-            .take(count)
-            .fold(0, |value, bit| value << 1 | u64::from(bit))
-    };
-    let object_type = match read_bits(5) {
-        31 => 32 + read_bits(6),
-        object_type => object_type,
-    };
-    let has_explicit_frequency = read_bits(4) == 15;
-    if has_explicit_frequency {
-        read_bits(24);
-    }
-    let channel_configuration = read_bits(4) as u16;
-    Ok((
-        MPEG4_AUDIO,
-        Some(AudioConfig {
-            object_type,
-            channel_configuration,
-        }),
-    ))
+    let config = AudioConfig::parse(config).ok_or(CmafError::EmptyCodecConfiguration)?;
+    Ok((MPEG4_AUDIO, Some(config)))
 }
 
-/// Skips the tag and the variable-length size of the descriptor at the start of `bytes`.
+/// Returns the content of the descriptor at the start of `bytes`.
 fn enter_descriptor(mut bytes: &[u8], expected_tag: u8) -> Result<&[u8]> {
     if bytes.try_get_u8()? != expected_tag {
         return Err(CmafError::OutOfRange("a descriptor tag in esds"));
     }
-    while bytes.try_get_u8()? & 0x80 != 0 {}
-    Ok(bytes)
+    let mut size = 0;
+    for _ in 0..4 {
+        let byte = bytes.try_get_u8()?;
+        size = size << 7 | usize::from(byte & 0x7f);
+        if byte & 0x80 == 0 {
+            break;
+        }
+    }
+    Ok(&bytes[..size.min(bytes.len())])
 }

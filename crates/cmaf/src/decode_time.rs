@@ -5,7 +5,7 @@ use bytes::Buf;
 use crate::{
     CmafError, Fragment, InitSection, Result,
     boxes::{filter_boxes, find_box, find_box_offset, get_offset},
-    fragment::{RunReader, find_decode_time, read_decode_time},
+    movie_fragment::{TrackRun, find_decode_time, read_time_field},
 };
 
 /// A wrapped 32-bit decode time is recognized within this distance of the expected time.
@@ -17,7 +17,7 @@ pub fn shift_decode_time(bytes: &[u8], ticks: u64) -> Result<Vec<u8>> {
     let moof = find_box(bytes, "moof")?;
     let traf = find_box(moof, "traf")?;
     let field = find_decode_time(traf)?;
-    let shifted = (read_decode_time(traf)? as u64).wrapping_add(ticks);
+    let shifted = (read_time_field(field) as u64).wrapping_add(ticks);
     let (offset, mut output) = (get_offset(bytes, field), bytes.to_vec());
     if field.len() == 8 || u32::try_from(shifted).is_ok() {
         output[offset..][..field.len()].copy_from_slice(&shifted.to_be_bytes()[8 - field.len()..]);
@@ -29,7 +29,7 @@ pub fn shift_decode_time(bytes: &[u8], ticks: u64) -> Result<Vec<u8>> {
         add_field_growth(&mut output[header_offset + 12 * usize::from(has_large_size)..])?;
     }
     for trun in filter_boxes(traf, "trun") {
-        if RunReader::new(trun)?.data_offset.is_some() {
+        if TrackRun::parse(trun)?.data_offset.is_some() {
             add_field_growth(&mut output[get_offset(bytes, trun) + 8..])?;
         }
     }
@@ -42,12 +42,12 @@ pub fn shift_decode_time(bytes: &[u8], ticks: u64) -> Result<Vec<u8>> {
 impl Fragment {
     /// Adds `offset_us`, rounded to the timescale of `init`, to the decode time.
     pub fn shift_time(self, init: &InitSection, offset_us: i64) -> Result<Self> {
-        self.add_ticks(init, convert_to_ticks(offset_us, init))
+        self.add_ticks(init, init.convert_to_ticks(offset_us).into())
     }
 
     /// Restores the high bits of a 32-bit decode time that has wrapped near `expected_us`.
     pub fn extend_wrapped_time(self, init: &InitSection, expected_us: i64) -> Result<Self> {
-        let distance_ticks = convert_to_ticks(expected_us - self.start_us, init);
+        let distance_ticks = i128::from(init.convert_to_ticks(expected_us - self.start_us));
         let wrapped_ticks = (distance_ticks + (1 << 31)) >> 32 << 32;
         let has_wrapped = wrapped_ticks > 0
             && (distance_ticks - wrapped_ticks).abs()
@@ -70,8 +70,4 @@ fn add_field_growth(bytes: &mut [u8]) -> Result<()> {
     let value = value.ok_or(CmafError::OutOfRange("a data offset"))?;
     bytes[..4].copy_from_slice(&value.to_be_bytes());
     Ok(())
-}
-
-fn convert_to_ticks(time_us: i64, init: &InitSection) -> i128 {
-    (i128::from(time_us) * i128::from(init.timescale) + 500_000).div_euclid(1_000_000)
 }

@@ -1,26 +1,29 @@
-//! Reads the timing and the samples of a fragment.
+//! A fragment and its samples.
+
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 
 use crate::{
-    CmafError, InitSection, Result,
-    boxes::{filter_boxes, find_box, find_full_box},
+    CaptionServices, CmafError, InitSection, Item, Result, Splitter,
+    boxes::{find_box, find_full_box},
+    movie_fragment::MovieFragment,
+    writer::write_fragment,
 };
 
-/// About 2,000 years. Sums and differences of times in this range cannot overflow.
-const MAX_TIME_US: i128 = 1 << 56;
-const MAX_DURATION_US: i64 = 30_000_000;
-const BASE_DATA_OFFSET_PRESENT: u32 = 0x1;
-const SAMPLE_IS_NON_SYNC: u32 = 0x1_0000;
+pub(crate) const MAX_DURATION_US: i64 = 30_000_000;
 
-/// One `moof` and `mdat` pair: a CMAF chunk.
+/// One `moof` and `mdat` pair, whose samples are contiguous in time: a CMAF chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Fragment {
     pub bytes: Bytes,
-    /// The decode time of the first sample. Encoder delay can make it negative.
+    /// The decode time of the first sample. [`FragmentReader`](crate::FragmentReader) returns no
+    /// negative one.
     pub start_us: i64,
     /// Above `start_us`, by at most 30 s. Equals the next fragment's `start_us` exactly.
     pub end_us: i64,
+    /// The decode time of the first sample, in the track's timescale.
+    pub start_ticks: i64,
     /// The duration in the track's timescale.
     pub duration_ticks: u64,
     pub sample_count: u64,
@@ -30,79 +33,70 @@ pub struct Fragment {
     pub starts_segment: bool,
     /// The number in the `mfhd` box, or 0 without one.
     pub sequence_number: u32,
+    /// At least one, in decode order.
+    pub samples: Vec<Sample>,
 }
 
-#[derive(Default)]
-struct SampleTotals {
-    count: u64,
-    duration_ticks: u64,
-    first_entry: Option<SampleEntry>,
-}
-
-/// One entry of a `trun` box, with the defaults applied.
-#[derive(Clone, Copy)]
-pub(crate) struct SampleEntry {
+/// One video or audio frame. It holds everything that must follow it into a rewritten fragment, so
+/// data for each sample, such as that of encryption, belongs here.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sample {
+    /// In the track's timescale, as are `duration` and `composition_offset`.
+    pub decode_time: i64,
     pub duration: u32,
-    pub size: u32,
-    pub flags: u32,
     pub composition_offset: i32,
-}
-
-/// The fields of a `tfhd` box.
-pub(crate) struct FragmentHeader {
-    pub track_id: u32,
-    pub sample_description_index: Option<u32>,
-    pub defaults: SampleEntry,
-}
-
-/// Reads the entries of a `trun` box.
-pub(crate) struct RunReader<'a> {
-    pub sample_count: u32,
-    pub data_offset: Option<u32>,
-    flags: u32,
-    first_sample_flags: Option<u32>,
-    entries: &'a [u8],
+    /// A decoder that has only the initialization section can start at this sample.
+    pub is_independent: bool,
+    pub data: Bytes,
+    pub(crate) flags: u32,
+    pub(crate) description_index: Option<u32>,
 }
 
 impl Fragment {
-    /// Parses the bytes of an [`Item::Fragment`](crate::Item::Fragment) of the track `init`.
+    /// Parses the bytes of an [`Item::Fragment`] of the track `init`, and keeps them unchanged. Use
+    /// a [`FragmentReader`](crate::FragmentReader) for the output of an encoder.
     pub fn parse(bytes: Bytes, init: &InitSection) -> Result<Self> {
-        Self::parse_with_limit(bytes, init, MAX_DURATION_US)
+        let parsed = MovieFragment::parse(&bytes, init, None)?;
+        if !parsed.has_cmaf_layout {
+            return Err(CmafError::TrackFragmentLayout);
+        }
+        Self::from_samples(bytes, parsed.samples, init)
     }
 
-    pub(crate) fn parse_with_limit(
+    /// Parses the fragments of a part or a segment, and skips any initialization section in it.
+    pub fn parse_all(bytes: &[u8], init: &InitSection) -> Result<Vec<Self>> {
+        let items = Splitter::split_bytes(bytes)?.into_iter();
+        let fragments = items.filter_map(|item| match item {
+            Item::Init(_) => None,
+            Item::Fragment(bytes) => Some(Self::parse(bytes, init)),
+        });
+        fragments.collect()
+    }
+
+    /// `samples` must be those of `bytes`.
+    pub(crate) fn from_samples(
         bytes: Bytes,
+        samples: Vec<Sample>,
         init: &InitSection,
-        max_duration_us: i64,
     ) -> Result<Self> {
-        let traf = find_box(&bytes, "moof/traf")?;
-        let defaults = FragmentHeader::parse(traf, init)?.defaults;
-        let mut totals = SampleTotals::default();
-        for trun in filter_boxes(traf, "trun") {
-            totals.add_run(trun, defaults)?;
-        }
-        let start_ticks = i128::from(read_decode_time(traf)?);
-        let start_us = convert_to_us(start_ticks, init.timescale)?;
-        let end_us = convert_to_us(
-            start_ticks + i128::from(totals.duration_ticks),
-            init.timescale,
-        )?;
-        if !(1..=max_duration_us).contains(&(end_us - start_us)) {
+        let start_ticks = samples.first().map_or(0, |sample| sample.decode_time);
+        let end_ticks = samples.last().map_or(0, Sample::end_time);
+        let [start_us, end_us] = [start_ticks, end_ticks].map(|ticks| init.convert_to_us(ticks));
+        if !(1..=MAX_DURATION_US).contains(&(end_us - start_us)) {
             return Err(CmafError::OutOfRange(
                 "a fragment's duration (above 0, at most 30 s)",
             ));
         }
-        let is_sync = totals.first_entry.is_some_and(|entry| entry.is_sync());
-        let sequence_number = find_full_box(&bytes, "moof/mfhd")
-            .and_then(|(_, _, mut content)| Ok(content.try_get_u32()?));
         Ok(Self {
             start_us,
             end_us,
-            duration_ticks: totals.duration_ticks,
-            sample_count: totals.count,
-            independent: is_sync || !init.is_video(),
+            start_ticks,
+            duration_ticks: end_ticks.abs_diff(start_ticks),
+            sample_count: samples.len() as u64,
+            independent: samples[0].is_independent,
             starts_segment: find_box(&bytes, "styp").is_ok(),
-            sequence_number: sequence_number.unwrap_or(0),
+            sequence_number: read_sequence_number(&bytes),
+            samples,
             bytes,
         })
     }
@@ -111,101 +105,52 @@ impl Fragment {
     pub fn duration_us(&self) -> i64 {
         self.end_us - self.start_us
     }
-}
 
-impl SampleTotals {
-    fn add_run(&mut self, trun: &[u8], defaults: SampleEntry) -> Result<()> {
-        let mut reader = RunReader::new(trun)?;
-        // Without per-sample durations the first sample represents all, so the work is bounded by
-        // the size of the input and not by `sample_count`.
-        let (iteration_count, multiplier) = match reader.flags & 0x100 {
-            0 => (reader.sample_count.min(1), reader.sample_count),
-            _ => (reader.sample_count, 1),
-        };
-        for _ in 0..iteration_count {
-            let entry = reader.read_entry(defaults)?;
-            self.first_entry.get_or_insert(entry);
-            let ticks = u64::from(entry.duration) * u64::from(multiplier);
-            self.duration_ticks = self.duration_ticks.saturating_add(ticks);
+    /// The end of the last sample, in the track's timescale.
+    pub fn end_ticks(&self) -> i64 {
+        self.start_ticks + self.duration_ticks as i64
+    }
+
+    /// Returns a fragment of the samples `indices`, with their data and times unchanged. The range of
+    /// all samples returns the same bytes. The boxes before `moof` stay with sample 0, except for
+    /// `sidx`. Fails if the samples have no duration.
+    pub fn slice_samples(&self, indices: Range<usize>, init: &InitSection) -> Result<Self> {
+        if indices == (0..self.samples.len()) {
+            return Ok(self.clone());
         }
-        self.count += u64::from(reader.sample_count);
-        Ok(())
+        let samples = self.samples.get(indices.clone());
+        let samples = samples.ok_or(CmafError::OutOfRange("a sample index"))?;
+        let track_id = find_full_box(&self.bytes, "moof/traf/tfhd")?
+            .2
+            .try_get_u32()?;
+        write_fragment(&self.bytes, indices.start == 0, track_id, samples, init)
+    }
+
+    /// Returns a fragment of the samples whose decode time is in `ticks`, if there are any.
+    pub fn slice_time(&self, ticks: Range<i64>, init: &InitSection) -> Result<Option<Self>> {
+        let [start, end] = [ticks.start, ticks.end]
+            .map(|time| (self.samples).partition_point(|sample| sample.decode_time < time));
+        (start < end)
+            .then(|| self.slice_samples(start..end, init))
+            .transpose()
+    }
+
+    /// Returns the caption services that the samples carry.
+    pub fn find_captions(&self, init: &InitSection) -> CaptionServices {
+        let samples = self.samples.iter().map(|sample| &sample.data[..]);
+        CaptionServices::find_in_samples(init.bitstream, samples)
     }
 }
 
-impl SampleEntry {
-    pub fn is_sync(&self) -> bool {
-        self.flags & SAMPLE_IS_NON_SYNC == 0
+impl Sample {
+    /// The decode time of the next sample.
+    pub fn end_time(&self) -> i64 {
+        self.decode_time + i64::from(self.duration)
     }
 }
 
-impl FragmentHeader {
-    pub fn parse(traf: &[u8], init: &InitSection) -> Result<Self> {
-        let (_, flags, mut tfhd) = find_full_box(traf, "tfhd")?;
-        if flags & BASE_DATA_OFFSET_PRESENT != 0 {
-            return Err(CmafError::AbsoluteOffsets);
-        }
-        let track_id = tfhd.try_get_u32()?;
-        let mut read_field = |flag| read_optional_field(&mut tfhd, flags & flag);
-        Ok(Self {
-            track_id,
-            sample_description_index: read_field(0x2)?,
-            defaults: SampleEntry {
-                duration: read_field(0x8)?.unwrap_or(init.default_sample_duration),
-                size: read_field(0x10)?.unwrap_or(init.default_sample_size),
-                flags: read_field(0x20)?.unwrap_or(init.default_sample_flags),
-                composition_offset: 0,
-            },
-        })
-    }
-}
-
-impl<'a> RunReader<'a> {
-    pub fn new(mut trun: &'a [u8]) -> Result<Self> {
-        let flags = trun.try_get_u32()?;
-        Ok(Self {
-            flags,
-            sample_count: trun.try_get_u32()?,
-            data_offset: read_optional_field(&mut trun, flags & 0x1)?,
-            first_sample_flags: read_optional_field(&mut trun, flags & 0x4)?,
-            entries: trun,
-        })
-    }
-
-    pub fn read_entry(&mut self, defaults: SampleEntry) -> Result<SampleEntry> {
-        let default_flags = self.first_sample_flags.take().unwrap_or(defaults.flags);
-        let mut read_field = |flag| read_optional_field(&mut self.entries, self.flags & flag);
-        Ok(SampleEntry {
-            duration: read_field(0x100)?.unwrap_or(defaults.duration),
-            size: read_field(0x200)?.unwrap_or(defaults.size),
-            flags: read_field(0x400)?.unwrap_or(default_flags),
-            composition_offset: read_field(0x800)?.unwrap_or(0) as i32,
-        })
-    }
-}
-
-/// Returns the decode time in ticks. Muxers write a negative one in two's complement.
-pub(crate) fn read_decode_time(traf: &[u8]) -> Result<i64> {
-    let mut field = find_decode_time(traf)?;
-    Ok(field.try_get_uint(field.len())? as i64)
-}
-
-fn read_optional_field(bytes: &mut &[u8], presence_flag: u32) -> Result<Option<u32>> {
-    if presence_flag == 0 {
-        return Ok(None);
-    }
-    Ok(Some(bytes.try_get_u32()?))
-}
-
-pub(crate) fn find_decode_time(traf: &[u8]) -> Result<&[u8]> {
-    let (version, _, tfdt) = find_full_box(traf, "tfdt")?;
-    tfdt.get(..if version == 0 { 4 } else { 8 })
-        .ok_or(CmafError::Truncated)
-}
-
-fn convert_to_us(ticks: i128, timescale: u32) -> Result<i64> {
-    match (ticks * 1_000_000).checked_div_euclid(timescale.into()) {
-        Some(time_us) if time_us.abs() <= MAX_TIME_US => Ok(time_us as i64),
-        _ => Err(CmafError::OutOfRange("a fragment's decode time")),
-    }
+pub(crate) fn read_sequence_number(bytes: &[u8]) -> u32 {
+    let mfhd = find_full_box(bytes, "moof/mfhd").ok();
+    mfhd.and_then(|(_, _, mut content)| content.try_get_u32().ok())
+        .unwrap_or(0)
 }

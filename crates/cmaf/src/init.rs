@@ -4,13 +4,19 @@ use bytes::{Buf, Bytes};
 
 use crate::{
     CmafError, Result,
+    bitstream::Bitstream,
     boxes::{filter_boxes, find_box, find_full_box, iterate_boxes, skip_bytes},
     codecs,
+    movie_fragment::SampleDefaults,
 };
 
 /// The fixed fields before the child boxes of a sample entry.
 const VISUAL_ENTRY_BYTES: usize = 78;
 const AUDIO_ENTRY_BYTES: usize = 28;
+/// About 2,000 years.
+const MAX_TIME_US: u64 = 1 << 56;
+/// Above the Unix time in nanoseconds until the year 2116.
+const MAX_TIME_TICKS: u64 = 1 << 62;
 
 /// The initialization section of one track.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,9 +35,8 @@ pub struct InitSection {
     pub transfer_characteristics: Option<u8>,
     /// Values of `urn:mpeg:dash:role:2011`.
     pub roles: Vec<String>,
-    pub(crate) default_sample_duration: u32,
-    pub(crate) default_sample_size: u32,
-    pub(crate) default_sample_flags: u32,
+    pub(crate) bitstream: Bitstream,
+    pub(crate) sample_defaults: SampleDefaults,
 }
 
 /// The media type of a track.
@@ -72,19 +77,23 @@ impl InitSection {
             }
             _ => return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string())),
         };
+        let codecs = codecs::format_codecs(&kind, children)?;
         Ok(Self {
             // The copy keeps a long-lived section from retaining its whole receive buffer.
             bytes: Bytes::copy_from_slice(bytes),
             format,
-            codecs: codecs::format_codecs(&kind, children)?,
+            bitstream: Bitstream::from_sample_entry(&kind, children, &codecs),
+            codecs,
             timescale,
             language,
             bitrate: parse_bitrate(children).ok().filter(|&bitrate| bitrate > 0),
             transfer_characteristics: find_transfer_characteristics(children),
             roles: parse_roles(moov),
-            default_sample_duration: skip_bytes(trex, 12)?.try_get_u32()?,
-            default_sample_size: skip_bytes(trex, 16)?.try_get_u32()?,
-            default_sample_flags: skip_bytes(trex, 20)?.try_get_u32()?,
+            sample_defaults: SampleDefaults {
+                duration: skip_bytes(trex, 12)?.try_get_u32()?,
+                size: skip_bytes(trex, 16)?.try_get_u32()?,
+                flags: skip_bytes(trex, 20)?.try_get_u32()?,
+            },
         })
     }
 
@@ -92,6 +101,30 @@ impl InitSection {
     pub fn is_video(&self) -> bool {
         matches!(self.format, MediaFormat::Video { .. })
     }
+
+    /// Converts a time in the track's timescale to microseconds, rounded down.
+    pub fn convert_to_us(&self, ticks: i64) -> i64 {
+        saturate((i128::from(ticks) * 1_000_000).div_euclid(self.timescale.into()))
+    }
+
+    /// Converts microseconds to the track's timescale, rounded to the nearest tick.
+    pub fn convert_to_ticks(&self, time_us: i64) -> i64 {
+        saturate((i128::from(time_us) * i128::from(self.timescale) + 500_000).div_euclid(1_000_000))
+    }
+
+    /// Fails if sums of the decode time `ticks` could overflow, in ticks or in microseconds.
+    pub(crate) fn check_time(&self, ticks: i64) -> Result<()> {
+        if ticks.unsigned_abs() > MAX_TIME_TICKS
+            || self.convert_to_us(ticks).unsigned_abs() > MAX_TIME_US
+        {
+            return Err(CmafError::OutOfRange("a fragment's decode time"));
+        }
+        Ok(())
+    }
+}
+
+fn saturate(value: i128) -> i64 {
+    value.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
 fn parse_media_header(mdia: &[u8]) -> Result<(u32, Option<String>)> {

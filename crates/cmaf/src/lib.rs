@@ -1,20 +1,27 @@
 //! Splits a CMAF byte stream into initialization sections and fragments, and reads the properties
 //! that delivery needs from them. No I/O. Box layouts are those of ISO/IEC 14496-12.
 
+mod audio_config;
+mod bitstream;
 mod boxes;
 mod captions;
 mod codecs;
 mod decode_time;
 mod fragment;
 mod init;
-mod samples;
+mod movie_fragment;
+mod random_access;
+mod reader;
+mod sample_table;
 mod splitter;
+mod writer;
 
 pub use captions::CaptionServices;
 pub use decode_time::shift_decode_time;
-pub use fragment::Fragment;
+pub use fragment::{Fragment, Sample};
 pub use init::{InitSection, MediaFormat};
-pub use samples::SampleTable;
+pub use reader::FragmentReader;
+pub use sample_table::SampleTable;
 pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
 
 /// The reason for which input is not a usable CMAF track.
@@ -38,6 +45,12 @@ pub enum CmafError {
         "a fragment has offsets from the start of the file; with ffmpeg, add -movflags +default_base_moof"
     )]
     AbsoluteOffsets,
+    #[error("a fragment does not have exactly one traf box with a tfdt box")]
+    TrackFragmentLayout,
+    #[error(
+        "a fragment lies before time 0, at decode_time={0}; with ffmpeg, add -avoid_negative_ts make_non_negative"
+    )]
+    NegativeDecodeTime(i64),
     #[error("{0} is out of range")]
     OutOfRange(&'static str),
     #[error("{object} is larger than the limit of {limit_bytes} bytes")]

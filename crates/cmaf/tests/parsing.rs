@@ -1,7 +1,7 @@
 //! Parses the output of ffmpeg, and mutations of it.
 
 use livetier_cmaf::{
-    CmafError, Fragment, InitSection, Item, MediaFormat, SampleTable, Splitter, shift_decode_time,
+    CmafError, Fragment, InitSection, Item, MediaFormat, Splitter, shift_decode_time,
 };
 use proptest::{prelude::*, test_runner::RngSeed};
 
@@ -134,9 +134,8 @@ fn cut_fragment_keeps_its_sample_data_and_times() {
     for input in [VIDEO, AUDIO] {
         let (init, fragments) = parse_track(input).unwrap();
         for fragment in &fragments {
-            let table = SampleTable::parse(fragment, &init).unwrap();
-            let [head, tail] = [0..3, 3..table.count_samples()]
-                .map(|indices| table.write_fragment(indices).unwrap());
+            let [head, tail] = [0..3, 3..fragment.samples.len()]
+                .map(|indices| fragment.slice_samples(indices, &init).unwrap());
             assert_eq!(
                 [head.start_us, head.end_us, tail.end_us],
                 [fragment.start_us, tail.start_us, fragment.end_us]
@@ -153,8 +152,20 @@ fn cut_fragment_keeps_its_sample_data_and_times() {
                 [head.starts_segment, tail.starts_segment],
                 [fragment.starts_segment, false]
             );
-            let table = SampleTable::parse(&head, &init).unwrap();
-            assert_eq!(table.write_fragment(0..3).unwrap(), head);
+            assert_eq!(
+                [&head.samples[..], &tail.samples].concat(),
+                fragment.samples
+            );
+            assert_eq!(
+                fragment.slice_time(tail.start_ticks..i64::MAX, &init),
+                Ok(Some(tail.clone()))
+            );
+            assert_eq!(
+                fragment.slice_time(tail.end_ticks()..i64::MAX, &init),
+                Ok(None)
+            );
+            let joined = [&head.bytes[..], &tail.bytes].concat();
+            assert_eq!(Fragment::parse_all(&joined, &init), Ok(vec![head, tail]));
         }
     }
 }
