@@ -102,6 +102,21 @@ impl InitSection {
         matches!(self.format, MediaFormat::Video { .. })
     }
 
+    /// Whether `other` decodes and describes samples in the same way. Muxers also write creation times
+    /// and durations into a section, and some upload it again with new ones.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        let has_equal_box = |path| find_box(&self.bytes, path) == find_box(&other.bytes, path);
+        [
+            "moov/trak/mdia/minf/stbl/stsd",
+            "moov/trak/edts",
+            "moov/mvex/trex",
+        ]
+        .into_iter()
+        .all(has_equal_box)
+            && (self.timescale, &self.language, &self.roles)
+                == (other.timescale, &other.language, &other.roles)
+    }
+
     /// Converts a time in the track's timescale to microseconds, rounded down.
     pub fn convert_to_us(&self, ticks: i64) -> i64 {
         saturate((i128::from(ticks) * 1_000_000).div_euclid(self.timescale.into()))

@@ -11,6 +11,8 @@ use crate::{
 /// exceeds both this duration and `MIN_HOLE_RATIO` times the regular one.
 const MIN_HOLE_US: i64 = 1_000_000;
 const MIN_HOLE_RATIO: u32 = 2;
+/// A longer step back is a jump of the timestamps, and not jitter.
+const MAX_OVERLAP_US: i64 = 1_000_000;
 /// Gives the duration of a sample that spans a hole, if the regular duration is unknown.
 const DEFAULT_FRAME_RATE: u32 = 50;
 
@@ -39,6 +41,7 @@ impl FragmentReader {
     /// - has several `traf` boxes, or no `tfdt` box
     /// - has sync flags that contradict its video frames
     /// - starts at a negative decode time
+    /// - overlaps the end of the previous fragment by whole samples, but by less than 1 s
     /// - has a sample that spans a hole, which then lies between two fragments
     ///
     /// The result is empty for a fragment without samples. The reader stays usable after an error.
@@ -52,7 +55,16 @@ impl FragmentReader {
 
         let mut samples = parsed.samples.clone();
         self.shorten_samples_at_holes(&mut samples, init);
-        remove_negative_times(&mut samples)?;
+        // The `tfdt` field is unsigned, but muxers write an encoder's delay into it.
+        if !delay_samples(&mut samples, 0) {
+            return Err(CmafError::NegativeDecodeTime(samples[0].decode_time));
+        }
+        if let (Some(end_ticks), Some(first)) = (previous_end_ticks, samples.first())
+            && end_ticks - first.decode_time >= first.duration.into()
+            && init.convert_to_us(end_ticks - first.decode_time) < MAX_OVERLAP_US
+        {
+            delay_samples(&mut samples, end_ticks);
+        }
         if init.is_video() {
             samples.iter_mut().for_each(correct_flags);
         }
@@ -88,25 +100,28 @@ impl FragmentReader {
     }
 }
 
-/// The `tfdt` field is unsigned, but muxers write an encoder's delay into it. Moves the first samples
-/// to the decode times 0, 1, 2 and so on. Their presentation times and the fragment's end stay, so no
-/// other fragment or track has to move.
-fn remove_negative_times(samples: &mut [Sample]) -> Result<()> {
-    let sample_count = samples.len() as i64;
-    for (min_time, sample) in (0..).zip(samples) {
-        let delay = min_time - sample.decode_time;
+/// Moves the samples before `start_time` to consecutive decode times from it on. Their presentation
+/// times and the end of the last sample stay, so no other fragment or track has to move. Changes nothing
+/// and returns `false` if the samples end too early for that.
+fn delay_samples(samples: &mut [Sample], start_time: i64) -> bool {
+    let mut delayed = Vec::new();
+    for (decode_time, sample) in (start_time..).zip(&*samples) {
+        let delay = decode_time - sample.decode_time;
         if delay <= 0 {
             break;
         }
-        let error = CmafError::NegativeDecodeTime(sample.decode_time);
-        let is_last = min_time + 1 == sample_count;
-        if is_last && sample.end_time() <= min_time {
-            return Err(error);
-        }
-        let composition_offset = i64::from(sample.composition_offset) - delay;
-        sample.composition_offset = composition_offset.try_into().map_err(|_| error)?;
-        sample.duration = (sample.end_time() - min_time).max(1) as u32;
-        sample.decode_time = min_time;
+        let composition_offset = i32::try_from(i64::from(sample.composition_offset) - delay);
+        let has_room = delayed.len() + 1 < samples.len() || sample.end_time() > decode_time;
+        let (Ok(composition_offset), true) = (composition_offset, has_room) else {
+            return false;
+        };
+        delayed.push(Sample {
+            decode_time,
+            duration: (sample.end_time() - decode_time).max(1) as u32,
+            composition_offset,
+            ..sample.clone()
+        });
     }
-    Ok(())
+    samples[..delayed.len()].clone_from_slice(&delayed);
+    true
 }

@@ -259,6 +259,29 @@ fn negative_decode_times_are_removed_and_presentation_times_stay() {
 }
 
 #[test]
+fn overlap_of_whole_samples_is_removed_but_a_repetition_is_not() {
+    for (start_ticks, expected_ticks) in [(3500, 3500), (2000, 4096), (0, 0)] {
+        let reader = &mut FragmentReader::default();
+        read_audio_times(reader, &[TrackFragment::new(Some(0), &[1024; 4])]).unwrap();
+        let times = read_audio_times(reader, &[TrackFragment::new(Some(start_ticks), &[1024; 4])]);
+        assert_eq!(times, Ok(vec![(expected_ticks, start_ticks + 4096)]));
+    }
+}
+
+#[test]
+fn sections_that_differ_only_in_times_are_equivalent() {
+    let change_byte = |kind: &[u8], offset: usize| {
+        let mut file = H264.to_vec();
+        file[H264.windows(4).position(|found| found == kind).unwrap() + offset] ^= 1;
+        parse_init(&file).is_equivalent(&parse_init(H264))
+    };
+    let (creation_time, timescale, parameter_set) = ((b"mdhd", 11), (b"mdhd", 19), (b"avcC", 20));
+    let results =
+        [creation_time, timescale, parameter_set].map(|(kind, offset)| change_byte(kind, offset));
+    assert_eq!(results, [true, false, false]);
+}
+
+#[test]
 fn lengthened_sample_becomes_a_hole_unless_all_are_long() {
     for (durations, expected) in [
         (&[1024, 96_000, 1024][..], vec![(0, 2048), (97_024, 98_048)]),
