@@ -145,8 +145,12 @@ async def check_dates_after_discontinuity(case: Case) -> None:
     await stream.verify_window()
 
 
+def list_entries(segments: list[Segment]) -> list[object]:
+    return [(item.msn, item.path, item.date, item.parts) for item in segments]
+
+
 async def check_sliding_and_delta_playlists(case: Case) -> None:
-    stream = await case.create_stream()
+    stream, started_at = await case.create_stream(), time.monotonic()
     for msn in range(40):
         if msn in (3, 20, 30, 36):
             await stream.insert_discontinuity()
@@ -157,14 +161,19 @@ async def check_sliding_and_delta_playlists(case: Case) -> None:
             full = await stream.get_playlist(entry=entry)
             delta = await stream.get_playlist(query="?_HLS_skip=YES", entry=entry)
             case.expect_equal(full.segments, window.segments[-len(full.segments) :])
-            case.expect_equal(
-                [(item.msn, item.path, item.date, item.parts) for item in delta.segments],
-                [(item.msn, item.path, item.date, item.parts) for item in full.segments[-len(delta.segments) :]],
-            )
+            case.expect_equal(list_entries(delta.segments), list_entries(full.segments[-len(delta.segments) :]))
             for tag in ("MEDIA-SEQUENCE", "DISCONTINUITY-SEQUENCE"):
                 case.expect_equal(delta.tags.get(tag), full.tags.get(tag))
-            case.expect(msn < 9 or 6 <= len(delta.segments) <= 8, f"a delta has {len(delta.segments)} segments")
-    case.expect(13 <= len((await stream.get_playlist()).segments) <= 18, "the live playlist does not span about 30 s")
+            # A viewer may still hold the first playlist, unless that is older than half the skip boundary.
+            is_skipping_allowed = time.monotonic() - started_at > 6
+            case.expect(is_skipping_allowed or delta.segments == full.segments, "a delta skips a backlog")
+    await asyncio.sleep(10)
+    for entry in ("master", "dvr"):
+        full = await stream.get_playlist(entry=entry)
+        delta = await stream.get_playlist(query="?_HLS_skip=YES", entry=entry)
+        case.expect_equal(len(full.segments), 40)
+        case.expect(6 <= len(delta.segments) <= 8, f"a delta has {len(delta.segments)} segments")
+        case.expect_equal(list_entries(delta.segments), list_entries(full.segments[-len(delta.segments) :]))
     await stream.verify_window()
 
 

@@ -25,7 +25,7 @@ pub struct Response {
 }
 
 /// What a cache in front of the edge may do with a response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Caching {
     /// The answer changes with time or with the viewer.
     Never,

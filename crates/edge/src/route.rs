@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use livetier_http::Request;
-use livetier_manifest::{Span, TrackFile, parse_decimal, parse_identifier};
+use livetier_manifest::{TrackFile, parse_decimal, parse_identifier};
 use livetier_timeline::{Epoch, Position};
 use percent_encoding::percent_decode_str;
 
@@ -36,11 +36,20 @@ pub enum Resource<'a> {
 /// A document that is rendered for each request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DocumentKind {
-    Multivariant(Span),
+    Multivariant(Entry),
     Dash,
     /// The time source of DASH players.
     Time,
     Steering,
+}
+
+/// Where the media playlists of a multivariant playlist start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// Shortly before the live edge at the time of the request.
+    Live,
+    /// At the start of the rewind window.
+    Dvr,
 }
 
 /// The delivery directives of a playlist request.
@@ -61,8 +70,8 @@ impl<'a> Route<'a> {
         };
         let (stream_name, rest) = split_component(path.strip_prefix("live/")?)?;
         let resource = match rest {
-            "master.m3u8" => Resource::Document(DocumentKind::Multivariant(Span::Live)),
-            "dvr.m3u8" => Resource::Document(DocumentKind::Multivariant(Span::Dvr)),
+            "master.m3u8" => Resource::Document(DocumentKind::Multivariant(Entry::Live)),
+            "dvr.m3u8" => Resource::Document(DocumentKind::Multivariant(Entry::Dvr)),
             "manifest.mpd" => Resource::Document(DocumentKind::Dash),
             "steering.json" => Resource::Document(DocumentKind::Steering),
             "time" => Resource::Document(DocumentKind::Time),

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use livetier_manifest::MediaFile;
+use livetier_manifest::{MediaFile, SKIP_BOUNDARY};
 use livetier_timeline::{Position, StreamDefinition};
 
 use crate::refusal::Refusal;
@@ -17,6 +17,9 @@ const ELECTION_TIMEOUT: Duration = Duration::from_millis(2500);
 const MIN_HOLD: Duration = Duration::from_millis(100);
 /// A request for existing media starts or is refused within this time and one timer interval: 1 s.
 pub const MEDIA_START_TIMEOUT: Duration = Duration::from_millis(850);
+/// How far a playlist can trail the log when its viewer's next request arrives, beyond the age that
+/// the viewer counts: [`STALE_TIMEOUT`], 1 s in a cache, and the time in transit.
+const MAX_PLAYLIST_LAG: Duration = Duration::from_secs(3);
 /// A part this many indices beyond the preload hint is still held.
 const MAX_PARTS_BEYOND_HINT: u64 = 3;
 
@@ -83,6 +86,9 @@ pub struct StreamLimits {
     pub max_confirmation_age: Duration,
     /// Three target durations (section 6.2.5.2).
     pub hold_timeout: Duration,
+    /// A viewer requests a delta only while its playlist is under half the skip boundary old
+    /// (section 6.3.7). That playlist includes everything that was committed this long ago.
+    pub max_delta_base_age: Duration,
     /// The Advance Part Limit (section 6.2.5.2).
     pub advance_part_limit: u32,
     part_target: Duration,
@@ -158,6 +164,9 @@ impl From<&StreamDefinition> for StreamLimits {
                 (part_target_us * 5 / 2).clamp(400_000, 700_000),
             ),
             hold_timeout: Duration::from_micros(3 * definition.target_duration_us()),
+            max_delta_base_age: Duration::from_micros(
+                SKIP_BOUNDARY * definition.target_duration_us() / 2,
+            ) + MAX_PLAYLIST_LAG,
             advance_part_limit: 3_000_000u64.div_ceil(part_target_us).max(3) as u32,
             part_target: Duration::from_micros(part_target_us),
             target_duration: Duration::from_micros(definition.target_duration_us()),

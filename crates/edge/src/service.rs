@@ -17,7 +17,6 @@ use tokio::sync::mpsc::Receiver;
 use crate::{
     access_log,
     audience::Audience,
-    downtime::{Downtime, record_readiness},
     lister::Lister,
     metrics::Metrics,
     monitor::Monitor,
@@ -59,10 +58,8 @@ impl Edge {
             access_log: access_log::spawn_writer(),
             environment: Mutex::new(monitor.build_environment()),
             reports: (0..config.thread_count).map(|_| Mutex::default()).collect(),
-            downtime: Downtime::load(&context),
             is_closing: false.into(),
             sessions: Sessions::default(),
-            downloads: Default::default(),
             audience: Audience::default(),
             inboxes: (0..config.thread_count).map(|_| Arc::default()).collect(),
         });
@@ -131,7 +128,6 @@ impl Edge {
         };
         tokio::select! {
             result = serve_and_drain => result,
-            never = record_readiness(&context, &shared.downtime, &shared.relay) => match never {},
             () = publish_listings(&shared, &server, events) => bail!("the relay has stopped"),
         }
     }

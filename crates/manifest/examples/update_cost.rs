@@ -8,7 +8,7 @@ mod fixture;
 
 use std::time::{Duration, Instant};
 
-use livetier_manifest::{Document, Encoding, PlaylistVariant, Span};
+use livetier_manifest::{Document, Encoding, Span};
 use livetier_timeline::TrackId;
 
 const UPDATE_COUNT: u32 = 1000;
@@ -37,16 +37,9 @@ fn measure_updates(window_s: u32, is_delta: bool) {
         fixture.publish_parts("v0", 1);
         let started_at = Instant::now();
         let listing = fixture.extend_listing(0);
-        let playlist = listing
-            .get_playlist(
-                TrackId(0),
-                PlaylistVariant {
-                    span: Span::Dvr,
-                    is_delta,
-                },
-            )
-            .unwrap();
-        lengths[0] = compress(playlist);
+        let request = fixture::create_request(Span::Dvr, is_delta);
+        let playlist = listing.get_playlist(listing.find_extent(TrackId(0), request).unwrap());
+        lengths[0] = compress(&playlist);
         durations[0] += started_at.elapsed();
 
         let text = String::from_utf8(playlist.to_chunks(Encoding::Identity).concat()).unwrap();

@@ -4,73 +4,120 @@ use std::ops::Range;
 
 use livetier_timeline::{Position, TrackId};
 
-use crate::{PlaylistVariant, Span, StreamListing};
+use crate::StreamListing;
 
 /// The skip boundary in target durations: the minimum of section 4.4.3.8.
-pub(crate) const SKIP_BOUNDARY: u64 = 6;
+pub const SKIP_BOUNDARY: u64 = 6;
 /// Parts are listed for this many target durations (section 6.2.2).
 const PART_WINDOW: u64 = 3;
+/// New viewers share a playlist for this many segments. A lower value shortens their playlists, and
+/// gives edges and caches more documents. See `journal/stateless-playlists.md`.
+const START_INTERVAL: u64 = 256;
 
-/// The segments of one media playlist.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Where a media playlist starts. It is part of the playlist's URL, so the start never falls and
+/// never passes a viewer who is inside the rewind window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Span {
+    /// At the segment with this number, until that leaves the rewind window.
+    From(u64),
+    /// At the start of the rewind window.
+    Dvr,
+}
+
+/// What a request for a media playlist states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlaylistRequest {
+    pub span: Span,
+    /// `EXT-X-SKIP` may replace the segments before this number. It is 0 for a full playlist.
+    pub skip_end_msn: u64,
+    /// The first part that the viewer lacks, if it says so.
+    pub next_position: Option<Position>,
+}
+
+/// Identifies the text of a media playlist within one listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Extent {
-    /// All segments, including those that `EXT-X-SKIP` replaces.
-    pub msns: Range<u64>,
+    pub track: TrackId,
+    pub span: Span,
+    pub first_msn: u64,
     /// The first segment that `EXT-X-SKIP` does not replace.
     pub first_written_msn: u64,
     pub first_msn_with_parts: u64,
 }
 
-/// What a playlist must list for one viewer to continue without a gap.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ResumePoint {
-    /// The oldest segment that the viewer may still download.
-    pub download_msn: u64,
-    /// The oldest segment that the viewer's previous playlist did not show as complete.
-    pub incomplete_msn: u64,
-    /// The number of parts of `incomplete_msn` that the viewer knows. With any, it must not load that
-    /// segment whole.
-    pub known_part_count: u32,
-}
-
-impl ResumePoint {
-    /// hls.js loads parts only if the list of parts starts in a segment before its own.
-    fn lacks_parts(self, first_msn_with_parts: u64) -> bool {
-        self.known_part_count > 0 && self.incomplete_msn.max(1) <= first_msn_with_parts
-    }
-}
-
-impl Extent {
-    /// Whether this playlist lists everything that a viewer at `point` needs.
-    #[inline]
-    pub fn covers_point(&self, point: ResumePoint) -> bool {
-        self.msns.start <= point.download_msn
-            && self.first_written_msn <= point.incomplete_msn
-            && !point.lacks_parts(self.first_msn_with_parts)
-    }
+/// The segment numbers from which every [`Extent`] of one track follows in constant time.
+#[derive(Debug)]
+pub(crate) struct Boundaries {
+    /// The loaded segments of the rewind window.
+    pub window: Range<u64>,
+    /// The first segment of the live window. Every edge has the parts from here on.
+    live_msn: u64,
+    /// The first segment inside the skip boundary.
+    unskippable_msn: u64,
+    first_msn_with_parts: u64,
 }
 
 impl StreamListing {
-    /// Returns the extent of [`Self::get_playlist`].
-    pub fn find_extent(&self, track: TrackId, variant: PlaylistVariant) -> Extent {
-        let (definition, listing) = (&self.definition, &self.tracks[usize::from(track)]);
-        let msns = listing.find_window(match variant.span {
-            Span::Live => definition.live_window_us(),
-            Span::Dvr => definition.window_us(),
-        });
-        let kept_us = SKIP_BOUNDARY * definition.target_duration_us() + listing.open_duration_us();
-        let first_written_msn = match variant.is_delta {
-            true => listing.find_window(kept_us).start.max(msns.start),
-            false => msns.start,
-        };
-        let first_msn_with_parts = match self.has_unplayable_last_part(track) {
-            true => msns.end,
-            false => self.find_first_msn_with_parts(track),
-        };
-        Extent {
-            msns,
-            first_written_msn,
+    /// Returns the span of a new viewer's playlists. It includes the live window of each running track.
+    pub fn select_live_span(&self) -> Span {
+        let tracks = || (self.definition.track_ids()).map(|track| self.get_boundaries(track));
+        let newest_msn = tracks().map(|track| track.live_msn).max().unwrap_or(0);
+        let running_tracks = tracks().filter(|track| track.window.end > newest_msn);
+        let live_msn = running_tracks.map(|track| track.live_msn).min();
+        let live_msn = live_msn.unwrap_or(newest_msn);
+        // A new viewer does not wait for history.
+        let loaded_msn = (tracks().zip(&self.tracks))
+            .filter_map(|(track, listing)| listing.is_missing_history.then_some(track.window.start))
+            .fold(0, u64::max);
+        Span::From((live_msn - live_msn % START_INTERVAL).max(loaded_msn))
+    }
+
+    /// Returns `None` while the track has had no segment, or while the history that the playlist
+    /// spans is still loading.
+    #[inline]
+    pub fn find_extent(&self, track: TrackId, request: PlaylistRequest) -> Option<Extent> {
+        let listing = self.tracks.get(usize::from(track))?;
+        let (boundaries, has_ended) = (self.get_boundaries(track), self.has_track_ended(track));
+        let start_msn = request.span.get_start_msn();
+        let is_loading = listing.is_missing_history && start_msn < boundaries.window.start;
+        if is_loading || !(listing.has_begun() || has_ended) {
+            return None;
+        }
+        let first_msn = start_msn.clamp(boundaries.window.start, boundaries.live_msn);
+        let mut first_msn_with_parts = boundaries.first_msn_with_parts;
+        let mut skip_end_msn = if has_ended { 0 } else { request.skip_end_msn };
+        if let Some(next) = request.next_position {
+            // A viewer inside a segment must not load it whole, and hls.js loads parts only if their
+            // list starts in a segment before its own.
+            let lacks_parts = next.part > 0
+                && (boundaries.live_msn..=first_msn_with_parts).contains(&next.msn)
+                && !(has_ended && Some(next) > listing.last_position());
+            if lacks_parts {
+                first_msn_with_parts = next.msn.saturating_sub(2).max(boundaries.live_msn);
+            }
+            skip_end_msn = skip_end_msn.min(next.msn).min(first_msn_with_parts);
+        }
+        Some(Extent {
+            track,
+            span: request.span,
+            first_msn,
+            first_written_msn: skip_end_msn.min(boundaries.unskippable_msn).max(first_msn),
             first_msn_with_parts,
+        })
+    }
+
+    pub(crate) fn compute_boundaries(&self, track: TrackId) -> Boundaries {
+        let (definition, listing) = (&self.definition, &self.tracks[usize::from(track)]);
+        let window = listing.find_window(definition.window_us());
+        let kept_us = SKIP_BOUNDARY * definition.target_duration_us() + listing.open_duration_us();
+        Boundaries {
+            live_msn: listing.find_window(definition.live_window_us()).start,
+            unskippable_msn: listing.find_window(kept_us).start,
+            first_msn_with_parts: match self.has_unplayable_last_part(track) {
+                true => window.end,
+                false => self.find_first_msn_with_parts(track),
+            },
+            window,
         }
     }
 
@@ -106,47 +153,14 @@ impl StreamListing {
             && (self.definition.track_ids())
                 .any(|other| get_kind(other) != get_kind(track) && ends_earlier(other))
     }
+}
 
-    /// Extends [`Self::find_extent`] back to `point`, or as far as the rewind window reaches.
-    /// Returns `None` while the history with the viewer's next segment is still loading.
-    pub fn find_resumed_extent(
-        &self,
-        track: TrackId,
-        variant: PlaylistVariant,
-        point: ResumePoint,
-    ) -> Option<Extent> {
-        let listing = &self.tracks[usize::from(track)];
-        let oldest_msn = listing.find_window(self.definition.window_us()).start;
-        if point.incomplete_msn < oldest_msn && listing.is_missing_history {
-            return None;
+impl Span {
+    /// No playlist of this span lists an earlier segment, unless it is in the live window.
+    pub(crate) fn get_start_msn(self) -> u64 {
+        match self {
+            Self::From(msn) => msn,
+            Self::Dvr => 0,
         }
-        let extent = self.find_extent(track, variant);
-        let first_msn = point.download_msn.clamp(oldest_msn, extent.msns.start);
-        // Only the segments of the short playlist have their parts on every edge.
-        let recent_msn = listing.find_window(self.definition.live_window_us()).start;
-        let next_position = Position {
-            msn: point.incomplete_msn,
-            part: point.known_part_count,
-        };
-        let knows_all_parts =
-            self.has_track_ended(track) && Some(next_position) > listing.last_position();
-        let (first_msn_with_parts, first_needed_msn) = if point
-            .lacks_parts(extent.first_msn_with_parts)
-            && !knows_all_parts
-            && recent_msn <= point.incomplete_msn
-        {
-            let msn = point.incomplete_msn.saturating_sub(2).max(recent_msn);
-            (msn, msn)
-        } else {
-            (extent.first_msn_with_parts, point.incomplete_msn)
-        };
-        Some(Extent {
-            msns: first_msn..extent.msns.end,
-            first_written_msn: match variant.is_delta {
-                true => first_needed_msn.clamp(first_msn, extent.first_written_msn),
-                false => first_msn,
-            },
-            first_msn_with_parts,
-        })
     }
 }

@@ -25,10 +25,9 @@ mod steering;
 
 pub use dash::{DASH_DURATION_PARAMETER, DashOptions, get_dash_version, render_dash_manifest};
 pub use document::{Document, Encoding};
-pub use extent::{Extent, ResumePoint};
+pub use extent::{Extent, PlaylistRequest, SKIP_BOUNDARY, Span};
 pub use format::Date;
-pub use listing::{StreamListing, TrackListing};
-pub use media_playlist::{PlaylistVariant, Span};
+pub use listing::{MAX_CACHED_PLAYLISTS, StreamListing, TrackListing};
 pub use multivariant::render_multivariant_playlist;
 pub use paths::{MediaFile, TrackFile, format_part_path, parse_decimal, parse_identifier};
 pub use steering::{Delivery, Pathway, PathwayClone, SteeringManifest};

@@ -1,7 +1,7 @@
 //! The prefix of a stream that an edge lists, in a form that is cheap to copy and to extend.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     ops::Range,
     sync::{Arc, OnceLock},
 };
@@ -10,11 +10,14 @@ use livetier_timeline::{
     Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, SupersededTrack, Track,
     TrackId, TrackKind,
 };
+use parking_lot::Mutex;
 
-use crate::{Document, PlaylistVariant, Span, dash::RenderedPeriods, document::Fragment};
+use crate::{Document, Extent, dash::RenderedPeriods, document::Fragment, extent::Boundaries};
 
 /// The number of old segments that are rendered and compressed together.
 pub(crate) const BLOCK_LENGTH: usize = 64;
+/// Bounds the memory of one listing's playlists, because a request can name any start.
+pub const MAX_CACHED_PLAYLISTS: usize = 2048;
 
 /// One immutable version of a stream's playlists.
 #[derive(Debug)]
@@ -29,7 +32,8 @@ pub struct StreamListing {
     pub ended: bool,
     /// For each track: the stream has ended, and all parts of that track are listed.
     ended_tracks: Vec<bool>,
-    playlists: Vec<[OnceLock<Document>; PlaylistVariant::COUNT]>,
+    boundaries: Vec<OnceLock<Boundaries>>,
+    playlists: Mutex<HashMap<Extent, Arc<OnceLock<Arc<Document>>>>>,
     /// By the manifest's kind of presentation, and by how it prepares for a failure.
     pub(crate) dash_periods: [[OnceLock<Option<RenderedPeriods>>; 3]; 3],
 }
@@ -44,7 +48,7 @@ pub struct TrackListing {
     /// The end of the history that was missing when this listing was built.
     missing_end_msn: Option<u64>,
     pub(crate) history: Arc<History>,
-    /// The segments after `history`; they cover at least the short playlist.
+    /// The segments after `history`; they cover at least the live window.
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].
     pub(crate) period_starts: Arc<[SegmentHeader]>,
@@ -88,7 +92,8 @@ impl StreamListing {
             superseded_tracks: stream.superseded_tracks.clone(),
             ended: !ended_tracks.contains(&false),
             ended_tracks,
-            playlists: tracks.iter().map(|_| Default::default()).collect(),
+            boundaries: tracks.iter().map(|_| OnceLock::new()).collect(),
+            playlists: Mutex::default(),
             dash_periods: Default::default(),
             tracks,
         }
@@ -115,22 +120,29 @@ impl StreamListing {
         self.tracks.iter().any(|track| track.is_missing_history)
     }
 
-    /// Returns a media playlist, which the first caller renders. Returns `None` while the track has
-    /// had no segment, or while the history that the playlist spans is still loading.
-    pub fn get_playlist(&self, track: TrackId, variant: PlaylistVariant) -> Option<&Document> {
-        let listing = self.tracks.get(usize::from(track))?;
-        let is_loading = variant.span == Span::Dvr && listing.is_missing_history;
-        if is_loading || (listing.msns.is_none() && !self.has_track_ended(track)) {
-            return None;
+    /// Returns a media playlist, which the first caller renders.
+    pub fn get_playlist(&self, extent: Extent) -> Arc<Document> {
+        let mut playlists = self.playlists.lock();
+        if playlists.len() == MAX_CACHED_PLAYLISTS {
+            playlists.clear();
         }
-        let playlist = &self.playlists[usize::from(track)][variant.to_index()];
-        Some(playlist.get_or_init(|| {
-            self.render_playlist(track, variant.span, &self.find_extent(track, variant))
-        }))
+        let playlist = playlists.entry(extent).or_default().clone();
+        drop(playlists);
+        (playlist.get_or_init(|| self.render_playlist(extent).into())).clone()
+    }
+
+    #[inline]
+    pub(crate) fn get_boundaries(&self, track: TrackId) -> &Boundaries {
+        self.boundaries[usize::from(track)].get_or_init(|| self.compute_boundaries(track))
     }
 }
 
 impl TrackListing {
+    /// Whether the track has had a segment.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.msns.is_some()
+    }
+
     /// The index of the first part that is not listed: the preload hint.
     pub fn part_end(&self) -> u64 {
         self.part_end
@@ -277,7 +289,7 @@ impl TrackListing {
         }
     }
 
-    /// Returns a segment with its parts. All segments of the short playlist are recent.
+    /// Returns a segment with its parts. All segments of the live window are recent.
     pub(crate) fn get_recent_segment(&self, msn: u64) -> Option<&Segment> {
         let offset = msn.checked_sub(self.tail.front()?.header.msn)?;
         self.tail

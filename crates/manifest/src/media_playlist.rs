@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use livetier_timeline::{InitId, SegmentHeader, StreamDefinition, TrackId};
 
 use crate::{
-    Date, Document, MediaFile, StreamListing, TrackFile, TrackListing,
+    Date, Document, MediaFile, Span, StreamListing, TrackFile, TrackListing,
     document::Fragment,
     extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
@@ -15,38 +15,12 @@ use crate::{
 /// Shaka takes parts for the same if their times differ by at most 2 ms, of which dates use 1 ms.
 const HINT_TOLERANCE_US: u64 = 1000;
 
-/// How much of a stream a playlist spans.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Span {
-    /// About 30 s.
-    Live,
-    /// The whole rewind window.
-    Dvr,
-}
-
-/// One of the media playlists of a track.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PlaylistVariant {
-    pub span: Span,
-    /// Old segments are replaced by `EXT-X-SKIP`.
-    pub is_delta: bool,
-}
-
-impl PlaylistVariant {
-    /// The number of variants.
-    pub const COUNT: usize = 4;
-
-    /// Returns a distinct number below [`Self::COUNT`].
-    pub fn to_index(self) -> usize {
-        2 * self.span as usize + usize::from(self.is_delta)
-    }
-}
-
 impl StreamListing {
     /// Renders the playlist of `extent`. It reuses the text of whole blocks of old segments.
-    pub fn render_playlist(&self, track: TrackId, span: Span, extent: &Extent) -> Document {
+    pub(crate) fn render_playlist(&self, extent: Extent) -> Document {
+        let Extent { track, span, .. } = extent;
         let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
-        let (first_msn, mut next_msn) = (extent.msns.start, extent.first_written_msn);
+        let (first_msn, mut next_msn) = (extent.first_msn, extent.first_written_msn);
         let writer = SegmentWriter {
             listing,
             first_msn,
@@ -77,7 +51,7 @@ impl StreamListing {
             }
             next_msn = last.msns().end;
         }
-        writer.write_segments(&mut text, next_msn..extent.msns.end);
+        writer.write_segments(&mut text, next_msn..self.get_boundaries(track).window.end);
         write_trailer(&mut text, self, track, span);
         fragments.push(Fragment::new(text));
         Document::from_fragments(fragments)

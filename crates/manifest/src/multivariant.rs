@@ -288,15 +288,8 @@ impl<'a> VariantWriter<'a> {
         &self,
         id: TrackId,
     ) -> impl Iterator<Item = &'a TrackDefinition> + use<'a> {
-        let first_msn = match self.span {
-            Span::Live => {
-                self.stream.tracks[usize::from(id)]
-                    .find_window(self.stream.definition.live_window_us())
-                    .start
-            }
-            // This does not depend on how much history the edge has loaded.
-            Span::Dvr => 0,
-        };
+        // This does not depend on how much history the edge has loaded.
+        let first_msn = self.span.get_start_msn();
         let earlier = self
             .stream
             .superseded_tracks

@@ -34,8 +34,12 @@ impl TrackFile {
     #[inline]
     pub fn parse(name: &[u8]) -> Option<Self> {
         let media = match name {
-            b"live.m3u8" => return Some(Self::Playlist(Span::Live)),
+            b"live.m3u8" => return Some(Self::Playlist(Span::From(0))),
             b"dvr.m3u8" => return Some(Self::Playlist(Span::Dvr)),
+            [b'l', b'i', b'v', b'e', b'-', rest @ ..] => {
+                let msn = parse_decimal(rest.strip_suffix(b".m3u8")?)?;
+                return Some(Self::Playlist(Span::From(msn)));
+            }
             [b'p', rest @ ..] => MediaFile::Part(parse_decimal(rest.strip_suffix(b".m4s")?)?),
             [b's', rest @ ..] => MediaFile::Segment(parse_decimal(rest.strip_suffix(b".m4s")?)?),
             [b'i', rest @ ..] => {
@@ -50,7 +54,8 @@ impl TrackFile {
 impl fmt::Display for TrackFile {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Playlist(Span::Live) => formatter.write_str("live.m3u8"),
+            Self::Playlist(Span::From(0)) => formatter.write_str("live.m3u8"),
+            Self::Playlist(Span::From(msn)) => write!(formatter, "live-{msn}.m3u8"),
             Self::Playlist(Span::Dvr) => formatter.write_str("dvr.m3u8"),
             Self::Media(file) => file.fmt(formatter),
         }

@@ -9,7 +9,7 @@ mod reachability;
 use std::borrow::Cow;
 
 use livetier_manifest::{
-    Delivery, Pathway, PathwayClone, Span, SteeringManifest, parse_identifier,
+    Delivery, Pathway, PathwayClone, Span, SteeringManifest, parse_decimal, parse_identifier,
 };
 
 use self::{
@@ -231,14 +231,17 @@ impl<'a> Assignment<'a> {
             .first()
             .map(|choice| choice.format_id(choice.host))
             .unwrap_or_default();
-        let span = if span == Span::Dvr { "&span=dvr" } else { "" };
+        let span = match span {
+            Span::From(msn) => msn.to_string(),
+            Span::Dvr => "dvr".into(),
+        };
         let attempts = if self.has_two_attempts {
             "&attempts=2"
         } else {
             ""
         };
         format!(
-            "viewer={:016x}&hosts={listed_ids}&active={active_id}{span}{attempts}",
+            "viewer={:016x}&hosts={listed_ids}&active={active_id}&span={span}{attempts}",
             self.viewer
         )
     }
@@ -312,6 +315,14 @@ pub fn select_probe_url(
         context,
         &Vec::from_iter(parameters).join("&"),
     ))
+}
+
+/// Returns the span of the viewer's media playlists, from the `query` of its steering request.
+pub fn parse_span(query: &str) -> Span {
+    match find_parameter(query, "span").unwrap_or_default() {
+        "dvr" => Span::Dvr,
+        digits => Span::From(parse_decimal(digits.as_bytes()).unwrap_or(0)),
+    }
 }
 
 fn format_server_uri(host: Option<&Host>, context: UrlContext, query: &str) -> String {

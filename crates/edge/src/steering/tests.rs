@@ -11,7 +11,7 @@ mod hosts;
 const CONTEXT: UrlContext = UrlContext {
     stream_path: "/live/final/",
     is_tls: true,
-    span: Span::Live,
+    span: Span::From(0),
     has_ended: false,
     is_dash_reload: false,
 };
@@ -72,9 +72,9 @@ fn build_configured_directory(
 fn steer_viewers(before: &Directory, after: &Directory) -> Vec<(String, String)> {
     let steer_viewer = |viewer| {
         let initial = Assignment::create(before, viewer);
-        let query = initial.to_query(Span::Live);
+        let query = initial.to_query(Span::From(0));
         let revised = Assignment::revise(after, &query, 0.0).unwrap();
-        let next_query = revised.to_query(Span::Live);
+        let next_query = revised.to_query(Span::From(0));
         let repeated = Assignment::revise(after, &next_query, 0.0).unwrap();
         assert_eq!(
             repeated.to_manifest(CONTEXT),

@@ -12,8 +12,8 @@ use livetier_manifest::{
 use crate::{
     heads::{Caching, PLAYLIST_TYPE, Response},
     refusal::Refusal,
-    route::{DASH_RELOAD_PREFIX, DocumentKind, find_parameter},
-    steering::{Assignment, Directory, UrlContext, select_probe_url},
+    route::{DASH_RELOAD_PREFIX, DocumentKind, Entry, find_parameter},
+    steering::{Assignment, Directory, UrlContext, parse_span, select_probe_url},
 };
 
 /// The path of the edge's own clock.
@@ -56,7 +56,11 @@ impl DocumentRequest<'_> {
             is_dash_reload: kind == DocumentKind::Dash && is_dash_reload(self.request),
         };
         Ok(match kind {
-            DocumentKind::Multivariant(span) => {
+            DocumentKind::Multivariant(entry) => {
+                let span = match entry {
+                    Entry::Live => self.stream.select_live_span(),
+                    Entry::Dvr => Span::Dvr,
+                };
                 let delivery =
                     self.select_delivery(self.assign_pathways().as_ref(), create_context(span));
                 let text = render_multivariant_playlist(self.stream, span, &delivery);
@@ -66,8 +70,7 @@ impl DocumentRequest<'_> {
                 .map(|document| self.encode_document(&document, "application/dash+xml")),
             DocumentKind::Time => self.clock_us.map(create_date_response),
             DocumentKind::Steering => {
-                let is_dvr = find_parameter(self.request.query, "span") == Some("dvr");
-                let span = if is_dvr { Span::Dvr } else { Span::Live };
+                let span = parse_span(self.request.query);
                 let (query, context) = (self.request.query, create_context(span));
                 if let Some(url) = select_probe_url(self.directory, query, context, rand::random())
                     && let Ok(location) = url.try_into()

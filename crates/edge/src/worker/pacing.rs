@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// A delta or a 30 s playlist is shorter.
+/// A delta or a new viewer's playlist is shorter.
 const MIN_PACED_PLAYLIST_BYTES: u64 = 4 << 10;
 const MAX_DELAYED_REQUESTS: usize = 16_384;
 /// A playlist waits this long for the budget, so that its answer arrives before the player's timeout.

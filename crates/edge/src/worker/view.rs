@@ -7,14 +7,11 @@ use std::{
 };
 
 use foldhash::HashMap;
-use livetier_manifest::{Document, Encoding, Extent, PlaylistVariant, ResumePoint, StreamListing};
+use livetier_manifest::{Encoding, Extent, MAX_CACHED_PLAYLISTS, PlaylistRequest, StreamListing};
 use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
 
-use super::{
-    resume::{LIVE_PLAYLIST, OutagePosition},
-    tracks::TrackRequest,
-};
+use super::{completions::CompletionLog, tracks::TrackRequest};
 use crate::{
     heads::{Caching, PLAYLIST_TYPE, Response},
     lister::StreamUpdate,
@@ -42,26 +39,21 @@ pub struct StreamView {
     /// Includes the tracks that a restore has removed from `listing`, for which requests may wait.
     pub tracks: Vec<TrackView>,
     next_demand_report_at: Cell<Option<Instant>>,
+    /// The responses for `listing`.
+    playlists: HashMap<(Extent, Encoding, Caching), Response>,
 }
 
 #[derive(Default)]
 pub struct TrackView {
     pub progress: TrackProgress,
-    /// The first segment of the short playlist.
-    pub first_live_msn: u64,
     /// When `progress.last_listed` last changed.
     listed_at: Option<Instant>,
     /// The requests that wait for the track to change.
     pub waiters: Vec<TrackRequest>,
     /// The earliest arrival among `waiters`.
     pub oldest_arrival: Option<Instant>,
-    pub outage_position: OutagePosition,
-    /// The responses for the current listing, by variant, encoding and cacheability.
-    playlists: [[[Option<CachedPlaylist>; 2]; 2]; PlaylistVariant::COUNT],
+    completions: CompletionLog,
 }
-
-/// The shared playlist, and the last one that was extended to a resume point.
-type CachedPlaylist = Box<(Extent, Response, Option<(Extent, Response)>)>;
 
 impl View {
     pub fn find_stream(&self, name: &str) -> Option<&StreamView> {
@@ -94,21 +86,13 @@ impl View {
                 is_protected,
                 is_superseded: update.is_superseded,
                 next_demand_report_at: Cell::default(),
+                playlists: HashMap::default(),
                 tracks: listing
                     .tracks
                     .iter()
                     .map(|_| TrackView::default())
                     .collect(),
             })
-    }
-
-    /// Records that this thread could not serve any stream until `now`.
-    pub fn record_outage(&mut self, now: Instant) {
-        let tracks = self
-            .streams
-            .values_mut()
-            .flat_map(|stream| &mut stream.tracks);
-        tracks.for_each(|track| track.record_outage(now));
     }
 
     pub fn remove_stream(&mut self, epoch: Epoch) -> Option<StreamView> {
@@ -118,15 +102,6 @@ impl View {
             self.epochs.remove(&stream.listing.name);
         }
         Some(stream)
-    }
-}
-
-impl TrackView {
-    /// Records that this thread cannot serve the track's playlists at `now`.
-    pub fn record_outage(&mut self, now: Instant) {
-        if let Some(last_listed) = self.progress.last_listed {
-            self.outage_position.record_outage(last_listed.msn, now);
-        }
     }
 }
 
@@ -145,18 +120,10 @@ impl StreamView {
                 track.listed_at = Some(now);
             }
             track.progress = *progress;
-            if is_new_listing {
-                track.playlists = Default::default();
-            }
+            (track.completions).record_progress(progress.incomplete_msn, &self.limits, now);
         }
-        for track in self
-            .listing
-            .definition
-            .track_ids()
-            .filter(|_| is_new_listing)
-        {
-            let extent = self.listing.find_extent(track, LIVE_PLAYLIST);
-            self.tracks[usize::from(track)].first_live_msn = extent.msns.start;
+        if is_new_listing {
+            self.playlists.clear();
         }
         has_released
     }
@@ -255,56 +222,32 @@ impl StreamView {
             })
     }
 
+    /// Returns the first segment that the delta for a request from `arrived_at` must list.
+    #[inline]
+    pub fn find_skip_end(&self, track: TrackId, arrived_at: Instant) -> u64 {
+        (self.tracks[usize::from(track)].completions).find_skip_end(&self.limits, arrived_at)
+    }
+
     /// Returns `None` while the listing lacks the media or the history for the playlist.
     pub fn get_playlist(
         &mut self,
         track: TrackId,
-        variant: PlaylistVariant,
+        request: PlaylistRequest,
         encoding: Encoding,
         is_blocking: bool,
-        resume_point: Option<ResumePoint>,
     ) -> Option<&Response> {
-        let listing = &self.listing;
-        let variant = PlaylistVariant {
-            is_delta: variant.is_delta && !listing.has_track_ended(track),
-            ..variant
+        let extent = self.listing.find_extent(track, request)?;
+        let caching = match is_blocking && !self.is_protected {
+            true => Caching::Briefly,
+            false => Caching::Never,
         };
-        let is_cacheable = is_blocking && !self.is_protected;
-        let caching = if is_cacheable {
-            Caching::Briefly
-        } else {
-            Caching::Never
-        };
-        let create_response = |document: &Document| {
-            Response::from_document(document, PLAYLIST_TYPE, encoding, caching)
-        };
-        let playlists = &mut self.tracks[usize::from(track)].playlists;
-        let cached =
-            &mut playlists[variant.to_index()][encoding as usize][usize::from(is_cacheable)];
-        if cached.is_none() {
-            let response = create_response(listing.get_playlist(track, variant)?);
-            *cached = Some(Box::new((
-                listing.find_extent(track, variant),
-                response,
-                None,
-            )));
+        if self.playlists.len() == MAX_CACHED_PLAYLISTS {
+            self.playlists.clear();
         }
-        let (extent, response, resumed) = cached.as_deref_mut()?;
-        if let Some(point) = resume_point.filter(|&point| !extent.covers_point(point)) {
-            let mut resumed_extent = listing.find_resumed_extent(track, variant, point)?;
-            // A delta's base may be another edge's short playlist, which lacks the earlier segments.
-            if resumed_extent.msns.start < extent.msns.start {
-                resumed_extent.first_written_msn = resumed_extent.msns.start;
-            }
-            if resumed_extent != *extent {
-                resumed.take_if(|(extent, _)| *extent != resumed_extent);
-                let (_, response) = resumed.get_or_insert_with(|| {
-                    let document = listing.render_playlist(track, variant.span, &resumed_extent);
-                    (resumed_extent, create_response(&document))
-                });
-                return Some(response);
-            }
-        }
-        Some(response)
+        let entry = self.playlists.entry((extent, encoding, caching));
+        Some(entry.or_insert_with(|| {
+            let document = self.listing.get_playlist(extent);
+            Response::from_document(&document, PLAYLIST_TYPE, encoding, caching)
+        }))
     }
 }

@@ -1,10 +1,6 @@
 //! An in-process edge whose stream `final` has the tracks `v0` and `v1`.
 
-use std::{
-    io::Write,
-    ops::Range,
-    time::{Duration, SystemTime},
-};
+use std::ops::Range;
 
 use bytes::Bytes;
 use livetier_cluster::{
@@ -41,15 +37,6 @@ pub struct TestEdge {
 impl TestEdge {
     /// Starts a cold edge after `part_count` parts of `v0`, in segments of 6, and waits until it is ready.
     pub async fn start(version: Version, part_count: u64) -> Self {
-        Self::start_after_downtime(version, part_count, None).await
-    }
-
-    /// Like [`Self::start`], for an edge whose previous process was last ready `downtime` ago, at segment 100.
-    pub async fn start_after_downtime(
-        version: Version,
-        part_count: u64,
-        downtime: Option<Duration>,
-    ) -> Self {
         let cluster = TestCluster::create("", Topology::new(1, 2), |config| {
             config.edge.threads = 2.try_into().ok();
             config.edge.drain_timeout_s = 1;
@@ -68,13 +55,6 @@ impl TestEdge {
             upstream.publish_next_part(STREAM, "v0", create_part(index));
         }
         let context = cluster.load_context("edge-1");
-        if let Some(downtime) = downtime {
-            let directory = &context.node().data_dir;
-            std::fs::create_dir_all(directory).unwrap();
-            let mut marker = std::fs::File::create(directory.join("last-ready")).unwrap();
-            write!(marker, "[[[{},0],100]]", epoch.0).unwrap();
-            marker.set_modified(SystemTime::now() - downtime).unwrap();
-        }
         let (relay, events) = Relay::start(build_relay_options(
             RelayRole::Edge,
             std::slice::from_ref(&upstream),

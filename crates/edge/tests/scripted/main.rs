@@ -28,4 +28,3 @@ mod refusals;
 mod returning_viewers;
 mod stream_end;
 mod tokens;
-mod trailing_viewers;

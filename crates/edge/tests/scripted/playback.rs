@@ -44,6 +44,15 @@ impl Playback {
         playback
     }
 
+    /// Continues with a cold edge, which has seen no request.
+    pub fn replace_edge(&mut self) {
+        let options = build_relay_options(RelayRole::Edge, std::slice::from_ref(&self.upstream));
+        (self.relay, self.events) = Relay::start(options);
+        let uses_http1 = self.edge.uses_http1;
+        self.edge = ManualEdge::new(self.relay.clone(), read_clock());
+        self.edge.uses_http1 = uses_http1;
+    }
+
     /// Admits the connections 100 to 199, and then no other.
     pub async fn fill_edge(&mut self) {
         for connection in 100..200 {
@@ -106,11 +115,10 @@ impl Playback {
         }
     }
 
-    pub async fn fetch_first_msn(&mut self, connection: u64, file: &str) -> u64 {
-        let playlist = String::from_utf8(self.fetch_file(connection, file).await.body).unwrap();
-        let value = playlist
-            .lines()
-            .find_map(|line| line.strip_prefix("#EXT-X-MEDIA-SEQUENCE:"));
-        value.expect(&playlist).parse().unwrap()
+    pub async fn fetch_text(&mut self, connection: u64, file: &str) -> String {
+        let response = self.fetch_file(connection, file).await;
+        let text = String::from_utf8(response.body).unwrap();
+        assert_eq!(response.status, Some(200), "{file}: {text}");
+        text
     }
 }

@@ -157,11 +157,10 @@ async fn cold_edge_lists_the_whole_rewind_window(version: Version) {
         edge.fetch_text("dvr.m3u8").await.matches("#EXTINF").count(),
         500
     );
-    assert!(
-        edge.fetch_text("dvr.m3u8?_HLS_skip=YES")
-            .await
-            .contains("SKIPPED-SEGMENTS=493\n")
-    );
+    wait_until("a delta skips the history", async || {
+        (edge.fetch_text("dvr.m3u8?_HLS_skip=YES").await).contains("SKIPPED-SEGMENTS=493\n")
+    })
+    .await;
     let response = send_request(
         edge.build_request("dvr.m3u8")
             .header("accept-encoding", "gzip"),

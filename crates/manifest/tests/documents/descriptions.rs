@@ -15,7 +15,7 @@ fn assert_described(track_names: &[&str], track_fields: &[Value], expected_texts
             base_url: String::new(),
         },
     );
-    let text = render_multivariant_playlist(&listing, Span::Live, &delivery)
+    let text = render_multivariant_playlist(&listing, Span::From(0), &delivery)
         + &render_manifest(&listing, &delivery, false).unwrap();
     for expected in expected_texts {
         assert!(text.contains(expected), "{expected} is not in {text}");

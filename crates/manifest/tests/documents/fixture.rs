@@ -2,7 +2,7 @@
 
 use std::{io::Read, sync::Arc};
 
-use livetier_manifest::{Encoding, PlaylistVariant, Span, StreamListing, TrackListing};
+use livetier_manifest::{Encoding, PlaylistRequest, Span, StreamListing, TrackListing};
 use livetier_sequencer::{Command, PartUpload, Sequencer};
 use livetier_timeline::{Checksum, Epoch, Part, Position, Stream, TrackId};
 use serde_json::json;
@@ -215,9 +215,19 @@ impl Fixture {
     }
 }
 
+/// Creates the request of a viewer who has every segment that a delta can skip.
+pub fn create_request(span: Span, is_delta: bool) -> PlaylistRequest {
+    PlaylistRequest {
+        span,
+        skip_end_msn: if is_delta { u64::MAX } else { 0 },
+        next_position: None,
+    }
+}
+
 /// Returns a playlist of the first track, and checks that its gzip form has the same text.
 pub fn render_playlist(listing: &StreamListing, span: Span, is_delta: bool) -> Option<String> {
-    let document = listing.get_playlist(TrackId(0), PlaylistVariant { span, is_delta })?;
+    let extent = listing.find_extent(TrackId(0), create_request(span, is_delta))?;
+    let document = listing.get_playlist(extent);
     let mut text = String::new();
     flate2::read::GzDecoder::new(&document.to_chunks(Encoding::Gzip).concat()[..])
         .read_to_string(&mut text)

@@ -1,9 +1,9 @@
 use jiff::{SignedDuration, Timestamp};
-use livetier_manifest::{Encoding, PlaylistVariant, ResumePoint, Span};
-use livetier_timeline::{InitId, TrackId};
+use livetier_manifest::{Encoding, PlaylistRequest, Span, StreamListing};
+use livetier_timeline::{InitId, Position, TrackId};
 use proptest::{prelude::*, test_runner::RngSeed};
 
-use crate::fixture::{Fixture, render_playlist};
+use crate::fixture::{Fixture, create_request, render_playlist};
 
 #[test]
 fn playlist_shows_gap_discontinuity_hint_and_rendition_report() {
@@ -41,9 +41,29 @@ s101.m4s
 "#
     );
     assert_eq!(
-        render_playlist(&fixture.extend_listing(1), Span::Live, false).unwrap(),
+        render_playlist(&fixture.extend_listing(1), Span::From(0), false).unwrap(),
         expected
     );
+}
+
+#[test]
+fn playlist_starts_at_its_segment_until_that_leaves_the_window() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 200);
+    fixture.publish_segments(&["v0", "a0"], 170);
+    assert_eq!(fixture.extend_listing(0).select_live_span(), Span::From(0));
+    // The audio stops, and does not lengthen the playlists of later viewers.
+    fixture.publish_segments(&["v0"], 20);
+    let span = fixture.extend_listing(0).select_live_span();
+    assert_eq!(span, Span::From(256));
+    for (segment_count, expected_msn) in [(0, 256), (66, 256), (1, 257), (100, 357)] {
+        fixture.publish_segments(&["v0"], segment_count);
+        let text = render_playlist(&fixture.extend_listing(0), span, false).unwrap();
+        assert!(
+            text.contains(&format!("MEDIA-SEQUENCE:{expected_msn}\n")),
+            "{text}"
+        );
+        assert!(text.contains("URI=\"../a0/live-256.m3u8\""), "{text}");
+    }
 }
 
 #[test]
@@ -52,7 +72,7 @@ fn date_is_omitted_only_if_summing_the_durations_is_exact() {
         let mut fixture = Fixture::new(&["v0"], 7200);
         fixture.part_duration_us = part_duration_us;
         fixture.publish_parts("v0", 10);
-        let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+        let playlist = render_playlist(&fixture.extend_listing(0), Span::From(0), false).unwrap();
         assert_eq!(playlist.matches("DATE-TIME").count(), date_count);
     }
 }
@@ -63,7 +83,7 @@ fn every_segment_after_a_discontinuity_has_a_date() {
     fixture.publish_parts("v0", 2);
     fixture.insert_discontinuity();
     fixture.publish_parts("v0", 100);
-    let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+    let playlist = render_playlist(&fixture.extend_listing(0), Span::From(136), false).unwrap();
     assert_eq!(playlist.matches("DATE-TIME").count(), 15);
 }
 
@@ -72,7 +92,7 @@ fn initialization_section_precedes_the_gaps_of_a_late_track() {
     let mut fixture = Fixture::new(&["v0", "a0"], 7200);
     fixture.publish_segments(&["a0"], 5);
     fixture.publish_segments(&["v0", "a0"], 1);
-    let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+    let playlist = render_playlist(&fixture.extend_listing(0), Span::From(0), false).unwrap();
     assert!(
         playlist.find("#EXT-X-MAP").unwrap() < playlist.find("#EXT-X-GAP").unwrap(),
         "{playlist}"
@@ -98,17 +118,17 @@ fn cold_edge_lists_each_page_of_history_as_it_arrives() {
 fn end_list_appears_only_when_every_part_is_listed() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     assert_eq!(
-        render_playlist(&fixture.extend_listing(0), Span::Live, false),
+        render_playlist(&fixture.extend_listing(0), Span::From(0), false),
         None
     );
     fixture.publish_parts("v0", 3);
     fixture.end_stream();
     assert!(
-        !render_playlist(&fixture.extend_listing(1), Span::Live, false)
+        !render_playlist(&fixture.extend_listing(1), Span::From(0), false)
             .unwrap()
             .contains("ENDLIST")
     );
-    let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+    let playlist = render_playlist(&fixture.extend_listing(0), Span::From(0), false).unwrap();
     assert!(
         playlist.ends_with("#EXTINF:1.000,\ns101.m4s\n#EXT-X-ENDLIST\n"),
         "{playlist}"
@@ -122,7 +142,7 @@ fn end_list_does_not_wait_for_the_parts_of_another_track() {
     fixture.extend_listing(0);
     fixture.publish_parts("v1", 2);
     fixture.end_stream();
-    let playlist = render_playlist(&fixture.extend_listing(1), Span::Live, false).unwrap();
+    let playlist = render_playlist(&fixture.extend_listing(1), Span::From(0), false).unwrap();
     assert!(playlist.ends_with("#EXT-X-ENDLIST\n"), "{playlist}");
 }
 
@@ -133,7 +153,7 @@ fn discontinuity_sequence_survives_the_expiry_of_all_segments() {
     fixture.insert_discontinuity();
     fixture.publish_parts("v0", 2);
     fixture.advance_clock(200);
-    let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+    let playlist = render_playlist(&fixture.extend_listing(0), Span::From(0), false).unwrap();
     assert!(
         playlist.contains("DISCONTINUITY-SEQUENCE:1\n"),
         "{playlist}"
@@ -204,7 +224,7 @@ fn segment_before_gaps_keeps_its_parts_up_to_the_skip_boundary() {
         fixture.publish_parts("v0", 2 * gap_count);
         fixture.insert_gaps("a0", 102 + gap_count as u64);
         fixture.publish_parts("a0", 1);
-        let playlist = render_playlist(&fixture.extend_listing(0), Span::Live, true).unwrap();
+        let playlist = render_playlist(&fixture.extend_listing(0), Span::From(0), true).unwrap();
         let has_part = |index| playlist.contains(&format!("URI=\"p{index}.m4s\""));
         assert_eq!([1, 2].map(has_part), [false, expected], "{playlist}");
     }
@@ -221,17 +241,16 @@ fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
             .matches("#EXTINF")
             .count()
     };
-    assert_eq!([Span::Live, Span::Dvr].map(count_segments), [15, 3600]);
+    assert_eq!(
+        [Span::From(3700), Span::Dvr].map(count_segments),
+        [50, 3600]
+    );
     fixture.publish_parts("v0", 2);
     let [before, after] = [listing, fixture.extend_listing(0)].map(|listing| {
-        let playlist = listing.get_playlist(
-            TrackId(0),
-            PlaylistVariant {
-                span: Span::Dvr,
-                is_delta: false,
-            },
-        );
-        playlist.unwrap().to_chunks(Encoding::Gzip)
+        let extent = listing.find_extent(TrackId(0), create_request(Span::Dvr, false));
+        listing
+            .get_playlist(extent.unwrap())
+            .to_chunks(Encoding::Gzip)
     });
     assert_eq!(before[1].as_ptr(), after[1].as_ptr());
     assert!(after[0].len() + after[2].len() < after[1].len() / 10);
@@ -284,19 +303,31 @@ fn merge_delta(delta: &str, full: &str) -> String {
     [header].into_iter().chain(skipped).chain([kept]).collect()
 }
 
+/// Whether a viewer who knows `known_part_count` parts of segment 102 gets its parts.
+fn has_parts_of_last_segment(listing: &StreamListing, known_part_count: u32) -> bool {
+    let request = PlaylistRequest {
+        next_position: Some(Position {
+            msn: 102,
+            part: known_part_count,
+        }),
+        ..create_request(Span::Dvr, false)
+    };
+    listing
+        .find_extent(TrackId(0), request)
+        .unwrap()
+        .first_msn_with_parts
+        <= 102
+}
+
 #[test]
 fn ended_track_that_outlasts_the_other_kind_has_parts_only_for_a_viewer_who_lacks_some() {
-    let variant = PlaylistVariant {
-        span: Span::Live,
-        is_delta: false,
-    };
     for video_part_count in [5, 6] {
         let mut fixture = Fixture::new(&["a0", "v0"], 7200);
         fixture.publish_parts("a0", 6);
         fixture.publish_parts("v0", video_part_count);
         fixture.end_stream();
         let listing = fixture.extend_listing(0);
-        let text = render_playlist(&listing, Span::Live, false).unwrap();
+        let text = render_playlist(&listing, Span::From(0), false).unwrap();
         assert_eq!(
             text.contains("#EXT-X-PART:"),
             video_part_count == 6,
@@ -304,16 +335,8 @@ fn ended_track_that_outlasts_the_other_kind_has_parts_only_for_a_viewer_who_lack
         );
         assert!(text.ends_with("s102.m4s\n#EXT-X-ENDLIST\n"), "{text}");
         for known_part_count in 0..=2 {
-            let point = ResumePoint {
-                download_msn: 100,
-                incomplete_msn: 102,
-                known_part_count,
-            };
-            let extent = listing
-                .find_resumed_extent(TrackId(0), variant, point)
-                .unwrap();
             assert_eq!(
-                extent.first_msn_with_parts <= 102,
+                has_parts_of_last_segment(&listing, known_part_count),
                 video_part_count == 6 || known_part_count == 1
             );
         }
@@ -334,7 +357,7 @@ fn hint_has_a_duration_only_after_a_full_open_segment() {
             fixture.part_duration_us = duration_us;
             fixture.publish_parts("v0", 1);
         }
-        let text = render_playlist(&fixture.extend_listing(0), Span::Live, false).unwrap();
+        let text = render_playlist(&fixture.extend_listing(0), Span::From(0), false).unwrap();
         assert!(text.ends_with(expected_suffix), "{text}");
     }
 }
@@ -347,20 +370,8 @@ fn viewer_who_learns_of_the_last_part_with_the_end_can_end() {
     fixture.publish_parts("a0", 6);
     fixture.publish_parts("v0", 5);
     fixture.end_stream();
-    let variant = PlaylistVariant {
-        span: Span::Live,
-        is_delta: false,
-    };
-    let point = ResumePoint {
-        download_msn: 100,
-        incomplete_msn: 102,
-        known_part_count: 1,
-    };
-    let extent = fixture
-        .extend_listing(0)
-        .find_resumed_extent(TrackId(0), variant, point);
     assert!(
-        extent.unwrap().first_msn_with_parts > 102,
+        !has_parts_of_last_segment(&fixture.extend_listing(0), 1),
         "hls.js waits for a part beyond the end of the video"
     );
 }
@@ -376,6 +387,7 @@ proptest! {
     ) {
         let mut fixture = Fixture::new(&["v0", "v1"], window_s);
         fixture.first_msn = first_msn;
+        let mut spans = vec![(Span::Dvr, 0)];
         for (action, count, withheld_count) in steps {
             match action {
                 0 => fixture.insert_discontinuity(),
@@ -388,11 +400,19 @@ proptest! {
             let running = fixture.extend_listing(withheld_count);
             let restarted = fixture.create_listing(fixture.stream());
             let cold = fixture.create_listing(fixture.sequencer.timeline().to_tail().streams().next().unwrap());
-            for span in [Span::Live, Span::Dvr] {
+            spans.push((running.select_live_span(), 0));
+            prop_assert!(render_playlist(&cold, cold.select_live_span(), false).is_some() || running.tracks[0].last_position().is_none() || cold.tracks[0].last_position().is_none());
+            let recent_index = spans.len().saturating_sub(4).max(1);
+            spans.drain(1..recent_index);
+            for (span, previous_msn) in &mut spans {
+                let span = *span;
+                if let Some(extent) = running.find_extent(TrackId(0), create_request(span, false)) {
+                    prop_assert!(std::mem::replace(previous_msn, extent.first_msn) <= extent.first_msn);
+                }
                 let full = render_playlist(&running, span, false);
                 prop_assert_eq!(&render_playlist(&restarted, span, false), &full);
                 let cold_playlist = render_playlist(&cold, span, false);
-                prop_assert!(cold_playlist == full || (span == Span::Dvr && cold_playlist.is_none()));
+                prop_assert!(cold_playlist == full || cold_playlist.is_none());
                 if let Some((delta, full)) = render_playlist(&running, span, true).zip(full) {
                     prop_assert_eq!(remove_implied_dates(&merge_delta(&delta, &full)), remove_implied_dates(&full));
                 }

@@ -5,7 +5,7 @@ use crate::fixture::Fixture;
 fn render_lines(track_names: &[&str], delivery: &Delivery) -> Vec<String> {
     let playlist = render_multivariant_playlist(
         &Fixture::new(track_names, 60).extend_listing(0),
-        Span::Live,
+        Span::From(0),
         delivery,
     );
     playlist.lines().skip(2).map(str::to_owned).collect()

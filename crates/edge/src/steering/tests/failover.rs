@@ -20,7 +20,7 @@ fn playlist_and_manifest_name_a_spare_edge_of_each_provider() {
     let urls =
         std::collections::BTreeSet::from_iter(pathways.iter().map(|pathway| &pathway.base_url));
     assert_eq!(urls.len(), 4);
-    let manifest = create_manifest(&directory, &assignment.to_query(Span::Live));
+    let manifest = create_manifest(&directory, &assignment.to_query(Span::From(0)));
     assert_eq!(
         manifest.priority,
         Vec::from_iter(pathways.iter().map(|pathway| &*pathway.id))
@@ -108,7 +108,7 @@ fn shaka_polls_neither_of_its_first_two_pathways() {
 #[test]
 fn failed_edge_is_no_spare() {
     let directory = build_directory([50, 50], &[("edge-3", Availability::Down)]);
-    let query = Assignment::create(&directory, 1).to_query(Span::Live);
+    let query = Assignment::create(&directory, 1).to_query(Span::From(0));
     assert!(!query.contains("edge-3"), "{query}");
 }
 

@@ -106,7 +106,7 @@ fn changed_provider_url_becomes_a_clone() {
             config.edge.provider_urls.insert("a".into(), url.into());
         })
     });
-    let query = Assignment::create(&before, 1).to_query(Span::Live);
+    let query = Assignment::create(&before, 1).to_query(Span::From(0));
     let manifest = Assignment::revise(&after, &query, 0.0)
         .unwrap()
         .to_manifest(CONTEXT);
