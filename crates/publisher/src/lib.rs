@@ -1,15 +1,8 @@
-//! The client of the origins' ingest API, and the publisher behind `livetier publish`.
-//!
-//! [`IngestClient`] hides origin faults through retries and hedging. [`publish_streams`] drives it
-//! in real time with synthetic media or looped CMAF files.
+//! The publisher behind `livetier publish`. [`publish_streams`] drives an [`IngestClient`] in real
+//! time with synthetic media or looped CMAF files.
 
-pub mod api;
-mod client;
 mod clip;
 pub mod derive;
-mod exchange;
-mod generation;
-mod hedging;
 mod ladder;
 mod options;
 mod publish;
@@ -18,7 +11,7 @@ mod source;
 mod stream;
 mod uploader;
 
-pub use client::{IngestClient, IngestError};
+pub use livetier_ingest_client::{IngestClient, IngestError, api};
 pub use options::{PublishOptions, TimedValue};
 pub use publish::publish_streams;
 pub use report::{Percentiles, PublishReport};

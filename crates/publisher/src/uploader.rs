@@ -9,16 +9,13 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use hdrhistogram::Histogram;
+use livetier_ingest_client::exchange::{Attempt, Request};
 use livetier_synthetic::{
     PayloadHeader, Upload, UploadEvent, UploadRecorder, compute_hash, get_unix_time_us,
 };
 use parking_lot::Mutex;
 
-use crate::{
-    IngestClient, IngestError, Percentiles, PublishReport,
-    api::PartUpload,
-    exchange::{Attempt, Request},
-};
+use crate::{IngestClient, IngestError, Percentiles, PublishReport, api::PartUpload};
 
 const MAX_LATENCY_US: u64 = 86_400_000_000;
 

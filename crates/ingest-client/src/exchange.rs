@@ -8,7 +8,6 @@ use std::{
 
 use bytes::Bytes;
 use futures::StreamExt;
-use livetier_synthetic::get_unix_time_us;
 use reqwest::{Method, StatusCode};
 use serde::{Deserialize, de::DeserializeOwned};
 
@@ -18,7 +17,7 @@ use crate::{
 };
 
 /// One HTTP exchange, as the upload record needs it. Times are microseconds since the Unix epoch.
-pub(crate) struct Attempt {
+pub struct Attempt {
     pub origin: String,
     pub first_byte_us: u64,
     pub last_byte_us: Arc<OnceLock<u64>>,
@@ -30,10 +29,10 @@ pub(crate) struct Attempt {
     pub observer: Option<AttemptObserver>,
 }
 
-pub(crate) type AttemptObserver = Arc<dyn Fn(&Attempt) + Send + Sync>;
+pub type AttemptObserver = Arc<dyn Fn(&Attempt) + Send + Sync>;
 
 #[derive(Clone)]
-pub(crate) struct Request {
+pub struct Request {
     pub method: Method,
     /// The path and query after `/v1/streams/`.
     pub target: String,
@@ -45,7 +44,7 @@ pub(crate) struct Request {
     pub cut_offset: Option<usize>,
 }
 
-pub(crate) struct Reply {
+pub struct Reply {
     pub status: StatusCode,
     pub location: Option<String>,
     pub time_us: Option<i64>,
@@ -182,7 +181,7 @@ impl Reply {
         }
     }
 
-    pub fn parse_error(&self) -> ErrorBody {
+    pub(crate) fn parse_error(&self) -> ErrorBody {
         serde_json::from_slice(&self.body).unwrap_or_default()
     }
 
@@ -192,6 +191,10 @@ impl Reply {
             message: format!("the body is not the expected JSON: {error}"),
         })
     }
+}
+
+pub(crate) fn get_unix_time_us() -> u64 {
+    jiff::Timestamp::now().as_microsecond() as u64
 }
 
 impl Drop for Attempt {

@@ -10,7 +10,6 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use livetier_synthetic::get_unix_time_us;
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
 use serde::Deserialize;
@@ -22,7 +21,7 @@ use crate::{
         ConflictReason, Deletions, PartUpload, StreamDefinition, StreamLookup, StreamStatus,
         TrackDefinition,
     },
-    exchange::{Attempt, Reply, Request},
+    exchange::{Attempt, Reply, Request, get_unix_time_us},
     generation::GenerationFence,
     hedging::{HedgeSchedule, OriginHistory},
 };
@@ -321,7 +320,7 @@ impl IngestClient {
     }
 
     /// Gives the attempts that lost a hedge `timeout` to finish, then cancels them.
-    pub(crate) async fn finish_attempts(&self, timeout: Duration) {
+    pub async fn finish_attempts(&self, timeout: Duration) {
         self.shared.attempts.close();
         if tokio::time::timeout(timeout, self.shared.attempts.wait())
             .await
@@ -333,7 +332,7 @@ impl IngestClient {
     }
 
     /// Sends `request` once, to the preferred origin, and ignores the result.
-    pub(crate) async fn send_once(&self, request: Request) {
+    pub async fn send_once(&self, request: Request) {
         let (endpoints, mut schedule) = self.create_schedule();
         let origin = schedule.start_attempt(Instant::now());
         let _ = self
@@ -341,7 +340,7 @@ impl IngestClient {
             .await;
     }
 
-    pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, IngestError> {
+    pub async fn send_request(&self, request: Request) -> Result<Reply, IngestError> {
         self.fetch_reply(request).await?.check_status()
     }
 

@@ -1,0 +1,10 @@
+//! The client of the origins' ingest API. [`IngestClient`] hides origin faults through retries and
+//! hedging.
+
+pub mod api;
+mod client;
+pub mod exchange;
+mod generation;
+mod hedging;
+
+pub use client::{IngestClient, IngestError};
