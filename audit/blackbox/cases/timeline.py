@@ -6,7 +6,7 @@ from datetime import datetime
 from itertools import pairwise
 
 from ..fixture import Case
-from ..playlist import parse_attributes
+from ..playlist import Segment, parse_attributes
 
 
 async def check_large_sequence_numbers(case: Case) -> None:

@@ -13,6 +13,9 @@ const PART_WINDOW: u64 = 3;
 /// New viewers share a playlist for this many segments. A lower value shortens their playlists, and
 /// gives edges and caches more documents. See `journal/stateless-playlists.md`.
 const START_INTERVAL: u64 = 256;
+/// A playlist spans this long even if its start is ahead of its track. Unlike the live window, this
+/// does not grow with the target duration, which would move the start back.
+const MIN_SPAN_US: u64 = 30_000_000;
 
 /// Where a media playlist starts. It is part of the playlist's URL, so the start never falls and
 /// never passes a viewer who is inside the rewind window.
@@ -52,6 +55,8 @@ pub(crate) struct Boundaries {
     pub window: Range<u64>,
     /// The first segment of the live window. Every edge has the parts from here on.
     live_msn: u64,
+    /// The highest start of a playlist.
+    max_first_msn: u64,
     /// The first segment inside the skip boundary.
     unskippable_msn: u64,
     first_msn_with_parts: u64,
@@ -83,7 +88,7 @@ impl StreamListing {
         if is_loading || !(listing.has_begun() || has_ended) {
             return None;
         }
-        let first_msn = start_msn.clamp(boundaries.window.start, boundaries.live_msn);
+        let first_msn = start_msn.clamp(boundaries.window.start, boundaries.max_first_msn);
         let mut first_msn_with_parts = boundaries.first_msn_with_parts;
         let mut skip_end_msn = if has_ended { 0 } else { request.skip_end_msn };
         if let Some(next) = request.next_position {
@@ -112,6 +117,7 @@ impl StreamListing {
         let kept_us = SKIP_BOUNDARY * definition.target_duration_us() + listing.open_duration_us();
         Boundaries {
             live_msn: listing.find_window(definition.live_window_us()).start,
+            max_first_msn: listing.find_window(MIN_SPAN_US).start.max(window.start),
             unskippable_msn: listing.find_window(kept_us).start,
             first_msn_with_parts: match self.has_unplayable_last_part(track) {
                 true => window.end,
@@ -156,7 +162,7 @@ impl StreamListing {
 }
 
 impl Span {
-    /// No playlist of this span lists an earlier segment, unless it is in the live window.
+    /// No playlist of this span lists an earlier segment, unless it is within [`MIN_SPAN_US`] of the end.
     pub(crate) fn get_start_msn(self) -> u64 {
         match self {
             Self::From(msn) => msn,

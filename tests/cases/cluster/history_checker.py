@@ -572,7 +572,8 @@ class Checker:
             track.count_parts_through(last) if last else bisect.bisect_left(track.positions, (playlist.first_msn, 0))
         )
         request["last"], request["directive"] = last, None if msn is None else (msn, INFINITY if part is None else part)
-        request["first_msn"], request["is_delta"] = playlist.first_msn, playlist.skipped_count > 0
+        request["first_msn"], request["complete_msn_end"] = playlist.first_msn, playlist.complete_msn_end
+        request["skip_end_msn"] = playlist.first_msn + playlist.skipped_count
         self.reloads[epoch, track_name].append(request)
         self.check("P2d", not is_ended or stream["end"][0] < head, request, "ENDLIST before the end request")
         self.check(
@@ -649,7 +650,8 @@ class Checker:
             )
         earlier_index = bisect.bisect_left(track.positions, (playlist.first_msn, 0)) - 1
         if not playlist.skipped_count and last:
-            span_s = stream["window_s"] if span == "dvr" else min(stream["window_s"], max(30, 7 * target_s))
+            has_named_start = span == f"live-{playlist.first_msn}"
+            span_s = min(stream["window_s"], max(30, 7 * target_s)) if has_named_start else stream["window_s"]
             self.check(
                 "PB-2",
                 playlist.duration_us >= span_s * 1e6
@@ -944,32 +946,6 @@ class Checker:
         else:
             self.check_playlist(request, stream, epoch, track_name, name.partition(".")[0], query)
 
-    def is_known_fall(self, request, previous, earlier_reloads) -> bool:
-        """Whether the lower media sequence number of `request` has one of the triggers that README.md lists for R41."""
-        edge, sent, end, first_msn = (request[key] for key in ("edge", "sent", "end", "first_msn"))
-        epoch, outages = request["path"].split("/")[3], self.model.no_path["strict"][edge]
-        if request["directive"] is None and outages.overlaps(sent - 11, end):
-            return True
-        if request["directive"] and first_msn == request["directive"][0] - 3:
-            return True
-        if edge == previous["edge"]:
-            # A restarted edge extends the playlist of an address only as far as its history has loaded.
-            return not request["is_http2"] and self.model.outages[edge].overlaps(sent - 21, end)
-        if any(other["edge"] == edge and other["first_msn"] <= first_msn for other in earlier_reloads):
-            return True
-        # All HTTP/1.1 players share an address. One at the live edge ends an extension, unless all were held back.
-        has_live_player = any(
-            other.get("is_hint")
-            and other["edge"] == edge
-            and not other["is_http2"]
-            and epoch in other["path"]
-            and other["session"] != request["session"]
-            and sent - 2 < other["sent"] < sent
-            for other in self.records["request"]
-        )
-        was_held_back = outages.overlaps(sent - 21, end) or self.bursts[epoch].overlaps(sent - 11, end)
-        return not request["is_http2"] and (was_held_back or not has_live_player)
-
     def check_media_sequence(self) -> None:
         """Compares each playlist of a player with the last one of that URI that it had received before the request."""
         received = collections.defaultdict(list)
@@ -983,10 +959,15 @@ class Checker:
                 request["base_msn"] = previous["first_msn"]
                 has_fallen = request["first_msn"] < request["base_msn"]
                 message = f"MEDIA-SEQUENCE fell from {previous['first_msn']} to {request['first_msn']}"
-                known = "R41" if has_fallen and self.is_known_fall(request, previous, earlier) else None
-                self.check("RFC 8216", not has_fallen, request, message, known)
-                if request["is_delta"]:
+                self.check("RFC 8216", not has_fallen, request, message)
+                if request["skip_end_msn"] > request["first_msn"]:
                     self.check("P2b", not has_fallen, request, f"a delta starts before its base: {message}")
+                    self.check(
+                        "P2b",
+                        request["skip_end_msn"] <= previous["complete_msn_end"],
+                        request,
+                        f"a delta skips to {request['skip_end_msn']}, and its base ends at {previous['complete_msn_end']}",
+                    )
             earlier.append(request)
 
     def check_order(self) -> None:
@@ -1018,10 +999,7 @@ class Checker:
                         request,
                         f"a reload ends at {request['last']}, before {session_newest}",
                     )
-        previous_by_session, skipping_sessions = (
-            {},
-            {record["session"] for promise, known, _, record in self.violations if promise == "P2a"},
-        )
+        previous_by_session = {}
         for accept in sorted(self.records["accept"], key=lambda accept: accept["time"]):
             _, _, _, epoch, track_name, name = accept["path"].split("/")
             track, number = self.tracks[epoch, track_name], int(name[1:-4])
@@ -1049,16 +1027,11 @@ class Checker:
                         for msn in range(previous["msn"] + 1, uploads[0]["msn"])
                     )
                 )
-                is_late = index < len(track.parts) and (
-                    accept["time"] - track.parts[index]["ack"] > 28
-                    or track.count_acknowledged(accept["time"]) - index > 28e6 / self.epochs[epoch]["part_us"]
-                )
                 self.check(
                     "P2a",
                     uploads[0]["index"] == index or is_expired or is_declared,
                     dict(accept, sent=accept["time"], end=accept["time"]),
                     "a viewer skipped or repeated parts",
-                    "C3" if is_late or accept["session"] in skipping_sessions else None,
                 )
             previous_by_session[accept["session"]] = uploads[-1]
 

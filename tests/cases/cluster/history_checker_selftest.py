@@ -76,8 +76,8 @@ def main() -> None:
     part, segment, plain, blocking = (
         r"/final/.*/p\d+\.m4s",
         r"/final/.*/s\d+\.m4s",
-        r"/final/.*/live\.m3u8$",
-        r"/final/.*/live\.m3u8\?_HLS_msn=\d+&_HLS_part=\d$",
+        r"/final/.*/live[-\d]*\.m3u8$",
+        r"/final/.*/live[-\d]*\.m3u8\?_HLS_msn=\d+&_HLS_part=\d$",
     )
     is_whole, is_listed = lambda request: not request["range"], lambda request: request.get("listed_at")
     is_held_hint = lambda request: request.get("is_hint") and request["end"] - request["sent"] > 0.2
@@ -159,7 +159,7 @@ def main() -> None:
     )
     for promise, pattern, description in (
         ("RFC 8216", blocking, "the media sequence number falls"),
-        ("P2b", r"/final/.*/live\.m3u8\?_HLS_msn=.*_HLS_skip", "a delta starts before its base"),
+        ("P2b", r"/final/.*/live[-\d]*\.m3u8\?_HLS_msn=.*_HLS_skip", "a delta starts before its base"),
     ):
         request = select_request(pattern, lambda request: request["player"] == "hint" and request.get("base_msn"))
         plant_text(
@@ -172,6 +172,14 @@ def main() -> None:
                 re.sub(r"MEDIA-SEQUENCE:(\d+)", lambda match: f"MEDIA-SEQUENCE:{int(match[1]) - 99}", text),
             ),
         )
+    plant_text(
+        "P2b",
+        "a delta skips past its base",
+        select_request(r"/final/.*_HLS_skip", lambda request: request["player"] == "hint" and "base_msn" in request),
+        lambda text: re.sub(
+            r"(#EXT-X-SKIP:SKIPPED-SEGMENTS=\d+\n)?(?=#EXT-X-MAP)", "#EXT-X-SKIP:SKIPPED-SEGMENTS=999\n", text, count=1
+        ),
+    )
     plant_old_playlist("P2c", "a plain reload steps back", select_request(plain, is_late), 2)
     plant_old_playlist("PB-4", "a blocking reload returns early", select_request(blocking, is_late), 2)
     plant_old_playlist("PB-7", "a playlist omits an old commit", select_request(blocking, is_late), 2)

@@ -36,7 +36,8 @@ class StreamSpec:
 
 
 STREAMS = [
-    StreamSpec("final", 4, 10, part_bytes=12000, prefill_segments=200),
+    # The start of new viewers' playlists moves to segment 256 during a run.
+    StreamSpec("final", 4, 10, part_bytes=12000, prefill_segments=260),
     StreamSpec(
         "short",
         2,
@@ -455,19 +456,18 @@ class Player:
             self.session_end_at = min(
                 self.context["end_at"], get_time() + (60 if self.kind == "sleeper" else rng.uniform(4, 30))
             )
-            self.span = "dvr" if self.kind == "rewind" or rng.random() < 0.2 else "live"
+            entry = "dvr" if self.kind == "rewind" or rng.random() < 0.2 else "master"
             await self.change_edge()
             if self.kind == "dash":
                 await self.play_dash()
                 continue
-            response = await self.fetch(f"/live/{self.spec.name}/{'master' if self.span == 'live' else 'dvr'}.m3u8")
+            response = await self.fetch(f"/live/{self.spec.name}/{entry}.m3u8")
             if not response.is_success:
                 await self.change_edge(response)
                 continue
-            self.directories = [
-                f"/live/{self.spec.name}/{uri}" for uri in re.findall(r"^([^#].*/)\w+\.m3u8$", response.text, re.M)
-            ]
-            self.directory = rng.choice(self.directories)
+            uri = rng.choice(re.findall(r"^[^#].*\.m3u8$", response.text, re.M))
+            directory, _, self.playlist_name = uri.rpartition("/")
+            self.directory = f"/live/{self.spec.name}/{directory}/"
             await {
                 "range": self.play_ranges,
                 "rewind": self.play_rewind,
@@ -479,29 +479,32 @@ class Player:
                     client.close()
 
     async def load_playlist(self, query="", **options) -> Response:
-        return await self.fetch(f"{self.directory}{self.span}.m3u8{'?' * bool(query)}{query}", **options)
+        return await self.fetch(f"{self.directory}{self.playlist_name}{'?' * bool(query)}{query}", **options)
 
     async def play_hls(self) -> None:
         """Plays parts with hints, or whole segments. Each accepted file is recorded, for the continuity check."""
         rng, position, directive, hint, checked_inits = self.rng, None, None, None, set()
         uses_parts, skip = self.kind != "segment", rng.choice(["", "", "_HLS_skip=YES", "_HLS_skip=v2"])
         roam_probability, sleep_at = rng.choice([0, 0, 0.1]), get_time() + 3 if self.kind == "sleeper" else 10**12
-        needs_full = True
+        loaded_at = {}
         while self.is_running():
             if get_time() > sleep_at:
-                sleep_at, needs_full = 10**12, True
+                sleep_at = 10**12
                 await asyncio.sleep(min(rng.choice([8, 20, 36]), self.session_end_at - get_time()))
             query = (
                 [f"_HLS_msn={directive[0]}" + (f"&_HLS_part={directive[1]}" if uses_parts else "")] if directive else []
             )
-            response = await self.load_playlist("&".join(query + [skip] * (bool(skip) and not needs_full)))
+            # RFC 8216bis allows a delta while the playlist of that rendition is under half the skip boundary old.
+            may_skip = get_time() < loaded_at.get(self.directory, -1e9) + 3 * self.spec.target_duration_s
+            response = await self.load_playlist("&".join(query + [skip] * (bool(skip) and may_skip)))
             if response.status == 404:
                 break
             if not response.is_success:
                 await self.change_edge(response)
-                directive, needs_full = directive if rng.random() < 0.5 else None, True
+                directive = directive if rng.random() < 0.5 else None
                 continue
-            playlist, needs_full, received_at = response.playlist, False, response.finished_at
+            playlist, received_at = response.playlist, response.finished_at
+            loaded_at[self.directory] = received_at
             if position is None and playlist.segments:
                 position = (
                     playlist.last_position
@@ -513,7 +516,9 @@ class Player:
                     position = (playlist.first_msn, 0)
                 segment = playlist.find_segment(position[0])
                 if segment is None:
-                    needs_full = position[0] < playlist.first_msn + playlist.skipped_count
+                    # This player keeps no earlier playlist, so it needs a full one for a skipped segment.
+                    if position[0] < playlist.first_msn + playlist.skipped_count:
+                        del loaded_at[self.directory]
                     break
                 if segment.is_gap or (segment.uri and segment.parts and position[1] >= len(segment.parts)):
                     position = (position[0] + 1, 0)
@@ -553,11 +558,8 @@ class Player:
             elif uses_parts and position[1] == 0 and playlist.reports and rng.random() < 0.2:
                 track = rng.choice(list(playlist.reports))
                 if playlist.reports[track][0] >= position[0] - 1:
-                    self.directory, directive, needs_full = (
-                        self.directory.rsplit("/", 2)[0] + f"/{track}/",
-                        playlist.reports[track],
-                        True,
-                    )
+                    self.directory = self.directory.rsplit("/", 2)[0] + f"/{track}/"
+                    directive = playlist.reports[track]
             elif uses_parts and playlist.hint_index is not None:
                 path = f"{self.directory}p{playlist.hint_index}.m4s"
                 if not hint or hint[0] != path:

@@ -111,6 +111,7 @@ impl StreamView {
         let is_new_listing = !Arc::ptr_eq(&self.listing, &update.listing);
         let mut has_released = is_new_listing;
         self.listing = update.listing.clone();
+        self.limits = StreamLimits::from(&*self.listing.definition);
         self.is_superseded = update.is_superseded;
         let track_count = self.tracks.len().max(self.listing.tracks.len());
         self.tracks.resize_with(track_count, TrackView::default);
