@@ -151,6 +151,18 @@ tests:
 
   - interval: 10s
     input_series:
+      - { series: 'livetier_stream_stopped{instance="a",stream="final"}', values: 0x30 1x60 }
+      - { series: 'livetier_stream_stopped{instance="b",stream="final"}', values: 0x30 1x60 }
+      - { series: 'livetier_origin_has_leader{instance="a"}', values: 1x91 }
+      - { series: 'livetier_origin_has_leader{instance="b"}', values: 1x91 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 5m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{ labels: '{alertname="LivetierStreamStopped"}', value: 1 }]
+
+  - interval: 10s
+    input_series:
       - { series: 'livetier_rejected_encoders', values: 0x30 1x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 5m, exp_samples: [] }

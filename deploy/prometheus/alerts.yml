@@ -110,6 +110,12 @@ groups:
         annotations:
           summary: The node reports a problem. Run livetier status.
 
+      - alert: LivetierStreamStopped
+        expr: max by (stream) (livetier_stream_stopped and on (instance) livetier_origin_has_leader == 1) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: A live stream gets no parts. Restart its encoder, or end the stream.
+
       - alert: LivetierEncoderRejected
         expr: livetier_rejected_encoders > 0
         labels: { severity: critical }

@@ -17,7 +17,7 @@ const POLL_TIMEOUT_MS = 5000;
 const SHARE_TOTAL = 10_000;
 
 /** @type {ClusterReport} */
-let report = { viewers: {}, streams: [], steering: null, nodes: [] };
+let report = { viewers: {}, streams: [], live_streams: [], outages: [], steering: null, nodes: [] };
 let selectedName = "";
 /** Whether the weight inputs have edits that a new report must not overwrite. */
 let hasEditedWeights = false;
@@ -28,14 +28,13 @@ async function pollReport() {
       signal: AbortSignal.timeout(POLL_TIMEOUT_MS),
     });
     if (!response.ok) throw new Error(`status ${response.status}`);
-    applyReport(await response.json());
+    const nextReport = await response.json();
     document.body.classList.remove("stale");
+    applyReport(nextReport);
   } catch (error) {
     document.body.classList.add("stale");
-    panels.renderUnknownHealth(report.nodes);
-    getElement("summary").dataset.health = "unreachable";
-    getElement("summary").textContent =
-      `No report from this origin (${error}). Every origin serves this dashboard.`;
+    panels.renderMissingReport(report.nodes, error);
+    selectNode(selectedName);
   }
   setTimeout(pollReport, POLL_INTERVAL_MS);
 }
@@ -104,8 +103,10 @@ function selectNode(name) {
     report.nodes[0];
   if (!node) return;
   selectedName = node.name;
+  const isStale = document.body.classList.contains("stale");
   panels.renderTopology(report.nodes, selectedName);
-  panels.renderNodeDetails(node);
+  panels.renderNodeDetails(node, isStale);
+  if (isStale) panels.renderUnknownHealth(report.nodes);
   getElement("drain").hidden = node.role !== "edge";
   getElement("drain").textContent = isSelectionDrained() ? "Return to service" : "Drain";
   updatePlayer();

@@ -28,13 +28,33 @@ export function renderSummary(report) {
       createElement("li", [createElement("strong", [node.name]), ` ${cause}`]),
     );
   });
-  const edges = report.nodes.filter((node) => node.role === "edge");
-  if (edges.length > 0 && edges.every((edge) => edge.health === "drained"))
-    problems.push(createElement("li", ["Every edge is drained."]));
-  getElement("problems").replaceChildren(...problems);
-  getElement("summary").textContent = `${readyCount} of ${report.nodes.length} nodes ready`;
-  getElement("summary").dataset.health = problems.length > 0 ? "warning" : "ready";
+  const outages = report.outages.map((outage) => createElement("li", [createFailure(outage)]));
+  getElement("problems").replaceChildren(...outages, ...problems);
+  const readiness = `${readyCount} of ${report.nodes.length} nodes ready`;
+  const summary = getElement("summary");
+  summary.textContent = outages.length > 0 ? `Outage: ${readiness}` : readiness;
+  summary.dataset.health = problems.length > 0 ? "warning" : "ready";
+  if (outages.length > 0) summary.dataset.health = "outage";
   getElement("update-time").textContent = `Updated ${new Date().toLocaleTimeString()}`;
+}
+
+/**
+ * Says that this origin sends no report, and links the dashboards of the others.
+ * @param {NodeReport[]} nodes Those of the last report.
+ * @param {unknown} error
+ */
+export function renderMissingReport(nodes, error) {
+  const summary = getElement("summary");
+  summary.textContent = `No report from this origin (${error})`;
+  // The links must survive each failed poll, so that a click is not lost.
+  if (summary.dataset.health === "unreachable") return;
+  summary.dataset.health = "unreachable";
+  const links = nodes
+    .filter((node) => node.role === "origin" && new URL(node.admin_url).origin !== location.origin)
+    .flatMap(({ name, admin_url }) => [" ", createElement("a", [name], { href: `${admin_url}/` })]);
+  getElement("problems").replaceChildren(
+    createElement("li", ["Every origin serves this dashboard.", ...links]),
+  );
 }
 
 /** @param {ClusterReport} report */
@@ -127,9 +147,12 @@ export function renderUnknownHealth(nodes) {
   }
 }
 
-/** @param {NodeReport} node */
-export function renderNodeDetails(node) {
-  const { status, rates } = node;
+/**
+ * @param {NodeReport} node
+ * @param {boolean} isStale Whether the origin has stopped sending reports.
+ */
+export function renderNodeDetails(node, isStale) {
+  const { status, rates } = isStale ? { status: null, rates: undefined } : node;
   const upstreams = status?.upstreams
     .filter((upstream) => upstream.active || !upstream.healthy)
     .map(
@@ -137,7 +160,7 @@ export function renderNodeDetails(node) {
         `${name} (${healthy ? formatDuration(round_trip_ms) : "no answer"})`,
     );
   const details = {
-    Health: [node.health, ...node.problems].join("\n"),
+    Health: isStale ? "unknown" : [node.health, ...node.problems].join("\n"),
     Location: node.provider ? `${node.region}, provider ${node.provider}` : node.region,
     Process: status && `version ${status.version}, up ${formatDuration(status.uptime_ms)}`,
     Viewers: status?.viewers?.toLocaleString(),
@@ -177,16 +200,22 @@ export function renderReplication(report) {
 
 /** @param {ClusterReport} report */
 export function renderEncoders(report) {
+  const stoppedStreams = new Set(
+    report.live_streams
+      .filter((stream) => stream.has_parts && stream.idle_ms >= stream.max_idle_ms)
+      .map((stream) => stream.name),
+  );
   const rows = report.nodes
     .flatMap(({ name, status }) => status?.encoders.map((encoder) => ({ name, ...encoder })) ?? [])
     .sort((left, right) => Number(!left.last_error) - Number(!right.last_error))
     .map((encoder) => {
       const isLive = (encoder.idle_ms ?? Infinity) < ENCODER_IDLE_WARNING_MS;
-      const activity = isLive ? "live" : `idle ${formatDuration(encoder.idle_ms)}`;
+      const idleText = `idle ${formatDuration(encoder.idle_ms)}`;
+      const activity = stoppedStreams.has(encoder.stream) ? createFailure(idleText) : idleText;
       return [
         encoder.stream,
         encoder.name,
-        encoder.last_error ? createFailure("rejected") : activity,
+        encoder.last_error ? createFailure("rejected") : isLive ? "live" : activity,
         formatQuantity(encoder.pending_parts),
         formatQuantity(encoder.rejected_requests),
       ];

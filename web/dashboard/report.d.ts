@@ -1,8 +1,10 @@
-// The reply to `GET /dashboard/report`. See src/report.rs, and status.rs in the node crate.
+// The reply to `GET /dashboard/report`. See report/mod.rs in the control crate, and status.rs in the node crate.
 
 export interface ClusterReport {
   viewers: Record<string, Record<string, number>>;
   streams: string[];
+  live_streams: { name: string; idle_ms: number; max_idle_ms: number; has_parts: boolean }[];
+  outages: string[];
   steering: {
     weights: Record<string, number>;
     shares: Record<string, number>;
@@ -18,6 +20,7 @@ export interface NodeReport {
   provider: string | null;
   url: string | null;
   http_url: string | null;
+  admin_url: string;
   health: "ready" | "drained" | "unready" | "unreachable";
   problems: string[];
   status: NodeStatus | null;

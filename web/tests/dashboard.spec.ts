@@ -21,7 +21,7 @@ test("the dashboard plays a stream, and shows a dead node and a rejected encoder
   page,
 }) => {
   cluster.startCommand(processes, "publish --stream dashboard --demo");
-  await expect(page.locator("#summary")).toHaveText("7 of 7 nodes ready");
+  await expect(page.locator("#summary")).toContainText("7 of 7 nodes ready");
   await expect(page.locator("#replication")).toContainText("leader");
   await page.getByLabel("Stream").selectOption("dashboard");
   await expect(page.frameLocator("#player").locator("#latency")).toHaveText(/^\d+\.\d\d s$/);
@@ -60,7 +60,7 @@ test("the controls steer and drain, with the admin token only", async ({ cluster
   await expect.poll(readPolicy).toMatchObject({ drained: [] });
 });
 
-test("text from a node is not markup, and a lost origin is reported", async ({ page }) => {
+test("text from a node is not markup, and a lost origin is reported", async ({ cluster, page }) => {
   const report = await (await page.request.get(`${page.url()}dashboard/report`)).json();
   const text = "<img src=x><b>disk</b>";
   report.nodes[0].problems = [text];
@@ -69,6 +69,15 @@ test("text from a node is not markup, and a lost origin is reported", async ({ p
   await page.route("**/dashboard/report", (route) => route.abort());
   await expect(page.locator("#summary")).toContainText("No report from this origin");
   await expect(page.locator("#tile-origin-2")).toHaveAttribute("data-health", "unknown");
+  await page.locator("#tile-edge-2").click();
+  // No retry, because the next failed poll would hide a wrong state.
+  expect(await page.locator("#tile-origin-2").getAttribute("data-health")).toBe("unknown");
+  await expect(page.locator("#node-details")).toContainText("unknown");
+  await expect(page.getByRole("link")).toHaveText(["origin-1", "origin-3"]);
+  await expect(page.getByRole("link", { name: "origin-3" })).toHaveAttribute(
+    "href",
+    `${cluster.getNode("origin-3").admin_url}/`,
+  );
   await page.unroute("**/dashboard/report");
   await expect(page.locator("#tile-origin-2")).toHaveAttribute("data-health", "ready");
 });
@@ -80,12 +89,10 @@ test("an out-of-range weight is refused with its cause", async ({ cluster, page 
   await expect(page.locator("#control-result")).toContainText(/weights\.a.*99999999999/);
 });
 
-test("the summary warns when every edge is drained", async ({ page }) => {
-  const report = await (await page.request.get(`${page.url()}dashboard/report`)).json();
-  for (const node of report.nodes) {
-    Object.assign(node, { health: node.role === "edge" ? "drained" : "ready", problems: [] });
-  }
-  await page.route("**/dashboard/report", (route) => route.fulfill({ json: report }));
-  await expect(page.getByLabel("Problems")).toHaveText("Every edge is drained.");
-  await expect(page.locator("#summary")).toHaveAttribute("data-health", "warning");
+test("the summary shows an outage when every edge is drained", async ({ cluster, page }) => {
+  for (const name of ["edge-1", "edge-2"]) await cluster.runCommand(`drain ${name}`);
+  await expect(page.getByLabel("Problems")).toContainText("Every edge is drained.");
+  await expect(page.locator("#summary")).toHaveAttribute("data-health", "outage");
+  for (const name of ["edge-1", "edge-2"]) await cluster.runCommand(`drain ${name} --undo`);
+  await expect(page.getByLabel("Problems")).not.toContainText("Every edge is drained.");
 });

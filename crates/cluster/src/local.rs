@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
-use livetier_node::{CONFIG_FILE_NAME, Config};
+use livetier_node::{CONFIG_FILE_NAME, Config, DRAINED_BODY};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep};
@@ -159,7 +159,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits until `/readyz` of the node `name` succeeds. Fails at once if its process exits.
+    /// Waits until the node `name` can serve, even if it is drained. Fails at once if its process exits.
     pub async fn wait_until_ready(&self, name: &str, timeout: Duration) -> Result<()> {
         let start = Instant::now();
         let url = self.config.find_node(name)?.admin_url() + "/readyz";
@@ -170,9 +170,14 @@ impl LocalCluster {
                 .timeout(READINESS_REQUEST_TIMEOUT)
                 .send()
                 .await;
+            let is_ready = match reply {
+                Ok(reply) if reply.status().is_success() => true,
+                Ok(reply) => reply.text().await.is_ok_and(|body| body == DRAINED_BODY),
+                Err(_) => false,
+            };
             if let Some(status) = self.process(name)?.try_wait()? {
                 break format!("exited with {status}");
-            } else if reply.is_ok_and(|reply| reply.status().is_success()) {
+            } else if is_ready {
                 return Ok(());
             } else if start.elapsed() > timeout {
                 break format!("is not ready after {timeout:?}");

@@ -2,6 +2,7 @@
 
 mod client;
 mod dashboard;
+mod outages;
 mod providers;
 mod report;
 mod spools;

@@ -109,6 +109,8 @@ impl Monitor {
             .relay
             .read_timeline(|_, timeline| timeline.steering().clone())
             .unwrap_or_default();
+        let is_drained = policy.drained.contains(&self.context.node().name);
+        self.context.set_drained(is_drained);
         let table = self.relay.watch_load_table().borrow().clone();
         let table = table.filter(|table| table.received_at.elapsed() < MAX_TABLE_AGE);
         let reports = HealthReports {

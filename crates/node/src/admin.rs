@@ -27,11 +27,7 @@ pub(crate) fn build_admin_router(context: NodeContext) -> Router {
 }
 
 async fn get_readiness(State(context): State<NodeContext>) -> (StatusCode, &'static str) {
-    if context.is_ready() {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
-    }
+    context.get_readiness_reply()
 }
 
 async fn get_metrics(State(context): State<NodeContext>) -> Response {

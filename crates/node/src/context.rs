@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use axum::Router;
+use http::StatusCode;
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::{
     metrics::gauge::Gauge,
@@ -23,6 +24,9 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Config, NodeConfig, Role, reload::NODE_ENTRY_SUBJECT, status::NodeStatus, tls::NodeTls,
 };
+
+/// The body of `/readyz` at a node that can serve, but is drained.
+pub const DRAINED_BODY: &str = "drained\n";
 
 /// The state that a role shares with the admin listener and the reloader. Clones share it.
 #[derive(Clone)]
@@ -37,6 +41,7 @@ struct SharedState {
     tls: NodeTls,
     registry: Mutex<Registry>,
     is_ready: AtomicBool,
+    is_drained: AtomicBool,
     /// The error of each subject whose latest reload failed.
     reload_errors: Mutex<BTreeMap<&'static str, String>>,
     reload_failed: Gauge,
@@ -76,6 +81,7 @@ impl NodeContext {
             reload_errors: Mutex::default(),
             reload_failed,
             is_ready: AtomicBool::new(false),
+            is_drained: AtomicBool::new(false),
             status_sources: Mutex::default(),
             admin_routes: Mutex::default(),
             shutdown: CancellationToken::new(),
@@ -119,7 +125,7 @@ impl NodeContext {
         self.0.registry.lock()
     }
 
-    /// Sets the answer of `/readyz`. A node starts as not ready.
+    /// Sets whether the role can serve. A node starts as not ready.
     pub fn set_ready(&self, is_ready: bool) {
         if self.0.is_ready.swap(is_ready, Ordering::Relaxed) != is_ready {
             tracing::info!(is_ready, "readiness changed");
@@ -131,6 +137,22 @@ impl NodeContext {
         self.0.is_ready.load(Ordering::Relaxed)
             && !self.0.shutdown.is_cancelled()
             && self.0.tls.check_https_certificate().is_ok()
+    }
+
+    /// Sets whether the operator has drained this node, which then fails `/readyz` but can serve.
+    pub fn set_drained(&self, is_drained: bool) {
+        self.0.is_drained.store(is_drained, Ordering::Relaxed);
+    }
+
+    /// Returns the status and the body of the reply to `GET /readyz`.
+    pub fn get_readiness_reply(&self) -> (StatusCode, &'static str) {
+        if !self.is_ready() {
+            (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+        } else if self.0.is_drained.load(Ordering::Relaxed) {
+            (StatusCode::SERVICE_UNAVAILABLE, DRAINED_BODY)
+        } else {
+            (StatusCode::OK, "ready\n")
+        }
     }
 
     /// Reports the result of reloading `subject` in the status, the metrics and the log.

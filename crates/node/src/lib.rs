@@ -26,7 +26,7 @@ pub use client::ClusterAccess;
 pub use config::{
     CONFIG_FILE_NAME, CONFIG_VERSION, Config, Listener, NodeConfig, Role, read_text_file,
 };
-pub use context::NodeContext;
+pub use context::{DRAINED_BODY, NodeContext};
 pub use error_streak::ErrorStreak;
 pub use files::{Durability, inherit_owner, replace_file};
 pub use log_queue::flush_logs;

@@ -1,10 +1,17 @@
 //! The metrics of every role, and the Prometheus text format.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::{
-    encoding::text::encode_registry, metrics::gauge::ConstGauge, registry::Registry,
+    encoding::text::encode_registry,
+    metrics::{
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
+    registry::Registry,
 };
 
-use crate::NodeContext;
+use crate::{NodeContext, status::LiveStreamStatus};
 
 /// Returns the body of `/metrics`.
 pub(crate) fn encode_metrics(context: &NodeContext) -> Result<String, std::fmt::Error> {
@@ -21,7 +28,7 @@ fn collect_common_metrics(context: &NodeContext) -> Registry {
         .filter(|encoder| encoder.last_error.is_some() && !encoder.is_outage)
         .count();
     for (name, help, value) in [
-        ("ready", "Whether /readyz succeeds", status.ready.into()),
+        ("ready", "Whether the node can serve", status.ready.into()),
         (
             "warnings",
             "Conditions in the node's status that need an operator",
@@ -40,6 +47,7 @@ fn collect_common_metrics(context: &NodeContext) -> Registry {
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    register_stream_metrics(&mut registry, &status.live_streams);
     let labels = [
         ("name", node.name.clone()),
         ("role", node.role.to_string()),
@@ -59,6 +67,28 @@ fn collect_common_metrics(context: &NodeContext) -> Registry {
             ConstGauge::new(1),
         );
     registry
+}
+
+fn register_stream_metrics(registry: &mut Registry, streams: &[LiveStreamStatus]) {
+    let idle_seconds = Family::<_, Gauge<f64, AtomicU64>>::default();
+    let stopped = Family::<_, Gauge>::default();
+    for stream in streams {
+        let labels = [("stream", stream.name.clone())];
+        (idle_seconds.get_or_create(&labels)).set(stream.idle_ms as f64 / 1e3);
+        (stopped.get_or_create(&labels)).set(stream.has_stopped().into());
+    }
+    if !streams.is_empty() {
+        registry.register(
+            "stream_idle_seconds",
+            "The time since the last part of a stream that has not ended",
+            idle_seconds,
+        );
+        registry.register(
+            "stream_stopped",
+            "1 if a stream that has not ended no longer gets parts",
+            stopped,
+        );
+    }
 }
 
 /// Encodes `registry` in the Prometheus text format, version 0.0.4.

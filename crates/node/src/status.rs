@@ -26,6 +26,8 @@ pub struct NodeStatus {
     pub lag_ms: Option<u64>,
     /// The names of the streams in the node's timeline.
     pub streams: Vec<String>,
+    /// An origin's streams that have not ended.
+    pub live_streams: Vec<LiveStreamStatus>,
     /// The viewers that an edge is serving now.
     pub viewers: Option<u64>,
     /// Requests from viewers, downstream nodes or publishers.
@@ -42,6 +44,30 @@ pub struct NodeStatus {
     pub encoders: Vec<EncoderStatus>,
     /// Conditions that need an operator, such as a full disk. One sentence each.
     pub warnings: Vec<String>,
+}
+
+/// Whether a stream that has not ended advances.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LiveStreamStatus {
+    pub name: String,
+    /// The time since the last part, or else since the creation, by the origins' replicated clock.
+    pub idle_ms: u64,
+    /// The value of `idle_ms` from which the stream is overdue.
+    pub max_idle_ms: u64,
+    pub has_parts: bool,
+}
+
+impl LiveStreamStatus {
+    /// Whether the stream has been idle for longer than a running encoder explains.
+    pub fn is_overdue(&self) -> bool {
+        self.idle_ms >= self.max_idle_ms
+    }
+
+    /// Whether the stream had parts, and is overdue. One may be created long before its encoder starts.
+    pub fn has_stopped(&self) -> bool {
+        self.has_parts && self.is_overdue()
+    }
 }
 
 /// The part cache of a shield or an edge. Each lookup is a hit, a collapsed miss or a fill.
@@ -75,6 +101,8 @@ pub struct ReplicationStatus {
     /// For example `leader`, `follower` or `catching_up`.
     pub state: String,
     pub leader: Option<String>,
+    /// Whether the origin has recently completed a read through the leader.
+    pub has_quorum: bool,
     /// Committed parts whose bytes this origin still has to copy from a peer.
     pub missing_parts: u64,
     pub repaired_parts: u64,

@@ -2,12 +2,37 @@
 
 use std::{collections::HashMap, time::Instant};
 
-use livetier_node::{ErrorStreak, status::EncoderStatus};
+use livetier_node::status::{EncoderStatus, LiveStreamStatus};
+use livetier_sequencer::Sequencer;
 use livetier_timeline::{Epoch, Record, Timeline};
 use parking_lot::Mutex;
 
 /// With this length, the errors of all streams fit into the 1 MiB of a status reply.
 const MAX_ERROR_BYTES: usize = 256;
+
+/// A stream is overdue after this time without a part, which covers an encoder's restart.
+const MAX_IDLE_MS: u64 = 10_000;
+/// An encoder that uploads whole segments may also be silent for this many target durations.
+const MAX_IDLE_TARGET_DURATIONS: u64 = 2;
+
+/// Returns the activity of each stream that has not ended.
+pub(crate) fn list_live_streams(sequencer: &Sequencer) -> Vec<LiveStreamStatus> {
+    let timeline = sequencer.timeline();
+    let streams = timeline.streams();
+    streams
+        .filter(|stream| !stream.ended && !timeline.is_superseded(stream))
+        .filter_map(|stream| {
+            let progress = sequencer.get_progress(stream.epoch)?;
+            let target_duration_ms = 1000 * u64::from(stream.definition.target_duration_s);
+            Some(LiveStreamStatus {
+                name: stream.name.to_string(),
+                idle_ms: progress.idle_ms,
+                max_idle_ms: MAX_IDLE_MS.max(MAX_IDLE_TARGET_DURATIONS * target_duration_ms),
+                has_parts: progress.end_date_us.is_some(),
+            })
+        })
+        .collect()
+}
 
 #[derive(Default)]
 pub(crate) struct EncoderMonitor(Mutex<HashMap<Epoch, Activity>>);
@@ -17,7 +42,6 @@ struct Activity {
     last_part_at: Option<Instant>,
     rejected_count: u64,
     last_error: Option<String>,
-    streak: ErrorStreak,
 }
 
 impl EncoderMonitor {
@@ -38,7 +62,6 @@ impl EncoderMonitor {
         let mut streams = self.0.lock();
         let activity = streams.entry(epoch).or_default();
         activity.rejected_count += 1;
-        activity.streak.record_error(Instant::now());
         let error = &error[..error.floor_char_boundary(MAX_ERROR_BYTES)];
         activity.last_error = Some(error.replace(char::is_control, " "));
     }
@@ -56,7 +79,6 @@ impl EncoderMonitor {
                     .map(|time| time.elapsed().as_millis() as u64),
                 rejected_requests: activity.rejected_count,
                 last_error: activity.last_error,
-                has_lasting_errors: activity.streak.is_lasting(Instant::now()),
                 ..EncoderStatus::default()
             }
         });

@@ -7,7 +7,7 @@ use livetier_node::status::{NodeStatus, ReplicationStatus};
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::Origin;
+use crate::{Origin, encoders::list_live_streams};
 
 pub(crate) const WAITING_PHASES: [Phase; 2] = [Phase::AwaitingPeers, Phase::MajorityLost];
 const READINESS_INTERVAL: Duration = Duration::from_millis(50);
@@ -78,6 +78,7 @@ fn fill_report(origin: &Origin, report: &mut NodeStatus) {
     report.encoders = origin
         .encoders
         .list_encoders(timeline, status.phase == Phase::Leader);
+    report.live_streams = list_live_streams(&state.sequencer);
     drop(state);
     report.requests = metrics.requests.get();
     report.shed_requests = metrics.shed_uploads.get();
@@ -85,6 +86,7 @@ fn fill_report(origin: &Origin, report: &mut NodeStatus) {
     report.replication = Some(ReplicationStatus {
         state: format_phase(status.phase).into(),
         leader: status.leader.map(|id| origin.peers.get_name(id).into()),
+        has_quorum: origin.log.has_quorum(),
         missing_parts: metrics.missing_parts.get() as u64,
         repaired_parts: metrics.repaired_parts.get(),
         stored_bytes: metrics.stored_bytes.get() as u64,

@@ -20,9 +20,12 @@ const HEADER: [&str; 10] = [
 pub struct Arguments {
     #[command(flatten)]
     location: ClusterLocation,
-    /// Exit with status 1 unless every node is ready or drained, and no stream is stuck or has a silent track
+    /// Exit with status 1 unless every node is ready or drained, some edge takes viewers, and every live stream advances
     #[arg(long)]
     check: bool,
+    /// Like --check, but judge only the nodes, as a rolling restart needs
+    #[arg(long, conflicts_with = "check")]
+    check_nodes: bool,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -50,7 +53,8 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         arguments.location.config_path().display()
     );
     Ok(Outcome::from_success(
-        report.is_healthy() || !arguments.check,
+        (report.is_healthy() || !arguments.check)
+            && (report.has_healthy_nodes() || !arguments.check_nodes),
     ))
 }
 
@@ -130,6 +134,7 @@ fn summarize_report(report: &ClusterReport) -> Vec<String> {
             viewers.join(", ")
         ));
     }
+    lines.extend((report.outages.iter()).map(|outage| format!("Outage: {outage}")));
     for node in &report.nodes {
         lines.extend(
             node.problems

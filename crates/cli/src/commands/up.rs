@@ -226,14 +226,16 @@ async fn report_exit(name: &str, process: Arc<Process>, spec: ProcessSpec) -> Re
 fn print_addresses(cluster: &LocalCluster, has_demo: bool) -> Result<()> {
     let edge_url = find_http_url(cluster, Role::Edge);
     let gateway_url = find_http_url(cluster, Role::Gateway);
-    let dashboard_url = cluster.config().nodes[0].admin_url();
+    let origins = cluster.config().nodes_with_role(Role::Origin);
+    let dashboard_urls =
+        Vec::from_iter(origins.map(|origin| origin.admin_url() + "/")).join(" or ");
     let descriptor_path = cluster.directory().join(DESCRIPTOR_FILE_NAME);
     let stream = if has_demo { DEMO_STREAM } else { "STREAM" };
     print_line(format_args!(
         "The cluster is ready. Press Ctrl-C to stop it.
 
   Player       {edge_url}/?stream={stream}&steering&dvr
-  Dashboard    {dashboard_url}/
+  Dashboard    {dashboard_urls}
   Playlist     {edge_url}/live/{stream}/master.m3u8
   CMAF ingest  {gateway_url}/v1/cmaf/STREAM/manifest.mpd
   Tokens       {}",

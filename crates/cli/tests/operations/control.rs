@@ -76,6 +76,53 @@ async fn steering_and_draining_work_with_one_origin_paused() {
 }
 
 #[tokio::test]
+async fn stopped_stream_is_an_outage_also_after_a_restart_of_the_origins() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(1, 1)).await;
+    let publisher = cluster.spawn_command(&["publish", "--stream=final", "--demo"]);
+    wait_for_report(&cluster, |report| {
+        report.live_streams.iter().any(|stream| stream.has_parts)
+    })
+    .await;
+    drop(publisher);
+    for name in ["origin-1", "origin-2", "origin-3"] {
+        cluster.kill_node(name).await.unwrap();
+        cluster.restart_node(name).await;
+    }
+    wait_for_report(&cluster, |report| {
+        let is_stopped = |outage: &String| outage.starts_with("Stream \"final\" has had no part");
+        report.has_healthy_nodes() && report.outages.iter().any(is_stopped)
+    })
+    .await;
+    let check = cluster.run_command(&["status", "--check"]).await;
+    assert_eq!(check.status.code(), Some(1));
+    wait_until("the metrics report the stream", async || {
+        let metrics = cluster.fetch_metrics("origin-2").await;
+        metrics.contains("livetier_stream_stopped{stream=\"final\"} 1")
+            && metrics.contains("livetier_stream_idle_seconds{stream=\"final\"}")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn drained_edge_fails_its_readiness_check_and_still_starts() {
+    let cluster = TestCluster::start(PROGRAM, Topology::new(1, 2)).await;
+    let url = cluster.node("edge-1").admin_url() + "/readyz";
+    let wait_for_status = async |expected| {
+        wait_until("/readyz follows the drain", async || {
+            crate::fetch_status_code(cluster.client().get(&url)).await == expected
+        })
+        .await
+    };
+    parse_output(cluster.run_command(&["drain", "edge-1", "--json"]).await);
+    wait_for_status(503).await;
+    cluster.kill_node("edge-1").await.unwrap();
+    cluster.restart_node("edge-1").await;
+    let arguments = ["drain", "edge-1", "--undo", "--json"];
+    parse_output(cluster.run_command(&arguments).await);
+    wait_for_status(200).await;
+}
+
+#[tokio::test]
 async fn mistakes_are_usage_errors_that_name_the_cause() {
     let cluster = TestCluster::create(PROGRAM, Topology::new(1, 2), |_| {});
     for (command, expected) in [

@@ -2,20 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livetier_node::{NodeConfig, Role, status::NodeStatus};
+use livetier_node::{
+    NodeConfig, Role,
+    status::{LiveStreamStatus, NodeStatus},
+};
 use livetier_timeline::SteeringPolicy;
 use serde::{Deserialize, Serialize};
 
-type ChecksumGetter = fn(&NodeStatus) -> Option<&String>;
+use crate::outages::list_outages;
 
-/// A live stream with lasting errors is stuck once it has had no part for this long.
-const MAX_IDLE_MS: u64 = 10_000;
+type ChecksumGetter = fn(&NodeStatus) -> Option<&String>;
 
 /// The access rules and addresses that must be equal on all nodes that report them.
 const ACCESS_CHECKSUMS: [(&str, ChecksumGetter); 3] = [
     ("tokens or protected_streams", |status| {
-        // A node of release 0.1.0 reports none.
-        Some(&status.access_checksum).filter(|checksum| !checksum.is_empty())
+        Some(&status.access_checksum)
     }),
     ("addresses of the origins", |status| {
         status.origin_addresses.as_ref()
@@ -33,6 +34,10 @@ pub struct ClusterReport {
     pub streams: BTreeSet<String>,
     /// `None` if no origin reported a policy.
     pub steering: Option<SteeringPolicy>,
+    /// The streams that have not ended, as the most current origin reports them.
+    pub live_streams: Vec<LiveStreamStatus>,
+    /// What keeps viewers from playing now. One sentence each.
+    pub outages: Vec<String>,
     pub nodes: Vec<NodeReport>,
 }
 
@@ -45,6 +50,7 @@ pub struct NodeReport {
     pub provider: Option<String>,
     pub url: Option<String>,
     pub http_url: Option<String>,
+    pub admin_url: String,
     pub health: Health,
     /// Why the node is unreachable, or its warnings and encoder errors.
     pub problems: Vec<String>,
@@ -73,7 +79,8 @@ impl ClusterReport {
             .filter(|node| node.role == Role::Origin)
             .filter_map(|node| node.status.as_ref());
         let newest = origins
-            .max_by_key(|status| status.sequence)
+            // The replicated clock of an origin outside the quorum stands still.
+            .max_by_key(|status| (status.sequence, status.ready))
             .cloned()
             .unwrap_or_default();
         let steering: Option<SteeringPolicy> = newest
@@ -105,18 +112,24 @@ impl ClusterReport {
             viewers,
             streams: newest.streams.into_iter().collect(),
             steering,
+            outages: list_outages(&nodes, &newest.live_streams),
+            live_streams: newest.live_streams,
             nodes,
         }
     }
 
-    /// Whether every node is ready or deliberately drained, all use the same configuration, and no
-    /// stream is degraded or stuck.
+    /// Whether the nodes are healthy, there is no outage, and no stream is degraded.
     pub fn is_healthy(&self) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
-        let has_degraded_stream = statuses
-            .clone()
-            .flat_map(|status| &status.encoders)
-            .any(|encoder| encoder.is_degraded);
+        let mut encoders = statuses.flat_map(|status| &status.encoders);
+        self.has_healthy_nodes()
+            && self.outages.is_empty()
+            && !encoders.any(|encoder| encoder.is_degraded)
+    }
+
+    /// Whether every node is ready or deliberately drained, and all use the same configuration.
+    pub fn has_healthy_nodes(&self) -> bool {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
         let has_equal_access = ACCESS_CHECKSUMS.iter().all(|(_, get_checksum)| {
             let checksums: BTreeSet<_> = statuses.clone().filter_map(get_checksum).collect();
             checksums.len() <= 1
@@ -126,31 +139,6 @@ impl ClusterReport {
             .all(|node| matches!(node.health, Health::Ready | Health::Drained))
             && statuses.into_iter().all(|status| !status.has_reload_failed)
             && has_equal_access
-            && !has_degraded_stream
-            && !self.has_stuck_stream()
-    }
-
-    /// Whether some node keeps refusing the encoder of a live stream that does not advance.
-    fn has_stuck_stream(&self) -> bool {
-        let list_encoders = |role| {
-            let nodes = self.nodes.iter().filter(move |node| node.role == role);
-            nodes
-                .flat_map(|node| &node.status)
-                .flat_map(|status| &status.encoders)
-        };
-        let is_idle = |stream: &String| {
-            // Origins report only live streams, and one that has restarted may not know the time.
-            let mut reports = list_encoders(Role::Origin)
-                .filter(|other| other.stream == *stream)
-                .peekable();
-            reports.peek().is_some()
-                && reports
-                    .filter_map(|other| other.idle_ms)
-                    .all(|idle_ms| idle_ms >= MAX_IDLE_MS)
-        };
-        list_encoders(Role::Origin)
-            .chain(list_encoders(Role::Gateway))
-            .any(|encoder| encoder.has_lasting_errors && is_idle(&encoder.stream))
     }
 }
 
@@ -196,6 +184,7 @@ impl NodeReport {
             provider: node.provider.clone(),
             url: node.https_url(),
             http_url: node.http_url(),
+            admin_url: node.admin_url(),
             health,
             problems,
             status: status.ok(),
@@ -220,97 +209,4 @@ fn list_problems(status: &NodeStatus) -> Vec<String> {
 }
 
 #[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    #[test]
-    fn drained_edge_that_is_unready_has_a_problem() {
-        for (health, expected) in [("ready", &[][..]), ("unready", &["drained and not ready"])] {
-            let policy = SteeringPolicy {
-                drained: ["edge".into()].into(),
-                ..Default::default()
-            };
-            let nodes = json!([
-                {
-                    "name": "origin", "role": "origin", "region": "default", "health": "ready",
-                    "problems": [], "status": {"steering": policy},
-                },
-                {
-                    "name": "edge", "role": "edge", "region": "default", "provider": "a",
-                    "health": health, "problems": [], "status": {},
-                },
-            ]);
-            let report = ClusterReport::new(serde_json::from_value(nodes).unwrap());
-            assert_eq!(report.nodes[1].health, Health::Drained);
-            assert_eq!(report.nodes[1].problems, expected);
-        }
-    }
-
-    #[test]
-    fn refused_encoder_fails_the_check_only_while_its_live_stream_is_idle() {
-        for (live_stream, idle_ms, has_lasting_errors, is_healthy) in [
-            ("final", Some(10_000), true, false),
-            ("final", None, true, false),
-            ("final", Some(300), true, true),
-            ("final", Some(10_000), false, true),
-            ("other", Some(10_000), true, true),
-        ] {
-            let nodes = json!([
-                {
-                    "name": "origin", "role": "origin", "region": "default", "health": "ready",
-                    "problems": [],
-                    "status": {"encoders": [{"stream": live_stream, "idle_ms": idle_ms}]},
-                },
-                {
-                    "name": "gateway", "role": "gateway", "region": "default", "health": "ready",
-                    "problems": [],
-                    "status": {
-                        "encoders": [{"stream": "final", "has_lasting_errors": has_lasting_errors}],
-                    },
-                },
-            ]);
-            let report = ClusterReport::new(serde_json::from_value(nodes.clone()).unwrap());
-            assert_eq!(report.is_healthy(), is_healthy, "{nodes}");
-        }
-    }
-
-    #[test]
-    fn node_with_other_tokens_fails_the_check() {
-        assert_difference_fails_the_check("access_checksum");
-    }
-
-    #[test]
-    fn edge_with_other_playback_keys_fails_the_check() {
-        assert_difference_fails_the_check("playback_keys_checksum");
-    }
-
-    #[test]
-    fn node_without_a_checksum_does_not_have_other_tokens() {
-        let nodes = ["a", ""].map(|checksum| create_ready_node("access_checksum", checksum));
-        assert!(ClusterReport::new(nodes.into()).is_healthy());
-    }
-
-    fn create_ready_node(field: &str, checksum: &str) -> NodeReport {
-        let node = json!({
-            "name": "node", "role": "origin", "region": "default", "health": "ready",
-            "problems": [], "status": {field: checksum},
-        });
-        serde_json::from_value(node).unwrap()
-    }
-
-    fn assert_difference_fails_the_check(field: &str) {
-        let create_node = |checksum| create_ready_node(field, checksum);
-        assert!(ClusterReport::new(["a", "a"].map(create_node).into()).is_healthy());
-        let report = ClusterReport::new(["a", "b", "a"].map(create_node).into());
-        assert!(!report.is_healthy());
-        assert!(
-            report
-                .nodes
-                .iter()
-                .map(|node| node.problems.len())
-                .eq([0, 1, 0])
-        );
-    }
-}
+mod tests;

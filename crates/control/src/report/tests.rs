@@ -1,0 +1,110 @@
+use serde_json::{Value, json};
+
+use super::*;
+
+const ORIGIN_INDICES: [usize; 3] = [0, 1, 2];
+const EDGE_INDICES: [usize; 2] = [3, 4];
+const GATEWAY_INDEX: usize = 5;
+
+/// Returns the report of a healthy cluster, after `change` has edited the JSON of its nodes.
+fn create_report(change: impl FnOnce(&mut [Value])) -> ClusterReport {
+    let roles = ["origin", "origin", "origin", "edge", "edge", "gateway"];
+    let mut nodes = Vec::from_iter(roles.iter().enumerate().map(|(index, &role)| {
+        json!({
+            "name": format!("{role}-{index}"), "role": role, "region": "default",
+            "provider": (role == "edge").then_some("a"), "admin_url": "", "health": "ready",
+            "problems": [],
+            "status": {"replication": (role == "origin").then(|| json!({"has_quorum": true}))},
+        })
+    }));
+    change(&mut nodes);
+    ClusterReport::new(serde_json::from_value(nodes.into()).unwrap())
+}
+
+fn set_origin_field(nodes: &mut [Value], field: &str, value: Value) {
+    for index in ORIGIN_INDICES {
+        nodes[index]["status"][field] = value.clone();
+    }
+}
+
+fn drain_edges(nodes: &mut [Value], names: &[&str]) {
+    let policy = SteeringPolicy {
+        drained: names.iter().map(|&name| name.into()).collect(),
+        ..Default::default()
+    };
+    set_origin_field(nodes, "steering", json!(policy));
+}
+
+#[test]
+fn drained_edge_that_is_unready_has_a_problem() {
+    for (health, expected) in [("ready", &[][..]), ("unready", &["drained and not ready"])] {
+        let report = create_report(|nodes| {
+            drain_edges(nodes, &["edge-3"]);
+            nodes[EDGE_INDICES[0]]["health"] = health.into();
+        });
+        assert_eq!(report.nodes[EDGE_INDICES[0]].health, Health::Drained);
+        assert_eq!(report.nodes[EDGE_INDICES[0]].problems, expected);
+        assert!(report.is_healthy());
+    }
+}
+
+#[test]
+fn cluster_without_an_edge_in_service_has_an_outage() {
+    let report = create_report(|nodes| drain_edges(nodes, &["edge-3", "edge-4"]));
+    assert_eq!(report.outages, ["Every edge is drained."]);
+    assert!(!report.is_healthy() && report.has_healthy_nodes());
+
+    let report = create_report(|nodes| {
+        drain_edges(nodes, &["edge-3"]);
+        nodes[EDGE_INDICES[1]]["health"] = "unready".into();
+    });
+    assert_eq!(report.outages, ["No edge takes new viewers."]);
+}
+
+#[test]
+fn only_the_loss_of_two_origins_is_an_outage() {
+    for (lost_count, expected_count) in [(1, 0), (2, 1)] {
+        let report = create_report(|nodes| {
+            for node in &mut nodes[..lost_count] {
+                node["status"]["replication"]["has_quorum"] = false.into();
+            }
+        });
+        assert_eq!(report.outages.len(), expected_count);
+    }
+}
+
+#[test]
+fn overdue_stream_fails_the_check_if_it_had_parts_or_is_refused() {
+    for (idle_ms, has_parts, refused_stream, is_healthy) in [
+        (10_000, true, "other", false),
+        (10_000, true, "final", false),
+        (10_000, false, "final", false),
+        (10_000, false, "other", true),
+        (9_999, true, "final", true),
+    ] {
+        let stream = json!({
+            "name": "final", "idle_ms": idle_ms, "max_idle_ms": 10_000, "has_parts": has_parts,
+        });
+        let report = create_report(|nodes| {
+            set_origin_field(nodes, "live_streams", json!([stream]));
+            nodes[GATEWAY_INDEX]["status"]["encoders"] =
+                json!([{"stream": refused_stream, "last_error": "invalid token"}]);
+        });
+        assert_eq!(report.is_healthy(), is_healthy, "{stream} {refused_stream}");
+        assert!(report.has_healthy_nodes());
+    }
+}
+
+#[test]
+fn node_with_other_tokens_or_playback_keys_fails_the_check() {
+    for field in ["access_checksum", "playback_keys_checksum"] {
+        let report = create_report(|nodes| {
+            for (index, node) in nodes.iter_mut().enumerate() {
+                node["status"][field] = if index == 1 { "b" } else { "a" }.into();
+            }
+        });
+        assert!(!report.has_healthy_nodes() && !report.is_healthy());
+        let problem_counts = report.nodes.iter().map(|node| node.problems.len());
+        assert!(problem_counts.eq([0, 1, 0, 0, 0, 0]));
+    }
+}
