@@ -61,7 +61,8 @@ macro_rules! define_metrics {
 
 define_metrics! {
     OnTimePercent, AtLeast, Some(99.9), "Due parts verified within 1 s of their scheduled send, in the worst 10 s";
-    StallFreePercent, AtLeast, Some(99.5), "Viewers who never stalled";
+    StallFreePercent, AtLeast, Some(99.5), "Judged viewers who never stalled, except while their own edge was faulty";
+    AllStallFreePercent, AtLeast, None, "All viewers who never stalled, those of faulty edges and of unjudged groups included";
     BitratePercent, AtLeast, Some(97.0), "Bitrate delivered, over the viewers' ceilings";
     JoinP50Ms, AtMost, Some(500.0), "Median time from arrival to playable audio and video";
     JoinP99Ms, AtMost, Some(2000.0), "Time from arrival to playable audio and video, p99";

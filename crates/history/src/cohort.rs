@@ -47,6 +47,9 @@ define_counters! {
         refused_viewers: u64,
         /// Viewers that stalled at least once.
         stalled_viewers: u64,
+        /// Viewers whose first stall was in this cohort. Unlike `stalled_viewers`, the sum over cohorts
+        /// counts each viewer once. It is 0 in older files.
+        first_stalled_viewers: u64,
         /// Viewers that fell back from low latency to whole segments.
         fallback_viewers: u64,
         /// The total length of stalls.

@@ -39,8 +39,12 @@ pub fn measure_run(context: &Context, usage: &[ProcessUsage]) -> MetricValues {
     let audits = context.evidence.audits.iter();
     let audited =
         audits.filter_map(|audit| compute_percent(audit.audited_parts, audit.window_parts));
-    let refusals = context.evidence.history.merge_cohorts(|_| true).refusal_us;
+    let all_viewers = context.evidence.history.merge_cohorts(|_| true);
     let candidates = vec![
+        (
+            Metric::AllStallFreePercent,
+            compute_all_stall_free_percent(&all_viewers),
+        ),
         (
             Metric::StalledDisplacedViewers,
             (audience.arrived_viewers > 0).then_some(displaced.stalled_viewers as f64),
@@ -53,7 +57,10 @@ pub fn measure_run(context: &Context, usage: &[ProcessUsage]) -> MetricValues {
             Metric::ResumeAfterSilenceP99Ms,
             get_quantile_ms(&displaced.resume_after_silence_us, 0.99),
         ),
-        (Metric::RefusalP99Ms, get_quantile_ms(&refusals, 0.99)),
+        (
+            Metric::RefusalP99Ms,
+            get_quantile_ms(&all_viewers.refusal_us, 0.99),
+        ),
         (
             Metric::PlaylistTrailParts,
             measure_largest_trail(context).map(|count| count as f64),
@@ -146,6 +153,19 @@ pub fn find_measured_period(context: &Context) -> Interval {
     Interval::new(
         start_us.unwrap_or(context.span.start_us),
         context.span.end_us,
+    )
+}
+
+/// A viewer who waited and never played counts as stalled, and one who was refused does not count.
+fn compute_all_stall_free_percent(cohort: &Cohort) -> Option<f64> {
+    // An older history has only the count in which a viewer appears once for each cohort.
+    let stalled_count = match cohort.first_stalled_viewers {
+        0 => cohort.stalled_viewers,
+        count => count,
+    };
+    compute_percent(
+        cohort.joined_viewers.saturating_sub(stalled_count),
+        cohort.joined_viewers + cohort.unjoined_viewers,
     )
 }
 

@@ -147,6 +147,13 @@ fn build_stall_chart(context: &Context) -> Chart {
             builder.add_count(name, second, counts.stalls as f64);
         }
     }
+    let cohorts = context.evidence.history.cohorts.iter();
+    for (key, cohort) in cohorts.filter(|(key, _)| !key.judged) {
+        let name = format!("{} (unjudged)", key.group);
+        for (&second, counts) in &cohort.seconds {
+            builder.add_count(&name, second, counts.stalls as f64);
+        }
+    }
     builder.build_chart("Stalls", "per second")
 }
 

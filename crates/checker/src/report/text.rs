@@ -8,8 +8,12 @@ use crate::gates::Metric;
 const MAX_PRINTED_PROOFS: usize = 3;
 
 /// The measurements that head the report, with their labels.
-pub const HEADLINE_METRICS: [(Metric, &str); 7] = [
+pub const HEADLINE_METRICS: [(Metric, &str); 8] = [
     (Metric::MeanViewers, "viewers"),
+    (
+        Metric::AllStallFreePercent,
+        "% of all viewers never stalled",
+    ),
     (Metric::EdgeGbitPerS, "Gbit/s"),
     (Metric::EdgeRequestsPerS, "requests/s"),
     (Metric::LagP50Ms, "ms lag p50"),
@@ -64,6 +68,12 @@ impl Status {
 
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        // The verdict heads the text for a reader of a file, and ends it for one at a terminal.
+        let verdict = format!("{}: {}", self.name, self.verdict.to_label(true));
+        writeln!(formatter, "{verdict}")?;
+        for reason in &self.reasons {
+            writeln!(formatter, "{reason}")?;
+        }
         for promise in &self.promises {
             let (id, label) = (
                 promise.id.to_string(),
@@ -99,15 +109,10 @@ impl Display for Report {
             ))
         });
         writeln!(formatter, "{}", headlines.collect::<Vec<_>>().join(", "))?;
-        for line in self
-            .notes
-            .iter()
-            .chain(&self.exclusions)
-            .chain(&self.reasons)
-        {
+        for line in self.notes.iter().chain(&self.exclusions) {
             writeln!(formatter, "{line}")?;
         }
-        write!(formatter, "{}: {}", self.name, self.verdict.to_label(true))
+        write!(formatter, "{verdict}")
     }
 }
 

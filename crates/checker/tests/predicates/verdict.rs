@@ -352,6 +352,39 @@ fn missing_or_unmatched_history_fails_the_run() {
 }
 
 #[test]
+fn stall_figure_and_chart_cover_displaced_and_unjudged_viewers() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::Pause, "edge-2", [3000, 4000]);
+    let live = add_cohort(&mut fixture, "live", None, 100);
+    (live.stalled_viewers, live.first_stalled_viewers) = (2, 2);
+    // One of these viewers stalls again later, and is among the two above.
+    let displaced = add_cohort(&mut fixture, "live", Some("edge-2"), 0);
+    (displaced.stalled_viewers, displaced.first_stalled_viewers) = (9, 8);
+    let key = CohortKey {
+        group: "rewinders".into(),
+        judged: false,
+        failed_edge: None,
+    };
+    let second = fixture.build_report().start as u64 + 2;
+    let rewinders = fixture.evidence.history.cohorts.entry(key).or_default();
+    (rewinders.arrived_viewers, rewinders.joined_viewers) = (100, 100);
+    (rewinders.stalled_viewers, rewinders.first_stalled_viewers) = (40, 40);
+    rewinders.seconds.entry(second).or_default().stalls = 40;
+
+    let report = fixture.build_report();
+    let text = report.to_string();
+    assert!(text.contains("75 % of all viewers never stalled"), "{text}");
+    let first_lines = Vec::from_iter(text.lines().take(2));
+    assert!(first_lines[0].ends_with(": FAILED"), "{text}");
+    assert_eq!(first_lines[1], report.reasons[0]);
+    let chart = report.charts.iter().find(|chart| chart.title == "Stalls");
+    let mut series = chart.unwrap().series.iter();
+    let rewinders = series.find(|series| series.name == "rewinders (unjudged)");
+    let stall_count: f64 = rewinders.unwrap().points.iter().map(|point| point.1).sum();
+    assert_eq!(stall_count, 40.0);
+}
+
+#[test]
 fn page_starts_with_the_reasons_for_its_verdict_and_the_omitted_viewers() {
     let mut fixture = Fixture::new();
     fixture.add_failure(RequestClass::Named, FailureKind::SlowStart, 3);

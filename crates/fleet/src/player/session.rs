@@ -126,6 +126,7 @@ impl Session {
             .entry(since_us / SECOND_US)
             .or_default()
             .stalls += 1;
+        cohort.first_stalled_viewers += u64::from(self.stalled_cohort.is_none());
         if ![Some(self.cohort), Some(self.home_cohort)].contains(&self.stalled_cohort) {
             cohort.stalled_viewers += 1;
             self.stalled_cohort = Some(self.cohort);

@@ -303,6 +303,8 @@ fn viewers_fail_over_and_are_judged_apart() {
             });
         let displaced = history.merge_cohorts(|key| key.failed_edge.as_deref() == Some("failing"));
         assert!(!is_silence || displaced.stalled_viewers > 0);
+        let first_stall_count = history.merge_cohorts(|_| true).first_stalled_viewers;
+        assert!((u64::from(is_silence)..=4).contains(&first_stall_count));
         let (resume_us, min_resume_us) = match is_silence {
             true => (&displaced.resume_after_silence_us, 3_000_000),
             false => (&displaced.resume_after_error_us, 0),
