@@ -19,6 +19,7 @@ Headers = dict[str, str]
 Body = bytes | AsyncIterator[bytes] | None
 Socket = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
+REFUSAL_TIMEOUT_S = 60
 READ_BYTES = 1 << 18
 HTTP2_WINDOW_BYTES = 1 << 24
 
@@ -60,6 +61,7 @@ class Client:
 
     def __init__(self, base_url: str, ca_certificate: str) -> None:
         self.url = urlsplit(base_url)
+        self.repeats_refusals = False
         self.tls: ssl.SSLContext | None = None
         if self.url.scheme == "https":
             self.tls = ssl.create_default_context(cafile=ca_certificate)
@@ -73,6 +75,19 @@ class Client:
         headers: Headers | None = None,
         body: Body = None,
         timeout_s: float = 20,
+    ) -> Response:
+        """With `repeats_refusals`, follows the Retry-After of a 503, which a busy machine can cause at any time."""
+        deadline = time.time() + REFUSAL_TIMEOUT_S
+        while True:
+            response = await self._send_once(method, path, headers, body, timeout_s)
+            retry_after = response.headers.get("retry-after", "")
+            can_repeat = self.repeats_refusals and not isinstance(body, AsyncIterator) and time.time() < deadline
+            if not (can_repeat and response.status == 503 and retry_after.isdigit()):
+                return response
+            await asyncio.sleep(int(retry_after))
+
+    async def _send_once(
+        self, method: str, path: str, headers: Headers | None, body: Body, timeout_s: float
     ) -> Response:
         description = f"{method} {self.url.geturl()}{path[:200]} {self.protocol}"
         response = Response(description, time.time())

@@ -54,6 +54,8 @@ class Node:
 class Cluster:
     def __init__(self, program: str, state_directory: Path, base_port: int) -> None:
         self.program = program
+        # Whether the cases must pass however slow the machine is.
+        self.is_untimed = False
         self.state_directory = state_directory
         self.base_port = base_port
         self.description_path = state_directory / "cluster.json"
@@ -126,6 +128,7 @@ class Cluster:
 
     def connect_url(self, url: str, protocol: str = "http1") -> Client:
         self._clients.append((Http2Client if protocol == "http2" else Http1Client)(url, self.ca_certificate))
+        self._clients[-1].repeats_refusals = self.is_untimed
         return self._clients[-1]
 
     async def kill_nodes(self, *nodes: Node, signal_number: int = signal.SIGKILL) -> None:

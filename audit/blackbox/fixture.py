@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import math
 import random
 import traceback
 from collections.abc import AsyncIterator
@@ -61,6 +62,7 @@ class Case:
 
     def expect_duration(self, response: Response, minimum_s: float, maximum_s: float) -> None:
         duration_s = response.ended - response.sent
+        maximum_s = math.inf if self.cluster.is_untimed else maximum_s
         self.expect(minimum_s <= duration_s <= maximum_s, f"expected {minimum_s} to {maximum_s} s: {response}")
 
     async def create_stream(self, tracks: str = "v0", name: str = "", **settings: float) -> "Stream":

@@ -8,6 +8,7 @@ import time
 import traceback
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from multiprocessing.queues import Queue
 from pathlib import Path
 
 from .cluster import Cluster
@@ -18,6 +19,8 @@ CaseFunction = Callable[[Case], Awaitable[None]]
 CASE_TIMEOUT_S = 200
 CONCURRENT_CASES = 8
 
+_base_port = 0
+
 
 @dataclass
 class Job:
@@ -27,7 +30,7 @@ class Job:
     initial_program: str
     seed: int
     state_directory: Path
-    base_port: int
+    is_untimed: bool
     protocol: str
     functions: list[CaseFunction]
 
@@ -37,6 +40,12 @@ class Result:
     name: str
     check_count: int
     failures: list[str]
+
+
+def select_ports(base_ports: "Queue[int]") -> None:
+    """Takes the ports of this worker process, which runs one cluster at a time."""
+    global _base_port
+    _base_port = base_ports.get()
 
 
 def run_job(job: Job) -> list[Result]:
@@ -50,7 +59,8 @@ def format_name(function: CaseFunction) -> str:
 
 
 async def _run_cases(job: Job) -> list[Result]:
-    cluster = Cluster(job.initial_program, job.state_directory, job.base_port)
+    cluster = Cluster(job.initial_program, job.state_directory, _base_port)
+    cluster.is_untimed = job.is_untimed
     semaphore = asyncio.Semaphore(CONCURRENT_CASES)
 
     async def run_limited(function: CaseFunction) -> Result:

@@ -6,18 +6,18 @@ import contextlib
 import json
 import os
 import resource
-import shutil
 import signal
 import subprocess
 from functools import partial
 from pathlib import Path
 from unittest import mock
+from urllib.parse import urlsplit
 from xml.etree import ElementTree
 
 from ..client import iterate_chunks
 from ..cluster import PROTOCOLS, Cluster, retry_request, wait_until
 from ..fixture import Case
-from ..playlist import MediaPlaylist, decode_text, parse_media_playlist, parse_multivariant
+from ..playlist import MediaPlaylist, decode_text, parse_attributes, parse_media_playlist, parse_multivariant
 from .playback import fetch_url, find_steering_url
 
 
@@ -89,7 +89,11 @@ async def check_up_with_other_ports_and_path(case: Case) -> None:
     await cluster.stop()
     original = cluster.state_directory
     moved = Cluster(cluster.program, original / "moved 'état' 1", cluster.base_port + 7)
-    shutil.copytree(original, moved.state_directory)
+    # A copy would count as a restore from a backup.
+    paths = list(original.iterdir())
+    moved.state_directory.mkdir()
+    for path in paths:
+        path.rename(moved.state_directory / path.name)
     try:
         await moved.start("--no-demo --edges 2 --shields 3")
         stream.origins = [moved.connect(node, case.protocol) for node in moved.origins]
@@ -221,10 +225,16 @@ async def check_status_steer_and_drain(case: Case) -> None:
     await expect_exit(case, 0, "drain edge-2 --state-dir . --json")
     await asyncio.sleep(1)
     for _ in range(20):
-        case.expect(
-            "//edge-2." not in decode_text(await stream.select_edge().get(entry_path)),
-            "a drained edge gets new viewers",
-        )
+        text = decode_text(await stream.select_edge().get(entry_path))
+        hosts = {
+            variant["PATHWAY-ID"]: urlsplit(variant["URI"]).hostname for variant in parse_multivariant("", text)[0]
+        }
+        steering = parse_attributes(text.partition("#EXT-X-CONTENT-STEERING:")[2].partition("\n")[0])
+        priorities = json.loads((await fetch_url(case, steering["SERVER-URI"])).body)["PATHWAY-PRIORITY"]
+        # The edge may remain a spare pathway, as long as each of the three others precedes it.
+        used_hosts = [hosts[pathway] for pathway in [steering["PATHWAY-ID"], *priorities[:3]]]
+        used_hosts.append(urlsplit(steering["SERVER-URI"]).hostname)
+        case.expect("edge-2.localhost" not in used_hosts, f"a drained edge gets new viewers: {used_hosts}")
     await stream.verify_window()
 
 

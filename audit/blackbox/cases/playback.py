@@ -298,18 +298,18 @@ async def check_steering_pathways(case: Case) -> None:
         text = decode_text(await stream.select_edge().get(f"/live/{stream.name}/{entry}.m3u8?steering=true"))
         variants, renditions = parse_multivariant("", text)
         hosts = {variant["PATHWAY-ID"]: str(urlsplit(variant["URI"]).hostname) for variant in variants}
-        case.expect_equal((sorted(hosts), len(variants), len(renditions)), (["a", "b"], 4, 2))
+        # Each provider has a pathway, and a spare one for its second edge.
+        case.expect_equal((len(hosts), len(variants), len(renditions)), (4, 8, 4))
         providers = {f"{node.name}.localhost": node.provider for node in case.cluster.edges}
-        case.expect(all(providers[host] == pathway for pathway, host in hosts.items()), hosts)
+        case.expect({"a", "b"} <= set(hosts) and set(hosts.values()) == set(providers), hosts)
+        case.expect(all(providers[host] == pathway.partition(".")[0] for pathway, host in hosts.items()), hosts)
         for attributes in variants + renditions:
             case.expect_status(await fetch_url(case, attributes["URI"]), 200)
         manifest = json.loads(
             (await fetch_url(case, find_steering_url(text) + "&_HLS_pathway=%22a%22&_HLS_throughput=1000")).body
         )
-        case.expect(
-            manifest["VERSION"] == 1 and manifest["TTL"] > 0 and sorted(manifest["PATHWAY-PRIORITY"]) == ["a", "b"],
-            manifest,
-        )
+        case.expect(manifest["VERSION"] == 1 and manifest["TTL"] > 0, manifest)
+        case.expect({"a", "b"} <= set(manifest["PATHWAY-PRIORITY"]) <= set(hosts), manifest)
 
 
 def find_steering_url(text: str) -> str:
