@@ -9,6 +9,8 @@ use livetier_timeline::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::sources::SourceCommand;
+
 /// One entry of the replicated log. The proposer supplies every random number and clock reading.
 ///
 /// Stored logs are replayed, so the effect of a variant must never change. Add new variants last.
@@ -96,6 +98,7 @@ pub enum Command {
         stream: String,
         time_us: i64,
     },
+    Source(Box<SourceCommand>),
 }
 
 impl Command {
@@ -113,7 +116,9 @@ impl Command {
             | Self::CheckEndDate { stream, .. }
             | Self::RecordDeletionTime { stream, .. }
             | Self::InsertGaps { stream, .. } => Some(stream),
-            Self::Steer { .. } | Self::ReportFullDisks | Self::Tick { .. } => None,
+            Self::Steer { .. } | Self::ReportFullDisks | Self::Tick { .. } | Self::Source(_) => {
+                None
+            }
         }
     }
 }

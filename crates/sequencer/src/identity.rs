@@ -253,6 +253,7 @@ fn create_setting(command: &Command, written_at: u64) -> Option<Setting> {
         | Command::DeleteStream { .. }
         | Command::Tick { .. }
         | Command::ReportFullDisks
+        | Command::Source(_)
         | Command::ResumeTrack { .. }
         | Command::CheckEndDate { .. }
         | Command::RecordDeletionTime { .. }

@@ -15,6 +15,7 @@ mod inits;
 mod parts;
 mod periods;
 mod recovery;
+pub mod sources;
 mod steering;
 pub mod version_1;
 
@@ -59,6 +60,8 @@ pub struct Sequencer {
     /// Optional in a snapshot, where it follows all other state.
     #[serde(skip)]
     pub deletion_times: DeletionTimes,
+    #[serde(skip)]
+    sources: sources::SourceTable,
 }
 
 /// Lets redundant encoders agree on one writer for all tracks of a stream.
@@ -168,6 +171,7 @@ impl Sequencer {
             } => self
                 .edit_stream(stream, records)?
                 .put_track(description, *from_msn, writer),
+            Command::Source(command) => self.apply_source_command(command, records),
             Command::ReportFullDisks => {
                 self.full_disks_until_ms = self.clock_ms + FULL_DISKS_DURATION_MS;
                 Ok(Outcome::Applied)
@@ -303,6 +307,7 @@ impl Sequencer {
         self.clock_ms += elapsed_ms;
         let is_disk_full = self.clock_ms < self.full_disks_until_ms;
         let max_gap_count = MIN_TICK_GAPS.max(MAX_TICK_GAPS / self.streams.len().max(1) as u64);
+        self.expire_recordings();
         let mut expired_epochs = Vec::new();
         for epoch in Vec::from_iter(self.streams.keys().copied()) {
             let mut editor = self.edit_epoch(epoch, records);

@@ -165,7 +165,8 @@ impl TrackDefinition {
         Some((width.parse().ok()?, height.parse().ok()?))
     }
 
-    fn validate(&self) -> Result<(), DefinitionError> {
+    /// Checks every limit, as [`StreamDefinition::validate`] does.
+    pub fn validate(&self) -> Result<(), DefinitionError> {
         validate_name("name", &self.name)?;
         validate_range("bandwidth", self.bandwidth, 1..=10_000_000_000)?;
         validate_text("codecs", &self.codecs, 128, ".,-+_ ")?;

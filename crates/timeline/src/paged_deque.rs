@@ -112,6 +112,17 @@ impl<T: Clone> PagedDeque<T> {
         self.length += 1;
     }
 
+    /// Keeps only the first `length` elements.
+    pub fn truncate(&mut self, length: usize) {
+        while self.length > length
+            && let Some(page) = self.pages.back_mut()
+        {
+            Arc::make_mut(page).pop_back();
+            self.pages.pop_back_if(|page| page.is_empty());
+            self.length -= 1;
+        }
+    }
+
     /// Removes the first `count` elements, which must exist.
     pub fn remove_front(&mut self, mut count: usize) {
         self.length -= count;

@@ -183,6 +183,7 @@ impl From<Sequencer> for crate::Sequencer {
     fn from(stored: Sequencer) -> Self {
         let streams = stored.streams.into_iter();
         Self {
+            sources: Default::default(),
             deletion_times: Default::default(),
             streams: streams
                 .map(|(epoch, state)| (epoch, state.convert()))

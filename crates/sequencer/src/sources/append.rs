@@ -1,0 +1,224 @@
+//! Validates and applies a gateway's request.
+
+use livetier_timeline::{MAX_INIT_BYTES, MAX_PART_BYTES, MAX_TRACKS, validate_name};
+
+use super::{
+    AppendRequest, GatewayReport, MAX_APPEND_PARTS, Recording, Source, SourcePart, StreamSources,
+    TrackAppend, recording::is_in_order,
+};
+use crate::{MAX_STREAMS, Rejection, Sequencer, dates::DATE_RANGE_US, parts::validate_size};
+
+/// An encoder that restarts every 2 s stays below this in the default window.
+const MAX_SOURCES: usize = 4096;
+const MAX_GATEWAYS: usize = 256;
+/// Limits the initialization sections in all recordings of a stream.
+const MAX_SECTION_BYTES: usize = 32 << 20;
+/// The longest target duration, with the margin by which a segment may exceed it.
+const MAX_PART_DURATION_US: u64 = 30_499_999;
+/// Gateways send a heartbeat every 250 ms, so a longer pause in all their requests is an outage.
+const MIN_OUTAGE_US: i64 = 600_000;
+
+impl Sequencer {
+    /// Records the parts and the watermark of `request`. Returns whether it stored a part.
+    pub(super) fn record_request(
+        &mut self,
+        request: &AppendRequest,
+        received_at_us: i64,
+    ) -> Result<bool, Rejection> {
+        request.validate()?;
+        self.check_source_capacity(request)?;
+        let now_us = self
+            .sources
+            .raise_clock(received_at_us.max(request.sent_at_us));
+        let window_ms = self.get_retention_ms(&request.stream, request.settings);
+        let entry = self
+            .sources
+            .streams
+            .entry(request.stream.clone())
+            .or_default();
+        let (mut is_stored, mut is_complete) = (false, true);
+        for append in &request.tracks {
+            let is_accepted = entry.append_parts(request, append, self.clock_ms, window_ms);
+            is_stored |= is_accepted;
+            is_complete &= is_accepted || append.parts.is_empty();
+        }
+        if let Some(source) = entry.sources.get_mut(&request.source) {
+            source.started_at_us = source.started_at_us.min(request.started_at_us);
+            source.continues_stream |= request.continues_stream;
+            if !source.gateways.contains(&request.gateway) {
+                source.gateways.insert(request.gateway.clone());
+            }
+            if is_stored {
+                (source.settings, source.appended_at_us) = (request.settings, now_us);
+            }
+        }
+        entry.record_report(request, is_complete, now_us, self.clock_ms);
+        Ok(is_stored)
+    }
+
+    fn check_source_capacity(&self, request: &AppendRequest) -> Result<(), Rejection> {
+        let Some(entry) = self.sources.streams.get(&request.stream) else {
+            let count = self.sources.streams.len() + 1;
+            return check_count("streams with sources", count, MAX_STREAMS);
+        };
+        let source = entry.sources.get(&request.source);
+        let is_new_gateway = !entry.gateways.contains_key(&request.gateway);
+        let gateway_count = entry.gateways.len() + usize::from(is_new_gateway);
+        check_count("gateways of the stream", gateway_count, MAX_GATEWAYS)?;
+        let source_count = entry.sources.len() + usize::from(source.is_none());
+        check_count("runs in the stream's window", source_count, MAX_SOURCES)?;
+        let new_tracks = (request.tracks.iter()).filter(|append| {
+            source.is_none_or(|source| !source.tracks.contains_key(&append.track))
+        });
+        let track_count = source.map_or(0, |source| source.tracks.len()) + new_tracks.count();
+        check_count("tracks of the run", track_count, MAX_TRACKS)?;
+        let sections = request.tracks.iter().flat_map(|append| &append.sections);
+        let added_bytes: usize = sections.map(|bytes| bytes.len()).sum();
+        if added_bytes == 0 {
+            return Ok(());
+        }
+        let recordings = entry
+            .sources
+            .values()
+            .flat_map(|source| source.tracks.values());
+        let stored_bytes: usize = recordings.map(Recording::count_section_bytes).sum();
+        check_count(
+            "bytes in the initialization sections of the stream's runs",
+            stored_bytes + added_bytes,
+            MAX_SECTION_BYTES,
+        )
+    }
+}
+
+impl StreamSources {
+    /// Returns whether the parts of `append` were stored.
+    fn append_parts(
+        &mut self,
+        request: &AppendRequest,
+        append: &TrackAppend,
+        clock_ms: u64,
+        retention_ms: u64,
+    ) -> bool {
+        let source = self.sources.get_mut(&request.source);
+        let stored = source.and_then(|source| source.tracks.get_mut(&append.track));
+        let mut created = Recording::default();
+        let is_new = stored.is_none();
+        let recording = stored.unwrap_or(&mut created);
+        if append.parts.is_empty()
+            || (is_new && append.description.is_none())
+            || !recording.insert_parts(append, clock_ms, retention_ms)
+        {
+            return false;
+        }
+        if let Some(description) = &append.description {
+            recording.description.clone_from(description);
+        }
+        if is_new {
+            let source = self.sources.entry(request.source.clone());
+            let source = source.or_insert_with(|| Source {
+                started_at_us: request.started_at_us,
+                ..Source::default()
+            });
+            source.tracks.insert(append.track.clone(), created);
+        }
+        true
+    }
+
+    fn record_report(
+        &mut self,
+        request: &AppendRequest,
+        is_complete: bool,
+        now_us: i64,
+        clock_ms: u64,
+    ) {
+        let mut reports = self.gateways.values();
+        if reports.all(|report| now_us - report.received_at_us > MIN_OUTAGE_US) {
+            self.reachable_at_us = now_us;
+        }
+        let report: &mut GatewayReport = self.gateways.entry(request.gateway.clone()).or_default();
+        (report.received_at_us, report.clock_ms) = (now_us, clock_ms);
+        if is_complete {
+            report.complete_at_us = report.complete_at_us.max(request.complete_at_us);
+        }
+        if request.sent_at_us >= report.sent_at_us {
+            (report.sent_at_us, report.is_idle) = (request.sent_at_us, request.is_idle);
+        }
+    }
+}
+
+impl AppendRequest {
+    /// Checks everything that does not depend on the log's state.
+    pub fn validate(&self) -> Result<(), Rejection> {
+        validate_name("stream name", &self.stream)?;
+        validate_name("run name", &self.source)?;
+        validate_size("the length of gateway", self.gateway.len() as u64, 256)?;
+        validate_size("window_s", self.settings.window_s.into(), 86_400)?;
+        validate_time("sent_at_us", self.sent_at_us)?;
+        validate_time("started_at_us", self.started_at_us)?;
+        validate_time("complete_at_us", self.complete_at_us)?;
+        check_count("tracks of the request", self.tracks.len(), MAX_TRACKS)?;
+        let part_count = self.tracks.iter().map(|append| append.parts.len()).sum();
+        check_count("parts of the request", part_count, MAX_APPEND_PARTS)?;
+        self.tracks.iter().try_for_each(validate_append)
+    }
+}
+
+fn validate_append(append: &TrackAppend) -> Result<(), Rejection> {
+    validate_name("track name", &append.track)?;
+    (append.description.iter()).try_for_each(|description| description.validate())?;
+    for bytes in &append.sections {
+        let description = "the initialization section's size in bytes";
+        validate_size(description, bytes.len() as u64, MAX_INIT_BYTES as u64)?;
+    }
+    append.parts.iter().try_for_each(validate_part)?;
+    match (append.parts.array_windows()).find(|[earlier, later]| !is_in_order(earlier, later)) {
+        Some([_, later]) => Err(Rejection::Invalid(format!(
+            "the part of track {:?} at start_us {} does not follow the one before it",
+            append.track, later.start_us
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn validate_part(part: &SourcePart) -> Result<(), Rejection> {
+    validate_time("start_us", part.start_us)?;
+    validate_time("end_us", part.end_us)?;
+    validate_time("arrived_at_us", part.arrived_at_us)?;
+    validate_size(
+        "the part's size in bytes",
+        part.length.into(),
+        MAX_PART_BYTES.into(),
+    )?;
+    validate_size(
+        "the part's duration in microseconds",
+        part.duration_us().max(0) as u64,
+        MAX_PART_DURATION_US,
+    )?;
+    if !(part.start_us..=part.end_us).contains(&part.last_sample.time_us) {
+        return Err(Rejection::Invalid(format!(
+            "last_sample.time_us is {}, but must be from {} to {}",
+            part.last_sample.time_us, part.start_us, part.end_us
+        )));
+    }
+    Ok(())
+}
+
+/// The range leaves room for any sum or difference of a few times.
+pub(super) fn validate_time(field: &str, time_us: i64) -> Result<(), Rejection> {
+    if DATE_RANGE_US.contains(&time_us) {
+        return Ok(());
+    }
+    Err(Rejection::Invalid(format!(
+        "{field} is {time_us}, but must be from 0 to {}",
+        DATE_RANGE_US.end - 1
+    )))
+}
+
+fn check_count(items: &str, count: usize, maximum: usize) -> Result<(), Rejection> {
+    if count <= maximum {
+        return Ok(());
+    }
+    Err(Rejection::Invalid(format!(
+        "the number of {items} would be {count}, but must be at most {maximum}"
+    )))
+}

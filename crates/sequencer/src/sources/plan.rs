@@ -1,0 +1,106 @@
+//! The commands that concern sources, and the planner's proposals.
+
+use livetier_timeline::{Epoch, StreamDefinition, TrackDefinition};
+use serde::{Deserialize, Serialize};
+
+use super::{AppendRequest, StreamLimits};
+
+/// The payload of [`crate::Command::Source`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SourceCommand {
+    /// Must be proposed only after the bytes of the request's parts are synced on a quorum.
+    Append {
+        request: AppendRequest,
+        /// The proposer's cluster clock.
+        received_at_us: i64,
+    },
+    /// Precedes a deletion, an end or a discontinuity in its request, which then has this time.
+    AdvanceClock {
+        now_us: i64,
+    },
+    Plan(Plan),
+}
+
+/// Actions on one stream, which apply in order up to the first that would be unsafe.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub stream: String,
+    /// The whole plan is rejected unless this is still the stream's condition.
+    pub condition: PlanCondition,
+    pub actions: Vec<Action>,
+}
+
+/// The state that a plan has read. See [`crate::Sequencer::get_plan_condition`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanCondition {
+    pub epoch: Option<Epoch>,
+    /// Counts the plans, deletions and requested discontinuities.
+    pub version: u64,
+    /// The number of parts that the stream has had. `None` if further parts do not matter.
+    pub part_count: Option<u64>,
+}
+
+/// One decision of the planner. `track` is a name in the stream's definition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    CreateStream {
+        definition: StreamDefinition,
+        epoch: Epoch,
+    },
+    /// The target duration and the part target cannot fall.
+    SetLimits(StreamLimits),
+    /// Adds a track, or replaces its description.
+    PutTrack(TrackDefinition),
+    /// Closes all segments, and begins a period of `source` in which no track is attached yet.
+    Select {
+        source: String,
+        /// The decode time at which the period's first segment starts.
+        boundary_us: i64,
+        /// The date of `boundary_us`. It is raised to the end of earlier media.
+        date_us: i64,
+        /// The date that the encoder states for `boundary_us`.
+        stated_date_us: Option<i64>,
+        rules: SegmentRules,
+    },
+    /// Replaces the selected source by an interchangeable one, within the period. Without a selected
+    /// source, `source` continues what its run has published through the parts API.
+    Continue {
+        source: String,
+        rules: SegmentRules,
+    },
+    /// Stops all tracks, until the next [`Self::Select`].
+    Deselect,
+    /// Publishes `source_track` from its independent part at `start_us`, which begins segment
+    /// `msn`. The segments before that become gaps.
+    Attach {
+        track: String,
+        source_track: String,
+        start_us: i64,
+        msn: u64,
+    },
+    /// Closes the track's segment and stops the track, until the next [`Self::Attach`].
+    Detach {
+        track: String,
+    },
+    /// Detaches the track, and declares its segments before `next_msn` as gaps.
+    InsertGaps {
+        track: String,
+        next_msn: u64,
+    },
+    /// The first segment that no track has begun starts a period, on the same timeline.
+    InsertDiscontinuity,
+    SetRules(SegmentRules),
+}
+
+/// How the log groups the selected source's parts into segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentRules {
+    /// The expected duration of a segment.
+    pub duration_us: u32,
+    /// A key frame starts a segment once the open one has this duration.
+    pub min_duration_us: u32,
+    /// The same for a key frame that the encoder has marked as the start of a segment.
+    pub min_marked_duration_us: u32,
+    /// A part without a key frame starts a segment if the open one is full. Otherwise it waits.
+    pub splits_long_segments: bool,
+}
