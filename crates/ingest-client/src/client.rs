@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use livetier_sequencer::sources::{AppendRequest, SourceStatus};
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
 use serde::Deserialize;
@@ -306,6 +307,21 @@ impl IngestClient {
         .add_parameter("next_msn", Some(next_msn))
         .add_parameter("writer", writer);
         self.send_request(request).await.map(drop)
+    }
+
+    /// Appends to a source, and returns its state. `parts` has the bytes of each part of `request`,
+    /// in order. A failed compare-and-swap is no error.
+    pub async fn append_source(
+        &self,
+        request: &AppendRequest,
+        parts: &[Bytes],
+    ) -> Result<SourceStatus, IngestError> {
+        let mut body = serde_json::to_vec(request).expect("an append has only string keys");
+        body.push(b'\n');
+        parts.iter().for_each(|bytes| body.extend_from_slice(bytes));
+        let target = format!("{}/sources", request.stream);
+        let request = Request::new(Method::POST, target, body.into());
+        self.send_request(request).await?.parse_json()
     }
 
     /// Ends the stream.

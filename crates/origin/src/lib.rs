@@ -3,6 +3,7 @@
 //! Bytes and order travel apart. The origin that receives a part first syncs its bytes on two
 //! origins (`parts`), and then commits the small command that names them (`log`).
 
+mod clock;
 mod encoders;
 mod host;
 mod ingest;
@@ -10,6 +11,7 @@ mod log;
 mod metrics;
 mod parts;
 mod peers;
+mod planner;
 mod rewind;
 mod rewind_budget;
 #[cfg(all(test, target_os = "linux"))]
@@ -20,6 +22,7 @@ mod status;
 use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
+use clock::OriginClock;
 use encoders::EncoderMonitor;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
@@ -32,6 +35,7 @@ use log::{Driver, PositionFile, ReplicatedLog};
 use metrics::Metrics;
 use parts::{LocalParts, RepairQueue};
 use peers::Peers;
+use planner::PlannerQueue;
 pub use status::{is_awaiting_peers, needs_forced_recovery};
 use tokio::{net::TcpListener, sync::oneshot, task::JoinSet};
 
@@ -92,6 +96,8 @@ struct Origin {
     peers: Peers,
     metrics: Metrics,
     encoders: EncoderMonitor,
+    clock: OriginClock,
+    planner: PlannerQueue,
 }
 
 impl Origin {
@@ -135,6 +141,8 @@ impl Origin {
             peers,
             metrics: Metrics::register(&context),
             encoders: EncoderMonitor::default(),
+            clock: OriginClock::start(),
+            planner: PlannerQueue::default(),
             context,
             host,
         };
@@ -156,12 +164,13 @@ impl Origin {
         }
     }
 
-    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 5] {
+    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 6] {
         [
             peers::stream_messages(self.clone()).boxed(),
             parts::repair_parts(self.clone()).boxed(),
             parts::scrub_parts(self.clone()).boxed(),
             parts::collect_garbage(self.clone()).boxed(),
+            planner::run_planner(self.clone()).boxed(),
             status::update_readiness(self.clone()).boxed(),
         ]
     }

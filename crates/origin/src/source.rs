@@ -1,6 +1,6 @@
 //! What an origin offers to shields: records, probes and parts.
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use livetier_timeline::{Part, Timeline};
@@ -20,9 +20,6 @@ use crate::{
 };
 
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// After this time, a read from the local disk is also sent to the peers.
-const READ_HEDGE_DELAY: Duration = Duration::from_millis(500);
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct OriginSource {
@@ -89,16 +86,8 @@ impl OriginSource {
     }
 
     async fn read_any_copy(&self, part: &Part, urgency: Urgency) -> Result<Bytes, FetchError> {
-        let mut local = pin!(self.origin.read_local_part(part.checksum, urgency));
-        let early_result = timeout(READ_HEDGE_DELAY, &mut local).await;
-        if let Ok(Ok(Some(bytes))) = early_result {
-            return Ok(bytes);
-        }
-        tokio::select! {
-            Ok(Ok(Some(bytes))) = timeout(READ_TIMEOUT, local), if early_result.is_err() => Ok(bytes),
-            Ok(bytes) = self.origin.fetch_from_peers(part.checksum, urgency) => Ok(bytes),
-            else => Err(FetchError::UNAVAILABLE),
-        }
+        let bytes = self.origin.read_any_copy(part.checksum, urgency).await;
+        bytes.ok_or(FetchError::UNAVAILABLE)
     }
 }
 

@@ -27,7 +27,7 @@ async fn start_with_frequent_snapshots() -> Origins {
     .await
 }
 
-async fn wait_for_metric(
+pub async fn wait_for_metric(
     origins: &Origins,
     name: &str,
     series: &str,

@@ -33,6 +33,10 @@ pub(super) enum IngestError {
     NotStored(io::Error),
     #[error("{0:#}")]
     PendingSpool(anyhow::Error),
+    #[error("the request has had no effect, because {0}")]
+    Backlog(String),
+    #[error("{0}")]
+    NotFound(String),
 }
 
 /// The extension through which an error response reaches the status report.
@@ -62,6 +66,7 @@ impl IngestError {
                 | Rejection::Conflict { .. }
                 | Rejection::OtherEpoch(..),
             ) => StatusCode::CONFLICT,
+            Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BodyTimeout { .. } | Self::BodyIdleTimeout { .. } => StatusCode::REQUEST_TIMEOUT,
             Self::NotStored(error) if is_disk_full(error) => StatusCode::INSUFFICIENT_STORAGE,
@@ -69,6 +74,7 @@ impl IngestError {
             | Self::Overloaded
             | Self::NoQuorum
             | Self::PendingSpool(_)
+            | Self::Backlog(_)
             | Self::Rejected(Rejection::StaleRequest) => StatusCode::SERVICE_UNAVAILABLE,
         }
     }

@@ -1,9 +1,12 @@
 //! The ingest API, which `docs/ingest-api.md` describes.
 
+mod appends;
+mod backlog;
 mod batch;
 mod body;
 mod error;
 mod parts;
+mod recordings;
 mod recovery;
 mod request;
 mod revisions;
@@ -73,6 +76,14 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(
             "/v1/streams/{stream}/tracks/{track}",
             put(streams::put_track),
+        )
+        .route(
+            "/v1/streams/{stream}/sources",
+            get(recordings::list_sources).post(appends::post_append),
+        )
+        .route(
+            "/v1/streams/{stream}/sources/{source}/tracks/{track}",
+            get(recordings::get_recording),
         )
         .route(FORCE_RECOVERY_PATH, post(recovery::force_recovery))
         .fallback(reject_path)

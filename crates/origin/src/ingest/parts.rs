@@ -1,5 +1,7 @@
 //! The uploads of initialization sections and parts.
 
+use std::sync::Arc;
+
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use http::header::LOCATION;
@@ -17,7 +19,11 @@ use super::{
     request::{IngestRequest, IngestResult, Proposer},
     streams::build_creation_response,
 };
-use crate::{Origin, log::Operation, parts::is_disk_full};
+use crate::{
+    Origin,
+    log::Operation,
+    parts::{StagedParts, is_disk_full},
+};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -114,31 +120,44 @@ pub(super) async fn commit_parts(
     let commands = parts
         .map(|(entry, (checksum, _))| entry.to_command(*checksum))
         .collect();
+    let commit = async {
+        let result = proposer.commit_commands(id, commands).await?;
+        if let Err(Rejection::Conflict {
+            conflict: Conflict::PositionPassed,
+            ..
+        }) = result
+        {
+            resume_padded_track(proposer, &entries[0].path).await?;
+        }
+        Ok(result?)
+    };
+    let outcome = commit_after_write(origin, &staged, commit).await?;
+    let (Outcome::PartCommitted(key) | Outcome::PartDuplicate(key)) = outcome else {
+        unreachable!("an accepted PutPart command has the key of its part");
+    };
+    Ok((outcome, key))
+}
+
+/// Syncs `staged` on a quorum, and then runs `commit`, which proposes the command that names it.
+pub(super) async fn commit_after_write(
+    origin: &Arc<Origin>,
+    staged: &StagedParts,
+    commit: impl Future<Output = IngestResult<Outcome>>,
+) -> IngestResult<Outcome> {
     let peer_start_count = origin.log.get_status().peer_start_count;
-    if let Err(error) = origin.write_to_quorum(&staged).await {
+    if let Err(error) = origin.write_to_quorum(staged).await {
         if is_disk_full(&error) {
             report_full_disks(origin).await;
         }
         return Err(IngestError::NotStored(error));
     }
-    let result = proposer.commit_commands(id, commands).await?;
-    if let Err(Rejection::Conflict {
-        conflict: Conflict::PositionPassed,
-        ..
-    }) = result
-    {
-        resume_padded_track(proposer, &entries[0].path).await?;
-    }
-    let outcome = result?;
+    let outcome = commit.await?;
     // A peer may have lost the copy that it confirmed, and refilled its disk before this commit.
     if origin.log.get_status().peer_start_count != peer_start_count {
-        let write = origin.write_to_quorum(&staged);
+        let write = origin.write_to_quorum(staged);
         write.await.map_err(|_| IngestError::NoQuorum)?;
     }
-    let (Outcome::PartCommitted(key) | Outcome::PartDuplicate(key)) = outcome else {
-        unreachable!("an accepted PutPart command has the key of its part");
-    };
-    Ok((outcome, key))
+    Ok(outcome)
 }
 
 /// Lets segments expire although media time stands still. The next upload repeats a failed report.

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 use super::{
     IngestState,
+    backlog::{create_clock_command, wait_for_backlog},
     error::IngestError,
     parts::deserialize_flag,
     request::{IngestRequest, IngestResult},
@@ -124,8 +125,10 @@ pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestRe
     if writer.is_none() {
         request.discard_body();
         spools::prepare_discontinuity(&request.origin, &stream, request.parse_epoch()?).await?;
+        wait_for_backlog(&request.origin, &stream, false).await?;
     }
-    let mut commands = Vec::from_iter(end_date_us.map(|end_date_us| Command::CheckEndDate {
+    let mut commands = vec![create_clock_command(&request.origin)];
+    commands.extend(end_date_us.map(|end_date_us| Command::CheckEndDate {
         stream: stream.clone(),
         end_date_us,
     }));
@@ -201,8 +204,10 @@ pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<
     let EndQuery { force } = request.parse_query()?;
     request.discard_body();
     spools::prepare_end(&request.origin, &stream, request.parse_epoch()?, force).await?;
+    wait_for_backlog(&request.origin, &stream, force).await?;
+    let clock = create_clock_command(&request.origin);
     request
-        .commit_command(Command::EndStream { stream })
+        .commit_request(vec![clock, Command::EndStream { stream }])
         .await
         .map(describe_outcome)
 }
@@ -215,8 +220,9 @@ pub(super) async fn delete_stream(mut request: IngestRequest) -> IngestResult<Js
         stream: stream.clone(),
         time_us: jiff::Timestamp::now().as_microsecond(),
     };
+    let clock = create_clock_command(&request.origin);
     request
-        .commit_request(vec![time, Command::DeleteStream { stream }])
+        .commit_request(vec![clock, time, Command::DeleteStream { stream }])
         .await
         .map(describe_outcome)
 }

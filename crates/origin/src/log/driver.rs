@@ -25,7 +25,7 @@ use super::{
     proposals::{PendingProposals, Reply},
     snapshots::{StoredSnapshot, store_snapshot},
 };
-use crate::Origin;
+use crate::{Origin, parts::PartReference};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const BARRIER_INTERVAL: Duration = Duration::from_millis(100);
@@ -228,6 +228,12 @@ impl Driver {
             if let Some((proposal_id, result)) = state.apply_entry(id, &payload, &mut records)? {
                 self.proposals.complete_proposal(proposal_id, result);
             }
+            for append in state.applied_appends.drain(..) {
+                if origin.log.is_synchronized() {
+                    (origin.repairs).add_committed(PartReference::list_appended(&append));
+                    origin.planner.add_stream(&append.stream);
+                }
+            }
             is_new_cluster |= state.cluster != cluster;
             self.replica.set_cluster(state.identity);
         }
@@ -244,7 +250,7 @@ impl Driver {
                 records
                     .iter()
                     .filter_map(Record::as_part)
-                    .map(|(key, _)| key),
+                    .map(PartReference::from_published),
             );
         }
         Ok(())

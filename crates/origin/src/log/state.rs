@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use livetier_consensus::{Entry, LogId, Snapshot, follows_data_loss};
-use livetier_sequencer::{Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier};
+use livetier_sequencer::{
+    Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier,
+    sources::{AppendRequest, SourceCommand},
+};
 use livetier_timeline::Record;
 use livetier_wire::ClusterId;
 use serde::{Deserialize, Serialize};
@@ -64,6 +67,9 @@ pub(crate) struct ReplicatedState {
     /// Holds the whole state until the first entry of this format version. Until then `cluster` is
     /// `None` and `sequencer` is empty.
     version_1: Option<version_1::State>,
+    /// The appends that have been applied, until the driver takes them.
+    #[serde(skip)]
+    pub(super) applied_appends: Vec<AppendRequest>,
 }
 
 impl Proposal {
@@ -214,6 +220,11 @@ impl ReplicatedState {
                 nonce: 0,
             };
             self.unexpired_ids = self.unexpired_ids.split_off(&oldest);
+        }
+        if let Command::Source(command) = command
+            && let SourceCommand::Append { request, .. } = &**command
+        {
+            self.applied_appends.push(request.clone());
         }
         self.sequencer.apply_command(command, records)
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use livetier_timeline::{Checksum, PartKey, Stream};
+use livetier_timeline::Checksum;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Origin;
@@ -76,33 +76,6 @@ pub(crate) async fn collect_garbage(origin: Arc<Origin>) {
     }
 }
 
-impl Origin {
-    /// Calls `visit` with each stream's parts, track by track and oldest first. The state is locked
-    /// only while one stream is copied.
-    pub(super) fn visit_streams(&self, mut visit: impl FnMut(&[(PartKey, Checksum)])) {
-        let epochs: Vec<_> = self
-            .log
-            .read_state()
-            .sequencer
-            .timeline()
-            .streams()
-            .map(|stream| stream.epoch)
-            .collect();
-        for epoch in epochs {
-            let state = self.log.read_state();
-            let parts = state
-                .sequencer
-                .timeline()
-                .get_stream(epoch)
-                .into_iter()
-                .flat_map(Stream::iter_parts);
-            let parts: Vec<_> = parts.map(|(key, part)| (key, part.checksum)).collect();
-            drop(state);
-            visit(&parts);
-        }
-    }
-}
-
 /// Returns the cost of reading `checksums` in bytes, and whether all of them are intact.
 fn verify_parts(origin: &Origin, checksums: &[Checksum]) -> (usize, bool) {
     let (mut total_bytes, mut is_intact) = (checksums.len() * SCRUB_OVERHEAD_BYTES, true);
@@ -115,10 +88,10 @@ fn verify_parts(origin: &Origin, checksums: &[Checksum]) -> (usize, bool) {
     (total_bytes, is_intact)
 }
 
-/// The pins are read first: a part whose pin has expired is in the timeline by then, or never.
+/// The pins are read first: a part whose pin has expired is in the state by then, or never.
 fn list_live_parts(origin: &Origin) -> HashSet<Checksum> {
     let clock_ms = origin.log.read_state().clock_ms;
     let mut live = HashSet::from_iter(origin.parts.expire_pins(clock_ms));
-    origin.visit_streams(|parts| live.extend(parts.iter().map(|(_, checksum)| checksum)));
+    origin.visit_tracks(|parts| live.extend(parts.iter().map(|part| part.checksum)));
     live
 }

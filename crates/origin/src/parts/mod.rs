@@ -3,8 +3,10 @@
 mod local;
 mod maintenance;
 mod quorum;
+mod references;
 mod repair;
 
 pub(crate) use local::{LocalParts, StagedParts, WriteBudget, WritePermit, is_disk_full};
 pub(crate) use maintenance::{collect_garbage, scrub_parts};
+pub(crate) use references::PartReference;
 pub(crate) use repair::{RepairQueue, repair_parts};

@@ -19,6 +19,9 @@ use crate::{Origin, log::MAX_QUORUM_TIMEOUT, peers::Urgency};
 const QUORUM_SIZE: usize = 2;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// After this time, a read from the local disk is also sent to the peers.
+const READ_HEDGE_DELAY: Duration = Duration::from_millis(500);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Origin {
     /// Sends `staged` to all three disks, and returns when two have synced it.
@@ -64,6 +67,24 @@ impl Origin {
         }
         let cause = errors.into_iter().flatten().max_by_key(is_disk_full);
         Err(cause.unwrap_or_else(|| io::Error::new(ErrorKind::TimedOut, "no quorum is reachable")))
+    }
+
+    /// Returns a verified copy from this origin or from a peer, if one can be read in time.
+    pub async fn read_any_copy(
+        self: &Arc<Self>,
+        checksum: Checksum,
+        urgency: Urgency,
+    ) -> Option<Bytes> {
+        let mut local = pin!(self.read_local_part(checksum, urgency));
+        let early_result = timeout(READ_HEDGE_DELAY, &mut local).await;
+        if let Ok(Ok(Some(bytes))) = early_result {
+            return Some(bytes);
+        }
+        tokio::select! {
+            Ok(Ok(Some(bytes))) = timeout(READ_TIMEOUT, local), if early_result.is_err() => Some(bytes),
+            Ok(bytes) = self.fetch_from_peers(checksum, urgency) => Some(bytes),
+            else => None,
+        }
     }
 
     /// Returns a peer's verified copy. [`ErrorKind::NotFound`] means that neither peer has one.

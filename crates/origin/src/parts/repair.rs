@@ -2,6 +2,7 @@
 
 use std::{
     cmp::Reverse,
+    collections::HashMap,
     io::ErrorKind,
     mem,
     sync::{
@@ -12,10 +13,11 @@ use std::{
 };
 
 use futures::future::join_all;
-use livetier_timeline::{Epoch, Part, PartKey, PartLookup};
+use livetier_timeline::{Checksum, Epoch};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::references::{Owner, PartReference};
 use crate::{Origin, peers::Urgency};
 
 /// A part is checked this long after its commit, when the third copy has normally arrived.
@@ -31,18 +33,18 @@ const CONCURRENT_BATCHES: usize = 4;
 /// The input and the progress of [`repair_parts`].
 #[derive(Default)]
 pub(crate) struct RepairQueue {
-    committed: Mutex<Vec<PartKey>>,
+    committed: Mutex<Vec<PartReference>>,
     is_scan_requested: AtomicBool,
     /// This origin holds every part that was committed before this time, and of which a copy exists.
     complete_at: Mutex<Option<Instant>>,
 }
 
 impl RepairQueue {
-    pub fn add_committed(&self, keys: impl Iterator<Item = PartKey>) {
-        self.committed.lock().extend(keys);
+    pub fn add_committed(&self, parts: impl Iterator<Item = PartReference>) {
+        self.committed.lock().extend(parts);
     }
 
-    /// Has the whole timeline compared with the store.
+    /// Has the whole timeline and all recordings compared with the store.
     pub fn request_scan(&self) {
         self.is_scan_requested.store(true, Ordering::Relaxed);
     }
@@ -84,10 +86,10 @@ pub(crate) async fn repair_parts(origin: Arc<Origin>) {
 struct Repairer {
     origin: Arc<Origin>,
     /// Newest last.
-    missing: Vec<PartKey>,
-    failed: Vec<(PartKey, Failure)>,
+    missing: Vec<MissingPart>,
+    failed: Vec<(MissingPart, Failure)>,
     /// The parts that were committed before the previous check.
-    unchecked: Vec<PartKey>,
+    unchecked: Vec<PartReference>,
     /// Every part that was committed before this time has been checked, or is in `unchecked`.
     unchecked_barrier: Option<Instant>,
     /// Every part that was committed before this time is stored, or is in `missing` or `failed`.
@@ -96,6 +98,14 @@ struct Repairer {
     dropped_count: u64,
     next_check_at: Instant,
     next_retry_at: Instant,
+}
+
+/// Bytes that this origin lacks, with everything that refers to them.
+#[derive(Clone)]
+struct MissingPart {
+    checksum: Checksum,
+    length: u32,
+    references: Vec<PartReference>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,16 +135,16 @@ impl Repairer {
                 self.failed.clear();
             } else if self.missing.is_empty() {
                 self.publish_progress();
-                self.missing = self.failed.drain(..).rev().map(|(key, _)| key).collect();
+                self.missing = self.failed.drain(..).rev().map(|(part, _)| part).collect();
             }
         }
         if now >= self.next_check_at {
             self.next_check_at = now + CHECK_INTERVAL;
             self.checked_barrier = mem::replace(&mut self.unchecked_barrier, barrier);
             let committed = mem::take(&mut *origin.repairs.committed.lock());
-            let keys = mem::replace(&mut self.unchecked, committed).into_iter();
-            self.missing
-                .extend(keys.filter(|&key| find_missing_part(origin, key).is_some()));
+            let mut parts = mem::replace(&mut self.unchecked, committed);
+            parts.retain(|part| is_missing(origin, part));
+            self.missing.extend(group_references(parts));
         }
     }
 
@@ -161,7 +171,7 @@ impl Repairer {
         let total_bytes: f64 = batches
             .iter()
             .flatten()
-            .map(|(_, part)| f64::from(part.length))
+            .map(|part| f64::from(part.length))
             .sum();
         let failures = join_all(
             batches
@@ -184,15 +194,15 @@ impl Repairer {
         sleep_until(start + duration).await;
     }
 
-    fn take_batch(&mut self) -> Vec<(PartKey, Part)> {
+    fn take_batch(&mut self) -> Vec<MissingPart> {
         let (mut batch, mut total_bytes) = (Vec::new(), 0);
         while total_bytes < BATCH_BYTES
             && batch.len() < MAX_BATCH_PARTS
-            && let Some(key) = self.missing.pop()
+            && let Some(part) = self.missing.pop()
         {
-            if let Some(part) = find_missing_part(&self.origin, key) {
+            if (part.references.iter()).any(|reference| is_missing(&self.origin, reference)) {
                 total_bytes += u64::from(part.length);
-                batch.push((key, part));
+                batch.push(part);
             }
         }
         batch
@@ -200,24 +210,24 @@ impl Repairer {
 }
 
 /// Returns the parts of `batch` that are still missing.
-async fn repair_batch(origin: &Arc<Origin>, batch: &[(PartKey, Part)]) -> Vec<(PartKey, Failure)> {
+async fn repair_batch(origin: &Arc<Origin>, batch: &[MissingPart]) -> Vec<(MissingPart, Failure)> {
     let fetches = batch
         .iter()
-        .map(|(_, part)| origin.fetch_from_peers(part.checksum, Urgency::Bulk));
-    let (mut failures, mut fetched_keys, mut fetched) = (Vec::new(), Vec::new(), Vec::new());
-    for (&(key, part), result) in batch.iter().zip(join_all(fetches).await) {
+        .map(|part| origin.fetch_from_peers(part.checksum, Urgency::Bulk));
+    let (mut failures, mut fetched_parts, mut fetched) = (Vec::new(), Vec::new(), Vec::new());
+    for (part, result) in batch.iter().cloned().zip(join_all(fetches).await) {
         match result {
             Ok(bytes) => {
-                fetched_keys.push(key);
                 fetched.push((part.checksum, bytes));
+                fetched_parts.push(part);
             }
             Err(error)
                 if error.kind() == ErrorKind::NotFound
                     && !origin.parts.store.may_contain(part.checksum) =>
             {
-                failures.push((key, Failure::NoCopy))
+                failures.push((part, Failure::NoCopy))
             }
-            Err(_) => failures.push((key, Failure::Fetch)),
+            Err(_) => failures.push((part, Failure::Fetch)),
         }
     }
     let write = move |origin: &Origin| {
@@ -230,50 +240,54 @@ async fn repair_batch(origin: &Arc<Origin>, batch: &[(PartKey, Part)]) -> Vec<(P
         origin
             .metrics
             .repaired_parts
-            .inc_by(fetched_keys.len() as u64);
+            .inc_by(fetched_parts.len() as u64);
     } else {
-        failures.extend(fetched_keys.into_iter().map(|key| (key, Failure::Write)));
+        failures.extend(fetched_parts.into_iter().map(|part| (part, Failure::Write)));
     }
     failures
 }
 
-/// Returns the record of `key` if it is in the window and its bytes are not stored.
-fn find_missing_part(origin: &Origin, key: PartKey) -> Option<Part> {
-    let part = match origin
-        .log
-        .read_state()
-        .sequencer
-        .timeline()
-        .find_part(key)?
-    {
-        PartLookup::Found { part, .. } => *part,
-        _ => return None,
-    };
-    (!origin.parts.store.contains(part.checksum)).then_some(part)
+/// Whether `part` is in the window and its bytes are not stored.
+fn is_missing(origin: &Origin, part: &PartReference) -> bool {
+    !origin.parts.store.contains(part.checksum) && part.exists(&origin.log.read_state().sequencer)
 }
 
 /// Returns all missing parts, ordered so that those nearest to their live edge come last.
-fn list_missing_parts(origin: &Origin) -> Vec<PartKey> {
+fn list_missing_parts(origin: &Origin) -> Vec<MissingPart> {
     let mut missing = Vec::new();
-    origin.visit_streams(|parts| {
-        if parts
-            .first()
-            .is_some_and(|(key, _)| is_superseded(origin, key.epoch))
+    origin.visit_tracks(|parts| {
+        if let Some(Owner::Timeline(key)) = parts.first().map(|part| &part.owner)
+            && is_superseded(origin, key.epoch)
         {
             return;
         }
-        for track in parts.chunk_by(|(left, _), (right, _)| left.track == right.track) {
-            let newest_first = track.iter().rev().enumerate();
-            let absent =
-                newest_first.filter(|(_, (_, checksum))| !origin.parts.store.contains(*checksum));
-            missing.extend(absent.map(|(distance, &(key, _))| (Reverse(distance), key)));
-        }
+        let newest_first = parts.into_iter().rev().enumerate();
+        missing
+            .extend(newest_first.filter(|(_, part)| !origin.parts.store.contains(part.checksum)));
     });
-    missing.sort_unstable();
-    missing.into_iter().map(|(_, key)| key).collect()
+    missing.sort_by_key(|(distance, _)| Reverse(*distance));
+    group_references(missing.into_iter().map(|(_, part)| part).collect())
 }
 
-/// Whether the stream's parts are also those of a later epoch, and so would be counted twice.
+/// Merges the references to equal bytes, at the position of the last.
+fn group_references(references: Vec<PartReference>) -> Vec<MissingPart> {
+    let (mut parts, mut indices) = (Vec::new(), HashMap::new());
+    for reference in references.into_iter().rev() {
+        let index = *indices.entry(reference.checksum).or_insert_with(|| {
+            parts.push(MissingPart {
+                checksum: reference.checksum,
+                length: reference.length,
+                references: Vec::with_capacity(1),
+            });
+            parts.len() - 1
+        });
+        parts[index].references.push(reference);
+    }
+    parts.reverse();
+    parts
+}
+
+/// Whether the stream's parts are also those of a later epoch.
 fn is_superseded(origin: &Origin, epoch: Epoch) -> bool {
     let state = origin.log.read_state();
     let timeline = state.sequencer.timeline();
