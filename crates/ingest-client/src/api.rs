@@ -1,7 +1,7 @@
 //! The documents of the ingest API.
 
 use bytes::Bytes;
-pub use livetier_timeline::{CaptionService, Role, VideoRange};
+pub use livetier_timeline::{CaptionService, Role, TrackDefinition, TrackKind, VideoRange};
 use serde::{Deserialize, Serialize};
 
 /// The body of `PUT /v1/streams/{stream}`.
@@ -14,40 +14,6 @@ pub struct StreamDefinition<Track = TrackDefinition> {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub segment_duration_us: Option<u32>,
     pub tracks: Vec<Track>,
-}
-
-/// One rendition of a stream.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct TrackDefinition {
-    pub name: String,
-    pub kind: TrackKind,
-    /// Bits per second.
-    pub bandwidth: u64,
-    pub codecs: String,
-    pub resolution: Option<String>,
-    pub language: Option<String>,
-    pub frame_rate: Option<f64>,
-    pub channels: Option<u16>,
-    /// The mean bit rate, in bits per second.
-    pub average_bandwidth: Option<u64>,
-    #[serde(default)]
-    pub roles: Vec<Role>,
-    /// Players select this audio track unless the viewer prefers another.
-    #[serde(default)]
-    pub default: bool,
-    pub video_range: Option<VideoRange>,
-    /// The closed captions that the video carries.
-    #[serde(default)]
-    pub captions: Vec<CaptionService>,
-}
-
-/// The media type of a track.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum TrackKind {
-    #[default]
-    Video,
-    Audio,
 }
 
 /// The reply to `GET /v1/streams/{stream}`.

@@ -3,6 +3,7 @@
 
 pub mod api;
 mod client;
+pub mod derive;
 pub mod exchange;
 mod generation;
 mod hedging;

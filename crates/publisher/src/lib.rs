@@ -2,7 +2,6 @@
 //! time with synthetic media or looped CMAF files.
 
 mod clip;
-pub mod derive;
 mod ladder;
 mod options;
 mod publish;
@@ -11,7 +10,7 @@ mod source;
 mod stream;
 mod uploader;
 
-pub use livetier_ingest_client::{IngestClient, IngestError, api};
+pub use livetier_ingest_client::{IngestClient, IngestError, api, derive};
 pub use options::{PublishOptions, TimedValue};
 pub use publish::publish_streams;
 pub use report::{Percentiles, PublishReport};

@@ -53,7 +53,8 @@ impl StreamClock {
     }
 
     pub fn get_reachable_us(&self, time: Time) -> i64 {
-        let since_reply_us = (self.replied_at_running_us).map_or(0, |at_us| time.running_us - at_us);
+        let since_reply_us =
+            (self.replied_at_running_us).map_or(0, |at_us| time.running_us - at_us);
         self.reachable_us + since_reply_us.min(REACHABLE_US)
     }
 

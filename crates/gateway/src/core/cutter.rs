@@ -93,7 +93,11 @@ impl Cutter {
     }
 
     fn must_start_part(&self, info: &FragmentInfo, media: &Media, index: usize) -> bool {
-        let Some(part) = self.open_part.as_ref().filter(|_| info.part_end_us.is_none()) else {
+        let Some(part) = self
+            .open_part
+            .as_ref()
+            .filter(|_| info.part_end_us.is_none())
+        else {
             return false;
         };
         let start_us = media.get_time_us(index);
@@ -148,7 +152,13 @@ impl Cutter {
     }
 
     /// Adds at least the samples `index..end` to the open part, and returns the end of those added.
-    fn append_piece(&mut self, info: &FragmentInfo, media: &Media, index: usize, end: usize) -> usize {
+    fn append_piece(
+        &mut self,
+        info: &FragmentInfo,
+        media: &Media,
+        index: usize,
+        end: usize,
+    ) -> usize {
         let Media { init, fragment } = media;
         // A piece needs a duration, which samples that last 0 µs do not give it.
         let end = media.extend_samples(end);
@@ -206,7 +216,9 @@ fn is_separate_key_frame(previous_us: Option<i64>, time_us: i64) -> bool {
 impl Grid {
     /// Returns the longest part that fragments are joined to.
     pub fn get_join_limit_us(&self) -> i64 {
-        (self.limits).map_or(DEFAULT_PART_TARGET_US, |limits| limits.part_target_us.into())
+        (self.limits).map_or(DEFAULT_PART_TARGET_US, |limits| {
+            limits.part_target_us.into()
+        })
     }
 
     fn get_part_limit_us(&self) -> i64 {

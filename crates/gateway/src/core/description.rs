@@ -75,7 +75,8 @@ impl Describer {
         let is_replaced = measurement.peaks.is_some() && stored == self.provisional.as_ref();
         let basis = stored.filter(|_| !is_replaced);
         let description = measurement.describe_track(name, declaration, basis);
-        if measurement.peaks.is_none() && (stored.is_none() || stored == self.provisional.as_ref()) {
+        if measurement.peaks.is_none() && (stored.is_none() || stored == self.provisional.as_ref())
+        {
             self.provisional = Some(description.clone());
         }
         Some(description).filter(|description| Some(description) != stored)

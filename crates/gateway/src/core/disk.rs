@@ -117,7 +117,10 @@ pub(crate) fn load_files<T>(
     load: impl Fn(&str) -> io::Result<T>,
 ) -> io::Result<LoadedFiles<T>> {
     let mut names = disk.list_files()?;
-    names.retain(|name| name.rsplit_once('.').is_some_and(|(_, found)| found == extension));
+    names.retain(|name| {
+        name.rsplit_once('.')
+            .is_some_and(|(_, found)| found == extension)
+    });
     names.sort();
     let (mut values, mut corrupt_count) = (Vec::new(), 0);
     for name in names {

@@ -40,9 +40,7 @@ pub(crate) struct Call {
 
 pub(crate) enum CallKind {
     Upload { track: String },
-    Heartbeat {
-        is_idle: bool,
-    },
+    Heartbeat { is_idle: bool },
     SectionLookup,
 }
 
@@ -66,12 +64,17 @@ impl Forwarder {
         inputs: &dyn Inputs,
         context: &Context,
     ) -> Vec<Action> {
-        let tracks = sources.sources.values().flat_map(|source| source.tracks.values());
+        let tracks = sources
+            .sources
+            .values()
+            .flat_map(|source| source.tracks.values());
         let heads = tracks.filter_map(|(track, uploader)| {
             let head = sources.spool.get_fragment(track.get_head()?);
             (!uploader.is_refused).then_some(head.info.arrived_at_us)
         });
-        let max_arrival_us = heads.min().map_or(i64::MAX, |time_us| time_us + MAX_SKEW_US);
+        let max_arrival_us = heads
+            .min()
+            .map_or(i64::MAX, |time_us| time_us + MAX_SKEW_US);
         let mut uploads = Vec::new();
         for (id, source) in &mut sources.sources {
             for (name, (track, uploader)) in &mut source.tracks {
@@ -218,7 +221,8 @@ fn create_request(
 fn compute_watermark(sources: &Sources, request: &AppendRequest) -> i64 {
     let mut watermark_us = request.sent_at_us;
     for (id, source) in &sources.sources {
-        for (name, (track, _)) in (source.tracks.iter()).filter(|(_, (_, upload))| !upload.is_refused)
+        for (name, (track, _)) in
+            (source.tracks.iter()).filter(|(_, (_, upload))| !upload.is_refused)
         {
             let mut appends = request.tracks.iter().filter(|_| *id == request.source);
             let append = appends.find(|append| append.track == *name);

@@ -58,13 +58,18 @@ impl NamedRuns {
         &mut self,
         (name, track): (&str, &str),
         file: &str,
-        bytes: &Bytes,
+        init: &InitSection,
         now_us: i64,
     ) -> Result<(), Failure> {
         let sections = &mut self.get_run(name, now_us).sections;
         let track_count = sections.len();
         match sections.get_mut(track) {
-            Some(section) if section.bytes == *bytes => return Ok(()),
+            Some(section)
+                if InitSection::parse(&section.bytes)
+                    .is_ok_and(|known| known.is_equivalent(init)) =>
+            {
+                return Ok(());
+            }
             Some(section) => {
                 self.is_changed |= !std::mem::replace(&mut section.is_ambiguous, true);
                 return Err(describe_reuse(name, track));
@@ -76,7 +81,7 @@ impl NamedRuns {
             None => {}
         }
         let section = Section {
-            bytes: bytes.clone(),
+            bytes: init.bytes.clone(),
             file: file.into(),
             is_ambiguous: false,
         };
@@ -88,8 +93,10 @@ impl NamedRuns {
 
     /// Adds the section that the origins have for `track`, unless the encoder has sent one.
     pub fn restore_section(&mut self, (name, track): (&str, &str), bytes: &Bytes, now_us: i64) {
-        if !self.get_run(name, now_us).sections.contains_key(track) {
-            self.insert_section((name, track), "", bytes, now_us).ok();
+        if !self.get_run(name, now_us).sections.contains_key(track)
+            && let Ok(init) = InitSection::parse(bytes)
+        {
+            self.insert_section((name, track), "", &init, now_us).ok();
         }
     }
 
@@ -131,7 +138,12 @@ impl NamedRuns {
     }
 
     pub fn describe_missing_section(&self, name: &str, file: &str) -> Failure {
-        let tracks = Vec::from_iter(self.runs.get(name).iter().flat_map(|run| run.sections.keys()));
+        let tracks = Vec::from_iter(
+            self.runs
+                .get(name)
+                .iter()
+                .flat_map(|run| run.sections.keys()),
+        );
         FailureReason::MissingInit.with_message(format!(
             "track {:?} of run {name:?} has no initialization section, and the tracks with one are {tracks:?}; restart the encoder, and name its files like TRACK/init.mp4 and TRACK/1.m4s",
             paths::derive_segment_track(file)

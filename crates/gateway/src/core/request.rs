@@ -112,7 +112,10 @@ impl Request {
         }
         let item_count = self.items.len();
         self.buffered_bytes += bytes.len();
-        self.end = self.split_items(bytes, context).err().map(|error| Err(error.into()));
+        self.end = self
+            .split_items(bytes, context)
+            .err()
+            .map(|error| Err(error.into()));
         self.end.is_some() || self.items.len() > item_count
     }
 
@@ -179,7 +182,9 @@ impl Request {
 
     /// Makes the reply `failure` if that only waits for the write of a fragment.
     pub fn record_write_failure(&mut self, sources: &Sources, running_us: i64, failure: &Failure) {
-        if self.is_closed && (self.fragments.iter()).any(|&id| sources.spool.is_write_due(id, running_us)) {
+        if self.is_closed
+            && (self.fragments.iter()).any(|&id| sources.spool.is_write_due(id, running_us))
+        {
             self.failure.get_or_insert_with(|| failure.clone());
         }
     }
@@ -208,9 +213,12 @@ impl Request {
 
     /// Yields the request's readings of the cluster clock.
     pub fn list_times_mut(&mut self) -> impl Iterator<Item = &mut i64> {
-        (self.items.iter_mut().map(|(_, arrived_at_us, _)| arrived_at_us))
-            .chain((self.binding.as_mut()).map(|binding| &mut binding.started_at_us))
-            .chain([&mut self.opened_at_us])
+        (self
+            .items
+            .iter_mut()
+            .map(|(_, arrived_at_us, _)| arrived_at_us))
+        .chain((self.binding.as_mut()).map(|binding| &mut binding.started_at_us))
+        .chain([&mut self.opened_at_us])
     }
 
     fn split_items(&mut self, bytes: &[u8], context: &Context) -> Result<(), CmafError> {
@@ -241,12 +249,17 @@ impl Request {
                 .map_err(|error| FailureReason::InvalidInput.with_message(error))?;
             let named = &mut target.runs.named;
             self.section_conflict = named
-                .insert_section((run, &track), &self.file, &init.bytes, context.now_us)
+                .insert_section((run, &track), &self.file, &init, context.now_us)
                 .err();
             let started_at_us = named.record_use(run, context.now_us);
             self.bind(run.clone(), track, init, started_at_us, target.sources);
         } else {
-            (target.runs.fixed).handle_section(self.id, &self.file, init, &context.to_fixed_url())?;
+            (target.runs.fixed).handle_section(
+                self.id,
+                &self.file,
+                init,
+                &context.to_fixed_url(),
+            )?;
         }
         self.has_section = true;
         Ok(())
@@ -297,10 +310,18 @@ impl Request {
     ) -> Assignment {
         let Some(run) = &self.run else {
             let context = context.to_fixed_url();
-            return (runs.fixed).assign_fragment(self.id, &self.file, bytes, arrived_at_us, &context);
+            return (runs.fixed).assign_fragment(
+                self.id,
+                &self.file,
+                bytes,
+                arrived_at_us,
+                &context,
+            );
         };
         match runs.named.assign_segment(run, &self.file, context.now_us) {
-            Assignment::Wait if context.running_us - arrived_at_running_us >= SECTION_TIMEOUT_US => {
+            Assignment::Wait
+                if context.running_us - arrived_at_running_us >= SECTION_TIMEOUT_US =>
+            {
                 Assignment::Refuse(runs.named.describe_missing_section(run, &self.file))
             }
             assignment => assignment,
@@ -341,7 +362,8 @@ impl Request {
             track: binding.track.clone(),
             started_at_us: binding.started_at_us,
             arrived_at_us: context.now_us,
-            previous_end_us: (binding.latest_us.map(|(_, end_us)| end_us)).filter(|_| was_continuous),
+            previous_end_us: (binding.latest_us.map(|(_, end_us)| end_us))
+                .filter(|_| was_continuous),
             ..FragmentInfo::describe_media(&media)
         };
         binding.latest_us = Some((info.last_sample_us, info.end_us));
@@ -357,7 +379,11 @@ impl Request {
             None => {}
         }
         let spool = &mut target.sources.spool;
-        while (self.fragments.pop_front_if(|id| spool.find_fragment_mut(*id).is_none())).is_some() {}
+        while (self
+            .fragments
+            .pop_front_if(|id| spool.find_fragment_mut(*id).is_none()))
+        .is_some()
+        {}
         self.fragments.push_back(id);
         target.sources.check_track(&binding.source, &binding.track)
     }
@@ -416,11 +442,18 @@ impl Request {
 }
 
 impl Binding {
-    fn read_fragments(&mut self, bytes: &Bytes, sources: &Sources) -> Result<Vec<Fragment>, CmafError> {
+    fn read_fragments(
+        &mut self,
+        bytes: &Bytes,
+        sources: &Sources,
+    ) -> Result<Vec<Fragment>, CmafError> {
         let was_continuous = std::mem::take(&mut self.is_continuous);
         let track = sources.find_track(&self.source, &self.track);
         let expected_us = track.and_then(|track| track.get_received_end_us());
-        let fragments = self.reader.read_fragments(bytes.clone(), &self.init)?.into_iter();
+        let fragments = self
+            .reader
+            .read_fragments(bytes.clone(), &self.init)?
+            .into_iter();
         let fragments = fragments
             .map(|fragment| fragment.extend_wrapped_time(&self.init, expected_us.unwrap_or(0)))
             .collect::<Result<_, _>>()?;

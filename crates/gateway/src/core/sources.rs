@@ -246,7 +246,10 @@ impl Sources {
     }
 }
 
-fn get_source<'a>(sources: &'a mut BTreeMap<String, Source>, info: &FragmentInfo) -> &'a mut Source {
+fn get_source<'a>(
+    sources: &'a mut BTreeMap<String, Source>,
+    info: &FragmentInfo,
+) -> &'a mut Source {
     let source = sources.entry(info.source.clone()).or_default();
     // A file that was written before the clock's correction has a lower bound of the same time.
     source.started_at_us = source.started_at_us.max(info.started_at_us);

@@ -398,8 +398,9 @@ impl FragmentInfo {
         let last_sample = fragment.samples.last();
         Self {
             start_us: fragment.start_us,
-            last_sample_us: (last_sample)
-                .map_or(fragment.start_us, |last| init.convert_to_us(last.decode_time)),
+            last_sample_us: (last_sample).map_or(fragment.start_us, |last| {
+                init.convert_to_us(last.decode_time)
+            }),
             end_us: fragment.end_us,
             length: fragment.bytes.len(),
             hash: disk::compute_hash(fragment.samples.iter().map(|sample| &sample.data[..])),

@@ -196,7 +196,8 @@ impl Stream {
     pub fn handle_disk_reply(&mut self, reply: DiskReply, time: Time) {
         let clock_file = Some(&mut self.clock_file).filter(|file| file.name == reply.name);
         if let Some(file) = clock_file.or(self.runs.find_file(&reply.name)) {
-            if let Some((failure, removal)) = file.handle_reply(reply.result.map(drop), time.running_us)
+            if let Some((failure, removal)) =
+                file.handle_reply(reply.result.map(drop), time.running_us)
             {
                 self.actions.push_back(Action::Disk(removal));
                 self.report_failure(failure);
@@ -313,12 +314,16 @@ impl Stream {
             (self.actions).extend(forwarder.start_uploads(&self.name, sources, &inputs, &context));
         }
         let sources = Some(&self.sources).filter(|_| is_synchronized);
-        (self.actions).extend((self.forwarder).start_heartbeat(&self.name, sources, is_idle, &context));
+        (self.actions)
+            .extend((self.forwarder).start_heartbeat(&self.name, sources, is_idle, &context));
         if is_synchronized && running_us >= self.section_lookup_at_us {
             let runs = (self.requests.values()).filter_map(Request::find_run_without_section);
             for run in BTreeSet::from_iter(runs) {
                 self.section_lookup_at_us = running_us + SECTION_LOOKUP_INTERVAL_US;
-                (self.actions).extend(self.forwarder.start_section_lookup(&self.name, run, &context));
+                (self.actions).extend(
+                    self.forwarder
+                        .start_section_lookup(&self.name, run, &context),
+                );
             }
         }
 

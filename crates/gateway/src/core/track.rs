@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{clock::TimeShift, spool::{FragmentId, FragmentInfo, Spool}};
+use super::{
+    clock::TimeShift,
+    spool::{FragmentId, FragmentInfo, Spool},
+};
 
 /// Repetitions and conflicts are recognized without the origins for this long.
 const HISTORY_US: i64 = 120_000_000;

@@ -192,7 +192,9 @@ impl Uploader {
         };
         let hole_us = previous_end_us.unwrap_or(0)..start_us;
         // Later media has been stored already if the head only fills a part of a hole.
-        if follows_hole && until_us == i64::MAX && !self.is_hole_final(hole_us, head, track, context)
+        if follows_hole
+            && until_us == i64::MAX
+            && !self.is_hole_final(hole_us, head, track, context)
         {
             return None;
         }
@@ -222,7 +224,11 @@ impl Uploader {
             (self.describer).update_description(context.track, context.declaration, stored);
         let attempt = Some((start_us, previous_end_us));
         let is_repeated = std::mem::replace(&mut self.attempt, attempt) == attempt;
-        self.rejection_count = if is_repeated { self.rejection_count + 1 } else { 0 };
+        self.rejection_count = if is_repeated {
+            self.rejection_count + 1
+        } else {
+            0
+        };
         Some(())
     }
 
@@ -236,7 +242,8 @@ impl Uploader {
         upload_context: &UploadContext,
     ) -> bool {
         let context = &upload_context.context;
-        self.hole.take_if(|(start_us, _)| *start_us != hole_us.start);
+        self.hole
+            .take_if(|(start_us, _)| *start_us != hole_us.start);
         let (_, since_us) = (self.hole).get_or_insert((hole_us.start, context.reachable_us));
         let waited_us = context.reachable_us - *since_us;
         // A request that has overtaken another arrives before the missing media was due.
@@ -256,7 +263,8 @@ fn skip_stored_samples(status: &TrackStatus, head: &mut SpooledFragment) -> Resu
     };
     let pending_us = head.pending_from_us..=head.info.last_sample_us;
     let mut fingerprints = status.fingerprints.iter();
-    if fingerprints.any(|stored| pending_us.contains(&stored.time_us) && !has_sample(media, stored)) {
+    if fingerprints.any(|stored| pending_us.contains(&stored.time_us) && !has_sample(media, stored))
+    {
         return Err(Mismatch::OtherSamples);
     }
     // Later samples need another request for their fingerprints.
@@ -291,7 +299,12 @@ fn is_contiguous(end_us: i64, fragment: &SpooledFragment) -> bool {
 }
 
 /// Returns the complete parts from the track's head up to its next hole, or up to `until_us`.
-fn cut_parts(track: &Track, spool: &mut Spool, until_us: i64, context: &UploadContext) -> Vec<Part> {
+fn cut_parts(
+    track: &Track,
+    spool: &mut Spool,
+    until_us: i64,
+    context: &UploadContext,
+) -> Vec<Part> {
     let (mut cutter, running_us) = (Cutter::new(context.grid), context.context.running_us);
     let mut previous: Option<FragmentId> = None;
     for id in track.list_pending() {

@@ -22,7 +22,10 @@ pub(crate) struct BodyReader {
 impl BodyReader {
     pub fn new(headers: &HeaderMap, body: Body) -> Result<Self, Failure> {
         let encoding = headers.get(header::CONTENT_ENCODING);
-        let decoder = match encoding.map(|value| value.as_bytes().to_ascii_lowercase()).as_deref() {
+        let decoder = match encoding
+            .map(|value| value.as_bytes().to_ascii_lowercase())
+            .as_deref()
+        {
             None | Some(b"identity") => None,
             Some(b"gzip" | b"x-gzip") => Some(MultiGzDecoder::new(Vec::new())),
             Some(other) => {

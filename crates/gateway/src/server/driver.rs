@@ -10,9 +10,7 @@ use super::{
     directory::Directory,
     services::{Services, Share},
 };
-use crate::core::{
-    Action, Counts, Failure, FailureReason, RequestId, Stream, StreamStatus, Time,
-};
+use crate::core::{Action, Counts, Failure, FailureReason, RequestId, Stream, StreamStatus, Time};
 
 /// A quarter of the server's connections, so that one stream's backlog leaves some for the others.
 pub(crate) const MAX_OPEN_REQUESTS: usize = 512;
@@ -42,7 +40,10 @@ struct State {
 impl Driver {
     /// Loads the stream from `directory`. Blocks.
     pub fn load(name: &str, directory: PathBuf, services: Arc<Services>) -> io::Result<Arc<Self>> {
-        let (directory, settings) = (Directory(directory), services.create_settings(Share::default()));
+        let (directory, settings) = (
+            Directory(directory),
+            services.create_settings(Share::default()),
+        );
         let stream = Stream::load(name, settings, &directory, services.clock.get_time())?;
         let driver = Arc::new(Self {
             name: name.into(),
@@ -149,7 +150,11 @@ impl Driver {
         };
         (self.services).replace_share(std::mem::replace(&mut state.share, share), share);
         let health = &self.services.health;
-        health.record_counts(&self.name, std::mem::replace(&mut state.counts, counts), counts);
+        health.record_counts(
+            &self.name,
+            std::mem::replace(&mut state.counts, counts),
+            counts,
+        );
         let was_standby = std::mem::replace(&mut state.status, status).is_standby;
         (health.standby_streams).inc_by(i64::from(status.is_standby) - i64::from(was_standby));
     }

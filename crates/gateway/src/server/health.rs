@@ -102,8 +102,7 @@ impl Health {
         }
         let mut streams = self.streams.lock();
         let rejected_at = match reason {
-            FailureReason::OriginUnavailable
-            | FailureReason::Stalled => (streams
+            FailureReason::OriginUnavailable | FailureReason::Stalled => (streams
                 .get(stream)
                 .and_then(|failures| failures.rejected_at))
             .filter(|rejected_at| time - *rejected_at < RECOVERY_TIME),
@@ -144,7 +143,10 @@ impl Health {
     }
 
     /// Returns a status for each stream that has had a failure recently.
-    pub fn list_failures(&self, has_backlog: impl Fn(&str) -> bool) -> BTreeMap<String, EncoderStatus> {
+    pub fn list_failures(
+        &self,
+        has_backlog: impl Fn(&str) -> bool,
+    ) -> BTreeMap<String, EncoderStatus> {
         let mut streams = self.streams.lock();
         streams.retain(|_, failures| failures.time.elapsed() < ERROR_RETENTION);
         let describe_failures = |(stream, failures): (&String, &StreamFailures)| {
@@ -152,8 +154,9 @@ impl Health {
                 is_outage: failures.rejected_at.is_none(),
                 stream: stream.clone(),
                 rejected_requests: failures.count,
-                last_error: (failures.message.clone())
-.filter(|_| failures.time.elapsed() < IDLE_RECOVERY_TIME || has_backlog(stream)),
+                last_error: (failures.message.clone()).filter(|_| {
+                    failures.time.elapsed() < IDLE_RECOVERY_TIME || has_backlog(stream)
+                }),
                 ..EncoderStatus::default()
             };
             (stream.clone(), status)

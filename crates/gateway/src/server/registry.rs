@@ -9,9 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::MissedTickBehavior;
 use tokio_util::task::TaskTracker;
 
-use super::{
-    clock::TICK_INTERVAL, directory::lock_directory, driver::Driver, services::Services,
-};
+use super::{clock::TICK_INTERVAL, directory::lock_directory, driver::Driver, services::Services};
 use crate::core::{Failure, FailureReason, StreamStatus};
 
 const MAX_STREAMS: usize = 256;
@@ -56,7 +54,9 @@ impl Registry {
         }
         if streams.len() >= MAX_STREAMS {
             // Requests, calls and disk operations each hold a reference.
-            let is_unused = |_: &_, driver: &mut Arc<Driver>| Arc::strong_count(driver) == 1 && is_abandoned(&driver.get_status());
+            let is_unused = |_: &_, driver: &mut Arc<Driver>| {
+                Arc::strong_count(driver) == 1 && is_abandoned(&driver.get_status())
+            };
             let Some((name, _)) = streams.extract_if(.., is_unused).next() else {
                 return Err(FailureReason::Overloaded.with_message(format!(
                     "the gateway has reached its limit of {MAX_STREAMS} streams"
@@ -110,7 +110,9 @@ impl Registry {
 
     fn fill_status(&self, node: &mut NodeStatus) {
         let streams = self.streams.lock();
-        let statuses = streams.iter().map(|(name, driver)| (name.clone(), driver.get_status()));
+        let statuses = streams
+            .iter()
+            .map(|(name, driver)| (name.clone(), driver.get_status()));
         let statuses = BTreeMap::from_iter(statuses.filter(|(_, status)| !is_abandoned(status)));
         let has_backlog =
             |name: &str| (statuses.get(name)).is_some_and(|status| status.pending_fragments > 0);

@@ -80,10 +80,22 @@ impl Services {
         let totals = &mut *self.totals.lock();
         let replace = |total: &mut usize, previous, next| *total = *total - previous + next;
         let (usage, Share { usage: old, .. }) = (&mut totals.usage, previous);
-        replace(&mut usage.buffer_bytes, old.buffer_bytes, next.usage.buffer_bytes);
-        replace(&mut usage.spool_bytes, old.spool_bytes, next.usage.spool_bytes);
+        replace(
+            &mut usage.buffer_bytes,
+            old.buffer_bytes,
+            next.usage.buffer_bytes,
+        );
+        replace(
+            &mut usage.spool_bytes,
+            old.spool_bytes,
+            next.usage.spool_bytes,
+        );
         self.health.spool_bytes.set(usage.spool_bytes as i64);
-        replace(&mut totals.active_count, previous.active_count, next.active_count);
+        replace(
+            &mut totals.active_count,
+            previous.active_count,
+            next.active_count,
+        );
     }
 
     /// Sends `request` to the origins, and reports a failure.

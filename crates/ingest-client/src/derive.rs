@@ -64,7 +64,8 @@ impl TrackSample {
         self.max_part_duration_us = self.max_part_duration_us.max(duration_us);
     }
 
-    fn derive_definition(&self) -> TrackDefinition {
+    /// Returns the track's description.
+    pub fn derive_definition(&self) -> TrackDefinition {
         let duration_s = self.total_duration_us.max(1) as f64 / 1e6;
         let measured_bitrate = (self.total_bytes as f64 * 8.0 / duration_s) as u64;
         // A constant-quality encoder declares no rate, or a default that it does not follow.
