@@ -14,6 +14,8 @@ use super::{
 };
 use crate::declarations::Declarations;
 
+/// Starts the identifier of a source whose earlier media was published through the parts API.
+pub(crate) const CONTINUING_SOURCE_PREFIX: &str = "upgraded.";
 const HEARTBEAT_INTERVAL_US: i64 = 250_000;
 /// The tracks of a backlog are uploaded within this much arrival time of each other.
 const MAX_SKEW_US: i64 = 4_000_000;
@@ -210,7 +212,7 @@ fn create_request(
         gateway: context.settings.gateway.clone(),
         sent_at_us: context.now_us,
         started_at_us: source.map_or(context.now_us, |source| source.started_at_us),
-        continues_stream: source.is_some_and(|source| source.continues_stream),
+        continues_stream: id.starts_with(CONTINUING_SOURCE_PREFIX),
         settings: context.settings.source,
         ..AppendRequest::default()
     }

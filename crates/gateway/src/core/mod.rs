@@ -12,6 +12,7 @@ mod disk;
 mod forwarder;
 mod monitor;
 mod named_runs;
+mod old_spool;
 mod request;
 mod runs;
 mod sources;

@@ -32,7 +32,6 @@ pub(crate) struct Sources {
 #[derive(Default)]
 pub(crate) struct Source {
     pub started_at_us: i64,
-    pub continues_stream: bool,
     /// The running time of the latest fragment.
     pub received_at_us: Option<i64>,
     pub tracks: BTreeMap<String, (Track, Uploader)>,
@@ -253,7 +252,6 @@ fn get_source<'a>(
     let source = sources.entry(info.source.clone()).or_default();
     // A file that was written before the clock's correction has a lower bound of the same time.
     source.started_at_us = source.started_at_us.max(info.started_at_us);
-    source.continues_stream |= info.continues_stream;
     source
 }
 

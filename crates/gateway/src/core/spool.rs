@@ -14,7 +14,7 @@ use super::disk::{self, Disk, DiskOperation, DiskReply, DiskRequest};
 use crate::failure::{Failure, FailureReason};
 
 pub(crate) const WRITE_DELAY_US: i64 = 100_000;
-pub(crate) const EXTENSION: &str = "media";
+const EXTENSION: &str = "media";
 const RETRY_INTERVAL_US: i64 = 200_000;
 /// A file that stays absent for this long is lost.
 const MISSING_FILE_TIMEOUT_US: i64 = 30_000_000;
@@ -82,8 +82,6 @@ pub(crate) struct FragmentInfo {
     pub previous_end_us: Option<i64>,
     /// The encoder starts the track's segments with `styp` boxes.
     pub has_marks: bool,
-    /// The source's earlier media was published through the parts API.
-    pub continues_stream: bool,
     /// The part in which an earlier release may have published the fragment ends at this time.
     pub part_end_us: Option<i64>,
 }
@@ -430,6 +428,15 @@ impl SpoolFile {
     }
 }
 
+/// Returns an identifier above those in the files `names`.
+pub(crate) fn find_unused_id(names: &[String]) -> FragmentId {
+    let first_ids = (names.iter()).filter_map(|name| {
+        let stem = name.strip_suffix(EXTENSION)?.strip_suffix('.')?;
+        stem.parse::<FragmentId>().ok()
+    });
+    first_ids.max().map_or(0, |id| id + MAX_FILE_FRAGMENTS as u64)
+}
+
 /// Collects the fragments of one file.
 #[derive(Default)]
 pub(crate) struct FileBuilder {
@@ -458,6 +465,10 @@ impl FileBuilder {
             section,
         });
         true
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.entries.is_empty()
     }
 
     /// Returns the file's name, chunks and index.

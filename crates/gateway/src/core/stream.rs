@@ -16,6 +16,7 @@ use super::{
     disk::{self, Disk, DiskReply},
     forwarder::{CallKind, Forwarder, Inputs},
     monitor::Monitor,
+    old_spool::convert_old_spool,
     request::{Request, Target},
     runs::Runs,
     sources::Sources,
@@ -100,6 +101,7 @@ impl Stream {
     /// Loads the stream `name` from `disk`, which may be empty.
     pub fn load(name: &str, settings: Settings, disk: &dyn Disk, time: Time) -> io::Result<Self> {
         disk::load_files(disk, "tmp", |name| disk.remove_file(name))?;
+        let unusable_count = convert_old_spool(disk)?;
         let (clock_file, StoredClock { time_us }) = StateFile::load(disk, CLOCK_FILE)?;
         let runs = Runs::load(disk)?;
         let (sources, corrupt_count) = Sources::load(disk, &settings.gateway)?;
@@ -125,6 +127,7 @@ impl Stream {
         // The previous process may have ended without its last heartbeat.
         stream.forwarder.is_registered = time_us > 0;
         stream.restore_fixed_url_fragments(time);
+        let corrupt_count = corrupt_count + unusable_count;
         if corrupt_count > 0 {
             let message = format!("the fragments of {corrupt_count} corrupt spool files are lost");
             stream.report_failure(FailureReason::Storage.with_message(message));
