@@ -7,7 +7,7 @@ use livetier_timeline::{Record, StreamDefinition, SupersededTrack, TrackDefiniti
 use crate::{Conflict, Outcome, Rejection, editor::StreamEditor, parts::validate_size};
 
 /// Limits the earlier descriptions within a stream's window, which every cold node loads.
-const MAX_SUPERSEDED_TRACKS: u64 = 256;
+pub(crate) const MAX_SUPERSEDED_TRACKS: u64 = 256;
 
 impl StreamEditor<'_> {
     pub fn put_track(
@@ -129,7 +129,7 @@ impl StreamEditor<'_> {
 
 /// Only such a change may apply within a DASH period. dash.js stops loading a track whose language,
 /// roles, captions, codec or channels change there.
-fn differs_only_in_measurements(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+pub(crate) fn differs_only_in_measurements(old: &TrackDefinition, new: &TrackDefinition) -> bool {
     *old == TrackDefinition {
         bandwidth: old.bandwidth,
         average_bandwidth: old.average_bandwidth,

@@ -9,7 +9,7 @@ use livetier_timeline::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Conflict, Outcome, Rejection, WriterLease, get_next_position};
+use crate::{Conflict, Outcome, Rejection, WriterLease, get_next_position, sources::Publication};
 
 /// Applies records to the timeline and collects them for the feed.
 pub(crate) struct Recorder<'a> {
@@ -44,6 +44,9 @@ pub(crate) struct StreamState {
     pub recent_gap_count: u64,
     /// The definition with which the stream was created, if it has changed since.
     pub created_definition: Option<Arc<StreamDefinition>>,
+    /// `None` until a source has been selected.
+    #[serde(skip)]
+    pub publication: Option<Publication>,
 }
 
 /// The segments between two discontinuities. All tracks begin it at one number and one date.

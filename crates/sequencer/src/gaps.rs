@@ -37,6 +37,27 @@ impl StreamEditor<'_> {
             return Ok(Outcome::Discontinuity { next_msn });
         }
         let next_msn = self.get_next_common_msn();
+        // A running encoder's segments are not cut short, and it keeps the stream.
+        if writer.is_some() || !self.has_running_source() {
+            self.stop_tracks(next_msn);
+            self.state.lease = WriterLease {
+                writer: writer.map(String::from),
+                writer_term: self.state.lease.writer_term + 1,
+                first_msn: Some(next_msn),
+                explicit_gaps,
+            };
+        }
+        self.state.discontinuity_pending = true;
+        let requests = &mut self.state.discontinuity_requests;
+        requests.extend(request_id.map(|id| (id, next_msn)));
+        if requests.len() > MAX_DISCONTINUITY_REQUESTS {
+            requests.pop_front();
+        }
+        Ok(Outcome::Discontinuity { next_msn })
+    }
+
+    /// Closes all segments, pads all tracks up to `next_msn`, and deselects the source.
+    fn stop_tracks(&mut self, next_msn: u64) {
         for track in self.stream().definition.track_ids() {
             if self.get_track(track).get_open_segment().is_some() {
                 self.emit_change(track, TrackChange::SegmentClosed);
@@ -46,19 +67,17 @@ impl StreamEditor<'_> {
             self.pad_track(track, next_msn);
             self.get_state_mut(track).silence_ms = 0;
         }
-        self.state.discontinuity_pending = true;
-        self.state.lease = WriterLease {
-            writer: writer.map(String::from),
-            writer_term: self.state.lease.writer_term + 1,
-            first_msn: Some(next_msn),
-            explicit_gaps,
-        };
-        let requests = &mut self.state.discontinuity_requests;
-        requests.extend(request_id.map(|id| (id, next_msn)));
-        if requests.len() > MAX_DISCONTINUITY_REQUESTS {
-            requests.pop_front();
+        if let Some(publication) = &mut self.state.publication {
+            publication.is_active = false;
+            // The writer that takes the stream has as long for its first part as for any other.
+            self.state.updated_at_ms = self.clock_ms;
         }
-        Ok(Outcome::Discontinuity { next_msn })
+    }
+
+    fn has_running_source(&self) -> bool {
+        let timeout_ms = 3 * self.stream().definition.target_duration_us() / 1000;
+        (self.state.publication.as_ref()).is_some_and(|publication| publication.is_active)
+            && self.clock_ms - self.state.updated_at_ms < timeout_ms
     }
 
     pub fn insert_gaps(

@@ -84,6 +84,11 @@ impl StreamEditor<'_> {
         let bytes = bytes
             .ok_or_else(|| self.create_rejection(track, Conflict::MissingInit))?
             .clone();
+        self.add_init(track, bytes)
+    }
+
+    /// Adds the initialization section `bytes` to the timeline, unless it is there already.
+    pub fn add_init(&mut self, track: TrackId, bytes: Bytes) -> Result<InitId, Rejection> {
         let id = InitId::compute(&bytes);
         if self.get_track(track).get_init(id).is_none() {
             let retained_bytes: usize = self

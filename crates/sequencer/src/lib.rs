@@ -152,7 +152,13 @@ impl Sequencer {
                 writer.as_deref(),
                 *explicit_gaps,
             ),
-            Command::EndStream { stream } => Ok(self.edit_stream(stream, records)?.end_stream()),
+            Command::EndStream { stream } => {
+                let outcome = self.edit_stream(stream, records)?.end_stream();
+                if outcome == Outcome::Applied {
+                    self.sources.exclude_running_sources(stream);
+                }
+                Ok(outcome)
+            }
             Command::DeleteStream { stream } => self.delete_stream(stream, records),
             Command::Steer { update, providers } => {
                 let mut recorder = Recorder {
@@ -256,6 +262,7 @@ impl Sequencer {
     ) -> Result<Outcome, Rejection> {
         let epoch = self.find_incarnation(name, None)?.epoch;
         self.remove_stream(epoch, false, records);
+        self.sources.delete_recordings(name);
         Ok(Outcome::Applied)
     }
 
@@ -307,7 +314,7 @@ impl Sequencer {
         self.clock_ms += elapsed_ms;
         let is_disk_full = self.clock_ms < self.full_disks_until_ms;
         let max_gap_count = MIN_TICK_GAPS.max(MAX_TICK_GAPS / self.streams.len().max(1) as u64);
-        self.expire_recordings();
+        self.maintain_sources(records);
         let mut expired_epochs = Vec::new();
         for epoch in Vec::from_iter(self.streams.keys().copied()) {
             let mut editor = self.edit_epoch(epoch, records);

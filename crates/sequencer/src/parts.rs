@@ -13,7 +13,7 @@ use crate::{
 /// The largest media sequence number. The margin keeps arithmetic on future numbers in range.
 pub const MAX_MSN: u64 = u64::MAX - 4;
 
-const MAX_PARTS_PER_SEGMENT: u32 = 2000;
+pub(crate) const MAX_PARTS_PER_SEGMENT: u32 = 2000;
 
 /// Returns the lowest position that `track` can still take. `None` before the stream's first part,
 /// which may choose any media sequence number.
@@ -152,7 +152,7 @@ impl StreamEditor<'_> {
         })
     }
 
-    fn record_activity(&mut self, track: TrackId) {
+    pub fn record_activity(&mut self, track: TrackId) {
         // The cap keeps a stall of all tracks from counting as silence of those that resume last.
         let max_interval_ms =
             self.stream().definition.part_target_us() / 1000 + u64::from(MAX_TICK_MS);

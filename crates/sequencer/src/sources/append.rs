@@ -43,13 +43,16 @@ impl Sequencer {
             is_complete &= is_accepted || append.parts.is_empty();
         }
         if let Some(source) = entry.sources.get_mut(&request.source) {
-            source.started_at_us = source.started_at_us.min(request.started_at_us);
+            if request.tracks.iter().any(|append| !append.parts.is_empty()) {
+                source.started_at_us = source.started_at_us.min(request.started_at_us);
+            }
             source.continues_stream |= request.continues_stream;
             if !source.gateways.contains(&request.gateway) {
                 source.gateways.insert(request.gateway.clone());
             }
             if is_stored {
                 (source.settings, source.appended_at_us) = (request.settings, now_us);
+                source.appended_at_ms = self.clock_ms;
             }
         }
         entry.record_report(request, is_complete, now_us, self.clock_ms);

@@ -4,28 +4,38 @@
 //! source for as long as that is safe without a decision. Every decision is a [`Plan`] of the
 //! planner, a pure function that the leader calls, and that stored logs do not depend on.
 
+mod actions;
 mod append;
 mod clock;
+mod continuation;
 mod plan;
+mod planner;
 mod protocol;
+mod publication;
+mod publisher;
 mod recording;
+mod retention;
 
 use std::collections::BTreeMap;
 
 pub use clock::ClusterClock;
 use livetier_timeline::{Record, Stream, StreamDefinition};
-pub use plan::{Action, Plan, PlanCondition, SegmentRules, SourceCommand};
+pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
+pub use planner::{Backlog, PlannerInput, plan_stream};
 pub use protocol::{
     AppendRequest, Fingerprint, MAX_APPEND_PARTS, SourcePart, SourceSettings, SourceState,
     SourceStatus, StreamLimits, TrackAppend, TrackStatus,
 };
+pub(crate) use publication::Publication;
 pub use recording::{Recording, Source};
 use serde::{Deserialize, Serialize};
 
-use crate::{Outcome, Rejection, Sequencer};
-
-/// A recording outlives the window by this time, which covers the resolution of the clock.
-const RETENTION_MARGIN_MS: u64 = 2000;
+use self::{
+    actions::{Candidates, reject},
+    planner::Target,
+    publication::Grid,
+};
+use crate::{Outcome, Rejection, Sequencer, editor::StreamEditor};
 
 /// The sources of all streams.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,21 +73,6 @@ pub struct GatewayReport {
     clock_ms: u64,
 }
 
-/// The leader's clocks and a random number.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PlannerInput {
-    /// The cluster clock.
-    pub now_us: i64,
-    /// Microseconds since the Unix epoch. Only dates depend on it.
-    pub wall_us: i64,
-    pub random: u64,
-}
-
-/// Returns what should happen next to the stream called `name`, if anything.
-pub fn plan_stream(_sequencer: &Sequencer, _name: &str, _input: &PlannerInput) -> Option<Plan> {
-    None
-}
-
 impl Sequencer {
     /// Returns the highest cluster time in the log.
     pub fn get_cluster_time_us(&self) -> i64 {
@@ -110,10 +105,13 @@ impl Sequencer {
     pub fn get_plan_condition(&self, stream: &str) -> PlanCondition {
         let entry = self.sources.streams.get(stream);
         let stream = self.timeline.find_stream(stream);
+        let lease = stream.and_then(|stream| self.get_writer_lease(stream.epoch));
         PlanCondition {
             epoch: stream.map(|stream| stream.epoch),
-            version: entry.map_or(0, |entry| entry.version),
-            part_count: stream.map(count_parts),
+            version: entry.map_or(0, |entry| entry.version)
+                + lease.map_or(0, |lease| lease.writer_term),
+            track_mask: u64::MAX,
+            part_count: stream.map_or(0, |stream| count_parts(stream, u64::MAX)),
         }
     }
 
@@ -121,10 +119,12 @@ impl Sequencer {
     pub fn get_source_state(&self, stream: &str, id: &str, started_at_us: i64) -> SourceState {
         let source = self.get_source(stream, id);
         let started_at_us = source.map_or(started_at_us, |source| source.started_at_us);
-        if self.sources.deleted_at_us.get(stream) >= Some(&started_at_us) {
-            SourceState::Deleted
-        } else if (self.timeline.find_stream(stream)).is_some_and(|stream| stream.ended) {
+        if (self.timeline.find_stream(stream)).is_some_and(|stream| stream.ended) {
             SourceState::Ended
+        } else if self.sources.deleted_at_us.get(stream) >= Some(&started_at_us) {
+            SourceState::Deleted
+        } else if self.find_grid(stream, id).is_some() {
+            SourceState::Selected
         } else {
             SourceState::Standby
         }
@@ -134,64 +134,136 @@ impl Sequencer {
     pub fn get_source_status(&self, request: &AppendRequest, now_us: i64) -> SourceStatus {
         let stream = self.timeline.find_stream(&request.stream);
         let source = self.get_source(&request.stream, &request.source);
+        let grid = self.find_grid(&request.stream, &request.source);
+        let mut targets = stream.zip(source).map(|(stream, source)| {
+            planner::map_tracks(stream, source, grid.map(|grid| grid.publication))
+        });
         let recordings = source.into_iter().flat_map(|source| &source.tracks);
         let tracks = recordings.map(|(name, recording)| {
             let append = request.tracks.iter().find(|append| append.track == *name);
             let pending_from_us = append.and_then(|append| append.pending_from_us);
-            let status = recording.get_status(pending_from_us, request.include_sections);
+            let mut status = recording.get_status(pending_from_us, request.include_sections);
+            if let Some(Target::Refused(cause)) =
+                targets.as_mut().and_then(|map| map.remove(&**name))
+            {
+                status.refusal = Some(cause);
+            }
             (name.clone(), status)
         });
+        let boundary_us = grid.map(|grid| grid.publication.anchor.time_us);
         SourceStatus {
             sent_at_us: now_us.max(self.sources.clock_us),
             state: self.get_source_state(&request.stream, &request.source, request.started_at_us),
             limits: stream.map(|stream| StreamLimits::from(&*stream.definition)),
-            boundary_us: None,
+            boundary_us: boundary_us.or_else(|| source?.find_key_frame_us()),
             tracks: tracks.collect(),
         }
+    }
+
+    /// Returns the publication of the name `stream`, if its selected source is `id`.
+    fn find_grid(&self, stream: &str, id: &str) -> Option<Grid<'_>> {
+        let stream = self.timeline.find_stream(stream)?;
+        let publication = self.streams[&stream.epoch].publication.as_ref()?;
+        (publication.is_active && publication.source == id).then_some(Grid {
+            stream,
+            publication,
+        })
     }
 
     pub(crate) fn apply_source_command(
         &mut self,
         command: &SourceCommand,
-        _records: &mut [Record],
+        records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
         match command {
             SourceCommand::Append {
                 request,
                 received_at_us,
-            } => Ok(match self.record_request(request, *received_at_us)? {
-                true => Outcome::Applied,
-                false => Outcome::Unchanged,
-            }),
+            } => {
+                if !self.record_request(request, *received_at_us)? {
+                    return Ok(Outcome::Unchanged);
+                }
+                self.publish_source(&request.stream, records);
+                Ok(Outcome::Applied)
+            }
             SourceCommand::AdvanceClock { now_us } => {
                 self.sources.raise_clock(*now_us);
                 Ok(Outcome::Unchanged)
             }
-            SourceCommand::Plan(_) => Err(Rejection::Invalid("plans are not supported".into())),
+            SourceCommand::Plan(plan) => self.apply_plan(plan, records),
         }
     }
 
-    /// Returns for how long the name `stream` keeps the recording of a source with `settings`.
-    fn get_retention_ms(&self, stream: &str, settings: SourceSettings) -> u64 {
-        let stream = self.timeline.find_stream(stream);
-        let window_ms = stream.map_or(u64::from(settings.window_s) * 1000, |stream| {
-            stream.definition.window_us() / 1000
-        });
-        window_ms + RETENTION_MARGIN_MS
-    }
-
-    /// Removes the parts that have left the window.
-    pub(crate) fn expire_recordings(&mut self) {
-        let mut streams = std::mem::take(&mut self.sources.streams);
-        for (name, entry) in &mut streams {
-            for source in entry.sources.values_mut() {
-                let retention_ms = self.get_retention_ms(name, source.settings);
-                for recording in source.tracks.values_mut() {
-                    recording.remove_parts_before(self.clock_ms.saturating_sub(retention_ms));
-                }
+    /// Returns the rejection of the first action that was skipped, if any.
+    fn apply_plan(&mut self, plan: &Plan, records: &mut Vec<Record>) -> Result<Outcome, Rejection> {
+        let (name, track_mask) = (plan.stream.as_str(), plan.condition.track_mask);
+        let stream = self.timeline.find_stream(name);
+        let condition = PlanCondition {
+            track_mask,
+            part_count: stream.map_or(0, |stream| count_parts(stream, track_mask)),
+            ..self.get_plan_condition(name)
+        };
+        let entry = self.sources.streams.get_mut(name);
+        let entry = entry.filter(|_| condition == plan.condition);
+        entry.ok_or(Rejection::StaleRequest)?.version += 1;
+        let mut result = Ok(Outcome::Applied);
+        for action in &plan.actions {
+            if let Err(rejection) = self.apply_action(name, action, records) {
+                result = result.and(Err(rejection));
             }
         }
-        self.sources.streams = streams;
+        self.publish_source(name, records);
+        result
+    }
+
+    fn apply_action(
+        &mut self,
+        name: &str,
+        action: &Action,
+        records: &mut Vec<Record>,
+    ) -> Result<(), Rejection> {
+        let deleted_at_us = self.sources.deleted_at_us.get(name).copied();
+        if let Action::CreateStream { definition, epoch } = action {
+            if (self.list_sources(name))
+                .all(|(_, source)| Some(source.started_at_us) <= deleted_at_us)
+            {
+                return Err(reject("no source began after the stream's deletion"));
+            }
+            return self
+                .create_stream(name, definition, *epoch, records)
+                .map(drop);
+        }
+        self.edit_with_sources(name, records, |editor, sources| {
+            editor.apply_action(
+                action,
+                &mut Candidates {
+                    sources,
+                    deleted_at_us,
+                },
+            )
+        })
+    }
+
+    /// Publishes what continues the selected source of the name `stream`, if it has one.
+    fn publish_source(&mut self, stream: &str, records: &mut Vec<Record>) {
+        let _ = self.edit_with_sources(stream, records, |editor, sources| {
+            editor.get_publisher(sources)?.publish_parts();
+            Ok(())
+        });
+    }
+
+    fn edit_with_sources(
+        &mut self,
+        name: &str,
+        records: &mut Vec<Record>,
+        edit: impl FnOnce(&mut StreamEditor, &mut BTreeMap<String, Source>) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
+        let entry = self.sources.streams.remove_entry(name);
+        let (key, mut entry) = entry.ok_or_else(|| reject("the stream has no source"))?;
+        let result = (self.edit_stream(name, records))
+            .and_then(|mut editor| edit(&mut editor, &mut entry.sources));
+        self.sources.streams.insert(key, entry);
+        result
     }
 }
 
@@ -214,7 +286,10 @@ impl From<&StreamDefinition> for StreamLimits {
     }
 }
 
-fn count_parts(stream: &Stream) -> u64 {
-    let tracks = stream.tracks.iter();
-    tracks.map(|track| track.part_indices().end).sum()
+/// Counts the parts that the tracks in `track_mask` have had.
+fn count_parts(stream: &Stream, track_mask: u64) -> u64 {
+    let tracks = stream
+        .iter_tracks()
+        .filter(|(id, _)| track_mask >> id.0 & 1 == 1);
+    tracks.map(|(_, track)| track.part_indices().end).sum()
 }

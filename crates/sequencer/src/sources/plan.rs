@@ -21,7 +21,7 @@ pub enum SourceCommand {
     Plan(Plan),
 }
 
-/// Actions on one stream, which apply in order up to the first that would be unsafe.
+/// Actions on one stream, which apply in order. One that would be unsafe is skipped.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub stream: String,
@@ -36,8 +36,10 @@ pub struct PlanCondition {
     pub epoch: Option<Epoch>,
     /// Counts the plans, deletions and requested discontinuities.
     pub version: u64,
-    /// The number of parts that the stream has had. `None` if further parts do not matter.
-    pub part_count: Option<u64>,
+    /// One bit for each track in which a further part makes the plan stale.
+    pub track_mask: u64,
+    /// The number of parts that those tracks have had.
+    pub part_count: u64,
 }
 
 /// One decision of the planner. `track` is a name in the stream's definition.
@@ -49,17 +51,15 @@ pub enum Action {
     },
     /// The target duration and the part target cannot fall.
     SetLimits(StreamLimits),
-    /// Adds a track, or replaces its description.
-    PutTrack(TrackDefinition),
+    /// Adds a track with gaps up to `from_msn`, or replaces its description.
+    PutTrack {
+        description: TrackDefinition,
+        from_msn: Option<u64>,
+    },
     /// Closes all segments, and begins a period of `source` in which no track is attached yet.
     Select {
         source: String,
-        /// The decode time at which the period's first segment starts.
-        boundary_us: i64,
-        /// The date of `boundary_us`. It is raised to the end of earlier media.
-        date_us: i64,
-        /// The date that the encoder states for `boundary_us`.
-        stated_date_us: Option<i64>,
+        start: PeriodStart,
         rules: SegmentRules,
     },
     /// Replaces the selected source by an interchangeable one, within the period. Without a selected
@@ -70,8 +70,8 @@ pub enum Action {
     },
     /// Stops all tracks, until the next [`Self::Select`].
     Deselect,
-    /// Publishes `source_track` from its independent part at `start_us`, which begins segment
-    /// `msn`. The segments before that become gaps.
+    /// Publishes `source_track` from its part at `start_us`, which begins segment `msn`. The
+    /// segments before that become gaps.
     Attach {
         track: String,
         source_track: String,
@@ -81,15 +81,29 @@ pub enum Action {
     /// Closes the track's segment and stops the track, until the next [`Self::Attach`].
     Detach {
         track: String,
+        /// The first segment that no track has begun starts a period, on the same timeline.
+        has_discontinuity: bool,
     },
     /// Detaches the track, and declares its segments before `next_msn` as gaps.
     InsertGaps {
         track: String,
         next_msn: u64,
     },
-    /// The first segment that no track has begun starts a period, on the same timeline.
-    InsertDiscontinuity,
+
     SetRules(SegmentRules),
+}
+
+/// The times at which a source's period begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeriodStart {
+    /// The decode time of the earliest media.
+    pub start_us: i64,
+    /// The decode time from which the first segment's duration counts.
+    pub boundary_us: i64,
+    /// The date of `start_us`. It is raised to the end of earlier media.
+    pub date_us: i64,
+    /// The date that the encoder states for `start_us`.
+    pub stated_date_us: Option<i64>,
 }
 
 /// How the log groups the selected source's parts into segments.

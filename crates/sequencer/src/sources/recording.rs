@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use livetier_timeline::{InitId, PagedDeque, TrackDefinition};
+use livetier_timeline::{InitId, PagedDeque, TrackDefinition, TrackKind};
 use serde::{Deserialize, Serialize};
 
 use super::{SourcePart, SourceSettings, TrackAppend, TrackStatus};
@@ -14,6 +14,7 @@ use super::{SourcePart, SourceSettings, TrackAppend, TrackStatus};
 /// Two decode times within this distance are equal but for rounding.
 pub(super) const ROUNDING_TOLERANCE_US: i64 = 1000;
 const MAX_FINGERPRINTS: usize = 16;
+const MAX_RECENT_PARTS: usize = 64;
 /// Parts that are appended within this fraction of the retention time expire together.
 const EXPIRY_STEP_COUNT: u64 = 256;
 
@@ -29,6 +30,8 @@ pub struct Source {
     pub gateways: BTreeSet<String>,
     /// When the latest append was received.
     pub appended_at_us: i64,
+    /// The same on the replicated clock.
+    pub(super) appended_at_ms: u64,
     pub tracks: BTreeMap<String, Recording>,
 }
 
@@ -64,6 +67,28 @@ struct ExpiryStep {
     end_us: i64,
 }
 
+impl Source {
+    /// Returns the first video track, or else the first track.
+    pub(super) fn find_leading_track(&self) -> Option<(&String, &Recording)> {
+        (self.tracks.iter()).min_by_key(|(_, track)| track.description.kind != TrackKind::Video)
+    }
+
+    /// Returns the decode time of a recent video key frame, preferably one that starts a segment.
+    pub(super) fn find_key_frame_us(&self) -> Option<i64> {
+        let (_, recording) = self.find_leading_track()?;
+        let parts = recording.parts.iter().rev().take(MAX_RECENT_PARTS);
+        let key_frames =
+            parts.filter(|part| part.independent && recording.description.kind == TrackKind::Video);
+        Some(key_frames.min_by_key(|part| !part.starts_segment)?.start_us)
+    }
+
+    /// Whether `recording` is of the kind that chooses the segment boundaries.
+    pub(super) fn is_leading_track(&self, recording: &Recording) -> bool {
+        (self.find_leading_track())
+            .is_some_and(|(_, leading)| leading.description.kind == recording.description.kind)
+    }
+}
+
 impl Recording {
     /// Returns an initialization section that a stored part uses.
     pub fn get_section(&self, id: InitId) -> Option<&Bytes> {
@@ -81,6 +106,11 @@ impl Recording {
             Some(index) => self.parts.get(index),
             None => self.last_removed.as_ref(),
         }
+    }
+
+    /// Returns the decode time of the newest sample that has expired or was deleted.
+    pub(super) fn get_removed_us(&self) -> Option<i64> {
+        self.last_removed.map(|part| part.last_sample.time_us)
     }
 
     pub(super) fn count_section_bytes(&self) -> usize {

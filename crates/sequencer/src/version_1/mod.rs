@@ -209,6 +209,7 @@ impl StreamState {
         };
         let writer_first_msn = self.discontinuity_requests.back().map(|&(_, msn)| msn);
         editor::StreamState {
+            publication: None,
             period: self.period.map(|period| editor::Period {
                 first_msn: period.first_msn,
                 date_us: period.date_us,

@@ -1,0 +1,135 @@
+//! Recognizes a source that is on the timeline of the published media.
+
+use std::collections::BTreeMap;
+
+use livetier_timeline::{Segment, Stream, TrackKind};
+
+use super::{
+    Fingerprint, Recording, SegmentRules, Source, SourcePart, count_parts,
+    publication::{Boundary, Cursor, Publication, get_start_us},
+    recording::ROUNDING_TOLERANCE_US,
+};
+use crate::dates::DATE_RANGE_US;
+
+/// A decode time from this one on, in the year 2001, counts from the Unix epoch.
+pub(super) const MIN_EPOCH_TIME_US: i64 = 1_000_000_000_000_000;
+/// Two runs are compared in this many of their newest parts.
+const MAX_COMPARED_PARTS: usize = 256;
+
+/// The evidence that two sources have one timeline.
+pub(super) enum Overlap<'a> {
+    /// Both count from the Unix epoch.
+    Epoch,
+    /// These parts end with the same sample.
+    Sample(&'a SourcePart, &'a SourcePart),
+}
+
+/// Audio is compared only without video, because silence is identical in unrelated runs.
+pub(super) fn find_overlap<'a>(first: &'a Source, second: &'a Source) -> Option<Overlap<'a>> {
+    let (name, recording) = first.find_leading_track()?;
+    let other = second.tracks.get(name)?;
+    let [end_us, other_end_us] =
+        [recording.parts.back()?, other.parts.back()?].map(|part| part.end_us);
+    if end_us.min(other_end_us) >= MIN_EPOCH_TIME_US {
+        return Some(Overlap::Epoch);
+    }
+    let count = recording.find_index_after(other_end_us);
+    let mut parts = recording
+        .parts
+        .range(..count)
+        .rev()
+        .take(MAX_COMPARED_PARTS);
+    // The newest common sample decides, since two runs can begin with the same slate.
+    let (part, copy) = parts.find_map(|part| {
+        let copy = other.get_predecessor(other.find_index_after(part.last_sample.time_us))?;
+        (copy.last_sample.time_us == part.last_sample.time_us).then_some((part, copy))
+    })?;
+    (part.last_sample == copy.last_sample).then_some(Overlap::Sample(part, copy))
+}
+
+/// Returns the publication with which `source` continues the segments that its run has published
+/// through the parts API, or `None` if none of its tracks adjoins them.
+pub(super) fn inherit_publication(
+    stream: &Stream,
+    id: &str,
+    source: &Source,
+    rules: SegmentRules,
+) -> Option<Publication> {
+    let (mut cursors, mut newest, mut has_evidence) = (BTreeMap::new(), Vec::new(), false);
+    for ((id, track), definition) in stream.iter_tracks().zip(&stream.definition.tracks) {
+        let Some(segment) = track.segments().back() else {
+            continue;
+        };
+        let recording = source.tracks.get(&definition.name);
+        let Some((last, is_adjoining)) = find_last_part(segment, recording) else {
+            continue;
+        };
+        has_evidence |= is_adjoining;
+        newest.push((definition.kind == TrackKind::Video, segment));
+        let cursor = Cursor {
+            source_track: definition.name.clone(),
+            last,
+            is_attached: true,
+            is_inherited: true,
+        };
+        cursors.insert(id, cursor);
+    }
+    let (_, segment) = newest
+        .into_iter()
+        .max_by_key(|(is_video, segment)| (*is_video, segment.header.msn))?;
+    let (header, time_us) = (segment.header, get_start_us(segment)?);
+    let runs = stream.tracks.iter().flat_map(|track| track.period_starts());
+    let runs = runs.filter(|start| start.discontinuity_sequence == header.discontinuity_sequence);
+    (source.continues_stream && has_evidence).then(|| Publication {
+        source: id.into(),
+        is_active: true,
+        rules,
+        first_msn: runs.map(|start| start.msn).min().unwrap_or(header.msn),
+        start_us: 0,
+        anchor: Boundary {
+            msn: header.msn,
+            time_us,
+        },
+        date_offset_us: header.date_us - time_us,
+        program_date_offset_us: header.program_date_offset_us,
+        cursors,
+        published_at_us: 0,
+        min_arrival_us: 0,
+        part_count: count_parts(stream, u64::MAX),
+    })
+}
+
+/// Describes the last part of `segment`, and returns whether `recording` contains or adjoins it.
+fn find_last_part(segment: &Segment, recording: Option<&Recording>) -> Option<(SourcePart, bool)> {
+    let last = segment.parts.last()?;
+    let mut parts = recording
+        .into_iter()
+        .flat_map(|recording| recording.parts.iter());
+    if let Some(part) = parts.clone().find(|part| part.checksum == last.checksum) {
+        return Some((*part, true));
+    }
+    let start_us = get_start_us(segment).filter(|time_us| DATE_RANGE_US.contains(time_us))?;
+    let end_us = start_us + i64::from(segment.duration_us);
+    let part = SourcePart {
+        start_us: end_us - i64::from(last.duration_us),
+        end_us,
+        last_sample: Fingerprint {
+            time_us: end_us - ROUNDING_TOLERANCE_US - 1,
+            hash: 0,
+        },
+        length: last.length,
+        checksum: last.checksum,
+        section: segment.header.init?,
+        arrived_at_us: 0,
+        fragment_duration_us: last.duration_us,
+        independent: last.independent,
+        starts_segment: false,
+        follows_hole: false,
+    };
+    // A run that has samples before that time, but not this part, is another run.
+    let first = parts.next();
+    let is_adjoining = first.is_some_and(|first| {
+        (first.start_us - end_us).abs() <= ROUNDING_TOLERANCE_US && first.section == part.section
+    });
+    Some((part, is_adjoining))
+}

@@ -1,0 +1,352 @@
+//! Derives a stream's durations from a source, and revises them when its start proves untypical.
+
+use livetier_timeline::{StreamDefinition, TrackDefinition, TrackKind};
+
+use super::{Decision, Inputs, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio};
+use crate::sources::{
+    Action, Recording, SegmentRules, Source, SourcePart, StreamLimits,
+    publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn, starts_with_key_frame},
+};
+
+const MIN_SEGMENT_US: i64 = 400_000;
+const MAX_SEGMENT_US: i64 = 30_000_000;
+/// The durations of a stream whose first run has stopped within its first segment.
+const DEFAULT_SEGMENT_US: i64 = 2_000_000;
+const DEFAULT_PART_US: i64 = 342_000;
+/// After this time without input, a track's first segment is no longer awaited.
+const INPUT_TIMEOUT_US: i64 = 5_000_000;
+/// An encoder that has marked no segment for this long does not mark its segments.
+const MAX_MARK_INTERVAL_US: i64 = 10_000_000;
+const MAX_SAMPLED_PARTS: usize = 400;
+const MAX_SAMPLED_INTERVALS: usize = 5;
+/// Up to this many segments, one that does not fit shows that the first was untypically short.
+const PROVISIONAL_SEGMENT_COUNT: u64 = 4;
+
+/// The times between a track's recent candidates for a segment boundary.
+struct Cadence {
+    /// Newest first.
+    intervals_us: Vec<i64>,
+    /// The candidates are the encoder's segment marks, not all key frames.
+    is_marked: bool,
+}
+
+impl Cadence {
+    fn measure(recording: &Recording) -> Self {
+        let is_video = recording.description.kind == TrackKind::Video;
+        let parts = recording.parts.iter().rev().take(MAX_SAMPLED_PARTS);
+        let end_us = recording.parts.back().map_or(0, |part| part.end_us);
+        let is_marked = (parts.clone())
+            .take_while(|part| end_us - part.end_us < MAX_MARK_INTERVAL_US)
+            .any(|part| part.independent && part.starts_segment);
+        let (mut intervals_us, mut later_us) = (Vec::new(), None);
+        for part in parts.take_while(|_| is_video || is_marked) {
+            if part.independent && (part.starts_segment || !is_marked) {
+                match later_us.map(|later_us| later_us - part.start_us) {
+                    Some(..MIN_SEGMENT_US) => continue,
+                    // Audio segments vary by a frame around the duration that the encoder aims for.
+                    Some(time_us) if !is_video => {
+                        intervals_us.push((time_us + 50_000) / 100_000 * 100_000)
+                    }
+                    interval_us => intervals_us.extend(interval_us),
+                }
+                later_us = Some(part.start_us);
+            }
+            if intervals_us.len() == MAX_SAMPLED_INTERVALS {
+                break;
+            }
+            later_us = later_us.filter(|_| !part.follows_hole);
+        }
+        intervals_us.retain(|&interval_us| interval_us <= MAX_SEGMENT_US);
+        Self {
+            intervals_us,
+            is_marked,
+        }
+    }
+
+    fn get_median_us(&self) -> Option<i64> {
+        get_median(self.intervals_us.clone())
+    }
+
+    /// Returns the newest interval, if the one before it agrees.
+    fn get_steady_us(&self) -> Option<i64> {
+        let &[newest_us, previous_us] = self.intervals_us.first_chunk()?;
+        ((newest_us - previous_us).abs() <= FRAME_TOLERANCE_US).then_some(newest_us)
+    }
+
+    /// Returns the duration of segments. Unmarked intervals are grouped up to `current_us`.
+    fn group_intervals(&self, interval_us: i64, current_us: i64) -> i64 {
+        match self.is_marked {
+            true => interval_us,
+            false => interval_us * (current_us * 21 / 20 / interval_us).max(1),
+        }
+    }
+}
+
+impl Inputs<'_> {
+    /// Returns the definition of a new stream, or `None` if more input is needed first.
+    pub(super) fn derive_definition(&self) -> Option<StreamDefinition> {
+        let sources = self.list_sources();
+        let (_, source) = sources.min_by_key(|(_, source)| source.get_first_arrival_us())?;
+        let recordings = || {
+            source
+                .tracks
+                .values()
+                .filter(|track| !track.parts.is_empty())
+        };
+        let mut intervals_us = Vec::new();
+        for recording in recordings() {
+            let (first, last) = recording.parts.front().zip(recording.parts.back())?;
+            if !self.has_waited(source, first.arrived_at_us, TRACK_DISCOVERY_US) {
+                return None;
+            }
+            if !source.is_leading_track(recording) {
+                continue;
+            }
+            let cadence = Cadence::measure(recording);
+            let limit_us = match cadence.is_marked || recording.description.kind == TrackKind::Video
+            {
+                true => MAX_SEGMENT_US,
+                false => DEFAULT_SEGMENT_US,
+            };
+            let timeout_us = INPUT_TIMEOUT_US.max(2 * recording.get_interval_us());
+            match cadence.get_median_us() {
+                None if last.end_us - first.start_us < limit_us
+                    && !self.has_waited(source, last.arrived_at_us, timeout_us)
+                    && !self.has_successor(source) =>
+                {
+                    return None;
+                }
+                interval_us => intervals_us.extend(interval_us),
+            }
+        }
+        let part_us = recordings().filter_map(measure_part_duration).max()?;
+        // The few fragments of an aborted run must not set limits that the next run exceeds.
+        let (segment_us, part_us) = match intervals_us.into_iter().max() {
+            Some(interval_us) => (interval_us, part_us),
+            None if part_us > DEFAULT_PART_US * 5 / 4
+                && recordings().all(|track| track.parts.len() == 1) =>
+            {
+                (
+                    DEFAULT_SEGMENT_US.max(part_us),
+                    DEFAULT_SEGMENT_US.max(part_us),
+                )
+            }
+            None => (
+                DEFAULT_SEGMENT_US.max(part_us),
+                DEFAULT_PART_US.max(part_us),
+            ),
+        };
+        let limits = create_limits(segment_us, part_us);
+        let mut tracks =
+            Vec::from_iter(
+                source
+                    .tracks
+                    .iter()
+                    .map(|(name, recording)| TrackDefinition {
+                        name: name.clone(),
+                        default: false,
+                        ..recording.description.clone()
+                    }),
+            );
+        tracks.sort_by_key(|track| (track.kind != TrackKind::Video, track.name.len()));
+        choose_default_audio(&mut tracks);
+        Some(StreamDefinition {
+            target_duration_s: limits.target_duration_s,
+            part_target_s: f64::from(limits.part_target_us) / 1e6,
+            window_s: source.settings.window_s,
+            segment_duration_us: Some(limits.segment_duration_us),
+            tracks,
+        })
+    }
+
+    /// Whether another source has continued for a while after the last part of `source`.
+    fn has_successor(&self, source: &Source) -> bool {
+        let end_us = source.get_last_arrival_us().unwrap_or(0) + source.get_interval_us();
+        (self.list_sources())
+            .any(|(_, other)| other.get_last_arrival_us() > Some(end_us + TRACK_DISCOVERY_US))
+    }
+}
+
+impl Planner<'_> {
+    /// Returns the rules with which `source` begins.
+    pub(super) fn derive_rules(&self, source: &Source) -> SegmentRules {
+        let limits = StreamLimits::from(&*self.stream.definition);
+        let max_us = self.stream.definition.max_segment_duration_us() as i64;
+        let current_us = limits.segment_duration_us.into();
+        let duration_us = measure_segment_duration(source, current_us, Cadence::get_steady_us);
+        SegmentRules {
+            splits_long_segments: get_next_common_msn(self.stream) >= PROVISIONAL_SEGMENT_COUNT,
+            ..create_rules(
+                source,
+                duration_us
+                    .filter(|&time_us| time_us <= max_us)
+                    .unwrap_or(current_us),
+            )
+        }
+    }
+
+    /// Returns the action that lets the log publish `part`, at which it has stopped.
+    pub(super) fn make_room(&self, grid: Grid, part: &SourcePart, step: Step) -> Action {
+        let limits = StreamLimits::from(&*self.stream.definition);
+        if step == Step::StopAtLongPart {
+            let raised = create_limits(limits.segment_duration_us.into(), part.duration_us());
+            return Action::SetLimits(raised);
+        }
+        if grid.publication.anchor.msn >= PROVISIONAL_SEGMENT_COUNT
+            || limits.target_duration_s >= 30
+        {
+            return Action::SetRules(SegmentRules {
+                splits_long_segments: true,
+                ..grid.publication.rules
+            });
+        }
+        let fragment_s = (part.fragment_duration_us / 1_000_000).min(30);
+        Action::SetLimits(StreamLimits {
+            target_duration_s: (limits.target_duration_s + 1).max(fragment_s),
+            ..limits
+        })
+    }
+
+    /// Follows the encoder once two consecutive segments or fragments disagree with the limits.
+    pub(super) fn plan_limits(&self, grid: Grid, source: &Source) -> Option<Decision> {
+        let (rules, limits) = (
+            grid.publication.rules,
+            StreamLimits::from(&*self.stream.definition),
+        );
+        let current_us = i64::from(rules.duration_us);
+        let segment_us = measure_segment_duration(source, current_us, Cadence::get_steady_us)
+            .filter(|time_us| (time_us - current_us).abs() > FRAME_TOLERANCE_US)
+            .unwrap_or(current_us);
+        // Players hold back three part targets, which must cover the time between two uploads.
+        let fragment_us = (source.tracks.values())
+            .filter_map(measure_fragment_duration)
+            .filter(|&time_us| time_us > 2 * i64::from(limits.part_target_us))
+            .max();
+        let max_us = self.stream.definition.max_segment_duration_us() as i64;
+        let mut required = create_limits(
+            segment_us,
+            fragment_us.map_or(0, |time_us| time_us.min(segment_us)),
+        );
+        if segment_us <= max_us && fragment_us.is_none() {
+            required.target_duration_s = 0;
+        }
+        required.target_duration_s = required.target_duration_s.max(limits.target_duration_s);
+        required.part_target_us = required.part_target_us.max(limits.part_target_us);
+        let mut actions =
+            Vec::from_iter((required != limits).then_some(Action::SetLimits(required)));
+        if segment_us != current_us {
+            let splits_long_segments = rules.splits_long_segments;
+            actions.push(Action::SetRules(SegmentRules {
+                splits_long_segments,
+                ..create_rules(source, segment_us)
+            }));
+        } else if self.has_split_segment(grid) {
+            // The encoder restarts its interval at a scene cut, so any key frame may be the last that fits.
+            let min_duration_us = (max_us - current_us).max(MIN_SEGMENT_US) as u32;
+            if min_duration_us < rules.min_duration_us {
+                actions.push(Action::SetRules(SegmentRules {
+                    min_duration_us,
+                    ..rules
+                }));
+            }
+        }
+        Decision {
+            actions,
+            track_mask: 0,
+        }
+        .into_option()
+    }
+
+    /// Whether a segment lacks a key frame, although the one before it contains a second one.
+    fn has_split_segment(&self, grid: Grid) -> bool {
+        let msn = grid.publication.anchor.msn;
+        (grid.iter_video_segments(msn))
+            .any(|segment| !segment.is_gap() && !starts_with_key_frame(segment))
+            && (grid.iter_video_segments(msn.wrapping_sub(1)))
+                .any(|segment| segment.parts.iter().skip(1).any(|part| part.independent))
+    }
+}
+
+/// Returns the longest segment duration among the leading tracks, if each of them has one.
+fn measure_segment_duration(
+    source: &Source,
+    current_us: i64,
+    get_interval_us: impl Fn(&Cadence) -> Option<i64>,
+) -> Option<i64> {
+    let recordings = source
+        .tracks
+        .values()
+        .filter(|track| source.is_leading_track(track));
+    let durations_us = recordings.map(|recording| {
+        let cadence = Cadence::measure(recording);
+        Some(cadence.group_intervals(get_interval_us(&cadence)?, current_us))
+    });
+    durations_us.collect::<Option<Vec<_>>>()?.into_iter().max()
+}
+
+fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {
+    let min_duration_us = (duration_us * 19 / 20) as u32;
+    let recordings = source
+        .tracks
+        .values()
+        .filter(|track| source.is_leading_track(track));
+    let intervals_us =
+        Vec::from_iter(recordings.filter_map(|track| Cadence::measure(track).get_steady_us()));
+    let (shortest_us, longest_us) = (intervals_us.iter().min(), intervals_us.iter().max());
+    let has_common_marks =
+        (shortest_us.zip(longest_us)).is_none_or(|(low, high)| high - low < MIN_SEGMENT_US);
+    SegmentRules {
+        duration_us: duration_us as u32,
+        min_duration_us,
+        min_marked_duration_us: match has_common_marks {
+            true => min_duration_us.min(MIN_SEGMENT_US as u32),
+            false => min_duration_us,
+        },
+        splits_long_segments: false,
+    }
+}
+
+/// The target duration leaves room for one more audio part, and is at least 2 s so that a short
+/// first segment does not limit later ones.
+fn create_limits(segment_us: i64, part_us: i64) -> StreamLimits {
+    let part_target_us = (part_us.clamp(20_000, MAX_SEGMENT_US) as u32).next_multiple_of(1000);
+    let target_duration_s = ((segment_us + 900_000) / 1_000_000).clamp(2, 30) as u32;
+    StreamLimits {
+        target_duration_s: target_duration_s.max(part_target_us.div_ceil(1_000_000)),
+        part_target_us,
+        segment_duration_us: segment_us.min(MAX_SEGMENT_US) as u32,
+    }
+}
+
+/// Returns the duration of the longest part that no long frame has stretched.
+fn measure_part_duration(recording: &Recording) -> Option<i64> {
+    let parts = recording.parts.iter().take(MAX_SAMPLED_PARTS);
+    let median_us = get_median(parts.clone().map(SourcePart::duration_us).collect())?;
+    let durations_us = parts.map(
+        |part| match part.end_us - part.last_sample.time_us > median_us {
+            true => median_us.max(part.last_sample.time_us - part.start_us),
+            false => part.duration_us(),
+        },
+    );
+    durations_us.max()
+}
+
+/// Returns the duration of the newest fragment, or of the one before it if that is shorter.
+fn measure_fragment_duration(recording: &Recording) -> Option<i64> {
+    let newest = recording.parts.back()?;
+    let start_us = newest.end_us - i64::from(newest.fragment_duration_us);
+    let previous =
+        recording.get_predecessor(recording.find_index_after(start_us - FRAME_TOLERANCE_US))?;
+    Some(
+        newest
+            .fragment_duration_us
+            .min(previous.fragment_duration_us)
+            .into(),
+    )
+}
+
+/// Returns the upper median.
+fn get_median(mut values: Vec<i64>) -> Option<i64> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
+}

@@ -1,0 +1,263 @@
+//! Assigns a source's tracks to the stream's, and keeps their descriptions true.
+
+use std::collections::BTreeMap;
+
+use livetier_timeline::{
+    MAX_NAME_LENGTH, MAX_TRACKS, Role, Stream, TrackDefinition, TrackId, TrackKind,
+};
+
+use super::{Decision, Planner};
+use crate::{
+    definitions::{MAX_SUPERSEDED_TRACKS, differs_only_in_measurements},
+    sources::{
+        Action, Recording, Source,
+        publication::{Grid, Publication},
+    },
+};
+
+/// Bit rates and frame rates of a shorter recording do not replace the stream's.
+const MIN_MEASUREMENT_US: i64 = 3_000_000;
+
+/// Where a source's track is published.
+#[derive(Clone, Debug, PartialEq)]
+pub(in crate::sources) enum Target {
+    Existing(TrackId),
+    /// In a track with this name, which must be added first.
+    New(String),
+    /// Nowhere, for this reason.
+    Refused(String),
+}
+
+/// Returns the target of each track of `source`. `publication` is that of `source`, if selected.
+///
+/// A track normally has its own name. An encoder that names tracks by index shifts them when its
+/// ladder changes, so a name that now means another kind or language yields to an equal format.
+pub(in crate::sources) fn map_tracks<'a>(
+    stream: &Stream,
+    source: &'a Source,
+    publication: Option<&Publication>,
+) -> BTreeMap<&'a str, Target> {
+    let tracks = &stream.definition.tracks;
+    let has_shifted = |name: &str| {
+        let (old, new) = (
+            tracks.iter().find(|old| old.name == name),
+            source.tracks.get(name),
+        );
+        old.zip(new)
+            .is_some_and(|(old, new)| !is_same_content(old, &new.description))
+    };
+    let is_assigned = |name: &str, id| {
+        let cursor = publication.and_then(|publication| publication.cursors.get(&id));
+        cursor.is_some_and(|cursor| cursor.source_track == name)
+    };
+    let is_match = |rank, name: &str, new: &TrackDefinition, id: TrackId| {
+        let old = &tracks[usize::from(id)];
+        match rank {
+            0 => is_assigned(name, id),
+            1 => old.name == name && is_same_content(old, new),
+            2 => {
+                (has_shifted(name) || has_shifted(&old.name))
+                    && is_same_content(old, new)
+                    && (&old.resolution, &old.language) == (&new.resolution, &new.language)
+            }
+            _ => {
+                (old.name == name || old.name == format_alias(name, new)) && is_same_codec(old, new)
+            }
+        }
+    };
+    let (mut targets, mut unused) = (
+        BTreeMap::new(),
+        Vec::from_iter(stream.definition.track_ids()),
+    );
+    for rank in 0..4 {
+        for (name, recording) in &source.tracks {
+            if !targets.contains_key(name.as_str())
+                && let Some(index) =
+                    (unused.iter()).position(|&id| is_match(rank, name, &recording.description, id))
+            {
+                targets.insert(name.as_str(), Target::Existing(unused.remove(index)));
+            }
+        }
+    }
+    let mut track_count = tracks.len();
+    for (name, recording) in &source.tracks {
+        targets.entry(name.as_str()).or_insert_with(|| {
+            track_count += 1;
+            name_new_track(stream, name, &recording.description, track_count)
+        });
+    }
+    targets
+}
+
+fn name_new_track(
+    stream: &Stream,
+    name: &str,
+    new: &TrackDefinition,
+    track_count: usize,
+) -> Target {
+    let find_track = |name: &str| stream.definition.tracks.iter().find(|old| old.name == name);
+    let alias = format_alias(name, new);
+    let cause = match find_track(name) {
+        _ if track_count > MAX_TRACKS => {
+            format!("track {name:?} exceeds the limit of {MAX_TRACKS} tracks")
+        }
+        None => return Target::New(name.into()),
+        Some(old)
+            if (old.kind != new.kind || is_same_codec(old, new))
+                && find_track(&alias).is_none() =>
+        {
+            return Target::New(alias);
+        }
+        Some(old) => format!(
+            "track {name:?} has codec {}, but the stream has {}",
+            new.codecs, old.codecs
+        ),
+    };
+    Target::Refused(format!("{cause}; delete the stream or use another name"))
+}
+
+/// Returns the name of a track whose own name the stream uses for something else.
+fn format_alias(name: &str, description: &TrackDefinition) -> String {
+    let suffix = match description.kind {
+        TrackKind::Video => "-video",
+        TrackKind::Audio => "-audio",
+    };
+    format!(
+        "{}{suffix}",
+        &name[..name.len().min(MAX_NAME_LENGTH - suffix.len())]
+    )
+}
+
+/// Profile, level and resolution may change.
+fn is_same_codec(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    old.kind == new.kind && old.codecs.split('.').next() == new.codecs.split('.').next()
+}
+
+fn is_same_content(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    let languages = old.language.as_ref().zip(new.language.as_ref());
+    is_same_codec(old, new) && languages.is_none_or(|(old, new)| old == new)
+}
+
+/// Makes the main audio track the default, or else the first without a special role.
+pub(super) fn choose_default_audio(tracks: &mut [TrackDefinition]) {
+    let audio = tracks
+        .iter_mut()
+        .filter(|track| track.kind == TrackKind::Audio);
+    if let Some(track) =
+        audio.min_by_key(|track| (!track.roles.contains(&Role::Main), !track.roles.is_empty()))
+    {
+        track.default = true;
+    }
+}
+
+impl Planner<'_> {
+    /// Lists the existing tracks to which `source` is mapped, with their recordings.
+    pub(super) fn list_mapped_tracks<'s>(
+        &self,
+        source: &'s Source,
+        publication: Option<&Publication>,
+    ) -> BTreeMap<TrackId, (&'s str, &'s Recording)> {
+        let targets = map_tracks(self.stream, source, publication).into_iter();
+        let tracks = targets.filter_map(|(name, target)| match target {
+            Target::Existing(track) => Some((track, (name, &source.tracks[name]))),
+            Target::New(_) | Target::Refused(_) => None,
+        });
+        tracks.collect()
+    }
+
+    /// Adds the tracks that the stream lacks, and corrects the descriptions of the attached ones.
+    pub(super) fn plan_descriptions(&self, grid: Grid, source: &Source) -> Option<Decision> {
+        let mut actions = self.add_tracks(source, Some(grid.publication), |recording| {
+            self.find_first_msn(grid, recording)
+        });
+        for (&track, cursor) in &grid.publication.cursors {
+            let recording = source.tracks.get(&cursor.source_track);
+            let recording = recording.filter(|recording| {
+                let newest = recording.parts.back();
+                cursor.is_attached && newest.is_some_and(|part| part.section == cursor.last.section)
+            });
+            actions
+                .extend(recording.and_then(|recording| self.correct_description(track, recording)));
+        }
+        Decision {
+            actions,
+            track_mask: 0,
+        }
+        .into_option()
+    }
+
+    /// `get_msn` returns the segment up to which a new track has gaps, or `None` to leave it out.
+    pub(super) fn add_tracks(
+        &self,
+        source: &Source,
+        publication: Option<&Publication>,
+        get_msn: impl Fn(&Recording) -> Option<u64>,
+    ) -> Vec<Action> {
+        let mut has_default = self
+            .stream
+            .definition
+            .tracks
+            .iter()
+            .any(|track| track.default);
+        let targets = map_tracks(self.stream, source, publication).into_iter();
+        let actions = targets.filter_map(|(source_track, target)| {
+            let (Target::New(name), recording) = (target, &source.tracks[source_track]) else {
+                return None;
+            };
+            let from_msn = Some(get_msn(recording)?);
+            let is_audio = recording.description.kind == TrackKind::Audio;
+            let description = TrackDefinition {
+                name,
+                default: is_audio && !std::mem::replace(&mut has_default, true),
+                ..recording.description.clone()
+            };
+            Some(Action::PutTrack {
+                description,
+                from_msn,
+            })
+        });
+        actions.collect()
+    }
+
+    /// Keeps what the encoder no longer states, and measurements that are still nearly true.
+    pub(super) fn correct_description(
+        &self,
+        track: TrackId,
+        recording: &Recording,
+    ) -> Option<Action> {
+        let old = &self.stream.definition.tracks[usize::from(track)];
+        let mut new = TrackDefinition {
+            name: old.name.clone(),
+            default: old.default,
+            ..recording.description.clone()
+        };
+        new.language = new.language.or(old.language.clone());
+        if new.roles.is_empty() {
+            new.roles.clone_from(&old.roles);
+        }
+        let captions = std::mem::replace(&mut new.captions, old.captions.clone());
+        new.captions.extend(captions.into_iter().filter(|service| {
+            (old.captions.iter()).all(|other| other.instream_id != service.instream_id)
+        }));
+        let duration_us = recording.parts.back()?.end_us - recording.parts.front()?.start_us;
+        let is_replaced = match differs_only_in_measurements(old, &new) {
+            true => duration_us >= MIN_MEASUREMENT_US && has_other_rates(old, &new),
+            false => (self.stream.superseded_tracks.len() as u64) < MAX_SUPERSEDED_TRACKS,
+        };
+        is_replaced.then_some(Action::PutTrack {
+            description: new,
+            from_msn: None,
+        })
+    }
+}
+
+/// Apple's rules for live streams allow an average bit rate that is off by 10%.
+fn has_other_rates(old: &TrackDefinition, new: &TrackDefinition) -> bool {
+    let is_off = |old: Option<f64>, new: Option<f64>, share: f64| {
+        new.is_some_and(|new| old.is_none_or(|old| (new - old).abs() > new * share))
+    };
+    let get_average = |track: &TrackDefinition| track.average_bandwidth.map(|rate| rate as f64);
+    is_off(Some(old.bandwidth as f64), Some(new.bandwidth as f64), 0.1)
+        || is_off(get_average(old), get_average(new), 0.1)
+        || is_off(old.frame_rate, new.frame_rate, 0.02)
+}

@@ -1,0 +1,224 @@
+//! Decides what a stream publishes. No stored log depends on this module, so it may change freely.
+
+mod limits;
+mod mapping;
+mod repair;
+mod selection;
+
+use livetier_timeline::{Epoch, Stream, TrackId};
+pub(super) use mapping::{Target, map_tracks};
+
+use super::{
+    Action, Plan, PlanCondition, Recording, Source, SourceState, StreamSources, count_parts,
+    publication::Grid,
+};
+use crate::{Sequencer, editor::StreamState};
+
+/// Players read the list of tracks once, so a run's further tracks are awaited for this long.
+const TRACK_DISCOVERY_US: i64 = 1_000_000;
+/// Longer than any wait of the planner.
+const MAX_WAIT_US: i64 = 3_600_000_000;
+
+/// The leader's clocks and a random number.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PlannerInput {
+    /// The cluster clock.
+    pub now_us: i64,
+    /// Microseconds since the Unix epoch. Only dates depend on it.
+    pub wall_us: i64,
+    pub random: u64,
+}
+
+/// Media that has reached a gateway, and is not published yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Backlog {
+    /// The gateway that may hold it. `None` if it is in the log, and awaits a plan.
+    pub gateway: Option<String>,
+    /// Rises as the backlog shrinks.
+    pub progress: i64,
+}
+
+/// Actions, and the tracks in which a further part would make them stale.
+#[derive(Default)]
+struct Decision {
+    actions: Vec<Action>,
+    track_mask: u64,
+}
+
+/// The sources of one name.
+#[derive(Clone, Copy)]
+struct Inputs<'a> {
+    sequencer: &'a Sequencer,
+    name: &'a str,
+    entry: &'a StreamSources,
+    clocks: &'a PlannerInput,
+}
+
+/// A stream that has not ended, with its sources.
+struct Planner<'a> {
+    inputs: Inputs<'a>,
+    stream: &'a Stream,
+    state: &'a StreamState,
+}
+
+/// Returns what should happen next to the stream called `name`, if anything.
+pub fn plan_stream(sequencer: &Sequencer, name: &str, input: &PlannerInput) -> Option<Plan> {
+    let inputs = Inputs {
+        sequencer,
+        name,
+        entry: sequencer.sources.streams.get(name)?,
+        clocks: input,
+    };
+    let stream = sequencer.timeline.find_stream(name);
+    let decision = match stream {
+        None => Decision::from(Action::CreateStream {
+            definition: inputs.derive_definition()?,
+            epoch: Epoch(input.random),
+        }),
+        Some(stream) if stream.ended => return None,
+        Some(stream) => Planner {
+            inputs,
+            stream,
+            state: &sequencer.streams[&stream.epoch],
+        }
+        .decide_next_step()?,
+    };
+    Some(Plan {
+        stream: name.into(),
+        condition: PlanCondition {
+            track_mask: decision.track_mask,
+            part_count: stream.map_or(0, |stream| count_parts(stream, decision.track_mask)),
+            ..sequencer.get_plan_condition(name)
+        },
+        actions: decision.actions,
+    })
+}
+
+impl Sequencer {
+    /// Returns what an end of `stream` at the cluster time `requested_at_us` must wait for.
+    pub fn find_backlog(&self, stream: &str, requested_at_us: i64) -> Option<Backlog> {
+        let reports = (self.list_backlogs(stream))
+            .filter(|(_, report)| !report.is_idle && report.complete_at_us < requested_at_us);
+        if let Some((gateway, report)) = reports.min_by_key(|(_, report)| report.complete_at_us) {
+            return Some(Backlog {
+                gateway: Some(gateway.into()),
+                progress: report.complete_at_us,
+            });
+        }
+        let input = PlannerInput {
+            now_us: self.sources.clock_us + MAX_WAIT_US,
+            ..PlannerInput::default()
+        };
+        let plan = plan_stream(self, stream, &input)?;
+        Some(Backlog {
+            gateway: None,
+            progress: requested_at_us.saturating_add_unsigned(plan.condition.version),
+        })
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn decide_next_step(&self) -> Option<Decision> {
+        let Some((grid, source)) = self.get_selected() else {
+            return self.plan_first_selection();
+        };
+        (self.plan_continuation(grid, source))
+            .or_else(|| self.plan_repairs(grid, source))
+            .or_else(|| self.plan_switch(grid, source))
+            .or_else(|| self.plan_limits(grid, source))
+            .or_else(|| self.plan_descriptions(grid, source))
+    }
+
+    fn get_selected(&self) -> Option<(Grid<'a>, &'a Source)> {
+        let publication = (self.state.publication.as_ref()).filter(|current| current.is_active)?;
+        let grid = Grid {
+            stream: self.stream,
+            publication,
+        };
+        Some((grid, self.inputs.entry.sources.get(&publication.source)?))
+    }
+
+    fn get_track_name(&self, track: TrackId) -> String {
+        self.stream.definition.tracks[usize::from(track)]
+            .name
+            .clone()
+    }
+}
+
+impl<'a> Inputs<'a> {
+    /// Lists the sources that have parts and may be published.
+    fn list_sources(self) -> impl Iterator<Item = (&'a str, &'a Source)> {
+        (self.sequencer.list_sources(self.name)).filter(move |(id, source)| {
+            source.get_last_arrival_us().is_some()
+                && self.sequencer.get_source_state(self.name, id, 0) != SourceState::Deleted
+        })
+    }
+
+    /// Returns the time up to which some gateway has forwarded all that it got of `source`.
+    fn get_watermark_us(&self, source: &Source) -> i64 {
+        let reports = (source.gateways.iter()).filter_map(|name| self.entry.gateways.get(name));
+        let times_us = reports.map(|report| match report.is_idle {
+            true => self.clocks.now_us,
+            false => report.complete_at_us,
+        });
+        times_us.max().unwrap_or(self.clocks.now_us)
+    }
+
+    /// Whether `duration_us` have passed since `time_us` at the gateways of `source`. If they are
+    /// silent, the leader's clock decides, after a longer time.
+    fn has_waited(&self, source: &Source, time_us: i64, duration_us: i64) -> bool {
+        self.get_watermark_us(source) - time_us >= duration_us
+            || self.clocks.now_us - source.appended_at_us >= 5 * duration_us
+    }
+}
+
+impl Decision {
+    fn push_action(&mut self, track: TrackId, action: Action) {
+        self.track_mask |= 1 << track.0;
+        self.actions.push(action);
+    }
+
+    fn into_option(self) -> Option<Self> {
+        (!self.actions.is_empty()).then_some(self)
+    }
+}
+
+impl From<Action> for Decision {
+    fn from(action: Action) -> Self {
+        Self {
+            actions: vec![action],
+            track_mask: 0,
+        }
+    }
+}
+
+impl Source {
+    fn get_first_arrival_us(&self) -> Option<i64> {
+        let parts = self.tracks.values().filter_map(|track| track.parts.front());
+        parts.map(|part| part.arrived_at_us).min()
+    }
+
+    fn get_last_arrival_us(&self) -> Option<i64> {
+        let parts = self.tracks.values().filter_map(|track| track.parts.back());
+        parts.map(|part| part.arrived_at_us).max()
+    }
+
+    /// Returns the longest expected time between two appends to a track.
+    fn get_interval_us(&self) -> i64 {
+        let intervals_us = self.tracks.values().map(Recording::get_interval_us);
+        intervals_us.max().unwrap_or(0)
+    }
+
+    fn get_takeover_delay_us(&self) -> i64 {
+        i64::from(self.settings.takeover_delay_ms) * 1000
+    }
+}
+
+impl Recording {
+    fn get_interval_us(&self) -> i64 {
+        let parts = self.parts.iter().rev().take(3);
+        let durations_us =
+            parts.map(|part| part.duration_us().max(part.fragment_duration_us.into()));
+        durations_us.max().unwrap_or(0)
+    }
+}

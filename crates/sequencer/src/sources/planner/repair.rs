@@ -1,0 +1,336 @@
+//! Resumes the selected source's tracks after holes, and declares gaps in those that are silent.
+
+use std::collections::BTreeMap;
+
+use livetier_timeline::{TrackId, TrackKind};
+
+use super::{Decision, Planner};
+use crate::sources::{
+    Action, Recording, Source, SourcePart,
+    publication::{Cursor, FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn, get_next_msn},
+};
+
+/// A track gets gaps when the others have continued without it for this long, and for three target
+/// durations.
+const MIN_SILENCE_US: i64 = 6_000_000;
+/// A track that trails by this many segments gets gaps, although it is not silent.
+const MAX_TRAILING_SEGMENTS: u64 = 30;
+/// A period's audio may start this long before its video, and a run's first audio this long.
+pub(super) const AUDIO_TOLERANCE_US: i64 = 100_000;
+const MAX_AUDIO_LEAD_US: i64 = 400_000;
+/// An audio segment ends within this distance of the video's.
+const BOUNDARY_TOLERANCE_US: i64 = 250_000;
+const MAX_SEARCHED_PARTS: usize = 2000;
+
+type MappedTracks<'a> = BTreeMap<TrackId, (&'a str, &'a Recording)>;
+
+impl Planner<'_> {
+    pub(super) fn plan_repairs(&self, grid: Grid, source: &Source) -> Option<Decision> {
+        let tracks = self.list_mapped_tracks(source, Some(grid.publication));
+        let mut decision = Decision::default();
+        let mut ids = Vec::from_iter(self.stream.definition.track_ids());
+        ids.sort_by_key(|&track| grid.get_kind(track) != TrackKind::Video);
+        for track in ids {
+            let mapped = tracks.get(&track).copied();
+            let step = mapped.and_then(|(_, recording)| grid.find_next_step(track, recording));
+            match step {
+                Some((_, Step::Continue | Step::BeginSegment)) => {}
+                Some((part, Step::StopAtBreak)) if self.awaits_copy(source, &part) => {}
+                Some((part, Step::StopAtBreak)) => {
+                    let recording = tracks[&track].1;
+                    decision
+                        .push_action(track, self.detach_at_break(grid, track, recording, &part));
+                }
+                Some((part, step)) => return Some(self.make_room(grid, &part, step).into()),
+                None => {
+                    let is_resumed = mapped.is_some_and(|(name, recording)| {
+                        self.resume_track(grid, track, name, recording, &mut decision)
+                    });
+                    if !is_resumed {
+                        self.insert_gaps(grid, track, source, &tracks, &mut decision);
+                    }
+                }
+            }
+        }
+        (decision.into_option()).or_else(|| self.plan_new_period(grid, source, &tracks))
+    }
+
+    /// Whether another gateway of the run may still deliver what is missing before `part`.
+    fn awaits_copy(&self, source: &Source, part: &SourcePart) -> bool {
+        let now_us = self.inputs.clocks.now_us;
+        let mut reports =
+            (source.gateways.iter()).filter_map(|name| self.inputs.entry.gateways.get(name));
+        let timeout_us = source.get_takeover_delay_us();
+        source.gateways.len() > 1
+            && part.follows_hole
+            && now_us - part.arrived_at_us.max(self.inputs.entry.reachable_at_us) < 2 * timeout_us
+            && reports.any(|report| !report.is_idle && report.complete_at_us < part.arrived_at_us)
+    }
+
+    /// Gaps can declare only whole segments, and no change of section.
+    fn detach_at_break(
+        &self,
+        grid: Grid,
+        track: TrackId,
+        recording: &Recording,
+        part: &SourcePart,
+    ) -> Action {
+        let cursor = &grid.publication.cursors[&track];
+        let next_msn = get_next_msn(self.stream, track);
+        let tolerance_us = get_tolerance_us(grid.get_kind(track));
+        let is_at_boundary =
+            |time_us: i64, msn| (time_us - grid.get_boundary(msn)).abs() <= tolerance_us;
+        let msn = find_msn(grid, part.start_us + tolerance_us, next_msn);
+        let is_continuous = cursor
+            .find_next_part(recording)
+            .is_some_and(|(_, is_continuous)| is_continuous);
+        let has_whole_segments = is_at_boundary(cursor.last.end_us, next_msn)
+            && (is_at_boundary(part.start_us, msn) || (!part.independent && !is_continuous))
+            && (msn > next_msn || !part.independent);
+        Action::Detach {
+            track: self.get_track_name(track),
+            has_discontinuity: !has_whole_segments || part.section != cursor.last.section,
+        }
+    }
+
+    /// Returns whether the track has a part with which it can resume, now or later.
+    fn resume_track(
+        &self,
+        grid: Grid,
+        track: TrackId,
+        source_track: &str,
+        recording: &Recording,
+        decision: &mut Decision,
+    ) -> bool {
+        let Some((part, msn)) = self.find_resumption(grid, track, recording) else {
+            return false;
+        };
+        if msn
+            > get_next_msn(self.stream, track).max(self.get_gap_limit(grid, grid.get_kind(track)))
+        {
+            return false;
+        }
+        if grid.is_too_long(part) {
+            decision.push_action(track, self.make_room(grid, part, Step::StopAtLongPart));
+        }
+        if recording
+            .parts
+            .back()
+            .is_some_and(|newest| newest.section == part.section)
+        {
+            decision
+                .actions
+                .extend(self.correct_description(track, recording));
+        }
+        let action = Action::Attach {
+            track: self.get_track_name(track),
+            source_track: source_track.into(),
+            start_us: part.start_us,
+            msn,
+        };
+        decision.push_action(track, action);
+        true
+    }
+
+    /// Returns the part at which the detached `track` resumes, and the segment that it begins.
+    fn find_resumption<'r>(
+        &self,
+        grid: Grid,
+        track: TrackId,
+        recording: &'r Recording,
+    ) -> Option<(&'r SourcePart, u64)> {
+        let cursor = grid.publication.cursors.get(&track);
+        if cursor.is_some_and(|cursor| cursor.is_attached) {
+            return None;
+        }
+        let newest = self.stream.tracks[usize::from(track)].segments().back();
+        let is_after_media = cursor.is_some() && newest.is_some_and(|segment| !segment.is_gap());
+        let next_msn = get_next_msn(self.stream, track);
+        self.find_start(grid, recording, cursor, next_msn, is_after_media)
+    }
+
+    /// Returns the segment at which a track that the stream lacks would start.
+    pub(super) fn find_first_msn(&self, grid: Grid, recording: &Recording) -> Option<u64> {
+        let limit_msn = self.get_gap_limit(grid, recording.description.kind);
+        let period_msn = self.state.period.map_or(0, |period| period.first_msn);
+        let first_msn = (grid.publication.first_msn.max(period_msn))
+            .max(limit_msn.saturating_sub(MAX_TRAILING_SEGMENTS));
+        let (_, msn) = self.find_start(grid, recording, None, first_msn, false)?;
+        Some(msn.min(limit_msn))
+    }
+
+    /// With `is_after_media`, what follows a hole in the track's newest segment begins the next one.
+    fn find_start<'r>(
+        &self,
+        grid: Grid,
+        recording: &'r Recording,
+        cursor: Option<&Cursor>,
+        next_msn: u64,
+        is_after_media: bool,
+    ) -> Option<(&'r SourcePart, u64)> {
+        let publication = grid.publication;
+        let duration_us = i64::from(publication.rules.duration_us);
+        let is_video = recording.description.kind == TrackKind::Video;
+        let is_follower = is_video && has_attached_video(grid);
+        let is_first = next_msn == publication.first_msn;
+        let earliest_us = match recording.parts.front() {
+            Some(first) if publication.start_us - first.start_us <= MAX_AUDIO_LEAD_US => 0,
+            _ => publication.start_us - AUDIO_TOLERANCE_US,
+        };
+        let passed_us = [
+            cursor.map(|cursor| cursor.last.last_sample.time_us),
+            recording.published_until_us,
+            Some(earliest_us - 1),
+            (!is_first).then(|| grid.get_boundary(next_msn) - 2 * duration_us),
+        ];
+        let index = recording.find_index_after(passed_us.into_iter().max().flatten()?);
+        // After a dropout, frames decode without a key frame, but must not start a period.
+        let continuing = (cursor.and_then(|cursor| cursor.find_next_part(recording)))
+            .filter(|(_, is_continuous)| *is_continuous && is_after_media);
+        let parts = recording.parts.range(index..).take(MAX_SEARCHED_PARTS);
+        let mut parts = parts.filter(|part| part.arrived_at_us >= publication.min_arrival_us);
+        parts.find_map(|part| {
+            let is_key_frame = is_video && part.independent;
+            let time_us = match (is_key_frame, is_follower) {
+                (true, true) => part.start_us + FRAME_TOLERANCE_US,
+                (true, false) => part.start_us + duration_us / 2,
+                (false, _) => part.start_us + part.duration_us().min(duration_us) / 2,
+            };
+            let msn = find_msn(grid, time_us, next_msn.saturating_sub(1));
+            let is_aligned = part.start_us - grid.get_boundary(msn) < duration_us / 2;
+            let is_placed = match msn >= next_msn {
+                true => is_aligned || !is_key_frame || !is_follower,
+                false => is_first || (is_after_media && !is_follower),
+            };
+            let is_decodable = part.independent
+                || (continuing == Some((part, true))
+                    && next_msn <= msn
+                    && msn < get_next_common_msn(self.stream));
+            (is_placed && is_decodable).then_some((part, msn.max(next_msn)))
+        })
+    }
+
+    /// Returns the first segment for which a track of `kind` cannot get a gap yet. A video gap waits
+    /// for the attached renditions, whose times it must have.
+    fn get_gap_limit(&self, grid: Grid, kind: TrackKind) -> u64 {
+        let is_video_awaited = kind == TrackKind::Video && has_attached_video(grid);
+        let tracks = (self.stream.iter_tracks())
+            .filter(|(id, _)| !is_video_awaited || is_attached_video(grid, *id));
+        let positions = tracks.filter_map(|(_, track)| track.next_position());
+        positions.max().unwrap_or_default().msn
+    }
+
+    fn insert_gaps(
+        &self,
+        grid: Grid,
+        track: TrackId,
+        source: &Source,
+        tracks: &MappedTracks,
+        decision: &mut Decision,
+    ) {
+        let cursor = grid.publication.cursors.get(&track);
+        let is_attached = cursor.is_some_and(|cursor| cursor.is_attached);
+        let next_msn = get_next_msn(self.stream, track);
+        let limit_msn = match is_attached {
+            true => self.get_gap_limit(grid, TrackKind::Audio),
+            false => self.get_gap_limit(grid, grid.get_kind(track)),
+        };
+        if limit_msn <= next_msn {
+            return;
+        }
+        let recording = tracks.get(&track).map(|(_, recording)| *recording);
+        let has_later_media = recording.is_some_and(|recording| {
+            let newest = recording.parts.back();
+            !is_attached && newest.is_some_and(|part| part.start_us >= grid.get_boundary(limit_msn))
+        });
+        let is_lost = !is_attached && limit_msn - next_msn > MAX_TRAILING_SEGMENTS;
+        if !has_later_media && !is_lost && !self.is_silent(source, recording) {
+            return;
+        }
+        let name = self.get_track_name(track);
+        let action = match is_attached {
+            true => Action::Detach {
+                track: name,
+                has_discontinuity: false,
+            },
+            false => Action::InsertGaps {
+                track: name,
+                next_msn: limit_msn,
+            },
+        };
+        decision.push_action(track, action);
+    }
+
+    /// Whether the source's other tracks have continued for long without `recording`.
+    fn is_silent(&self, source: &Source, recording: Option<&Recording>) -> bool {
+        let newest = recording.and_then(|recording| recording.parts.back());
+        let end_us = newest.map_or(i64::MIN, |part| part.end_us);
+        let later_parts = (source.tracks.values())
+            .filter_map(|other| other.parts.get(other.find_index_after(end_us)));
+        let Some(passed_at_us) = later_parts.map(|part| part.arrived_at_us).min() else {
+            return false;
+        };
+        let since_us = passed_at_us.max(newest.map_or(0, |part| part.arrived_at_us));
+        let limit_us = MIN_SILENCE_US.max(3 * self.stream.definition.target_duration_us() as i64);
+        let until_us =
+            (self.inputs.get_watermark_us(source)).min(source.get_last_arrival_us().unwrap_or(0));
+        until_us - since_us + source.get_interval_us() >= limit_us
+    }
+
+    /// Begins a period once every track is either beyond a hole that no other track fills, or silent.
+    fn plan_new_period(
+        &self,
+        grid: Grid,
+        source: &Source,
+        tracks: &MappedTracks,
+    ) -> Option<Decision> {
+        let (mut resumed_at_us, mut is_any_pending) = (None::<i64>, false);
+        for (&track, (_, recording)) in tracks {
+            match self.find_resumption(grid, track, recording) {
+                Some((part, _)) => {
+                    resumed_at_us = Some(resumed_at_us.unwrap_or(i64::MAX).min(part.arrived_at_us));
+                }
+                None => {
+                    let cursor = grid.publication.cursors.get(&track);
+                    is_any_pending |= cursor.is_some_and(|cursor| cursor.is_attached);
+                }
+            }
+        }
+        // An attached track may be about to fill the time, or to reach the same hole.
+        let since_us = resumed_at_us?.max(grid.publication.published_at_us);
+        let timeout_us = source.get_interval_us() + super::TRACK_DISCOVERY_US;
+        if is_any_pending && !self.inputs.has_waited(source, since_us, timeout_us) {
+            return None;
+        }
+        self.plan_selection(None)
+    }
+}
+
+fn get_tolerance_us(kind: TrackKind) -> i64 {
+    match kind {
+        TrackKind::Video => FRAME_TOLERANCE_US,
+        TrackKind::Audio => BOUNDARY_TOLERANCE_US,
+    }
+}
+
+fn has_attached_video(grid: Grid) -> bool {
+    (grid.publication.cursors.keys()).any(|&track| is_attached_video(grid, track))
+}
+
+fn is_attached_video(grid: Grid, track: TrackId) -> bool {
+    let cursor = grid.publication.cursors.get(&track);
+    grid.get_kind(track) == TrackKind::Video && cursor.is_some_and(|cursor| cursor.is_attached)
+}
+
+/// Returns the segment that contains `time_us`, or `min_msn` if that is later.
+fn find_msn(grid: Grid, time_us: i64, min_msn: u64) -> u64 {
+    let newest_msn = get_next_common_msn(grid.stream).max(min_msn);
+    let excess_us = time_us - grid.get_boundary(newest_msn);
+    if excess_us >= 0 {
+        return newest_msn
+            .saturating_add(excess_us as u64 / u64::from(grid.publication.rules.duration_us));
+    }
+    let mut msns = (min_msn..newest_msn).rev();
+    msns.find(|&msn| grid.get_boundary(msn) <= time_us)
+        .unwrap_or(min_msn)
+}

@@ -1,0 +1,271 @@
+//! Which source a stream publishes, how far each track has got, and what its next part would do.
+//!
+//! The state machine and the planner both read this, so stored logs depend on it.
+
+use std::collections::BTreeMap;
+
+use livetier_timeline::{Segment, Stream, TrackId, TrackKind};
+use serde::{Deserialize, Serialize};
+
+use super::{Recording, SegmentRules, SourcePart, recording::ROUNDING_TOLERANCE_US};
+
+/// The key frames of renditions with different frame rates differ by less than this.
+pub(super) const FRAME_TOLERANCE_US: i64 = 50_000;
+/// A longer time without samples needs a discontinuity.
+pub(super) const MAX_DROPPED_FRAMES_US: i64 = 1_000_000;
+/// An audio segment is closed early only this close to the expected boundary.
+const MAX_BOUNDARY_DISTANCE_US: i64 = 250_000;
+
+/// The latest selection of a source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Publication {
+    pub(super) source: String,
+    /// False after [`super::Action::Deselect`], and once a direct writer has taken the stream.
+    pub(crate) is_active: bool,
+    pub(super) rules: SegmentRules,
+    /// The first segment on this source's timeline, and the decode time at which its media starts.
+    pub(super) first_msn: u64,
+    pub(super) start_us: i64,
+    /// The latest segment boundary that a track has chosen. Later ones are predicted from it.
+    pub(super) anchor: Boundary,
+    /// Added to a decode time, it gives the date.
+    pub(super) date_offset_us: i64,
+    pub(super) program_date_offset_us: i64,
+    pub(super) cursors: BTreeMap<TrackId, Cursor>,
+    /// The latest arrival of a published part, of this source or an earlier one.
+    pub(super) published_at_us: i64,
+    /// A part that arrived earlier precedes what earlier sources have published.
+    pub(super) min_arrival_us: i64,
+    /// The stream's part count after the latest part of a source.
+    pub(super) part_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Boundary {
+    pub msn: u64,
+    pub time_us: i64,
+}
+
+/// The position of one of the stream's tracks in the source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Cursor {
+    pub source_track: String,
+    /// The newest published part.
+    pub last: SourcePart,
+    pub is_attached: bool,
+    /// `last` came through the parts API, so only its end and its section are known.
+    pub is_inherited: bool,
+}
+
+/// What the log does with a track's next part.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Step {
+    Continue,
+    BeginSegment,
+    /// It does not continue the track: after a hole, a long jump or a change of section.
+    StopAtBreak,
+    /// It exceeds the part target.
+    StopAtLongPart,
+    /// It has no key frame, and does not fit the open segment.
+    StopAtFullSegment,
+}
+
+/// A stream with its publication.
+#[derive(Clone, Copy)]
+pub(super) struct Grid<'a> {
+    pub stream: &'a Stream,
+    pub publication: &'a Publication,
+}
+
+impl Cursor {
+    /// Returns the part after `last`, and whether it decodes directly after `last`.
+    pub fn find_next_part<'a>(&self, recording: &'a Recording) -> Option<(&'a SourcePart, bool)> {
+        let time_us =
+            (self.last.last_sample.time_us).max(recording.published_until_us.unwrap_or(0));
+        let index = recording.find_index_after(time_us);
+        let part = recording.parts.get(index)?;
+        let follows_last = !part.follows_hole
+            && (recording.get_predecessor(index))
+                .is_some_and(|previous| previous.last_sample == self.last.last_sample);
+        let meets_last = (part.start_us - self.last.end_us).abs() <= ROUNDING_TOLERANCE_US
+            && (part.independent || self.is_inherited);
+        let is_continuous = (follows_last || meets_last) && part.section == self.last.section;
+        Some((part, is_continuous))
+    }
+}
+
+impl<'a> Grid<'a> {
+    pub fn get_kind(&self, track: TrackId) -> TrackKind {
+        self.stream.definition.tracks[usize::from(track)].kind
+    }
+
+    /// Iterates over segment `msn` of the video tracks, if that is on the source's timeline.
+    pub fn iter_video_segments(self, msn: u64) -> impl Iterator<Item = &'a Segment> {
+        (self.stream.iter_tracks())
+            .filter(move |(id, _)| {
+                self.get_kind(*id) == TrackKind::Video && msn >= self.publication.first_msn
+            })
+            .filter_map(move |(_, track)| track.get_segment(msn))
+    }
+
+    /// Returns the decode time at which a video track has begun segment `msn`.
+    pub fn find_video_boundary(&self, msn: u64) -> Option<i64> {
+        let segment = self
+            .iter_video_segments(msn)
+            .find(|segment| !segment.is_gap());
+        segment.and_then(get_start_us)
+    }
+
+    /// Returns the decode time at which segment `msn` starts, or is expected to.
+    pub fn get_boundary(&self, msn: u64) -> i64 {
+        self.find_video_boundary(msn).unwrap_or_else(|| {
+            let anchor = self.publication.anchor;
+            let duration_us = i64::from(self.publication.rules.duration_us);
+            let count = msn.wrapping_sub(anchor.msn) as i64;
+            // Video that has passed its expected boundary delays all later ones.
+            let segments = self
+                .iter_video_segments(anchor.msn)
+                .filter(|segment| !segment.is_gap());
+            let longest_us = segments.map(|segment| i64::from(segment.duration_us)).max();
+            let delay_us = longest_us
+                .filter(|_| count > 0)
+                .map_or(0, |time_us| (time_us - duration_us).max(0));
+            (anchor.time_us + delay_us).saturating_add(count.saturating_mul(duration_us))
+        })
+    }
+
+    /// Whether `part` exceeds the part target by more than rounding or one long frame.
+    pub fn is_too_long(&self, part: &SourcePart) -> bool {
+        let part_target_us = self.stream.definition.part_target_us() as i64;
+        part.last_sample.time_us - part.start_us > part_target_us * 5 / 4
+    }
+
+    /// Returns the next part of the attached `track`, and what happens to it.
+    pub fn find_next_step(
+        &self,
+        track: TrackId,
+        recording: &Recording,
+    ) -> Option<(SourcePart, Step)> {
+        let cursor = (self.publication.cursors.get(&track)).filter(|cursor| cursor.is_attached)?;
+        let (part, is_continuous) = cursor.find_next_part(recording)?;
+        let segment = self.stream.tracks[usize::from(track)].get_open_segment();
+        let start_us = segment.and_then(get_start_us).unwrap_or(cursor.last.end_us);
+        let max_duration_us = self.stream.definition.max_segment_duration_us() as i64;
+        let is_full = part.end_us - start_us > max_duration_us;
+        let step = if !is_continuous
+            || (is_full && part.start_us - cursor.last.end_us > MAX_DROPPED_FRAMES_US)
+        {
+            Step::StopAtBreak
+        } else if self.is_too_long(part) {
+            Step::StopAtLongPart
+        } else if segment.is_none_or(|open| self.is_boundary(track, open, start_us, part)) {
+            Step::BeginSegment
+        } else if !is_full {
+            Step::Continue
+        } else if part.independent || self.publication.rules.splits_long_segments {
+            Step::BeginSegment
+        } else {
+            Step::StopAtFullSegment
+        };
+        Some((*part, step))
+    }
+
+    /// Whether `part` begins the segment after `open`, which starts at `start_us`.
+    fn is_boundary(
+        &self,
+        track: TrackId,
+        open: &Segment,
+        start_us: i64,
+        part: &SourcePart,
+    ) -> bool {
+        let (rules, next_msn) = (self.publication.rules, open.header.msn + 1);
+        let elapsed_us = part.start_us - start_us;
+        if open.parts.len() >= crate::parts::MAX_PARTS_PER_SEGMENT as usize {
+            return true;
+        }
+        if self.get_kind(track) == TrackKind::Audio {
+            let is_marked = part.starts_segment && 2 * elapsed_us >= rules.duration_us.into();
+            return part.start_us.midpoint(part.end_us) >= self.get_boundary(next_msn)
+                || (is_marked && !self.has_video());
+        }
+        // One number means one media time in all renditions, so the first of them decides.
+        if let Some(boundary_us) = self.find_video_boundary(next_msn) {
+            let delay_us = match part.independent {
+                true => -FRAME_TOLERANCE_US,
+                false => i64::from(rules.duration_us) / 2,
+            };
+            return part.start_us >= boundary_us + delay_us;
+        }
+        let min_duration_us = match part.starts_segment {
+            true => rules.min_marked_duration_us,
+            false => rules.min_duration_us,
+        };
+        let has_passed = |(other, cursor): (&TrackId, &Cursor)| {
+            self.get_kind(*other) == TrackKind::Video
+                && cursor.is_attached
+                && cursor.last.end_us > part.start_us + FRAME_TOLERANCE_US
+        };
+        part.independent
+            && elapsed_us >= min_duration_us.into()
+            && !self.publication.cursors.iter().any(has_passed)
+    }
+
+    /// Whether the source has published video. Otherwise the audio chooses the boundaries.
+    pub fn has_video(&self) -> bool {
+        let mut tracks = self.publication.cursors.keys();
+        tracks.any(|&track| self.get_kind(track) == TrackKind::Video)
+    }
+
+    /// Whether `part` is expected to end segment `msn`, which starts at `start_us`.
+    ///
+    /// Shaka takes the preload hint of an open segment for one more part of it, and so loads that
+    /// part twice unless the segment is closed at once.
+    pub fn predict_last(&self, track: TrackId, msn: u64, start_us: i64, part: &SourcePart) -> bool {
+        if self.get_kind(track) == TrackKind::Audio {
+            let distance_us = (part.duration_us() / 2).min(MAX_BOUNDARY_DISTANCE_US);
+            return part.end_us + distance_us >= self.get_boundary(msn + 1);
+        }
+        let duration_us = i64::from(self.publication.rules.duration_us);
+        let is_regular = |start_us: i64, end_us: i64| {
+            (end_us - start_us - duration_us).abs() <= 2 * ROUNDING_TOLERANCE_US
+        };
+        // The two segments before it show whether the key frames come at the expected interval.
+        let find_key_frame = |count| {
+            let msn = (msn.checked_sub(count)).filter(|&msn| msn >= self.publication.first_msn)?;
+            let segment = self.stream.tracks[usize::from(track)].get_segment(msn)?;
+            get_start_us(segment).filter(|_| starts_with_key_frame(segment))
+        };
+        let has_key_frame = match part.start_us == start_us {
+            true => part.independent,
+            false => find_key_frame(0).is_some(),
+        };
+        has_key_frame
+            && is_regular(start_us, part.end_us)
+            && find_key_frame(1).is_some_and(|previous_us| {
+                is_regular(previous_us, start_us)
+                    && find_key_frame(2).is_some_and(|time_us| is_regular(time_us, previous_us))
+            })
+    }
+}
+
+/// Returns the decode time of the segment's first sample.
+pub(super) fn get_start_us(segment: &Segment) -> Option<i64> {
+    i64::try_from(segment.header.decode_time_us?).ok()
+}
+
+pub(super) fn starts_with_key_frame(segment: &Segment) -> bool {
+    segment.parts.first().is_some_and(|part| part.independent)
+}
+
+/// Returns the number of the first segment that `track` has not begun.
+pub(super) fn get_next_msn(stream: &Stream, track: TrackId) -> u64 {
+    let position = crate::get_next_position(stream, track).unwrap_or_default();
+    position.msn + u64::from(position.part > 0)
+}
+
+/// Returns the number of the first segment that no track has begun.
+pub(super) fn get_next_common_msn(stream: &Stream) -> u64 {
+    let tracks = stream.tracks.iter();
+    let msns = tracks.filter_map(|track| track.next_segment_msn());
+    msns.max().unwrap_or(0)
+}

@@ -1,0 +1,80 @@
+//! Removes recordings when they expire, and when their stream is deleted.
+
+use livetier_timeline::Record;
+
+use super::{SourceSettings, SourceTable};
+use crate::Sequencer;
+
+/// A recording outlives the window by this time, which covers the resolution of the clock.
+const RETENTION_MARGIN_MS: u64 = 2000;
+/// For at least this long, a gateway that has gone silent may hold media, and delays an end.
+const MIN_REPORT_RETENTION_MS: u64 = 3_600_000;
+
+impl Sequencer {
+    /// Returns for how long the name `stream` keeps the recording of a source with `settings`.
+    pub(super) fn get_retention_ms(&self, stream: &str, settings: SourceSettings) -> u64 {
+        let stream = self.timeline.find_stream(stream);
+        let window_ms = stream.map_or(u64::from(settings.window_s) * 1000, |stream| {
+            stream.definition.window_us() / 1000
+        });
+        window_ms + RETENTION_MARGIN_MS
+    }
+
+    /// Publishes what the last command had no time for, and removes what has left the window.
+    pub(crate) fn maintain_sources(&mut self, records: &mut Vec<Record>) {
+        for name in Vec::from_iter(self.sources.streams.keys().cloned()) {
+            self.publish_source(&name, records);
+            self.expire_sources(name);
+        }
+    }
+
+    fn expire_sources(&mut self, name: String) {
+        let Some(mut entry) = self.sources.streams.remove(&name) else {
+            return;
+        };
+        let stream = self.timeline.find_stream(&name);
+        let publication =
+            stream.and_then(|stream| self.streams[&stream.epoch].publication.as_ref());
+        entry.sources.retain(|id, source| {
+            let retention_ms = self.get_retention_ms(&name, source.settings);
+            let oldest_ms = self.clock_ms.saturating_sub(retention_ms);
+            for recording in source.tracks.values_mut() {
+                recording.remove_parts_before(oldest_ms);
+            }
+            source.appended_at_ms >= oldest_ms
+                || source.tracks.values().any(|track| !track.parts.is_empty())
+                || publication.is_some_and(|publication| publication.source == *id)
+        });
+        let has_sources = !entry.sources.is_empty();
+        let retention_ms = self.get_retention_ms(&name, SourceSettings::default());
+        entry.gateways.retain(|_, report| {
+            (has_sources || !report.is_idle)
+                && self.clock_ms - report.clock_ms <= retention_ms.max(MIN_REPORT_RETENTION_MS)
+        });
+        if has_sources || !entry.gateways.is_empty() {
+            self.sources.streams.insert(name, entry);
+        }
+    }
+}
+
+impl SourceTable {
+    /// Keeps every run that has begun so far out of later streams called `name`.
+    pub(crate) fn exclude_running_sources(&mut self, name: &str) {
+        self.deleted_at_us.insert(name.into(), self.clock_us);
+    }
+
+    /// Removes all parts of the name's sources. The sources remain, so that no gateway sends those
+    /// parts again.
+    pub(crate) fn delete_recordings(&mut self, name: &str) {
+        self.exclude_running_sources(name);
+        let Some(entry) = self.streams.get_mut(name) else {
+            return;
+        };
+        entry.version += 1;
+        entry.gateways.clear();
+        let sources = entry.sources.values_mut();
+        for recording in sources.flat_map(|source| source.tracks.values_mut()) {
+            recording.remove_parts_before(u64::MAX);
+        }
+    }
+}

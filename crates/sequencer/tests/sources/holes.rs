@@ -1,0 +1,123 @@
+//! Lost and dropped media of the only encoder.
+
+use std::ops::Range;
+
+use crate::{
+    encoder::{SECOND, create_encoder},
+    fixture::{Fixture, run_encoders},
+};
+
+fn convert_range(range_ms: Range<i64>) -> Vec<Range<i64>> {
+    std::iter::once(range_ms.start * 1000..range_ms.end * 1000).collect()
+}
+
+fn run_with_hole(prefix: &str, range_ms: Range<i64>, duration_s: i64) -> Fixture {
+    let encoder = create_encoder("A", "g1", 0..duration_s * 1000);
+    let holes = convert_range(range_ms);
+    run_encoders(
+        &[encoder.edit_tracks(prefix, |track| track.holes = holes.clone())],
+        duration_s + 1,
+    )
+}
+
+#[test]
+fn lost_segment_of_one_rendition_is_a_gap() {
+    let fixture = run_with_hole("v1", 4000..6000, 10);
+    assert_eq!(
+        fixture.describe_track("v1"),
+        "A0-20 A20-40 - A60-80 A80-100"
+    );
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn hole_inside_a_segment_is_followed_by_a_discontinuity() {
+    let fixture = run_with_hole("v1", 4400..4800, 10);
+    assert_eq!(
+        fixture.describe_track("v1"),
+        "A0-20 A20-40 A40-44 | A60-80 A80-100"
+    );
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 | A60-80 A80-100"
+    );
+}
+
+#[test]
+fn audio_after_a_hole_is_published() {
+    let fixture = run_with_hole("a0", 4700..5000, 12);
+    assert_eq!(fixture.count_unpublished(), 0);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 | A60-80 A80-100 A100-120"
+    );
+    assert_eq!(fixture.get_track("a0").segments().len(), 6);
+}
+
+#[test]
+fn hole_in_all_tracks_is_one_discontinuity() {
+    let fixture = run_with_hole("", 4000..10_000, 14);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 | A100-120 A120-140"
+    );
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn silent_track_gets_gaps_and_rejoins() {
+    for name in ["v1", "v", "a0"] {
+        let mut encoder = create_encoder("A", "g1", 0..24_000);
+        encoder = encoder.edit_tracks(name, |track| track.holes = convert_range(4000..20_000));
+        let mut fixture = Fixture::new(&[encoder]);
+        let name = if name == "v" { "v0" } else { name };
+        fixture.run_until(15 * SECOND);
+        assert!(
+            fixture.describe_track(name).ends_with("-40 - - - - -"),
+            "{name}"
+        );
+        fixture.run_until(25 * SECOND);
+        assert_eq!(fixture.get_track(name).segments().len(), 12);
+        assert!(!fixture.describe_track(name).contains('|'));
+        assert_eq!(fixture.count_unpublished(), 0);
+    }
+}
+
+#[test]
+fn frames_after_a_dropout_are_published_and_start_no_period() {
+    for (range_ms, expected) in [
+        (4400..5200, "A0-20 A20-40 A40-60 A60-80 A80-100 A100-120"),
+        (4400..5600, "A0-20 A20-40 A40-60 | A60-80 A80-100 A100-120"),
+    ] {
+        let encoder = create_encoder("A", "g1", 0..12_000).edit_tracks("v", |track| {
+            track.dropouts = convert_range(range_ms.clone())
+        });
+        let fixture = run_encoders(&[encoder], 13);
+        assert_eq!(fixture.describe_track("v0"), expected);
+        assert_eq!(fixture.count_unpublished(), 0);
+    }
+}
+
+#[test]
+fn change_of_section_loses_nothing() {
+    let encoder = create_encoder("A", "g1", 0..12_000)
+        .edit_tracks("v0", |track| track.section_change_us = 6 * SECOND);
+    let fixture = run_encoders(&[encoder], 13);
+    assert_eq!(fixture.count_unpublished(), 0);
+    assert_eq!(fixture.describe_track("v0").matches('|').count(), 1);
+}
+
+#[test]
+fn backlog_of_an_outage_is_published_with_its_restarts() {
+    let times_ms = [0..6000, 6500..9500, 10_000..14_000];
+    let encoders = (["A", "B", "C"].into_iter().zip(times_ms))
+        .map(|(id, times)| create_encoder(id, "g1", times));
+    let mut fixture = Fixture::new(&Vec::from_iter(encoders));
+    fixture.outages.push(("g1", 3 * SECOND..20 * SECOND));
+    fixture.run_until(21 * SECOND);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 | B0-20 B20-28 | C0-20 C20-40"
+    );
+    assert_eq!(fixture.count_unpublished(), 0);
+}

@@ -1,0 +1,11 @@
+//! Sources and the planner, with models of encoders and gateways.
+
+mod encoder;
+mod fixture;
+mod holes;
+mod ladders;
+mod operators;
+mod random;
+mod recordings;
+mod segments;
+mod switches;

@@ -1,0 +1,179 @@
+//! Random encoders with the real planner, and with one whose plans are random.
+
+use livetier_sequencer::{
+    Sequencer,
+    sources::{Action, PeriodStart, Plan, SegmentRules},
+};
+use proptest::{
+    prelude::RngExt,
+    test_runner::{RngAlgorithm, TestRng},
+};
+
+use crate::{
+    encoder::{Encoder, SECOND, create_encoder},
+    fixture::{Fixture, ORIGIN_US, STREAM},
+};
+
+const SOURCES: [&str; 3] = ["A", "B", "C"];
+const TRACKS: [&str; 3] = ["v0", "v1", "a0"];
+
+fn list_seeds() -> std::ops::Range<u64> {
+    0..std::env::var("SOURCE_SEEDS").map_or(150, |count| count.parse().unwrap())
+}
+
+fn create_generator(seed: u64) -> TestRng {
+    TestRng::from_seed(RngAlgorithm::ChaCha, [seed.to_le_bytes(); 4].as_flattened())
+}
+
+/// All faults end within 30 s. Encoder `C` runs until 50 s.
+fn create_fixture(random: &mut TestRng) -> Fixture {
+    let is_locked = random.random_bool(0.2);
+    let encoders = SOURCES.map(|id| {
+        let start_ms = random.random_range(0..200) * 100;
+        let end_ms = if id == "C" {
+            50_000
+        } else {
+            start_ms + random.random_range(500..10_000)
+        };
+        let gateway = ["g1", "g2"][random.random_range(0..2)];
+        let mut encoder = Encoder {
+            first_decode_time_us: if is_locked {
+                ORIGIN_US + start_ms * 1000
+            } else {
+                0
+            },
+            ..create_encoder(id, gateway, start_ms..end_ms)
+        };
+        let draw_range = |random: &mut TestRng| {
+            let start_us = random.random_range(0..5 * SECOND);
+            random
+                .random_bool(0.3)
+                .then(|| start_us..start_us + random.random_range(0..5 * SECOND))
+        };
+        let common_hole = draw_range(random);
+        for track in &mut encoder.tracks {
+            track
+                .holes
+                .extend(common_hole.clone().into_iter().chain(draw_range(random)));
+            track.dropouts.extend(draw_range(random));
+            track.delay_us = random.random_range(0..400_000);
+        }
+        encoder
+    });
+    let mut fixture = Fixture::new(&encoders);
+    for gateway in ["g1", "g2"] {
+        let start_us = random.random_range(0..20 * SECOND);
+        fixture.outages.push((
+            gateway,
+            start_us..start_us + random.random_range(0..10 * SECOND),
+        ));
+    }
+    fixture
+}
+
+#[test]
+fn publication_resumes_in_all_tracks_after_random_faults() {
+    for seed in list_seeds() {
+        println!("seed {seed}");
+        let mut fixture = create_fixture(&mut create_generator(seed));
+        fixture.run_until(50 * SECOND);
+        for track in TRACKS {
+            let published = fixture.list_published(track);
+            let recent = published
+                .iter()
+                .filter(|upload| upload.captured_at_us >= 36 * SECOND);
+            let duration_us: i64 = recent.map(|upload| upload.part.duration_us()).sum();
+            assert!(
+                duration_us > 12_500_000,
+                "{track}: {}",
+                fixture.describe_track(track)
+            );
+        }
+    }
+}
+
+fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> {
+    let source = SOURCES[random.random_range(0..3)];
+    let [track, source_track] = [(); 2].map(|()| TRACKS[random.random_range(0..3)].to_string());
+    let parts = &sequencer
+        .get_source(STREAM, source)?
+        .tracks
+        .get(&source_track)?
+        .parts;
+    let start_us = parts
+        .get(parts.len().saturating_sub(random.random_range(1..8)))?
+        .start_us;
+    let tracks = sequencer.timeline().find_stream(STREAM)?.tracks.iter();
+    let next_msn = tracks
+        .filter_map(|track| track.next_segment_msn())
+        .max()
+        .unwrap_or(0);
+    let msn = (next_msn + 1).saturating_sub(random.random_range(0..4));
+    let rules = SegmentRules {
+        duration_us: random.random_range(0..4_000_000),
+        min_duration_us: random.random_range(0..4_000_000),
+        min_marked_duration_us: random.random_range(0..4_000_000),
+        splits_long_segments: random.random(),
+    };
+    let start = PeriodStart {
+        start_us,
+        boundary_us: start_us,
+        date_us: ORIGIN_US,
+        stated_date_us: None,
+    };
+    Some(match random.random_range(0..20) {
+        0 => Action::Select {
+            source: source.into(),
+            start,
+            rules,
+        },
+        1 | 2 => Action::Continue {
+            source: source.into(),
+            rules,
+        },
+        3 => Action::Deselect,
+        4 => Action::Detach {
+            track,
+            has_discontinuity: random.random(),
+        },
+        5 => Action::InsertGaps {
+            track,
+            next_msn: msn,
+        },
+        6 => Action::SetRules(rules),
+        _ => Action::Attach {
+            track,
+            source_track,
+            start_us,
+            msn,
+        },
+    })
+}
+
+#[test]
+fn random_plans_are_safe() {
+    let mut part_count = 0;
+    for seed in list_seeds() {
+        println!("seed {seed}");
+        let mut random = create_generator(seed);
+        let mut fixture = create_fixture(&mut random);
+        fixture.plan_editor = Some(Box::new(move |sequencer, plan| {
+            match random.random_bool(0.05) {
+                true => Some(Plan {
+                    stream: STREAM.into(),
+                    condition: sequencer.get_plan_condition(STREAM),
+                    actions: (0..3)
+                        .filter_map(|_| create_action(&mut random, sequencer))
+                        .collect(),
+                }),
+                false => plan,
+            }
+        }));
+        fixture.run_until(35 * SECOND);
+        part_count += fixture.get_stream().iter_parts().count() as u64;
+    }
+    assert!(
+        part_count > 20 * list_seeds().end,
+        "only {part_count} parts were checked"
+    );
+}

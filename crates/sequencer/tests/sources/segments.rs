@@ -1,0 +1,161 @@
+//! One encoder: the stream's definition, and its segment boundaries.
+
+use crate::{
+    encoder::{SECOND, create_encoder, create_track},
+    fixture::{Fixture, ORIGIN_US, run_encoders},
+};
+
+#[test]
+fn run_creates_the_stream_and_is_published_whole() {
+    let fixture = run_encoders(&[create_encoder("A", "g1", 0..8000)], 9);
+    assert_eq!(fixture.describe_track("v1"), "A0-20 A20-40 A40-60 A60-80");
+    assert_eq!(fixture.describe_track("a0"), "A0-20 A20-40 A40-61 A61-78");
+    assert_eq!(fixture.count_unpublished(), 0);
+    let definition = &fixture.get_stream().definition;
+    assert_eq!(
+        (definition.target_duration_s, definition.part_target_s),
+        (2, 0.4)
+    );
+    assert_eq!(definition.segment_duration_us, Some(2_000_000));
+    assert!(definition.tracks[2].default);
+    let segments = fixture.get_track("v0").segments();
+    assert_eq!(segments[3].header.date_us, ORIGIN_US + 6 * SECOND);
+    assert!(
+        segments[3].closed,
+        "a regular segment is closed with its last part"
+    );
+}
+
+#[test]
+fn append_that_continues_the_source_is_published_without_a_plan() {
+    let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..20_000)]);
+    fixture.run_until(3 * SECOND);
+    fixture.plan_editor = Some(Box::new(|_, plan| {
+        assert_eq!(plan, None);
+        None
+    }));
+    fixture.run_until(20 * SECOND);
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn short_first_segment_fixes_no_limit() {
+    for fragment_us in [400_000, 6 * SECOND] {
+        let encoder = create_encoder("A", "g1", 0..32_000).edit_tracks("", |track| {
+            track.key_frame_intervals_us = vec![800_000, 6 * SECOND];
+            (track.has_marks, track.fragment_us) = (true, fragment_us);
+        });
+        let fixture = run_encoders(&[encoder], 31);
+        let expected = "A0-8 A8-68 A68-128 A128-188 A188-248 A248-308";
+        assert_eq!(fixture.describe_track("v0"), expected);
+        assert!(fixture.describe_track("a0").ends_with("A188-248 A248-308"));
+        let definition = &fixture.get_stream().definition;
+        assert_eq!(
+            (definition.target_duration_s, definition.segment_duration_us),
+            (6, Some(6_000_000))
+        );
+    }
+}
+
+#[test]
+fn one_late_key_frame_changes_no_limit() {
+    let encoder = create_encoder("A", "g1", 0..18_000).edit_tracks("v", |track| {
+        track.key_frame_intervals_us = [2, 2, 2, 2, 2, 4, 2].map(|time_s| time_s * SECOND).into();
+    });
+    let fixture = run_encoders(&[encoder], 19);
+    assert!(
+        fixture
+            .describe_track("v0")
+            .ends_with("A100-120 ~A120-140 A140-160 A160-180")
+    );
+    assert_eq!(fixture.get_stream().definition.target_duration_s, 2);
+}
+
+#[test]
+fn longer_segments_of_a_later_run_raise_the_target_duration() {
+    let second = create_encoder("B", "g1", 13_000..37_000)
+        .edit_tracks("v", |track| track.key_frame_intervals_us = vec![4 * SECOND]);
+    let fixture = run_encoders(&[create_encoder("A", "g1", 0..12_000), second], 38);
+    let description = fixture.describe_track("v0");
+    assert!(
+        description.ends_with("B120-160 B160-200 B200-240"),
+        "{description}"
+    );
+    assert_eq!(fixture.get_stream().definition.target_duration_s, 4);
+}
+
+#[test]
+fn key_frame_of_one_rendition_starts_no_segment() {
+    let encoder = create_encoder("A", "g1", 0..10_000)
+        .edit_tracks("v", |track| track.has_marks = false)
+        .edit_tracks("v0", |track| {
+            track.key_frame_intervals_us = vec![2 * SECOND, 800_000, 1_200_000, 2 * SECOND];
+        });
+    let fixture = run_encoders(&[encoder], 11);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 A60-80 A80-100"
+    );
+    assert_eq!(fixture.describe_track("v1"), fixture.describe_track("v0"));
+}
+
+#[test]
+fn scene_cuts_that_restart_the_interval_start_segments() {
+    let encoder = create_encoder("A", "g1", 0..30_000).edit_tracks("v", |track| {
+        let intervals_ds = [20, 20, 20, 20, 20, 12, 20, 20, 20, 12, 20];
+        track.key_frame_intervals_us = intervals_ds.map(|time_ds| time_ds * 100_000).into();
+        track.has_marks = false;
+    });
+    let description = run_encoders(&[encoder], 31).describe_track("v0");
+    assert!(
+        description.contains("A172-184 A184-204 A204-224"),
+        "{description}"
+    );
+    assert!(description.matches('~').count() <= 1, "{description}");
+}
+
+#[test]
+fn audio_alone_is_cut_on_a_grid() {
+    let mut encoder = create_encoder("A", "g1", 0..100_000);
+    encoder.tracks = vec![create_track("a0"), create_track("a1")];
+    let fixture = run_encoders(&[encoder], 101);
+    assert!(fixture.describe_track("a1").ends_with("A979-999"));
+    assert_eq!(fixture.get_track("a0").segments().len(), 50);
+}
+
+#[test]
+fn trailing_video_keeps_its_numbers() {
+    let encoder =
+        create_encoder("A", "g1", 0..12_000).edit_tracks("v1", |track| track.delay_us = 3 * SECOND);
+    let fixture = run_encoders(&[encoder], 16);
+    assert_eq!(fixture.describe_track("v1"), fixture.describe_track("v0"));
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn run_that_stops_in_its_first_segment_gets_default_limits() {
+    let fixture = run_encoders(&[create_encoder("A", "g1", 0..900)], 7);
+    assert_eq!(fixture.describe_track("v0"), "A0-8");
+    assert_eq!(
+        fixture.get_stream().definition.segment_duration_us,
+        Some(2_000_000)
+    );
+}
+
+#[test]
+fn epoch_timestamps_give_the_dates() {
+    for offset_us in [-SECOND, -1000 * SECOND] {
+        let mut encoder = create_encoder("A", "g1", 0..6000);
+        encoder.first_decode_time_us = ORIGIN_US + offset_us;
+        let fixture = run_encoders(&[encoder], 7);
+        let header = fixture.get_track("v0").segments()[2].header;
+        assert_eq!(
+            header.date_us + header.program_date_offset_us,
+            ORIGIN_US + offset_us + 4 * SECOND
+        );
+        assert!(
+            header.date_us >= ORIGIN_US,
+            "DASH players must find the segment at the live edge"
+        );
+    }
+}

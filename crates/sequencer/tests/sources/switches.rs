@@ -1,0 +1,197 @@
+//! Restarts, standbys and interchangeable runs.
+
+use crate::{
+    encoder::{Encoder, SECOND, create_encoder},
+    fixture::{Fixture, ORIGIN_US, run_encoders},
+};
+
+/// Checks that no capture time is published twice, and returns the longest that is skipped.
+fn measure_skip_us(fixture: &Fixture, track: &str) -> i64 {
+    let published = fixture.list_published(track);
+    let skips_us = published.array_windows().map(|[earlier, later]| {
+        later.captured_at_us - earlier.captured_at_us - earlier.part.duration_us()
+    });
+    assert!(
+        skips_us.clone().all(|skip_us| skip_us >= -100_000),
+        "{track} repeats media"
+    );
+    skips_us.max().unwrap()
+}
+
+#[test]
+fn restart_loses_nothing() {
+    for pause_ms in [0, 300, 5000] {
+        let second = create_encoder("B", "g1", 5000 + pause_ms..9000 + pause_ms);
+        let fixture = run_encoders(&[create_encoder("A", "g1", 0..5000), second], 15);
+        assert_eq!(
+            fixture.describe_track("v0"),
+            "A0-20 A20-40 A40-48 | B0-20 B20-40"
+        );
+        assert_eq!(fixture.count_unpublished(), 0);
+    }
+}
+
+#[test]
+fn identical_restart_is_published_again() {
+    let second = Encoder {
+        content: "A",
+        ..create_encoder("B", "g1", 2500..8500)
+    };
+    let fixture = run_encoders(&[create_encoder("A", "g1", 0..2400), second], 9);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-24 | B0-20 B20-40 B40-60"
+    );
+}
+
+#[test]
+fn late_video_of_a_restart_loses_nothing() {
+    let second = create_encoder("B", "g1", 7000..15_000)
+        .edit_tracks("v", |track| track.delay_us = 1_500_000);
+    let fixture = run_encoders(&[create_encoder("A", "g1", 0..6000), second], 17);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 | B0-20 B20-40 B40-60 B60-80"
+    );
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn standby_continues_at_its_next_key_frame() {
+    for (phase_ms, is_gateway_killed) in (100..2100)
+        .step_by(200)
+        .zip([false, true].into_iter().cycle())
+    {
+        let standby = create_encoder("B", "g2", phase_ms..20_000);
+        let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..9000), standby]);
+        fixture
+            .outages
+            .extend(is_gateway_killed.then_some(("g1", 9 * SECOND..i64::MAX)));
+        fixture.run_until(20 * SECOND);
+        assert_eq!(fixture.describe_track("v0").matches('|').count(), 1);
+        assert!(measure_skip_us(&fixture, "v0") < 2_200_000, "{phase_ms}");
+        assert!(measure_skip_us(&fixture, "a0") < 2_600_000, "{phase_ms}");
+        assert!(fixture.get_longest_pause_us() <= 2_600_000, "{phase_ms}");
+    }
+}
+
+#[test]
+fn standby_that_has_just_started_repeats_nothing() {
+    let encoders = [
+        create_encoder("A", "g1", 0..9000),
+        create_encoder("B", "g2", 8000..16_000),
+    ];
+    let fixture = run_encoders(&encoders, 17);
+    assert!(
+        fixture
+            .describe_track("v0")
+            .ends_with("A80-88 | B20-40 B40-60 B60-80")
+    );
+}
+
+#[test]
+fn returning_gateway_becomes_the_standby() {
+    let mut fixture = Fixture::new(&[
+        create_encoder("A", "g1", 0..30_000),
+        create_encoder("B", "g2", 500..20_500),
+    ]);
+    fixture.outages.push(("g1", 7 * SECOND..15 * SECOND));
+    fixture.run_until(31 * SECOND);
+    let description = fixture.describe_track("v0");
+    assert!(
+        description.contains("A60-68 | B80-100") && description.contains("B180-200 | A220-240"),
+        "{description}"
+    );
+    measure_skip_us(&fixture, "a0");
+}
+
+#[test]
+fn outage_of_the_origins_causes_no_switch() {
+    let mut fixture = Fixture::new(&[
+        create_encoder("A", "g1", 0..20_000),
+        create_encoder("B", "g2", 500..20_000),
+    ]);
+    fixture.outages = vec![
+        ("g1", 7 * SECOND..14 * SECOND),
+        ("g2", 7 * SECOND..12 * SECOND),
+    ];
+    fixture.run_until(20 * SECOND);
+    assert!(!fixture.describe_track("v0").contains('B'));
+}
+
+#[test]
+fn standby_replaces_a_source_that_lacks_a_track() {
+    let active = create_encoder("A", "g1", 0..20_000).edit_tracks("a0", |track| {
+        track.holes.push(6 * SECOND..i64::MAX);
+    });
+    let fixture = run_encoders(&[active, create_encoder("B", "g2", 700..20_000)], 20);
+    let description = fixture.describe_track("v0");
+    assert!(
+        description.ends_with("| B80-100 B100-120 B120-140 B140-160 B160-180 B180-192"),
+        "{description}"
+    );
+    assert!(measure_skip_us(&fixture, "v0") <= 400_000);
+}
+
+#[test]
+fn copy_of_the_run_on_another_gateway_continues_inside_a_segment() {
+    let copy = Encoder {
+        content: "A",
+        ..create_encoder("B", "g2", 20..12_020)
+    };
+    let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..12_000), copy]);
+    fixture.outages.push(("g1", 7 * SECOND..i64::MAX));
+    fixture.run_until(13 * SECOND);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 A60-80 B80-100 B100-120"
+    );
+    assert!(fixture.get_longest_pause_us() < 700_000);
+    assert!(measure_skip_us(&fixture, "a0") <= 20_000);
+}
+
+#[test]
+fn replacement_that_resends_two_segments_publishes_them_once() {
+    for (first_us, content) in [(0, "A"), (ORIGIN_US, "B")] {
+        let edit_track = |track: &mut crate::encoder::EncoderTrack| track.has_marks = true;
+        let first = Encoder {
+            first_decode_time_us: first_us,
+            ..create_encoder("A", "g1", 0..8000)
+        };
+        let second = Encoder {
+            content,
+            first_decode_time_us: first_us + 4 * SECOND,
+            ..create_encoder("B", "g1", 9000..17_000)
+        };
+        let fixture = run_encoders(
+            &[first, second].map(|encoder| encoder.edit_tracks("", edit_track)),
+            18,
+        );
+        for track in ["v0", "a0"] {
+            assert_eq!(
+                fixture.describe_track(track),
+                "A0-20 A20-40 A40-60 A60-80 B80-100 B100-120"
+            );
+        }
+    }
+}
+
+#[test]
+fn locked_encoder_needs_its_own_key_frame() {
+    let encoders = [
+        create_encoder("A", "g1", 0..7000),
+        create_encoder("B", "g2", 0..12_000),
+    ];
+    let fixture = run_encoders(
+        &encoders.map(|encoder| Encoder {
+            first_decode_time_us: ORIGIN_US,
+            ..encoder
+        }),
+        13,
+    );
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 A60-68 | B80-100 B100-120"
+    );
+    assert_eq!(measure_skip_us(&fixture, "a0"), 0);
+}
