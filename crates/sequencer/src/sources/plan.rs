@@ -117,4 +117,6 @@ pub struct SegmentRules {
     pub min_marked_duration_us: u32,
     /// A part without a key frame starts a segment if the open one is full. Otherwise it waits.
     pub splits_long_segments: bool,
+    /// Audio begins a segment only after the video has, because `duration_us` is uncertain.
+    pub awaits_video: bool,
 }

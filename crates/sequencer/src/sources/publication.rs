@@ -68,6 +68,8 @@ pub(super) enum Step {
     StopAtLongPart,
     /// It has no key frame, and does not fit the open segment.
     StopAtFullSegment,
+    /// It is audio, and would begin a segment before the video.
+    StopAtBoundary,
 }
 
 /// A stream with its publication.
@@ -167,7 +169,26 @@ impl<'a> Grid<'a> {
         } else {
             Step::StopAtFullSegment
         };
-        Some((*part, step))
+        let is_early = step == Step::BeginSegment
+            && self.awaits_video(track, get_next_msn(self.stream, track));
+        Some((*part, if is_early { Step::StopAtBoundary } else { step }))
+    }
+
+    /// Whether `track` must not predict the start of segment `msn`.
+    fn awaits_video(&self, track: TrackId, msn: u64) -> bool {
+        self.publication.rules.awaits_video
+            && self.get_kind(track) == TrackKind::Audio
+            && msn > self.publication.anchor.msn
+            && self.has_attached_video()
+    }
+
+    pub fn has_attached_video(&self) -> bool {
+        (self.publication.cursors.keys()).any(|&track| self.is_attached_video(track))
+    }
+
+    pub fn is_attached_video(&self, track: TrackId) -> bool {
+        let cursor = self.publication.cursors.get(&track);
+        self.get_kind(track) == TrackKind::Video && cursor.is_some_and(|cursor| cursor.is_attached)
     }
 
     /// Whether `part` begins the segment after `open`, which starts at `start_us`.
@@ -223,7 +244,8 @@ impl<'a> Grid<'a> {
     pub fn predict_last(&self, track: TrackId, msn: u64, start_us: i64, part: &SourcePart) -> bool {
         if self.get_kind(track) == TrackKind::Audio {
             let distance_us = (part.duration_us() / 2).min(MAX_BOUNDARY_DISTANCE_US);
-            return part.end_us + distance_us >= self.get_boundary(msn + 1);
+            return part.end_us + distance_us >= self.get_boundary(msn + 1)
+                && !self.awaits_video(track, msn + 1);
         }
         let duration_us = i64::from(self.publication.rules.duration_us);
         let is_regular = |start_us: i64, end_us: i64| {

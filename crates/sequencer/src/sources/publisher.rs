@@ -72,7 +72,8 @@ impl Publisher<'_, '_> {
         let steps = (grid.publication.cursors.iter()).filter_map(|(&track, cursor)| {
             let recording = self.source.tracks.get(&cursor.source_track)?;
             let (part, step) = grid.find_next_step(track, recording)?;
-            (step != Step::StopAtBreak).then_some((track, part, step))
+            (!matches!(step, Step::StopAtBreak | Step::StopAtBoundary))
+                .then_some((track, part, step))
         });
         steps.min_by_key(|(track, part, _)| match grid.get_kind(*track) {
             TrackKind::Video => part.start_us,

@@ -29,7 +29,7 @@ fn run_creates_the_stream_and_is_published_whole() {
 #[test]
 fn append_that_continues_the_source_is_published_without_a_plan() {
     let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..20_000)]);
-    fixture.run_until(3 * SECOND);
+    fixture.run_until(5 * SECOND);
     fixture.plan_editor = Some(Box::new(|_, plan| {
         assert_eq!(plan, None);
         None
@@ -48,7 +48,8 @@ fn short_first_segment_fixes_no_limit() {
         let fixture = run_encoders(&[encoder], 31);
         let expected = "A0-8 A8-68 A68-128 A128-188 A188-248 A248-308";
         assert_eq!(fixture.describe_track("v0"), expected);
-        assert!(fixture.describe_track("a0").ends_with("A188-248 A248-308"));
+        let audio = fixture.describe_track("a0");
+        assert!(audio.ends_with("A188-248 A248-308"), "{audio}");
         let definition = &fixture.get_stream().definition;
         assert_eq!(
             (definition.target_duration_s, definition.segment_duration_us),

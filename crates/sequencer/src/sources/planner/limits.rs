@@ -2,7 +2,10 @@
 
 use livetier_timeline::{StreamDefinition, TrackDefinition, TrackKind};
 
-use super::{Decision, Inputs, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio};
+use super::{
+    Decision, Inputs, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio,
+    repair::release_audio,
+};
 use crate::sources::{
     Action, Recording, SegmentRules, Source, SourcePart, StreamLimits,
     publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn, starts_with_key_frame},
@@ -240,6 +243,8 @@ impl Planner<'_> {
                 splits_long_segments,
                 ..create_rules(source, segment_us)
             }));
+        } else if rules.awaits_video && !create_rules(source, segment_us).awaits_video {
+            actions.push(release_audio(grid));
         } else if self.has_split_segment(grid) {
             // The encoder restarts its interval at a scene cut, so any key frame may be the last that fits.
             let min_duration_us = (max_us - current_us).max(MIN_SEGMENT_US) as u32;
@@ -303,6 +308,7 @@ fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {
             false => min_duration_us,
         },
         splits_long_segments: false,
+        awaits_video: intervals_us.is_empty(),
     }
 }
 

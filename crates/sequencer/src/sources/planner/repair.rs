@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use livetier_timeline::{TrackId, TrackKind};
 
-use super::{Decision, Planner};
+use super::{Decision, Planner, TRACK_DISCOVERY_US};
 use crate::sources::{
-    Action, Recording, Source, SourcePart,
+    Action, Recording, SegmentRules, Source, SourcePart,
     publication::{Cursor, FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn, get_next_msn},
 };
 
@@ -40,6 +40,14 @@ impl Planner<'_> {
                     let recording = tracks[&track].1;
                     decision
                         .push_action(track, self.detach_at_break(grid, track, recording, &part));
+                }
+                Some((part, Step::StopAtBoundary)) => {
+                    if self
+                        .inputs
+                        .has_waited(source, part.arrived_at_us, TRACK_DISCOVERY_US)
+                    {
+                        return Some(release_audio(grid).into());
+                    }
                 }
                 Some((part, step)) => return Some(self.make_room(grid, &part, step).into()),
                 None => {
@@ -171,7 +179,7 @@ impl Planner<'_> {
         let publication = grid.publication;
         let duration_us = i64::from(publication.rules.duration_us);
         let is_video = recording.description.kind == TrackKind::Video;
-        let is_follower = is_video && has_attached_video(grid);
+        let is_follower = is_video && grid.has_attached_video();
         let is_first = next_msn == publication.first_msn;
         let earliest_us = match recording.parts.front() {
             Some(first) if publication.start_us - first.start_us <= MAX_AUDIO_LEAD_US => 0,
@@ -213,9 +221,9 @@ impl Planner<'_> {
     /// Returns the first segment for which a track of `kind` cannot get a gap yet. A video gap waits
     /// for the attached renditions, whose times it must have.
     fn get_gap_limit(&self, grid: Grid, kind: TrackKind) -> u64 {
-        let is_video_awaited = kind == TrackKind::Video && has_attached_video(grid);
+        let is_video_awaited = kind == TrackKind::Video && grid.has_attached_video();
         let tracks = (self.stream.iter_tracks())
-            .filter(|(id, _)| !is_video_awaited || is_attached_video(grid, *id));
+            .filter(|(id, _)| !is_video_awaited || grid.is_attached_video(*id));
         let positions = tracks.filter_map(|(_, track)| track.next_position());
         positions.max().unwrap_or_default().msn
     }
@@ -298,7 +306,7 @@ impl Planner<'_> {
         }
         // An attached track may be about to fill the time, or to reach the same hole.
         let since_us = resumed_at_us?.max(grid.publication.published_at_us);
-        let timeout_us = source.get_interval_us() + super::TRACK_DISCOVERY_US;
+        let timeout_us = source.get_interval_us() + TRACK_DISCOVERY_US;
         if is_any_pending && !self.inputs.has_waited(source, since_us, timeout_us) {
             return None;
         }
@@ -306,20 +314,19 @@ impl Planner<'_> {
     }
 }
 
+/// Lets the audio continue on predicted boundaries.
+pub(super) fn release_audio(grid: Grid) -> Action {
+    Action::SetRules(SegmentRules {
+        awaits_video: false,
+        ..grid.publication.rules
+    })
+}
+
 fn get_tolerance_us(kind: TrackKind) -> i64 {
     match kind {
         TrackKind::Video => FRAME_TOLERANCE_US,
         TrackKind::Audio => BOUNDARY_TOLERANCE_US,
     }
-}
-
-fn has_attached_video(grid: Grid) -> bool {
-    (grid.publication.cursors.keys()).any(|&track| is_attached_video(grid, track))
-}
-
-fn is_attached_video(grid: Grid, track: TrackId) -> bool {
-    let cursor = grid.publication.cursors.get(&track);
-    grid.get_kind(track) == TrackKind::Video && cursor.is_some_and(|cursor| cursor.is_attached)
 }
 
 /// Returns the segment that contains `time_us`, or `min_msn` if that is later.

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use livetier_timeline::{Stream, Track, TrackId, TrackKind};
 
 use super::{
-    Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks, repair::AUDIO_TOLERANCE_US,
+    Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks,
+    repair::{AUDIO_TOLERANCE_US, release_audio},
 };
 use crate::{
     dates::DATE_RANGE_US,
@@ -232,7 +233,15 @@ impl<'a> Planner<'a> {
         {
             return Some(continue_with(grid, start.id));
         }
-        self.is_ready(&start).then(|| self.select_source(&start))
+        if !self.is_ready(&start) {
+            return None;
+        }
+        Some(
+            match selected.filter(|(grid, _)| grid.publication.rules.awaits_video) {
+                Some((grid, _)) => release_audio(grid).into(),
+                None => self.select_source(&start),
+            },
+        )
     }
 
     /// Whether a source with more tracks has been running since before `start`.
