@@ -21,6 +21,8 @@ pub const STREAM: &str = "final";
 pub const ORIGIN_US: i64 = 1_800_000_000 * SECOND;
 const STEP_US: i64 = 10_000;
 
+type PlanEditor = Box<dyn FnMut(&Sequencer, Option<Plan>) -> Option<Plan>>;
+
 #[derive(Default)]
 pub struct Fixture {
     pub sequencer: Sequencer,
@@ -30,7 +32,7 @@ pub struct Fixture {
     /// The times at which a gateway cannot reach the origins.
     pub outages: Vec<(&'static str, Range<i64>)>,
     /// Changes each plan, whose rejection is then no failure.
-    pub plan_editor: Option<Box<dyn FnMut(&Sequencer, Option<Plan>) -> Option<Plan>>>,
+    pub plan_editor: Option<PlanEditor>,
     pub uploads: BTreeMap<Checksum, Upload>,
     /// The times at which the first track has grown.
     pub publication_times_us: Vec<i64>,
