@@ -48,6 +48,22 @@ pub(crate) enum Assignment {
 }
 
 impl FixedUrlRuns {
+    pub fn restore_run(
+        run: &str,
+        began_at_us: i64,
+        _start_time: Option<&str>,
+        tracks: Vec<(String, InitSection, Option<i64>, Option<u64>)>,
+    ) -> Self {
+        let sections =
+            (tracks.into_iter()).map(|(track, init, ..)| (track, (init.bytes, String::new())));
+        Self {
+            run: run.into(),
+            began_at_us,
+            sections: sections.collect(),
+            ..Self::default()
+        }
+    }
+
     pub fn handle_manifest(&mut self, file: &str, bytes: &[u8], _context: &Context) {
         if let Some(declarations) = parse_declarations(file, bytes) {
             self.is_changed |= declarations != self.declarations;

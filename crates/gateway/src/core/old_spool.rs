@@ -15,7 +15,7 @@ use super::{
     disk::{self, Disk},
     forwarder::CONTINUING_SOURCE_PREFIX,
     runs::FIXED_URL_FILE,
-    spool::{self, FileBuilder, FragmentId, FragmentInfo, Media},
+    spool::{FileBuilder, FragmentId, FragmentInfo, Media, Spool},
 };
 use crate::fixed_url::FixedUrlRuns;
 
@@ -102,7 +102,9 @@ pub(crate) fn convert_old_spool(disk: &dyn Disk) -> io::Result<usize> {
     if let Some(runs) = old.restore_running_encoder() {
         disk.write_file(FIXED_URL_FILE, &disk::encode_file(&runs, Vec::new()))?;
     }
-    old.convert_parts(disk)?;
+    if !old.parts.is_empty() {
+        old.convert_parts(disk)?;
+    }
     (old.other_names.iter()).try_for_each(|name| disk.remove_file(name))?;
     Ok(old.lost_count)
 }
@@ -153,12 +155,14 @@ impl OldSpool {
     ) -> impl DoubleEndedIterator<Item = &'a OldPart> + Clone {
         let remembered = self.tracks.get(track).into_iter();
         let spooled = self.parts.iter().map(|(_, part)| part);
-        (remembered.flat_map(|track| &track.parts)).chain(spooled.filter(move |part| part.track == track))
+        (remembered.flat_map(|track| &track.parts))
+            .chain(spooled.filter(move |part| part.track == track))
     }
 
     /// Returns the state in which an encoder that still runs continues its source.
     fn restore_running_encoder(&self) -> Option<FixedUrlRuns> {
-        let find_latest = |name| (self.list_track_parts(name)).max_by_key(|part| part.received_at_us);
+        let find_latest =
+            |name| (self.list_track_parts(name)).max_by_key(|part| part.received_at_us);
         let newest = (self.tracks.keys().filter_map(|name| find_latest(name)))
             .max_by_key(|part| part.received_at_us);
         let announcements = self.tracks.values().map(|track| track.announced_at_us);
@@ -186,15 +190,23 @@ impl OldSpool {
             }
             _ => (format!("{CONTINUING_SOURCE_PREFIX}next"), announced_at_us),
         };
-        let start_time = (self.tracks.values()).find_map(|track| track.encoder_start_time.as_deref());
-        Some(FixedUrlRuns::restore_run(&run, began_at_us, start_time, tracks))
+        let start_time =
+            (self.tracks.values()).find_map(|track| track.encoder_start_time.as_deref());
+        Some(FixedUrlRuns::restore_run(
+            &run,
+            began_at_us,
+            start_time,
+            tracks,
+        ))
     }
 
     /// Returns when the encoder of `part` was first seen. Version 1 has only the spooled parts' times.
     fn find_start_us(&self, part: &OldPart) -> i64 {
         let id = part.get_source_id();
         let mut spooled = self.parts.iter().map(|(_, part)| part);
-        let first = spooled.find(|other| other.get_source_id() == id).unwrap_or(part);
+        let first = spooled
+            .find(|other| other.get_source_id() == id)
+            .unwrap_or(part);
         match first.source.first_run_id {
             0 => first.received_at_us,
             time_us => time_us,
@@ -205,14 +217,18 @@ impl OldSpool {
     fn find_published_section(&self, part: &OldPart) -> Option<Bytes> {
         let others = self.list_track_parts(&part.track);
         let same_run = others.clone().filter(|other| {
-            (other.get_source_id(), other.source.run_id) == (part.get_source_id(), part.source.run_id)
+            (other.get_source_id(), other.source.run_id)
+                == (part.get_source_id(), part.source.run_id)
         });
         let latest = self.tracks.get(&part.track).map(|track| &track.section);
         let hash = self.published_hashes.get(&part.track);
         (same_run.filter_map(|other| other.init.as_ref()).next())
             .or_else(|| {
-                let mut sections = latest.into_iter().chain(others.filter_map(|other| other.init.as_ref()));
-                sections.find(|bytes| hash.is_none_or(|hash| *hash == disk::compute_hash([&bytes[..]])))
+                let mut sections = latest
+                    .into_iter()
+                    .chain(others.filter_map(|other| other.init.as_ref()));
+                sections
+                    .find(|bytes| hash.is_none_or(|hash| *hash == disk::compute_hash([&bytes[..]])))
             })
             .cloned()
     }
@@ -299,7 +315,7 @@ impl<'a> Writer<'a> {
         Ok(Self {
             disk,
             builder: FileBuilder::default(),
-            next_id: spool::find_unused_id(&disk.list_files()?),
+            next_id: Spool::load(disk)?.0.next_id,
             replaced_names: Vec::new(),
         })
     }

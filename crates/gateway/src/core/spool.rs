@@ -36,7 +36,7 @@ pub(crate) struct Spool {
     write_deadlines: BTreeMap<FragmentId, i64>,
     is_writing: bool,
     write_retry_at_us: i64,
-    next_id: FragmentId,
+    pub next_id: FragmentId,
     file_bytes: usize,
     unwritten_bytes: usize,
     pub requests: Vec<DiskRequest>,
@@ -426,15 +426,6 @@ impl SpoolFile {
             missing_since_us: None,
         }
     }
-}
-
-/// Returns an identifier above those in the files `names`.
-pub(crate) fn find_unused_id(names: &[String]) -> FragmentId {
-    let first_ids = (names.iter()).filter_map(|name| {
-        let stem = name.strip_suffix(EXTENSION)?.strip_suffix('.')?;
-        stem.parse::<FragmentId>().ok()
-    });
-    first_ids.max().map_or(0, |id| id + MAX_FILE_FRAGMENTS as u64)
 }
 
 /// Collects the fragments of one file.
