@@ -8,27 +8,25 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
+use livetier_encoding::{decode_frame, encode_frame};
+use livetier_upgrade::files::convert_file;
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 use serde::Serialize;
 
-use crate::{
-    LogId, LogWrite, Snapshot,
-    format::{decode_frame, encode_frame, is_log_equivalent, upgrade_log, upgrade_snapshot},
-};
+use crate::{LogId, LogWrite, Snapshot, format::is_log_equivalent};
 
-/// The format version is in the file names, where no corrupt block can change it.
-const LOG_NAMES: FileNames = ["log.v2", "log.v1"];
-const SNAPSHOT_NAMES: FileNames = ["snapshot.v2", "snapshot.v1"];
-const COMMIT_NAME: &str = "commit.v2";
-const EXCLUSIONS_NAME: &str = "exclusions.v2";
+/// The format versions that can be read, newest first. A file's version is in its name, where no
+/// corrupt block can change it. An older file is converted when it is read, and deleted once the
+/// current one exists, so opening a directory needs no free space.
+const VERSIONS: [u8; 3] = [3, 2, 1];
+const LOG: &str = "log";
+const SNAPSHOT: &str = "snapshot";
+const COMMIT: &str = "commit";
+const EXCLUSIONS: &str = "exclusions";
 /// When another program fills the disk, the log still has room for this much: about 20 minutes of
 /// ticks, and the deletion that frees space.
 const MIN_PREALLOCATED_BYTES: u64 = 128 << 10;
-
-/// The names of a file in the current version and in version 1. The latter is converted when it is
-/// read, and deleted once the former exists, so opening a directory needs no free space.
-type FileNames = [&'static str; 2];
 
 /// The directory of one replica. Its reads and writes block on the disk.
 #[derive(Debug)]
@@ -63,8 +61,8 @@ impl Disk {
                 .strip_prefix("log.v")
                 .or(name.strip_prefix("snapshot.v"))
                 .and_then(|version| version.parse::<u64>().ok());
-            if version.is_some_and(|version| ![1, 2].contains(&version)) {
-                let message = format!("file {name} does not have format version 1 or 2");
+            if version.is_some_and(|version| !VERSIONS.map(u64::from).contains(&version)) {
+                let message = format!("file {name} does not have format version 1, 2 or 3");
                 return Err(io::Error::new(ErrorKind::Unsupported, message));
             }
             if name.starts_with("new-") {
@@ -78,29 +76,21 @@ impl Disk {
             snapshot_stamp: Mutex::default(),
             is_snapshot_lost: AtomicBool::new(false),
         };
-        *disk.snapshot_stamp.lock() = disk.read_stamp(SNAPSHOT_NAMES)?;
+        *disk.snapshot_stamp.lock() = disk.read_stamp(SNAPSHOT)?;
         Ok(disk)
     }
 
     /// Returns the contents of the log file, which are empty if it does not exist.
     pub fn read_log(&self) -> io::Result<Vec<u8>> {
-        let [name, previous_name] = LOG_NAMES;
-        Ok(match self.read_file(name)? {
-            Some(encoded) => encoded,
-            None => upgrade_log(&self.read_file(previous_name)?.unwrap_or_default()),
-        })
+        Ok(self.read_converted(LOG)?.unwrap_or_default())
     }
 
     /// Returns the snapshot, unless it is absent or corrupt.
     pub fn read_snapshot(&self) -> io::Result<Option<Snapshot>> {
-        let [name, previous_name] = SNAPSHOT_NAMES;
-        let snapshot = if let Some(encoded) = self.read_file(name)? {
-            Snapshot::decode(&encoded)
-        } else if let Some(encoded) = self.read_file(previous_name)? {
-            Snapshot::decode(&encoded).map(upgrade_snapshot)
-        } else {
+        let Some(encoded) = self.read_converted(SNAPSHOT)? else {
             return Ok(None);
         };
+        let snapshot = Snapshot::decode(&encoded);
         if snapshot.is_none() {
             tracing::warn!("the snapshot is corrupt, and will be replaced from a peer");
         }
@@ -109,25 +99,27 @@ impl Disk {
 
     /// Returns the entry that [`Self::write_commit`] stored, unless its file is absent or corrupt.
     pub fn read_commit(&self) -> io::Result<Option<LogId>> {
-        let encoded = self.read_file(COMMIT_NAME)?.unwrap_or_default();
+        let encoded = self.read_converted(COMMIT)?.unwrap_or_default();
         Ok(decode_frame(&mut &encoded[..]))
     }
 
     /// Stores an applied entry for [`crate::Replica::restore_commit`]. Losing it is safe.
     pub fn write_commit(&self, applied: LogId, should_sync: bool) -> io::Result<()> {
-        self.overwrite_frame(COMMIT_NAME, &applied, should_sync)
+        self.overwrite_frame(COMMIT, &applied, should_sync)?;
+        self.remove_old_versions(COMMIT)
     }
 
     /// Returns what [`Self::write_exclusions`] stored. An absent or corrupt file excludes no peer.
     pub fn read_exclusions(&self) -> io::Result<[bool; 3]> {
-        let encoded = self.read_file(EXCLUSIONS_NAME)?.unwrap_or_default();
+        let encoded = self.read_converted(EXCLUSIONS)?.unwrap_or_default();
         Ok(decode_frame(&mut &encoded[..]).unwrap_or_default())
     }
 
     /// Stores [`crate::ReplicaStatus::is_excluded`] for [`crate::Replica::restore_exclusions`].
     pub fn write_exclusions(&self, is_excluded: [bool; 3]) -> io::Result<()> {
-        self.overwrite_frame(EXCLUSIONS_NAME, &is_excluded, true)?;
-        self.directory.sync_all()
+        self.overwrite_frame(EXCLUSIONS, &is_excluded, true)?;
+        self.directory.sync_all()?;
+        self.remove_old_versions(EXCLUSIONS)
     }
 
     /// Makes `write` durable. Fails if another program has deleted, replaced or truncated the log,
@@ -135,17 +127,15 @@ impl Disk {
     pub fn write_log(&self, write: &LogWrite) -> io::Result<()> {
         match write {
             LogWrite::Append(bytes) => self.append_to_log(bytes)?,
-            LogWrite::Replace(bytes) => {
-                match self.replace_file(LOG_NAMES, &self.log_stamp, bytes) {
-                    Err(error) if is_out_of_space(&error) && self.reuse_log(bytes)? => {}
-                    result => result?,
-                }
-            }
+            LogWrite::Replace(bytes) => match self.replace_file(LOG, &self.log_stamp, bytes) {
+                Err(error) if is_out_of_space(&error) && self.reuse_log(bytes)? => {}
+                result => result?,
+            },
         }
         let expected = self.snapshot_stamp.lock();
-        if expected.is_some() && self.read_stamp(SNAPSHOT_NAMES)? != *expected {
+        if expected.is_some() && self.read_stamp(SNAPSHOT)? != *expected {
             self.is_snapshot_lost.store(true, Ordering::Relaxed);
-            return Err(create_modification_error(SNAPSHOT_NAMES));
+            return Err(create_modification_error(SNAPSHOT));
         }
         Ok(())
     }
@@ -157,7 +147,7 @@ impl Disk {
         if space.f_bavail * space.f_frsize < encoded.len() as u64 {
             return Err(ErrorKind::StorageFull.into());
         }
-        self.replace_file(SNAPSHOT_NAMES, &self.snapshot_stamp, &encoded)?;
+        self.replace_file(SNAPSHOT, &self.snapshot_stamp, &encoded)?;
         self.is_snapshot_lost.store(false, Ordering::Relaxed);
         Ok(())
     }
@@ -174,7 +164,7 @@ impl Disk {
 
     fn overwrite_frame(
         &self,
-        name: &str,
+        stem: &str,
         value: &impl Serialize,
         should_sync: bool,
     ) -> io::Result<()> {
@@ -184,7 +174,7 @@ impl Disk {
             .write(true)
             .create(true)
             .truncate(false)
-            .open(self.path.join(name))?;
+            .open(self.get_path(stem))?;
         match should_sync {
             true => write_synced(&file, &encoded),
             false => file.write_all(&encoded),
@@ -193,7 +183,7 @@ impl Disk {
 
     fn append_to_log(&self, bytes: &[u8]) -> io::Result<()> {
         let mut expected = self.log_stamp.lock();
-        let path = self.path.join(LOG_NAMES[0]);
+        let path = self.get_path(LOG);
         let file = File::options().append(true).open(path)?;
         if let Some(stamp) = &mut *expected {
             stamp.length += bytes.len() as u64;
@@ -201,8 +191,8 @@ impl Disk {
             let _ = preallocate_blocks(&file, stamp.length);
         }
         write_synced(&file, bytes)?;
-        if expected.is_none() || self.read_stamp(LOG_NAMES)? != *expected {
-            return Err(create_modification_error(LOG_NAMES));
+        if expected.is_none() || self.read_stamp(LOG)? != *expected {
+            return Err(create_modification_error(LOG));
         }
         Ok(())
     }
@@ -210,25 +200,40 @@ impl Disk {
     /// Makes the present file durable without new blocks, if it is equivalent to `replacement`, as it
     /// is after a restart. It is written again, because a failed fsync leaves its pages marked clean.
     fn reuse_log(&self, replacement: &[u8]) -> io::Result<bool> {
-        let stored = self.read_file(LOG_NAMES[0])?;
+        let stored = ignore_absence(fs::read(self.get_path(LOG)))?;
         let Some(stored) = stored.filter(|stored| is_log_equivalent(stored, replacement)) else {
             return Ok(false);
         };
-        let file = File::options()
-            .write(true)
-            .open(self.path.join(LOG_NAMES[0]))?;
+        let file = File::options().write(true).open(self.get_path(LOG))?;
         write_synced(&file, &stored)?;
         self.sync_directory()?;
         *self.log_stamp.lock() = Some(file.metadata()?.into());
         Ok(true)
     }
 
-    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        ignore_absence(fs::read(self.path.join(name)))
+    fn get_path(&self, stem: &str) -> PathBuf {
+        self.path.join(format_name(stem, VERSIONS[0]))
     }
 
-    fn read_stamp(&self, names: FileNames) -> io::Result<Option<FileStamp>> {
-        for name in names {
+    fn read_converted(&self, stem: &str) -> io::Result<Option<Vec<u8>>> {
+        for version in VERSIONS {
+            match ignore_absence(fs::read(self.path.join(format_name(stem, version))))? {
+                Some(encoded) if version == VERSIONS[0] => return Ok(Some(encoded)),
+                Some(encoded) => return Ok(Some(convert_file(stem, version, &encoded))),
+                None => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn remove_old_versions(&self, stem: &str) -> io::Result<()> {
+        VERSIONS[1..].iter().try_for_each(|&version| {
+            ignore_absence(fs::remove_file(self.path.join(format_name(stem, version)))).map(drop)
+        })
+    }
+
+    fn read_stamp(&self, stem: &str) -> io::Result<Option<FileStamp>> {
+        for name in VERSIONS.map(|version| format_name(stem, version)) {
             if let Some(metadata) = ignore_absence(fs::metadata(self.path.join(name)))? {
                 return Ok(Some(metadata.into()));
             }
@@ -238,23 +243,24 @@ impl Disk {
 
     fn replace_file(
         &self,
-        [name, previous_name]: FileNames,
+        stem: &str,
         stamp: &Mutex<Option<FileStamp>>,
         bytes: &[u8],
     ) -> io::Result<()> {
+        let name = format_name(stem, VERSIONS[0]);
         let temporary_path = self.path.join(format!("new-{name}"));
         let write_and_rename = || -> io::Result<()> {
             let file = File::create(&temporary_path)?;
             write_synced(&file, bytes)?;
             let (metadata, mut stamp) = (file.metadata()?, stamp.lock());
-            fs::rename(&temporary_path, self.path.join(name))?;
+            fs::rename(&temporary_path, self.get_path(stem))?;
             *stamp = Some(metadata.into());
             Ok(())
         };
         // A partial file would keep the last free blocks of a full disk.
         write_and_rename().inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
         self.sync_directory()?;
-        ignore_absence(fs::remove_file(self.path.join(previous_name))).map(drop)
+        self.remove_old_versions(stem)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -288,7 +294,12 @@ fn preallocate_blocks(file: &File, length: u64) -> io::Result<()> {
     Ok(())
 }
 
-fn create_modification_error([name, _]: FileNames) -> io::Error {
+fn format_name(stem: &str, version: u8) -> String {
+    format!("{stem}.v{version}")
+}
+
+fn create_modification_error(stem: &str) -> io::Error {
+    let name = format_name(stem, VERSIONS[0]);
     io::Error::other(format!(
         "another program has deleted, replaced or truncated {name}"
     ))
@@ -315,6 +326,8 @@ fn write_synced(mut file: &File, bytes: &[u8]) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use livetier_encoding::append_frame;
+
     use super::*;
     use crate::{
         Entry,
@@ -338,7 +351,7 @@ mod tests {
         assert!(error.to_string().contains("another process"));
 
         drop(disk);
-        fs::write(directory.path().join("log.v3"), b"").unwrap();
+        fs::write(directory.path().join("log.v4"), b"").unwrap();
         assert_eq!(
             Disk::open(directory.path()).unwrap_err().kind(),
             ErrorKind::Unsupported
@@ -347,7 +360,7 @@ mod tests {
 
     #[test]
     fn copies_with_a_suffix_are_ignored_and_kept() {
-        let (directory, names) = (tempfile::tempdir().unwrap(), ["log.v1.bak", "snapshot.v2~"]);
+        let (directory, names) = (tempfile::tempdir().unwrap(), ["log.v1.bak", "snapshot.v3~"]);
         for name in names {
             fs::write(directory.path().join(name), "copy").unwrap();
         }
@@ -366,19 +379,19 @@ mod tests {
             term: 1,
             payload: payload.into(),
         };
-        let mut log = Vec::new();
-        for (index, entry) in (1..).zip(["", "entry"].map(create_entry)) {
-            encode_frame(&LogRecord::Entry { index, entry }, &mut log);
+        let (mut log, mut snapshot) = (Vec::new(), Vec::new());
+        for body in [&b"\x02\x01\x01\x00"[..], b"\x02\x02\x01\x05entry"] {
+            append_frame(body, &mut log);
         }
+        append_frame(b"\x00\x00\x05state", &mut snapshot);
         fs::write(directory.path().join("log.v1"), log).unwrap();
-        let snapshot = create_snapshot("state").encode();
         fs::write(directory.path().join("snapshot.v1"), snapshot).unwrap();
         fs::write(directory.path().join("new-snapshot.v1"), "partial").unwrap();
 
         for expected_names in [
             ["log.v1", "snapshot.v1"],
-            ["log.v2", "snapshot.v1"],
-            ["log.v2", "snapshot.v2"],
+            ["log.v3", "snapshot.v1"],
+            ["log.v3", "snapshot.v3"],
         ] {
             let disk = Disk::open(directory.path()).unwrap();
             assert_eq!(list_names(directory.path()), expected_names);
@@ -407,14 +420,14 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let disk = Disk::open(directory.path()).unwrap();
         let append = LogWrite::Append(b"entry".into());
-        for name in ["log.v2", "snapshot.v2"] {
+        for name in ["log.v3", "snapshot.v3"] {
             for change_file in changes {
                 disk.write_snapshot(&Snapshot::default()).unwrap();
                 disk.write_log(&LogWrite::Replace(b"base".into())).unwrap();
                 disk.write_log(&append).unwrap();
                 change_file(&directory.path().join(name));
                 disk.write_log(&append).unwrap_err();
-                assert_eq!(disk.is_snapshot_lost(), name == "snapshot.v2");
+                assert_eq!(disk.is_snapshot_lost(), name == "snapshot.v3");
             }
         }
     }
@@ -425,7 +438,7 @@ mod tests {
         let disk = Disk::open(directory.path()).unwrap();
         disk.write_log(&LogWrite::Replace(b"base".into())).unwrap();
         disk.write_log(&LogWrite::Append(b"entry".into())).unwrap();
-        let metadata = fs::metadata(directory.path().join("log.v2")).unwrap();
+        let metadata = fs::metadata(directory.path().join("log.v3")).unwrap();
         assert!(metadata.blocks() * 512 > MIN_PREALLOCATED_BYTES);
         assert_eq!(disk.read_log().unwrap(), b"baseentry");
     }
@@ -463,9 +476,9 @@ mod tests {
             ([encode_log(2, 2, 5), entry_after_gap].concat(), false),
         ] {
             let directory = tempfile::tempdir().unwrap();
-            fs::write(directory.path().join("log.v2"), &stored).unwrap();
+            fs::write(directory.path().join("log.v3"), &stored).unwrap();
             let disk = Disk::open(directory.path()).unwrap();
-            std::os::unix::fs::symlink("/dev/full", directory.path().join("new-log.v2")).unwrap();
+            std::os::unix::fs::symlink("/dev/full", directory.path().join("new-log.v3")).unwrap();
             let result = disk.write_log(&LogWrite::Replace(encode_log(2, 2, 5)));
             assert_eq!(result.is_ok(), is_kept, "{result:?}");
             if is_kept {
@@ -479,8 +492,8 @@ mod tests {
     fn failed_replacement_leaves_no_temporary_file() {
         let directory = tempfile::tempdir().unwrap();
         let disk = Disk::open(directory.path()).unwrap();
-        fs::create_dir(directory.path().join("snapshot.v2")).unwrap();
+        fs::create_dir(directory.path().join("snapshot.v3")).unwrap();
         disk.write_snapshot(&Snapshot::default()).unwrap_err();
-        assert_eq!(list_names(directory.path()), ["snapshot.v2"]);
+        assert_eq!(list_names(directory.path()), ["snapshot.v3"]);
     }
 }

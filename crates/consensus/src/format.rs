@@ -1,11 +1,8 @@
 //! The encoding of the log file and of snapshots. Both consist of checksummed frames.
-//!
-//! The first byte of a payload, and of a snapshot's state, is the version in which the state machine
-//! encoded it. Files of version 1 lack that byte, and are otherwise the same.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64;
+use livetier_encoding::{append_frame, decode_frame, encode_frame, take_frame};
+use serde::{Deserialize, Serialize};
 
 use crate::{Entry, LogId, log::Log};
 
@@ -13,6 +10,8 @@ use crate::{Entry, LogId, log::Log};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub last: LogId,
+    /// Has a frame of its own, because an encoded byte string ends at 4 GiB.
+    #[serde(skip)]
     pub state: Bytes,
 }
 
@@ -21,12 +20,15 @@ impl Snapshot {
     pub fn encode(&self) -> Vec<u8> {
         let mut encoded = Vec::new();
         encode_frame(self, &mut encoded);
+        append_frame(&self.state, &mut encoded);
         encoded
     }
 
     /// Returns `None` if `encoded` is truncated or corrupt.
     pub fn decode(mut encoded: &[u8]) -> Option<Self> {
-        decode_frame(&mut encoded)
+        let mut snapshot: Self = decode_frame(&mut encoded)?;
+        snapshot.state = Bytes::copy_from_slice(take_frame(&mut encoded)?);
+        Some(snapshot)
     }
 }
 
@@ -41,13 +43,6 @@ pub(crate) enum LogRecord {
         index: u64,
         entry: Entry,
     },
-}
-
-pub(crate) fn encode_frame(value: &impl Serialize, output: &mut Vec<u8>) {
-    let body = postcard::to_vec(value).expect("the types of this module can be serialized");
-    output.extend((body.len() as u64).to_le_bytes());
-    output.extend(xxh3_64(&body).to_le_bytes());
-    output.extend(body);
 }
 
 /// Returns the term and the log as of the first torn or corrupt record.
@@ -91,44 +86,6 @@ fn decode_records(input: &mut &[u8]) -> (u64, Log) {
         *input = encoded;
     }
     (term, log)
-}
-
-/// Converts a log file of version 1, up to its first torn or corrupt record.
-pub(crate) fn upgrade_log(mut encoded: &[u8]) -> Vec<u8> {
-    let mut output = Vec::new();
-    while let Some(mut record) = decode_frame(&mut encoded) {
-        if let LogRecord::Entry { entry, .. } = &mut record
-            && !entry.payload.is_empty()
-        {
-            entry.payload = mark_as_version_1(&entry.payload);
-        }
-        encode_frame(&record, &mut output);
-    }
-    output
-}
-
-/// Converts a snapshot of version 1.
-pub(crate) fn upgrade_snapshot(snapshot: Snapshot) -> Snapshot {
-    Snapshot {
-        last: snapshot.last,
-        state: mark_as_version_1(&snapshot.state),
-    }
-}
-
-fn mark_as_version_1(encoded: &[u8]) -> Bytes {
-    [&[1], encoded].concat().into()
-}
-
-pub(crate) fn decode_frame<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
-    let (length, remainder) = input.split_first_chunk()?;
-    let (checksum, remainder) = remainder.split_first_chunk()?;
-    let (body, remainder) =
-        remainder.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
-    if xxh3_64(body) != u64::from_le_bytes(*checksum) {
-        return None;
-    }
-    *input = remainder;
-    postcard::from_bytes(body).ok()
 }
 
 #[cfg(test)]

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use crate::{
-    format::{LogRecord, encode_frame},
-    log::Log,
-};
+use livetier_encoding::encode_frame;
+
+use crate::{format::LogRecord, log::Log};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 

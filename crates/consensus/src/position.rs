@@ -1,11 +1,10 @@
 //! What a replica keeps outside its disk, to tell whether that disk is current after a restart.
 
+use livetier_encoding::{decode_frame, encode_frame};
+use livetier_upgrade::files::convert_position;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    LogId,
-    format::{decode_frame, encode_frame},
-};
+use crate::LogId;
 
 /// The term and the last entry that a replica has on stable storage, and so may have confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,18 +28,20 @@ pub(crate) struct Lineage {
 
 impl DiskPosition {
     /// The length of the result of [`Self::encode`]. It exceeds that of the longest frame.
-    pub const ENCODED_BYTES: usize = 128;
+    pub const ENCODED_BYTES: usize = 1024;
 
     /// Returns the stored form.
     pub fn encode(&self) -> Vec<u8> {
         let mut encoded = Vec::new();
         encode_frame(self, &mut encoded);
+        assert!(encoded.len() <= Self::ENCODED_BYTES);
         encoded.resize(Self::ENCODED_BYTES, 0);
         encoded
     }
 
     /// Returns `None` if `encoded` is truncated or corrupt.
-    pub fn decode(mut encoded: &[u8]) -> Option<Self> {
-        decode_frame(&mut encoded)
+    pub fn decode(encoded: &[u8]) -> Option<Self> {
+        decode_frame(&mut &encoded[..])
+            .or_else(|| decode_frame(&mut &convert_position(encoded)[..]))
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 /// One entry of the replicated log. The proposer supplies every random number and clock reading.
 ///
-/// Stored logs are replayed, so the effect of a variant must never change. Add new variants last.
+/// Stored logs are replayed, so the effect of a released variant must never change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     CreateStream {

@@ -16,7 +16,6 @@ mod parts;
 mod periods;
 mod recovery;
 mod steering;
-pub mod version_1;
 
 use std::collections::BTreeMap;
 
@@ -56,9 +55,8 @@ pub struct Sequencer {
     clock_ms: u64,
     names: NameTable,
     full_disks_until_ms: u64,
-    /// Optional in a snapshot, where it follows all other state.
-    #[serde(skip)]
-    pub deletion_times: DeletionTimes,
+    #[serde(default)]
+    deletion_times: DeletionTimes,
 }
 
 /// Lets redundant encoders agree on one writer for all tracks of a stream.

@@ -89,7 +89,7 @@ impl fmt::Display for Position {
 
 /// The first 128 bits of a BLAKE3 hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Checksum(pub [u8; 16]);
+pub struct Checksum(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 impl Checksum {
     /// Returns the checksum of `bytes`.

@@ -12,7 +12,6 @@ mod signalling;
 mod steering;
 mod timeline;
 mod track;
-pub mod version_1;
 
 pub use definition::{
     DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, SupersededTrack,

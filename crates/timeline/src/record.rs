@@ -1,8 +1,11 @@
 //! The records from which every node builds its timeline.
+//!
+//! What is sent or stored for each part has one-letter tags, and omits default values.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use livetier_encoding::is_default;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,9 +29,13 @@ pub enum Record {
     StreamDeleted {
         epoch: Epoch,
     },
+    #[serde(rename = "T")]
     TrackChanged {
+        #[serde(rename = "e")]
         epoch: Epoch,
+        #[serde(rename = "t")]
         track: TrackId,
+        #[serde(rename = "c")]
         change: TrackChange,
     },
     SteeringChanged(SteeringPolicy),
@@ -46,9 +53,13 @@ pub enum TrackChange {
     /// Adds an initialization section, just before the first segment that refers to it.
     InitAdded(Bytes),
     /// Appends a part. With `header`, it closes the open segment and is part 0 of a new one.
+    #[serde(rename = "P")]
     PartAdded {
+        #[serde(rename = "i")]
         index: u64,
+        #[serde(rename = "h", default, skip_serializing_if = "is_default")]
         header: Option<SegmentHeader>,
+        #[serde(rename = "p")]
         part: Part,
     },
     /// Closes the open segment, whose last part was not marked as such.
@@ -70,30 +81,41 @@ pub enum TrackChange {
 /// The committed description of one part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
+    #[serde(rename = "d")]
     pub duration_us: u32,
     /// The size in bytes, at least 1.
+    #[serde(rename = "l")]
     pub length: u32,
+    #[serde(rename = "c")]
     pub checksum: Checksum,
     /// A decoder can start at this part.
+    #[serde(rename = "i", default, skip_serializing_if = "is_default")]
     pub independent: bool,
     /// The encoder marked this part as the end of its segment.
+    #[serde(rename = "e", default, skip_serializing_if = "is_default")]
     pub last: bool,
 }
 
 /// The properties of a segment that are fixed by its first part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentHeader {
+    #[serde(rename = "m")]
     pub msn: u64,
     /// The date of the first sample, in microseconds since the Unix epoch. No period starts before
     /// the end of the previous one.
+    #[serde(rename = "d")]
     pub date_us: i64,
     /// What HLS playlists add to `date_us`. It is negative if the writer stated an earlier date.
+    #[serde(rename = "o", default, skip_serializing_if = "is_default")]
     pub program_date_offset_us: i64,
     /// The number of discontinuities before this segment's media. It is equal in all tracks.
+    #[serde(rename = "s", default, skip_serializing_if = "is_default")]
     pub discontinuity_sequence: u64,
     /// Absent only for a gap in a track that has not had a part yet.
+    #[serde(rename = "i", default, skip_serializing_if = "is_default")]
     pub init: Option<InitId>,
     /// The decode time of the first sample, if the publisher stated it. DASH periods need it.
+    #[serde(rename = "t", default, skip_serializing_if = "is_default")]
     pub decode_time_us: Option<u64>,
 }
 

@@ -430,9 +430,9 @@ mod tests {
     #[test]
     fn timeline_round_trips_through_its_binary_encoding() {
         let timeline = create_timeline(9);
-        let encoded = postcard::to_vec(&timeline).unwrap();
+        let encoded = livetier_encoding::encode(&timeline);
         assert_eq!(
-            postcard::from_bytes::<Timeline>(&encoded).unwrap(),
+            livetier_encoding::decode::<Timeline>(&encoded).unwrap(),
             timeline
         );
     }

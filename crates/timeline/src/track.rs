@@ -33,15 +33,21 @@ pub struct Track {
 /// One segment, complete or growing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Segment {
+    #[serde(rename = "h")]
     pub header: SegmentHeader,
     /// The total duration of the track's earlier segments. Unlike the date, it never jumps.
+    #[serde(rename = "s")]
     pub start_us: u64,
     /// The total duration of `parts`, or the duration of the gap.
+    #[serde(rename = "d")]
     pub duration_us: u32,
+    #[serde(rename = "i")]
     pub first_part_index: u64,
     /// Empty only in a gap.
+    #[serde(rename = "p")]
     pub parts: Vec<Part>,
     /// No further part will be added.
+    #[serde(rename = "c")]
     pub closed: bool,
 }
 
@@ -349,20 +355,6 @@ impl Track {
         });
         self.end_us += u64::from(duration_us);
         Ok(())
-    }
-
-    /// Records the runs of the loaded segments again. Format version 1 had no runs of gaps.
-    pub(crate) fn rebuild_period_starts(&mut self) {
-        let first_msn = self.first_msn.unwrap_or(0);
-        self.period_starts.retain(|start| start.msn < first_msn);
-        for index in 0..self.segments.len() {
-            let segment = &self.segments[index];
-            let init = segment.header.init.filter(|_| !segment.is_gap());
-            self.record_period_start(SegmentHeader {
-                init,
-                ..segment.header
-            });
-        }
     }
 
     /// Begins a run at `start`, the header of the next segment, unless that continues the last run.

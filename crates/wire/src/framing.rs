@@ -44,7 +44,7 @@ impl<T: DeserializeOwned> MessageReader<T> {
     /// Returns the next message. The end of the body is an error. Cancellation loses no message.
     pub async fn read_message(&mut self) -> Result<T, WireError> {
         let frame = self.frames.next().await.ok_or(WireError::Closed)??;
-        postcard::from_bytes(&frame).map_err(|error| WireError::Encoding(error.to_string()))
+        livetier_encoding::decode(&frame).map_err(|error| WireError::Encoding(error.to_string()))
     }
 }
 
@@ -59,8 +59,7 @@ pub(crate) fn read_chunks(mut body: RecvStream) -> Chunks {
 }
 
 pub(crate) fn encode_message(message: &impl Serialize) -> Result<Bytes, WireError> {
-    let payload =
-        postcard::to_vec(message).map_err(|error| WireError::Encoding(error.to_string()))?;
+    let payload = livetier_encoding::encode(message);
     Ok([&(payload.len() as u32).to_be_bytes()[..], &payload]
         .concat()
         .into())

@@ -4,7 +4,6 @@
 //! reaches a server through [`client::Connection`].
 
 mod backlog;
-mod batcher;
 mod callers;
 pub mod client;
 mod connection_map;
@@ -20,7 +19,6 @@ mod session;
 mod source;
 
 pub use backlog::Backlog;
-pub use batcher::Batcher;
 pub use connection_map::ConnectionMap;
 pub use fetch::{FetchError, FetchRequest, FlushGuard, PartBody, PartHeader, Priority};
 pub use load::{LoadEntry, LoadReport, MAX_LOAD_REPORT_BYTES};
@@ -32,7 +30,7 @@ pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
 
 /// The protocol version. Nodes with different versions refuse each other's requests.
-pub const PROTOCOL_VERSION: &str = "2";
+pub const PROTOCOL_VERSION: &str = "3";
 
 const VERSION_HEADER: &str = "livetier-protocol";
 const CHECKSUM_HEADER: &str = "livetier-checksum";

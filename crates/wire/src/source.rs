@@ -28,7 +28,7 @@ pub trait Source: Send + Sync + 'static {
     fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T>;
 
     /// Returns a cursor that covers every record committed before this call. Origins implement it
-    /// with a linearizable read behind a [`crate::Batcher`], and ignore both parameters.
+    /// with a linearizable read, and ignore both parameters.
     fn probe_commit(&self, caller: &Caller, urgent: bool) -> impl Future<Output = Commit> + Send;
 
     /// Reports that a caller had `applied` records that a later probe did not find. An error

@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::PROGRAM;
 
-const NEWER_SHIELD_REFUSAL: &str = "expected protocol version 3, but the request has \"2\"";
+const NEWER_SHIELD_REFUSAL: &str = "expected protocol version 4, but the request has \"3\"";
 
 #[tokio::test]
 async fn origin_and_shield_refuse_another_version_and_log_both_versions() {
@@ -29,7 +29,7 @@ async fn origin_and_shield_refuse_another_version_and_log_both_versions() {
         assert_eq!(response.await.unwrap().status(), 426);
 
         let expected =
-            format!(r#"{caller}: expected protocol version 2, but the request has \"1\""#);
+            format!(r#"{caller}: expected protocol version 3, but the request has \"1\""#);
         wait_until(&format!("{server} logs {expected}"), async || {
             cluster
                 .spec(server)

@@ -55,7 +55,7 @@ async fn assert_first_origin_holds_parts(origins: &Origins, part_count: u64) {
 async fn parts_survive_a_crash_of_all_origins() {
     let origins = start_with_frequent_snapshots().await;
     origins.publish_parts(&NAMES, 0..60).await;
-    let log_path = origins.node(NAMES[0]).data_dir.join("log/log.v2");
+    let log_path = origins.node(NAMES[0]).data_dir.join("log/log.v3");
     wait_until("the log is compacted", async || {
         fs::metadata(&log_path).unwrap().len() < 2048
     })

@@ -47,7 +47,7 @@ async fn stop_machine(origins: &Origins, name: &str) {
 }
 
 async fn wait_for_stored_commit(origins: &Origins, name: &str) {
-    let read_commit = || fs::read(origins.node(name).data_dir.join("log/commit.v2")).ok();
+    let read_commit = || fs::read(origins.node(name).data_dir.join("log/commit.v3")).ok();
     // A read makes the origin current, and the next two writes of the file begin after it.
     origins.get_stream(name).await;
     for _ in 0..2 {

@@ -6,7 +6,7 @@ mod proposals;
 mod snapshots;
 mod stamp;
 mod state;
-mod version_1;
+mod upgrade;
 
 use std::{
     sync::atomic::{AtomicBool, Ordering},

@@ -4,16 +4,15 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use livetier_consensus::{Entry, LogId, Snapshot, follows_data_loss};
+use livetier_consensus::{LogId, Snapshot, follows_data_loss};
 use livetier_sequencer::{Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier};
 use livetier_timeline::Record;
+use livetier_upgrade::OldState;
 use livetier_wire::ClusterId;
 use serde::{Deserialize, Serialize};
 
-use super::version_1;
-
 /// The first byte of each entry's payload and of a snapshot's state.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// For how long, by the replicated clock, a proposal can take effect. Its identifier is remembered
 /// and the bytes that it names are protected from garbage collection for that long.
@@ -39,8 +38,6 @@ pub(crate) enum Operation {
     /// Unless the cluster already has another identifier, makes shields and edges discard their
     /// records, and gives each live stream new URIs.
     RenewTimeline(ClusterId),
-    /// Only in stored logs: a [`Self::Request`] that is not confined to the current period.
-    Batch(Precondition, Vec<Command>),
     /// Applies commands in order, up to the first rejection. The result is that of the last one.
     Request {
         precondition: Precondition,
@@ -53,7 +50,7 @@ pub(crate) enum Operation {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicatedState {
     pub applied: LogId,
-    /// The first value of `cluster` in this format version. It never changes.
+    /// The first value of `cluster`. It never changes.
     pub identity: Option<u64>,
     /// The nonce of the first proposal. It changes whenever committed records may have been lost.
     pub cluster: Option<ClusterId>,
@@ -61,9 +58,9 @@ pub(crate) struct ReplicatedState {
     /// The sum of all ticks.
     pub clock_ms: u64,
     unexpired_ids: BTreeSet<ProposalId>,
-    /// Holds the whole state until the first entry of this format version. Until then `cluster` is
-    /// `None` and `sequencer` is empty.
-    version_1: Option<version_1::State>,
+    /// See [`super::upgrade`].
+    #[serde(skip)]
+    pub(super) old: Option<OldState>,
 }
 
 impl Proposal {
@@ -74,29 +71,21 @@ impl Proposal {
 
 impl ReplicatedState {
     pub fn from_snapshot(snapshot: &Snapshot) -> Result<Self> {
-        let state = match &snapshot.state[..] {
-            [FORMAT_VERSION, encoded @ ..] => {
-                postcard::take_from_bytes::<Self>(encoded).and_then(|(mut state, remainder)| {
-                    if !remainder.is_empty() {
-                        state.sequencer.deletion_times = postcard::from_bytes(remainder)?;
-                    }
-                    Ok(state)
-                })
-            }
-            [1, encoded @ ..] => postcard::from_bytes(encoded).map(|state| Self {
-                applied: snapshot.last,
-                version_1: Some(state),
-                ..Self::default()
-            }),
-            _ => bail!("the snapshot has an unknown format version"),
-        };
-        state.context("the snapshot has an unknown format")
+        match &snapshot.state[..] {
+            [FORMAT_VERSION, encoded @ ..] => Ok(livetier_encoding::decode(encoded)?),
+            _ => Self::from_old_snapshot(snapshot),
+        }
+        .context("the snapshot has an unknown format")
     }
 
     pub fn to_snapshot(&self) -> Snapshot {
+        let state = match &self.old {
+            Some(old) => old.encode().into(),
+            None => encode_with_version(self),
+        };
         Snapshot {
             last: self.applied,
-            state: encode_with_version(&(self, &self.sequencer.deletion_times)),
+            state,
         }
     }
 
@@ -107,56 +96,33 @@ impl ReplicatedState {
         payload: &[u8],
         records: &mut Vec<Record>,
     ) -> Result<Option<(ProposalId, Result<Outcome, Rejection>)>> {
+        let describe_error = || format!("log entry {} has an unknown format", id.index);
+        if self
+            .replay_old_entry(id, payload)
+            .with_context(describe_error)?
+        {
+            return Ok(None);
+        }
         if follows_data_loss(self.applied.term, id.term) {
-            self.finish_upgrade();
             self.renew_timeline(id.term);
         }
         self.applied = id;
-        let describe_error = || format!("log entry {} has an unknown format", id.index);
         match payload {
             [] => Ok(None),
             [FORMAT_VERSION, encoded @ ..] => {
                 let proposal: Proposal =
-                    postcard::from_bytes(encoded).with_context(describe_error)?;
-                self.finish_upgrade();
+                    livetier_encoding::decode(encoded).with_context(describe_error)?;
                 let result = self.apply_proposal(&proposal, records);
                 Ok(result.map(|result| (proposal.id, result)))
-            }
-            [1, encoded @ ..] if self.cluster.is_none() => {
-                let proposal = postcard::from_bytes(encoded).with_context(describe_error)?;
-                self.version_1
-                    .get_or_insert_default()
-                    .replay_proposal(proposal);
-                Ok(None)
             }
             _ => bail!(describe_error()),
         }
     }
 
     pub fn create_proposal_id(&self, nonce: u64) -> ProposalId {
-        let clock_ms = (self.version_1.as_ref()).map_or(self.clock_ms, |stored| stored.clock_ms);
         ProposalId {
-            expires_at_ms: clock_ms + PROPOSAL_LIFETIME_MS,
+            expires_at_ms: self.clock_ms + PROPOSAL_LIFETIME_MS,
             nonce,
-        }
-    }
-
-    /// Returns `identity`, or the one that an upgrade after the `unapplied` entries will set.
-    pub fn predict_identity<'a>(&self, unapplied: impl Iterator<Item = &'a Entry>) -> Option<u64> {
-        let mut stored = self.version_1.clone().unwrap_or_default();
-        let payloads = unapplied.filter_map(|entry| entry.payload.strip_prefix(&[1]));
-        for proposal in payloads.flat_map(postcard::from_bytes) {
-            stored.replay_proposal(proposal);
-        }
-        self.identity.or(stored.cluster)
-    }
-
-    fn finish_upgrade(&mut self) {
-        if let Some(stored) = self.version_1.take() {
-            self.identity = stored.cluster;
-            self.cluster = stored.cluster.map(ClusterId);
-            self.sequencer = stored.sequencer.into();
-            self.clock_ms = stored.clock_ms;
         }
     }
 
@@ -180,10 +146,6 @@ impl ReplicatedState {
         self.cluster.get_or_insert(ClusterId(proposal.id.nonce));
         Some(match &proposal.operation {
             Operation::Command(command) => self.apply_command(command, records),
-            Operation::Batch(precondition, commands) => {
-                self.sequencer
-                    .apply_request(*precondition, commands, records)
-            }
             Operation::Request {
                 precondition,
                 is_revision_stated,
@@ -220,8 +182,9 @@ impl ReplicatedState {
 }
 
 fn encode_with_version(value: &impl Serialize) -> Bytes {
-    let encoded = postcard::to_vec(value).expect("the log's types can be serialized");
-    [&[FORMAT_VERSION], &encoded[..]].concat().into()
+    let mut encoded = vec![FORMAT_VERSION];
+    livetier_encoding::encode_into(value, &mut encoded);
+    encoded.into()
 }
 
 #[cfg(test)]
@@ -233,42 +196,6 @@ mod tests {
         Proposal {
             id: state.create_proposal_id(rand::random()),
             operation,
-        }
-    }
-
-    #[test]
-    fn snapshot_opens_with_and_without_deletion_times() {
-        let definition = serde_json::json!({
-            "target_duration_s": 2, "part_target_s": 0.5, "window_s": 60,
-            "tracks": [{ "name": "audio", "kind": "audio", "bandwidth": 1000, "codecs": "mp4a.40.2" }],
-        });
-        let mut state = ReplicatedState::default();
-        for command in [
-            Command::CreateStream {
-                stream: "final".into(),
-                definition: serde_json::from_value(definition).unwrap(),
-                epoch: livetier_timeline::Epoch(1),
-            },
-            Command::RecordDeletionTime {
-                stream: "final".into(),
-                time_us: 7,
-            },
-            Command::DeleteStream {
-                stream: "final".into(),
-            },
-        ] {
-            state
-                .sequencer
-                .apply_command(&command, &mut Vec::new())
-                .unwrap();
-        }
-        let without_times = Snapshot {
-            state: encode_with_version(&state),
-            ..state.to_snapshot()
-        };
-        for (snapshot, expected) in [(state.to_snapshot(), Some(7)), (without_times, None)] {
-            let sequencer = ReplicatedState::from_snapshot(&snapshot).unwrap().sequencer;
-            assert_eq!(sequencer.get_deletion_time_us("final"), expected);
         }
     }
 

@@ -64,7 +64,7 @@ impl Peer {
 
     /// Queues a consensus message. It is dropped if the peer is not connected.
     pub fn send_message(&self, envelope: &Envelope) {
-        let encoded = postcard::to_vec(envelope).expect("a message can be serialized");
+        let encoded = livetier_encoding::encode(envelope);
         let length = (encoded.len() as u32).to_be_bytes();
         let _ = self.messages.send([&length, &encoded[..]].concat().into());
     }
@@ -78,7 +78,7 @@ impl Peer {
     /// Returns when the peer has synced `staged`.
     pub async fn write_parts(&self, staged: StagedParts, _permit: WritePermit) -> io::Result<()> {
         let path = format!("{PARTS_PATH}?pinned_until_ms={}", staged.pinned_until_ms);
-        let body = postcard::to_vec(&staged.parts).expect("parts can be serialized");
+        let body = livetier_encoding::encode(&staged.parts);
         drop(staged);
         let request = self.live.send_request(Method::PUT, &path, body.into());
         timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
@@ -91,7 +91,7 @@ impl Peer {
             staged.pinned_until_ms
         );
         let checksums = Vec::from_iter(staged.parts.iter().map(|(checksum, _)| *checksum));
-        let body = postcard::to_vec(&checksums).expect("checksums can be serialized");
+        let body = livetier_encoding::encode(&checksums);
         let request = self.live.send_request(Method::PUT, &path, body.into());
         timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
     }

@@ -113,7 +113,7 @@ async fn receive_messages(State(origin): State<Arc<Origin>>, body: Body) {
     let reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
     let mut frames = FramedRead::new(reader, LengthDelimitedCodec::new());
     while let Some(Ok(frame)) = frames.next().await {
-        match postcard::from_bytes(&frame) {
+        match livetier_encoding::decode(&frame) {
             Ok(envelope) => origin.log.deliver_message(envelope).await,
             Err(error) => return tracing::warn!(%error, "a peer's message has an unknown format"),
         }
@@ -156,7 +156,8 @@ async fn put_parts(
             "the parts in the body are corrupt".into(),
         )
     };
-    let parts: Vec<(Checksum, Bytes)> = postcard::from_bytes(&body).map_err(|_| create_error())?;
+    let parts: Vec<(Checksum, Bytes)> =
+        livetier_encoding::decode(&body).map_err(|_| create_error())?;
     drop(body);
     let (checksums, bodies): (Vec<_>, _) = parts.into_iter().unzip();
     let staged = origin.stage_parts(bodies, query.pinned_until_ms).await;
@@ -177,7 +178,7 @@ async fn put_cached_parts(
     body: Bytes,
 ) -> PeerResult<()> {
     reject_if_diverged(&origin)?;
-    let checksums: Vec<Checksum> = postcard::from_bytes(&body).map_err(|_| {
+    let checksums: Vec<Checksum> = livetier_encoding::decode(&body).map_err(|_| {
         (
             StatusCode::BAD_REQUEST,
             "the body is not a list of checksums".into(),

@@ -95,8 +95,12 @@ impl Cluster {
         };
         cluster.heal_faults().await?;
         let log = &cluster.machines[0].origin.as_ref().unwrap().log;
-        log.commit_operation(Operation::Batch(Default::default(), list_setup_commands()))
-            .await?;
+        log.commit_operation(Operation::Request {
+            precondition: Default::default(),
+            is_revision_stated: false,
+            commands: list_setup_commands(),
+        })
+        .await?;
         let publisher = Publisher {
             network: cluster.network.clone(),
             random: cluster.random.clone(),

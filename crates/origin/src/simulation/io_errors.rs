@@ -47,10 +47,10 @@ fn error_at_each_call_site_loses_no_part() {
     let calls = BTreeSet::from_iter(sites.iter().map(|site| (site.call, &site.file_kind[..])));
     println!("{} call sites", sites.len());
     for expected in [
-        (Call::Read, "log/log.v2"),
-        (Call::Read, "log/snapshot.v2"),
-        (Call::Write, "log/log.v2"),
-        (Call::Rename, "log/new-snapshot.v2"),
+        (Call::Read, "log/log.v3"),
+        (Call::Read, "log/snapshot.v3"),
+        (Call::Write, "log/log.v3"),
+        (Call::Rename, "log/new-snapshot.v3"),
         (Call::ReadDirectory, "parts"),
         (Call::Read, "parts/N.v1.index"),
         (Call::Open, "parts/N.v1.parts"),

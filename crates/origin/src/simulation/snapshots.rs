@@ -12,7 +12,7 @@ const DURATION: Duration = Duration::from_secs(30);
 fn parts_leave_room_for_a_second_snapshot() {
     run_in_virtual_time(0, async |mut schedule| {
         let origin = schedule.cluster.machines[0].origin.clone().unwrap();
-        let path = origin.context.node().data_dir.join("log/snapshot.v2");
+        let path = origin.context.node().data_dir.join("log/snapshot.v3");
         schedule.cluster.run_until(DURATION, |_| false).await?;
         let (reserve, length) = (
             origin.parts.store.get_log_reserve(),
@@ -31,7 +31,7 @@ fn parts_leave_room_for_a_second_snapshot() {
 fn deleted_snapshot_is_written_again() {
     run_in_virtual_time(0, async |mut schedule| {
         let origin = schedule.cluster.machines[0].origin.clone().unwrap();
-        let path = origin.context.node().data_dir.join("log/snapshot.v2");
+        let path = origin.context.node().data_dir.join("log/snapshot.v3");
         schedule
             .cluster
             .run_until(DURATION, |_| path.exists())

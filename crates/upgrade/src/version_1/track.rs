@@ -1,9 +1,7 @@
 //! The changes that version 1 made to one track.
 
-use livetier_timeline::{
-    Position,
-    version_1::{Part, Segment, SegmentHeader, Track},
-};
+use super::timeline::{Segment, SegmentHeader, Track};
+use crate::version_2::timeline::{Part, Position};
 
 pub(super) fn get_segment(track: &Track, msn: u64) -> Option<&Segment> {
     let offset = msn.checked_sub(track.first_msn?)?;
@@ -19,11 +17,10 @@ pub(super) fn get_next_msn(track: &Track) -> Option<u64> {
 }
 
 pub(super) fn get_next_position(track: &Track) -> Option<Position> {
-    let (msn, part) = match track.segments.back() {
-        Some(newest) if !newest.closed => (newest.header.msn, newest.parts.len() as u32),
-        _ => (get_next_msn(track)?, 0),
-    };
-    Some(Position { msn, part })
+    match track.segments.back() {
+        Some(newest) if !newest.closed => Some((newest.header.msn, newest.parts.len() as u32)),
+        _ => Some((get_next_msn(track)?, 0)),
+    }
 }
 
 pub(super) fn get_end_date_us(segment: &Segment) -> i64 {
@@ -44,8 +41,8 @@ pub(super) fn append_segment(
 ) {
     close_segment(track);
     track.first_msn.get_or_insert(header.msn);
-    if let Some((_, last_msn)) = header.init.and_then(|id| track.inits.get_mut(&id)) {
-        *last_msn = header.msn;
+    if let Some(init) = header.init.and_then(|id| track.inits.get_mut(&id)) {
+        init.last_msn = header.msn;
     }
     if track.period_starts.last().is_none_or(|start| {
         start.discontinuity_sequence != header.discontinuity_sequence || start.init != header.init
@@ -81,9 +78,7 @@ pub(super) fn expire_segments(track: &mut Track, count: usize) -> Option<()> {
     let starts = &mut track.period_starts;
     let begun_count = starts.partition_point(|start| start.msn <= first_msn);
     starts.drain(..begun_count.saturating_sub(track.segments.len().min(1)));
-    track
-        .inits
-        .retain(|_, (_, last_msn)| *last_msn >= first_msn);
+    track.inits.retain(|_, init| init.last_msn >= first_msn);
     track.first_msn = Some(first_msn);
     track.part_indices.start = last.first_part_index + last.parts.len() as u64;
     Some(())

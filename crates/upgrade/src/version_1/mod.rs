@@ -1,16 +1,22 @@
-//! The snapshot and the log entries of format version 1. These types never change.
+//! The snapshot, the log entries and the rules of format version 1, and their conversion to version 2.
+
+mod sequencer;
+mod stream;
+mod timeline;
+mod track;
 
 use std::collections::BTreeSet;
 
-use livetier_consensus::LogId;
-use livetier_sequencer::version_1::{Command, Sequencer};
+pub use sequencer::{Command, Sequencer};
 use serde::{Deserialize, Serialize};
+
+use crate::files::LogId;
 
 /// The expiry time in milliseconds, and a nonce.
 type ProposalId = (u64, u64);
 
 #[derive(Deserialize)]
-pub(super) struct Proposal(ProposalId, Operation);
+pub struct Proposal(ProposalId, Operation);
 
 #[derive(Deserialize)]
 enum Operation {
@@ -20,7 +26,7 @@ enum Operation {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct State {
+pub struct State {
     pub applied: LogId,
     pub cluster: Option<u64>,
     pub sequencer: Sequencer,

@@ -1,6 +1,6 @@
-//! Wrote `steps.bin`, as a program that depends on the crates of release 0.1.0 and on `rand`.
+//! Wrote `version_1.bin`, as a program that depends on the crates of release 0.1.0 and on `rand`.
 //!
-//! Usage: generate SEED STEP_COUNT > steps.bin
+//! Usage: generate SEED STEP_COUNT > version_1.bin
 
 use std::io::Write;
 

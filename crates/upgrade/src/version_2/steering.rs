@@ -1,15 +1,22 @@
-//! The steering rules of version 1.
+//! The steering rules of versions 1 and 2.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livetier_timeline::version_1::Timeline;
 use serde::{Deserialize, Serialize};
 
-use super::{definition::is_valid_name, require};
+use super::{definition::is_valid_name, timeline::Timeline};
+use crate::require;
 
 type Shares = BTreeMap<String, u32>;
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SteeringPolicy {
+    weights: Shares,
+    shares: Shares,
+    drained: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SteeringUpdate {
     weights: Option<Shares>,
     duration_s: u32,
@@ -18,18 +25,19 @@ pub struct SteeringUpdate {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct SteeringRamp {
+pub struct SteeringRamp {
     initial_shares: Shares,
     start_ms: u64,
     duration_ms: u64,
 }
 
 impl SteeringRamp {
-    pub fn replay_update(
+    pub fn replay_update<S>(
         &mut self,
         update: &SteeringUpdate,
+        providers: &BTreeSet<String>,
         clock_ms: u64,
-        timeline: &mut Timeline,
+        timeline: &mut Timeline<S>,
     ) -> Option<()> {
         let mut policy = timeline.steering.clone();
         policy.drained = &(&policy.drained | &update.drain) - &update.undrain;
@@ -39,7 +47,13 @@ impl SteeringRamp {
             require(weights.keys().all(|name| is_valid_name(name)))?;
             require(weights.len() <= 64 && weights.values().any(|&weight| weight > 0))?;
             self.initial_shares = match policy.shares.is_empty() {
-                true => normalize_weights(weights.keys().map(|name| (name.clone(), 1)).collect()),
+                true => normalize_weights(
+                    weights
+                        .keys()
+                        .chain(providers)
+                        .map(|name| (name.clone(), 1))
+                        .collect(),
+                ),
                 false => policy.shares,
             };
             self.start_ms = clock_ms;
@@ -63,6 +77,15 @@ impl SteeringRamp {
         timeline.steering = policy;
         Some(())
     }
+
+    pub fn advance_shares<S>(&mut self, clock_ms: u64, timeline: &mut Timeline<S>) -> Option<()> {
+        self.replay_update(
+            &SteeringUpdate::default(),
+            &BTreeSet::new(),
+            clock_ms,
+            timeline,
+        )
+    }
 }
 
 fn normalize_weights(mut weights: Shares) -> Shares {
@@ -71,14 +94,4 @@ fn normalize_weights(mut weights: Shares) -> Shares {
         *weight = (u64::from(*weight) * 10_000 / total) as u32;
     }
     weights
-}
-
-impl From<SteeringRamp> for crate::steering::SteeringRamp {
-    fn from(stored: SteeringRamp) -> Self {
-        Self {
-            initial_shares: stored.initial_shares,
-            start_ms: stored.start_ms,
-            duration_ms: stored.duration_ms,
-        }
-    }
 }

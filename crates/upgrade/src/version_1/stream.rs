@@ -1,16 +1,19 @@
-//! The rules of version 1 for one stream. A function that returns `None` has rejected its command.
+//! The rules for one stream.
 
 use bytes::Bytes;
-use livetier_timeline::{
-    InitId, Position,
-    version_1::{SegmentHeader, Stream, Track},
-};
 
 use super::{
-    PartUpload, Period, StreamState,
-    definition::is_valid_name,
-    require,
+    sequencer::{Period, StreamState},
+    timeline::{SegmentHeader, Stream, Track},
     track::{self, get_end_date_us, get_media_segment, get_next_msn, get_next_position},
+};
+use crate::{
+    compute_identifier, require,
+    version_2::{
+        definition::is_valid_name,
+        stream::PartUpload,
+        timeline::{InitSection, Position},
+    },
 };
 
 pub(super) struct StreamReplay<'a> {
@@ -39,30 +42,29 @@ impl StreamReplay<'_> {
     pub fn put_part(&mut self, track_name: &str, upload: &PartUpload) -> Option<()> {
         let index = self.find_track(track_name)?;
         let PartUpload { position, part, .. } = *upload;
-        require(upload.writer.is_empty() || is_valid_name(&upload.writer))?;
-        require((1..=16 << 20).contains(&part.length) && position.msn <= u64::MAX - 4)?;
-        require((0..221_845_392_000_000_000).contains(&upload.date_us.unwrap_or(0)))?;
+        require(upload.is_valid())?;
         let track = &self.stream.tracks[index];
-        let segment = track::get_segment(track, position.msn);
-        if let Some(stored) = segment.and_then(|segment| segment.parts.get(position.part as usize))
-        {
+        let segment = track::get_segment(track, position.0);
+        if let Some(stored) = segment.and_then(|segment| segment.parts.get(position.1 as usize)) {
             return require(*stored == part);
         }
         let lease_writer = self.state.lease_writer.as_ref();
         require(!self.stream.ended && lease_writer.is_none_or(|name| *name == upload.writer))?;
-        let part_target_us = (self.stream.definition.part_target_s * 1e6).round() as u64;
+        let part_target_us = self.stream.definition.part_target_us();
         require((1..=part_target_us).contains(&part.duration_us.into()))?;
         let next = self.get_next_position(index);
-        if position.part == 0 {
+        if position.1 == 0 {
             let next = next.unwrap_or(position);
-            let may_skip = get_next_msn(track) == Some(position.msn)
-                || self.is_silent(index) && position.msn <= self.get_live_msn();
+            let may_skip = get_next_msn(track) == Some(position.0)
+                || self.is_silent(index) && position.0 <= self.get_live_msn();
             require(position == next || position > next && may_skip)?;
             self.open_segment(index, upload)?;
         } else {
             require(next == Some(position) && self.state.tracks[index].owner == upload.writer)?;
             let duration_us = u64::from(segment?.duration_us) + u64::from(part.duration_us);
-            require(duration_us < self.get_target_us() + 500_000 && position.part < 2000)?;
+            require(
+                duration_us < self.stream.definition.target_us() + 500_000 && position.1 < 2000,
+            )?;
         }
         track::append_part(&mut self.stream.tracks[index], part)?;
         self.record_change(index);
@@ -124,9 +126,8 @@ impl StreamReplay<'_> {
 
     /// Pads silent tracks and expires segments. Returns false if the whole stream has expired.
     pub fn handle_tick(&mut self) -> bool {
-        let (clock_ms, target_us) = (self.clock_ms, self.get_target_us());
-        let window_us = u64::from(self.stream.definition.window_s) * 1_000_000;
-        let retention_us = window_us.max(3 * target_us) + 5 * target_us;
+        let (clock_ms, target_us) = (self.clock_ms, self.stream.definition.target_us());
+        let retention_us = self.stream.definition.window_us() + 5 * target_us;
         let is_old = |time_ms: &u64| clock_ms - time_ms > retention_us / 1000;
         let is_abandoned = is_old(&self.state.updated_at_ms);
         if is_abandoned && self.stream.ended {
@@ -153,16 +154,22 @@ impl StreamReplay<'_> {
         let bytes = self.find_init(index, &upload.writer);
         let bytes = bytes.or(self.find_init(index, ""))?.clone();
         let (init, inits) = (
-            InitId::compute(&bytes),
+            compute_identifier(&bytes),
             &mut self.stream.tracks[index].inits,
         );
         if !inits.contains_key(&init) {
-            let retained_bytes: usize = inits.values().map(|(bytes, _)| bytes.len()).sum();
+            let retained_bytes: usize = inits.values().map(|init| init.bytes.len()).sum();
             require(retained_bytes + bytes.len() <= 4 << 20)?;
-            inits.insert(init, (bytes, u64::MAX));
+            inits.insert(
+                init,
+                InitSection {
+                    bytes,
+                    last_msn: u64::MAX,
+                },
+            );
             *self.sequence += 1;
         }
-        let msn = upload.position.msn;
+        let msn = upload.position.0;
         self.pad_track(index, msn);
         let period = self.resolve_period(upload);
         self.state.tracks[index].owner.clone_from(&upload.writer);
@@ -202,7 +209,7 @@ impl StreamReplay<'_> {
         let end_dates = tracks.filter_map(|track| track.segments.back().map(get_end_date_us));
         let default_date_us = end_dates.fold(upload.received_at_us, i64::max);
         *self.state.period.insert(Period {
-            first_msn: upload.position.msn,
+            first_msn: upload.position.0,
             date_us: upload.date_us.unwrap_or(default_date_us),
             discontinuity_sequence: previous.map_or(0, |period| period.discontinuity_sequence + 1),
         })
@@ -212,7 +219,7 @@ impl StreamReplay<'_> {
         let (Some(next), Some(period)) = (self.get_next_position(index), self.state.period) else {
             return;
         };
-        for msn in get_next_msn(&self.stream.tracks[index]).unwrap_or(next.msn)..next_msn {
+        for msn in get_next_msn(&self.stream.tracks[index]).unwrap_or(next.0)..next_msn {
             let previous = self.stream.tracks[index].segments.back();
             let mut header = SegmentHeader {
                 msn,
@@ -221,7 +228,7 @@ impl StreamReplay<'_> {
                 init: previous.and_then(|segment| segment.header.init),
                 decode_time_us: None,
             };
-            let mut duration_us = self.get_target_us() as u32;
+            let mut duration_us = self.stream.definition.target_us() as u32;
             if let Some(reference) = self.find_video_first(|track| get_media_segment(track, msn)) {
                 header.date_us = reference.header.date_us;
                 header.decode_time_us = reference.header.decode_time_us;
@@ -260,19 +267,16 @@ impl StreamReplay<'_> {
     fn get_next_position(&self, index: usize) -> Option<Position> {
         let tracks = &self.stream.tracks;
         let first_msn = tracks.iter().filter_map(|track| track.first_msn).min();
-        get_next_position(&tracks[index]).or(first_msn.map(|msn| Position { msn, part: 0 }))
+        get_next_position(&tracks[index]).or(first_msn.map(|msn| (msn, 0)))
     }
 
     fn get_live_msn(&self) -> u64 {
         let positions = self.stream.tracks.iter().filter_map(get_next_position);
-        positions.max().unwrap_or_default().msn
-    }
-
-    fn get_target_us(&self) -> u64 {
-        u64::from(self.stream.definition.target_duration_s) * 1_000_000
+        positions.max().unwrap_or_default().0
     }
 
     fn is_silent(&self, index: usize) -> bool {
-        self.state.tracks[index].silence_ms >= (3 * self.get_target_us() / 1000).max(6000)
+        self.state.tracks[index].silence_ms
+            >= (3 * self.stream.definition.target_us() / 1000).max(6000)
     }
 }

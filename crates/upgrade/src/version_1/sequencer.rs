@@ -1,31 +1,28 @@
-//! Reads the snapshots and replays the commands that format version 1 stored.
-//!
-//! A log holds commands, not their results, and each origin has its snapshot at another entry. All
-//! three reach the same state only if they replay the old commands by the old rules, and convert
-//! the result at the same entry. So nothing in this module changes, except the conversion.
+//! The commands, and the rules that concern more than one stream.
 
-mod definition;
-mod steering;
-mod stream;
-mod track;
-
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use livetier_timeline::{
-    Epoch, Position,
-    version_1::{Part, Stream, StreamDefinition, Timeline},
-};
 use serde::{Deserialize, Serialize};
-use steering::{SteeringRamp, SteeringUpdate};
-use stream::StreamReplay;
 
-use crate::editor;
+use super::{
+    stream::StreamReplay,
+    timeline::{Stream, StreamDefinition, convert_definition, convert_timeline},
+};
+use crate::{
+    require,
+    version_2::{
+        self, definition,
+        steering::{SteeringRamp, SteeringUpdate},
+        stream::PartUpload,
+        timeline::Timeline,
+    },
+};
 
 #[derive(Clone, Debug, Deserialize)]
 pub enum Command {
     /// The stream's name is the first field of each variant that has one, and the track's the second.
-    CreateStream(String, StreamDefinition, Epoch),
+    CreateStream(String, StreamDefinition, u64),
     /// With the writer's name.
     PutInit(String, String, String, Bytes),
     PutPart(String, String, PartUpload),
@@ -41,52 +38,41 @@ pub enum Command {
     ResumeTrack(String, String, u64),
 }
 
-#[derive(Clone, Debug, Deserialize)]
-pub struct PartUpload {
-    position: Position,
-    part: Part,
-    writer: String,
-    date_us: Option<i64>,
-    decode_time_us: Option<u64>,
-    received_at_us: i64,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sequencer {
-    timeline: Timeline,
-    streams: BTreeMap<Epoch, StreamState>,
+    timeline: Timeline<Stream>,
+    streams: BTreeMap<u64, StreamState>,
     steering_ramp: SteeringRamp,
     clock_ms: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct StreamState {
-    period: Option<Period>,
-    discontinuity_pending: bool,
-    discontinuity_requests: VecDeque<(u64, u64)>,
-    lease_writer: Option<String>,
-    writer_term: u64,
-    updated_at_ms: u64,
-    tracks: Vec<TrackState>,
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StreamState {
+    pub period: Option<Period>,
+    pub discontinuity_pending: bool,
+    pub discontinuity_requests: VecDeque<(u64, u64)>,
+    pub lease_writer: Option<String>,
+    pub writer_term: u64,
+    pub updated_at_ms: u64,
+    pub tracks: Vec<TrackState>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Period {
-    first_msn: u64,
-    date_us: i64,
-    discontinuity_sequence: u64,
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Period {
+    pub first_msn: u64,
+    pub date_us: i64,
+    pub discontinuity_sequence: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct TrackState {
-    inits: VecDeque<(String, Bytes)>,
-    owner: String,
-    silence_ms: u64,
-    segment_times_ms: VecDeque<u64>,
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TrackState {
+    pub inits: VecDeque<(String, Bytes)>,
+    pub owner: String,
+    pub silence_ms: u64,
+    pub segment_times_ms: VecDeque<u64>,
 }
 
 impl Sequencer {
-    /// Returns `None` if the command was rejected.
     pub fn replay_command(&mut self, command: &Command) -> Option<()> {
         match command {
             Command::CreateStream(name, definition, epoch) => {
@@ -103,10 +89,12 @@ impl Sequencer {
                 .insert_discontinuity(*request_id, writer),
             Command::EndStream(name) => self.open_stream(name).map(StreamReplay::end_stream),
             Command::DeleteStream(name) => self.delete_stream(name),
-            Command::Steer(update) => {
-                self.steering_ramp
-                    .replay_update(update, self.clock_ms, &mut self.timeline)
-            }
+            Command::Steer(update) => self.steering_ramp.replay_update(
+                update,
+                &BTreeSet::new(),
+                self.clock_ms,
+                &mut self.timeline,
+            ),
             Command::Tick { elapsed_ms } => self.advance_clock(*elapsed_ms),
             Command::ResumeTrack(name, track, msn) => {
                 self.open_stream(name)?.resume_track(track, *msn)
@@ -118,16 +106,19 @@ impl Sequencer {
         &mut self,
         name: &str,
         definition: &StreamDefinition,
-        seed: Epoch,
+        seed: u64,
     ) -> Option<()> {
-        require(definition::is_valid_name(name) && definition::is_valid(definition))?;
+        require(
+            definition::is_valid_name(name)
+                && definition::is_valid(&convert_definition(definition.clone())),
+        )?;
         if let Some(epoch) = self.timeline.epochs.get(name) {
             return require(self.timeline.streams[epoch].definition == *definition);
         }
         require(self.streams.len() < 1024)?;
-        let first_candidate = seed.0.wrapping_add(self.timeline.sequence);
+        let first_candidate = seed.wrapping_add(self.timeline.sequence);
         let epoch = (0..)
-            .map(|offset| Epoch(first_candidate.wrapping_add(offset)))
+            .map(|offset| first_candidate.wrapping_add(offset))
             .find(|epoch| !self.streams.contains_key(epoch))?;
         let track_count = definition.tracks.len();
         self.streams.entry(epoch).or_default().tracks = vec![Default::default(); track_count];
@@ -159,9 +150,7 @@ impl Sequencer {
                 self.delete_stream(&name)?;
             }
         }
-        let update = SteeringUpdate::default();
-        self.steering_ramp
-            .replay_update(&update, self.clock_ms, &mut self.timeline)
+        (self.steering_ramp).advance_shares(self.clock_ms, &mut self.timeline)
     }
 
     fn open_stream(&mut self, name: &str) -> Option<StreamReplay<'_>> {
@@ -175,11 +164,7 @@ impl Sequencer {
     }
 }
 
-fn require(condition: bool) -> Option<()> {
-    condition.then_some(())
-}
-
-impl From<Sequencer> for crate::Sequencer {
+impl From<Sequencer> for version_2::sequencer::Sequencer {
     fn from(stored: Sequencer) -> Self {
         let streams = stored.streams.into_iter();
         Self {
@@ -187,28 +172,28 @@ impl From<Sequencer> for crate::Sequencer {
             streams: streams
                 .map(|(epoch, state)| (epoch, state.convert()))
                 .collect(),
-            timeline: stored.timeline.into(),
+            timeline: convert_timeline(stored.timeline),
             names: Default::default(),
             full_disks_until_ms: 0,
-            steering_ramp: stored.steering_ramp.into(),
+            steering_ramp: stored.steering_ramp,
             clock_ms: stored.clock_ms,
         }
     }
 }
 
 impl StreamState {
-    fn convert(self) -> editor::StreamState {
-        let convert_track = |stored: TrackState| editor::TrackState {
-            has_forgotten_init: stored.inits.len() >= crate::inits::MAX_WRITERS,
+    fn convert(self) -> version_2::stream::StreamState {
+        let convert_track = |stored: TrackState| version_2::stream::TrackState {
+            has_forgotten_init: stored.inits.len() >= 16,
             inits: stored.inits,
             owner: stored.owner,
             silence_ms: stored.silence_ms,
-            segment_times_ms: stored.segment_times_ms.into_iter().collect(),
+            segment_times_ms: stored.segment_times_ms,
             ..Default::default()
         };
         let writer_first_msn = self.discontinuity_requests.back().map(|&(_, msn)| msn);
-        editor::StreamState {
-            period: self.period.map(|period| editor::Period {
+        version_2::stream::StreamState {
+            period: self.period.map(|period| version_2::stream::Period {
                 first_msn: period.first_msn,
                 date_us: period.date_us,
                 program_date_offset_us: 0,
@@ -216,7 +201,7 @@ impl StreamState {
             }),
             discontinuity_pending: self.discontinuity_pending,
             discontinuity_requests: self.discontinuity_requests,
-            lease: crate::WriterLease {
+            lease: version_2::stream::WriterLease {
                 writer: self.lease_writer,
                 writer_term: self.writer_term,
                 first_msn: writer_first_msn,
