@@ -1,18 +1,21 @@
 #!/bin/bash
-# Usage: generate.sh PROGRAM OUTPUT_DIRECTORY
+# Usage: generate.sh PROGRAM OUTPUT_DIRECTORY [BASE_PORT]
 # Saves what a released PROGRAM stores on each role, and the playlists that it serves from that.
+# In the data of 0.2.0, origin-3 stopped early and the leader has entries that are not committed. That of
+# 0.1.0 is from before these steps were added.
 set -euo pipefail
 program=$(realpath "$1")
 output_directory=$(realpath -m "$2")
+port=${3-15400}
 clip=$(realpath "$(dirname "$0")/../../../publisher/demo/audio.mp4")
 work_directory=$(mktemp -d)
 declare -A pids
 trap 'kill_nodes "${!pids[@]}"; rm -r "$work_directory"' EXIT
 cd "$work_directory"
 origins=(origin-1 origin-2 origin-3)
-origin_url=http://127.0.0.1:15401/v1
-gateway_url=http://127.0.0.1:15431/v1
-edge_url=http://127.0.0.1:15451
+origin_url=http://127.0.0.1:$((port + 1))/v1
+gateway_url=http://127.0.0.1:$((port + 31))/v1
+edge_url=http://127.0.0.1:$((port + 51))
 
 start_nodes() {
   for name; do
@@ -68,12 +71,12 @@ publish_period() {
 }
 
 cat >hosts <<HOSTS
-origin-1 origin 127.0.0.1 base_port=15400
-origin-2 origin 127.0.0.1 base_port=15410
-origin-3 origin 127.0.0.1 base_port=15420
-gateway-1 gateway 127.0.0.1 base_port=15430
-shield-1 shield 127.0.0.1 base_port=15440
-edge-1 edge 127.0.0.1 base_port=15450 provider=a
+origin-1 origin 127.0.0.1 base_port=$port
+origin-2 origin 127.0.0.1 base_port=$((port + 10))
+origin-3 origin 127.0.0.1 base_port=$((port + 20))
+gateway-1 gateway 127.0.0.1 base_port=$((port + 30))
+shield-1 shield 127.0.0.1 base_port=$((port + 40))
+edge-1 edge 127.0.0.1 base_port=$((port + 50)) provider=a
 HOSTS
 "$program" init hosts --data-dir "$work_directory/data" >/dev/null
 
@@ -87,6 +90,8 @@ kill_nodes "${origins[@]}" shield-1
 cp default.toml cluster/livetier.toml
 start_nodes "${origins[@]}" shield-1 gateway-1
 publish_period 14
+kill_nodes origin-3
+sleep 2
 put_segment v0 28
 put_segment v1 28
 send_request ingest POST "$origin_url/streams/final/end"
@@ -100,7 +105,15 @@ index=0
 for uri in $(curl -sSf "$edge_url/live/final/dvr.m3u8" | grep -v '^#'); do
   curl -sSf -o "$output_directory/v$((index++)).m3u8" "$edge_url/live/final/$uri"
 done
-kill_nodes "${origins[@]}"
+follower=origin-1 leader_port=$((port + 11))
+if curl -sSf "http://127.0.0.1:$((port + 4))/metrics" | grep -qx 'livetier_origin_is_leader 1'; then
+  follower=origin-2 leader_port=$((port + 1))
+fi
+kill_nodes "$follower"
+origin_url=http://127.0.0.1:$leader_port/v1 create_stream uncommitted
+kill_nodes origin-$((3 - ${follower#origin-}))
 tail -c "+$((offset + 1))" "$clip" | send_request ingest POST "$gateway_url/cmaf/spooled/audio.mp4" @-
 kill_nodes gateway-1 shield-1
 cp -r data/{origin-?,shield-1,gateway-1} "$output_directory"
+# A copied stamp would mark each directory as a restored backup.
+rm -f "$output_directory"/origin-?/log/stamp.v2
