@@ -17,7 +17,6 @@ mod periods;
 mod recovery;
 pub mod sources;
 mod steering;
-pub mod version_1;
 
 use std::collections::BTreeMap;
 
@@ -57,10 +56,9 @@ pub struct Sequencer {
     clock_ms: u64,
     names: NameTable,
     full_disks_until_ms: u64,
-    /// Optional in a snapshot, where it follows all other state.
-    #[serde(skip)]
-    pub deletion_times: DeletionTimes,
-    #[serde(skip)]
+    #[serde(default)]
+    deletion_times: DeletionTimes,
+    #[serde(default)]
     sources: sources::SourceTable,
 }
 

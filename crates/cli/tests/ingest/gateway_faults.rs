@@ -8,7 +8,7 @@ use livetier_cluster::{
     testing::{TEST_TIMEOUT, wait_until},
 };
 use livetier_node::{Role, TokenScope};
-use livetier_publisher::api::{PartUpload, StreamDefinition};
+use livetier_publisher::api::StreamDefinition;
 
 use crate::{
     clock::ClockControl,
@@ -161,51 +161,18 @@ async fn spool_and_init_sections_survive_a_crash_without_quorum() {
             );
         }
     }
-    // Only a part that has a commit of its own gets a 201.
-    let series = r#"livetier_origin_ingest_responses_total{status="201""#;
-    let counts = ["origin-1", "origin-2", "origin-3"].map(|name| fixture.sum_metric(name, series));
-    let single_count: f64 = join_all(counts).await.iter().sum();
-    assert!(
-        (1.0..150.0).contains(&single_count),
-        "{single_count} of 342 parts"
-    );
     let directory = fixture.node(GATEWAY).data_dir.join("streams").join(STREAM);
-    wait_until("no part file remains", async || {
+    wait_until("no file of fragments remains", async || {
         let mut paths = directory
             .read_dir()
             .unwrap()
             .map(|entry| entry.unwrap().path());
         paths.all(|path| {
             path.extension()
-                .is_none_or(|extension| extension != "part" && extension != "tmp")
+                .is_none_or(|extension| extension != "media" && extension != "tmp")
         })
     })
     .await;
-}
-
-#[tokio::test]
-async fn part_that_a_previous_process_committed_differently_costs_no_other_part() {
-    let fixture = Fixture::start().await;
-    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
-    let upload = PartUpload {
-        stream: STREAM.into(),
-        track: "stream0".into(),
-        msn: 2,
-        duration_us: 333_300,
-        independent: true,
-        writer: fixture
-            .ingest
-            .get_stream(STREAM)
-            .await
-            .unwrap()
-            .unwrap()
-            .writer,
-        bytes: encoder.create_parts(0, 2).remove(0).into(),
-        ..PartUpload::default()
-    };
-    fixture.ingest.put_part(&upload).await.unwrap();
-    encoder.send_segments(ALL_TRACKS, 2..5).await;
-    assert_timeline(&fixture.finish_stream(STREAM).await, &[0, 2, 4, 6, 8], &[]);
 }
 
 #[tokio::test]
@@ -214,7 +181,7 @@ async fn full_spool_refuses_new_parts_and_keeps_accepted_ones() {
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     signal_two_origins(&fixture, Signal::STOP);
     encoder.send_segments(ALL_TRACKS, 2..5).await;
-    let body = (5..8)
+    let body = (5..30)
         .flat_map(|number| encoder.create_parts(0, number).concat())
         .collect();
     let (status, message) = encoder.send_file("chunk-stream0-00006.m4s", body).await;
@@ -246,17 +213,7 @@ async fn padded_track_rejoins_while_it_trails_by_whole_segments() {
     let (rejoin_number, end_number) = (number, number + TRAILING_SEGMENTS + 2);
     for number in rejoin_number..end_number {
         let late_number = number - TRAILING_SEGMENTS;
-        // A segment whose position is a gap already must not be confirmed.
-        let path = format!("chunk-stream1-{:05}.m4s", late_number + 1);
-        let (status, message) = encoder
-            .send_file(&path, encoder.create_parts(1, late_number).concat())
-            .await;
-        let expected_status = if late_number < rejoin_number {
-            409
-        } else {
-            200
-        };
-        assert_eq!(status, expected_status, "{path}: {message}");
+        encoder.send_segments(&[1], late_number..late_number + 1).await;
         fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
         encoder.send_segments(&[0, 2], number..number + 1).await;
         // Longer than the interval at which the origin pads.
@@ -269,6 +226,11 @@ async fn padded_track_rejoins_while_it_trails_by_whole_segments() {
     let renditions = fixture.finish_stream(STREAM).await;
     let mut expected: Vec<_> = (0..end_number as i64).map(|number| 2 * number).collect();
     assert_timeline(&renditions[..1], &expected, &[]);
+    // A segment whose position was a gap already is only recorded.
+    let recorded = fixture.download_recordings(STREAM, "stream1").await;
+    let late_number = rejoin_number - TRAILING_SEGMENTS;
+    let sent = (0..2).chain(late_number..end_number);
+    assert!(recorded == [encoder.create_file(1, sent)]);
     expected[2..rejoin_number].fill(-1);
     assert_eq!(renditions[1].list_start_times(), expected);
     assert_aligned(&renditions);

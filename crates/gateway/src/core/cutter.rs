@@ -249,14 +249,17 @@ impl Part {
         self.pieces.iter().map(|piece| piece.bytes.len()).sum()
     }
 
-    /// Returns the part's description for the origins, and its bytes.
-    pub fn encode(&self) -> (SourcePart, Bytes) {
+    /// Returns the part's description for the origins, and its bytes. With `has_section_copy`, they
+    /// start with the initialization section.
+    pub fn encode(&self, has_section_copy: bool) -> (SourcePart, Bytes) {
         let (first, last) = (&self.pieces[0], &self.pieces[self.pieces.len() - 1]);
-        let bytes = match &self.pieces[..] {
-            [piece] => piece.bytes.clone(),
-            pieces => Vec::from_iter(pieces.iter().map(|piece| &piece.bytes[..]))
-                .concat()
-                .into(),
+        let section = Some(&self.init.bytes[..]).filter(|_| has_section_copy);
+        let bytes = match (section, &self.pieces[..]) {
+            (None, [piece]) => piece.bytes.clone(),
+            (_, pieces) => {
+                let chunks = pieces.iter().map(|piece| &piece.bytes[..]);
+                Vec::from_iter(section.into_iter().chain(chunks)).concat().into()
+            }
         };
         let sample = &last.samples[last.samples.len() - 1];
         let part = SourcePart {

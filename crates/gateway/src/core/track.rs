@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     clock::TimeShift,
-    spool::{FragmentId, FragmentInfo, Spool},
+    spool::{FragmentId, FragmentInfo, Media, Spool},
 };
 
 /// Repetitions and conflicts are recognized without the origins for this long.
@@ -25,6 +25,8 @@ pub(crate) struct Track {
     pub has_marks: bool,
     /// The duration of the latest sample, in ticks.
     pub sample_duration: Option<u32>,
+    /// The decode time of the latest key frame, unless media is missing after it.
+    key_frame_us: Option<i64>,
     /// The running time of the latest fragment.
     pub received_at_us: Option<i64>,
 }
@@ -71,6 +73,22 @@ impl Track {
             && previous.sequence_number.wrapping_add(1) == info.sequence_number;
         (is_consecutive && info.start_us - previous.end_us <= MAX_NUMBERED_DROPOUT_US)
             .then_some(previous.end_us)
+    }
+
+    /// Records the key frames of a new fragment. Returns the longest time without one that it shows.
+    pub fn measure_key_frame_interval(&mut self, Media { init, fragment }: &Media) -> i64 {
+        if self.get_received_end_us() != Some(fragment.start_us) {
+            self.key_frame_us = None;
+        }
+        let mut interval_us = 0;
+        for sample in &fragment.samples {
+            let time_us = init.convert_to_us(sample.decode_time);
+            if sample.is_independent {
+                self.key_frame_us = Some(time_us);
+            }
+            interval_us = interval_us.max(time_us - self.key_frame_us.unwrap_or(time_us));
+        }
+        interval_us
     }
 
     /// Adds a spooled fragment, which must be [`Relation::New`].

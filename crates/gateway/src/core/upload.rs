@@ -8,6 +8,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use livetier_sequencer::sources::{Fingerprint, TrackAppend, TrackStatus};
 
+use livetier_timeline::{InitId, MAX_PART_BYTES};
+
 use super::{
     cutter::{Cutter, Grid, Part},
     description::Describer,
@@ -57,6 +59,9 @@ pub(crate) struct UploadContext<'a> {
     pub track: &'a str,
     pub grid: Grid,
     pub declaration: Option<&'a Declaration>,
+    /// The section of the newest media in the stream's track of the same name.
+    pub published_section: Option<InitId>,
+    pub is_selected: bool,
     /// A part may not start with a fragment that arrived later.
     pub max_arrival_us: i64,
     /// Whether an open request may still bring the samples of a hole before a fragment.
@@ -202,15 +207,17 @@ impl Uploader {
         let (append, (status, _)) = (&mut upload.append, self.status.as_ref()?);
         let mut byte_count = 0;
         for part in parts {
-            let (mut description, bytes) = part.encode();
+            let section = InitId::compute(&part.init.bytes);
+            let is_first_use = !status.section_ids.contains(&section)
+                && !append.sections.contains(&part.init.bytes);
+            let needs_copy = needs_section_copy(&part, section, is_first_use, track, context);
+            let (mut description, bytes) = part.encode(needs_copy);
             byte_count += bytes.len();
             if !append.parts.is_empty() && byte_count > MAX_APPEND_BYTES {
                 break;
             }
             description.follows_hole = follows_hole && append.parts.is_empty();
-            if !status.section_ids.contains(&description.section)
-                && !append.sections.contains(&part.init.bytes)
-            {
+            if is_first_use {
                 append.sections.push(part.init.bytes.clone());
             }
             self.describer.record_part(&part);
@@ -253,6 +260,24 @@ impl Uploader {
             && (waited_us >= MAX_HOLE_WAIT_US
                 || !(is_early || (upload_context.may_fill_hole)(hole_us, &head.info)))
     }
+}
+
+/// A player that follows preload hints gets the first part of a new section before any playlist has
+/// named that section, and Shaka then fails to decode it. So each part at which the stream may change
+/// to `section` starts with a copy of it.
+fn needs_section_copy(
+    part: &Part,
+    section: InitId,
+    is_first_use: bool,
+    track: &Track,
+    context: &UploadContext,
+) -> bool {
+    let first = &part.pieces[0];
+    let may_start_segment = part.init.is_video() || first.starts_segment || !track.has_marks;
+    (context.published_section).is_some_and(|published| published != section)
+        && first.independent
+        && (is_first_use || (may_start_segment && !context.is_selected))
+        && part.count_bytes() + part.init.bytes.len() <= MAX_PART_BYTES as usize
 }
 
 /// Moves `pending_from_us` past the samples that `status` shows as stored, and returns whether that
