@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use livetier_publisher::api::Role;
+use livetier_timeline::{MAX_TRACKS, Role};
 use roxmltree::{Document, Node};
+use serde::{Deserialize, Serialize};
 
-use crate::{input::MAX_TRACKS, paths::derive_init_track};
+use crate::paths::derive_init_track;
 
 /// A larger manifest is ignored.
 pub(crate) const MAX_MPD_BYTES: usize = 128 << 10;
@@ -14,7 +15,8 @@ const MAX_TEXT_BYTES: usize = 256;
 const MAX_LANGUAGE_BYTES: usize = 35;
 const MAX_ROLES: usize = 8;
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Declaration {
     pub language: Option<String>,
     pub roles: Vec<Role>,
@@ -42,6 +44,7 @@ pub(crate) fn parse_declarations(path: &str, bytes: &[u8]) -> Option<Declaration
 
 /// Returns the `availabilityStartTime` of an MPD if it is the time of the encoder's own start, and
 /// so identifies its run.
+#[expect(dead_code)]
 pub(crate) fn parse_start_time(bytes: &[u8]) -> Option<String> {
     let mpd = Document::parse(str::from_utf8(bytes).ok()?).ok()?;
     let text = mpd.root_element().attribute("availabilityStartTime")?;
