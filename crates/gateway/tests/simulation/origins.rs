@@ -1,0 +1,200 @@
+//! The origins as one linearizable log: the real sequencer and planner, and the parts' bytes.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use livetier_sequencer::{
+    Command, Outcome, Rejection, Sequencer,
+    sources::{
+        AppendRequest, ClusterClock, PlannerInput, Recording, SourceCommand, SourcePart,
+        SourceStatus,
+    },
+};
+use livetier_timeline::{Checksum, Record, TrackChange};
+
+use crate::{
+    encoder::START_UNIX_TIME_US,
+    history::{Entry, History, OperationKind, PublishedPart, RecordedPart},
+    report::describe_entry,
+};
+
+pub const STREAM_NAME: &str = "live";
+
+pub struct Origins {
+    pub sequencer: Sequencer,
+    pub wall_offset_us: i64,
+    is_traced: bool,
+    clock: ClusterClock,
+    parts: HashMap<Checksum, Bytes>,
+}
+
+impl Origins {
+    pub fn new(is_traced: bool) -> Self {
+        let mut origins = Self {
+            sequencer: Sequencer::default(),
+            wall_offset_us: START_UNIX_TIME_US,
+            is_traced,
+            clock: ClusterClock::default(),
+            parts: HashMap::new(),
+        };
+        origins.restart_origin(0);
+        origins
+    }
+
+    /// An origin starts its cluster clock at its wall clock, and its state from a snapshot.
+    pub fn restart_origin(&mut self, now_us: i64) {
+        self.clock.raise(now_us, now_us + self.wall_offset_us);
+    }
+
+    pub fn read_cluster_time_us(&mut self, now_us: i64) -> i64 {
+        (self.clock).raise(now_us, self.sequencer.get_cluster_time_us());
+        self.clock.get_time_us(now_us).unwrap()
+    }
+
+    pub fn create_planner_input(&mut self, now_us: i64, random: u64) -> PlannerInput {
+        PlannerInput {
+            now_us: self.read_cluster_time_us(now_us),
+            wall_us: now_us + self.wall_offset_us,
+            random,
+        }
+    }
+
+    pub fn commit_append(
+        &mut self,
+        request: &AppendRequest,
+        bodies: &[Bytes],
+        now_us: i64,
+        history: &mut History,
+    ) -> Result<SourceStatus, Rejection> {
+        let parts = Vec::from_iter(request.tracks.iter().flat_map(|track| &track.parts));
+        let describe_body = |bytes: &Bytes| (bytes.len() as u32, Checksum::compute(bytes));
+        let descriptions = parts.iter().map(|part| (part.length, part.checksum));
+        if !descriptions.eq(bodies.iter().map(describe_body)) {
+            return Err(Rejection::Invalid(
+                "the bytes do not match the parts".into(),
+            ));
+        }
+        let checksums = parts.iter().map(|part| part.checksum);
+        self.parts.extend(checksums.zip(bodies.iter().cloned()));
+
+        let received_at_us = self.read_cluster_time_us(now_us);
+        let command = Command::Source(Box::new(SourceCommand::Append {
+            request: request.clone(),
+            received_at_us,
+        }));
+        self.commit_command(&command, now_us, history)?;
+        let source = self.sequencer.get_source(STREAM_NAME, &request.source);
+        for append in &request.tracks {
+            let Some(recording) = source.and_then(|source| source.tracks.get(&append.track)) else {
+                continue;
+            };
+            for part in &append.parts {
+                let index = recording.find_index_after(part.start_us).saturating_sub(1);
+                if (recording.parts.get(index)).is_some_and(|own| own.checksum == part.checksum) {
+                    let recorded = self.read_part(recording, part);
+                    history.appends.push(RecordedPart {
+                        time_us: now_us,
+                        ..recorded
+                    });
+                }
+            }
+        }
+        let cluster_time_us = self.read_cluster_time_us(now_us);
+        Ok(self.sequencer.get_source_status(request, cluster_time_us))
+    }
+
+    /// Returns whether the request was accepted.
+    pub fn commit_operation(
+        &mut self,
+        kind: OperationKind,
+        now_us: i64,
+        history: &mut History,
+    ) -> bool {
+        let stream = STREAM_NAME.into();
+        let clock = Command::Source(Box::new(SourceCommand::AdvanceClock {
+            now_us: self.read_cluster_time_us(now_us),
+        }));
+        let command = match kind {
+            OperationKind::Discontinuity => Command::Discontinuity {
+                stream,
+                request_id: None,
+                writer: None,
+                explicit_gaps: false,
+            },
+            OperationKind::End => Command::EndStream { stream },
+            OperationKind::Delete => Command::DeleteStream { stream },
+        };
+        ([clock, command].iter())
+            .all(|command| self.commit_command(command, now_us, history).is_ok())
+    }
+
+    pub fn commit_command(
+        &mut self,
+        command: &Command,
+        now_us: i64,
+        history: &mut History,
+    ) -> Result<Outcome, Rejection> {
+        let mut records = Vec::new();
+        let result = self.sequencer.apply_command(command, &mut records);
+        for record in records {
+            self.observe_record(record, now_us, history);
+        }
+        result
+    }
+
+    pub fn list_recorded_parts(&self) -> Vec<RecordedPart> {
+        let mut parts = Vec::new();
+        for (_, source) in self.sequencer.list_sources(STREAM_NAME) {
+            for recording in source.tracks.values() {
+                let stored = recording.parts.iter();
+                parts.extend(stored.map(|part| self.read_part(recording, part)));
+            }
+        }
+        parts
+    }
+
+    fn read_part(&self, recording: &Recording, part: &SourcePart) -> RecordedPart {
+        RecordedPart {
+            time_us: 0,
+            section: (recording.get_section(part.section).cloned()).unwrap_or_default(),
+            bytes: self.parts[&part.checksum].clone(),
+        }
+    }
+
+    fn observe_record(&self, record: Record, now_us: i64, history: &mut History) {
+        let Record::TrackChanged {
+            epoch,
+            track,
+            change,
+        } = record
+        else {
+            return;
+        };
+        let stream = self.sequencer.timeline().get_stream(epoch).unwrap();
+        let definition = &stream.definition;
+        history.target_duration_us =
+            (history.target_duration_us).max(definition.target_duration_us() as i64);
+        let name = definition.tracks[usize::from(track)].name.clone();
+        let entries = history.timelines.entry((epoch, name.clone())).or_default();
+        let (header, part) = match change {
+            TrackChange::PartAdded { header, part, .. } => (header, Some(part)),
+            TrackChange::GapAdded { header, .. } => (Some(header), None),
+            _ => return,
+        };
+        let header = header.unwrap_or_else(|| entries.last().unwrap().header);
+        let section = (header.init).and_then(|id| stream.tracks[usize::from(track)].get_init(id));
+        entries.push(Entry {
+            time_us: now_us,
+            header,
+            media: part.map(|part| PublishedPart {
+                part,
+                section: section.cloned().unwrap_or_default(),
+                bytes: self.parts[&part.checksum].clone(),
+            }),
+        });
+        if self.is_traced {
+            let description = describe_entry(&name, entries.last().unwrap());
+            println!("{:9.6} {description}", now_us as f64 / 1e6);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! What each gateway has received, and which of it a correct system can be required to publish.
+
+use std::ops::Range;
+
+use livetier_gateway::core::FailureReason;
+
+use super::output::Output;
+use crate::{
+    encoder::{Content, Run, Track},
+    gateway::REORDER_TIMEOUT_US,
+    history::History,
+    media::{SECOND_US, SampleId},
+    scenario::{FaultKind, Scenario},
+};
+
+/// A gateway has this long to write what it has not confirmed, and to resume its calls.
+const REACTION_US: i64 = SECOND_US;
+/// A fragment is on time unless later media of its track has arrived this much earlier.
+const MAX_REORDERING_US: i64 = REORDER_TIMEOUT_US * 2 / 3;
+/// The same for later media of another track.
+const MAX_TRACK_LAG_US: i64 = 2 * SECOND_US;
+
+pub struct Input<'a> {
+    scenario: &'a Scenario,
+    /// By run and track.
+    pub tracks: Vec<Vec<TrackInput>>,
+}
+
+#[derive(Default)]
+pub struct TrackInput {
+    pub section: Vec<Receipt>,
+    /// By the index of the fragment, and then in the order of time.
+    pub fragments: Vec<Vec<Receipt>>,
+    /// Whether each fragment was on time at a connected gateway that had its section, and kept it,
+    /// and whether the same holds for the earlier fragments of its segment.
+    pub is_publishable: Vec<bool>,
+}
+
+/// One arrival of a whole section or fragment.
+#[derive(Clone, Copy, Debug)]
+pub struct Receipt {
+    pub gateway: usize,
+    pub time_us: i64,
+    pub confirmed_at_us: Option<i64>,
+    refusal: Option<FailureReason>,
+}
+
+impl<'a> Input<'a> {
+    pub fn new(scenario: &'a Scenario, history: &History, output: &Output) -> Self {
+        let create_track = |track: &Track| TrackInput {
+            fragments: vec![Vec::new(); track.fragments.len()],
+            ..TrackInput::default()
+        };
+        let runs = scenario.runs.iter();
+        let mut input = Self {
+            scenario,
+            tracks: Vec::from_iter(runs.map(|run| run.tracks.iter().map(create_track).collect())),
+        };
+        for arrival in &history.arrivals {
+            let upload = &scenario.uploads[arrival.upload];
+            let reply = history.replies.get(&arrival.upload);
+            let receipt = Receipt {
+                gateway: upload.gateway,
+                time_us: arrival.time_us,
+                confirmed_at_us: (reply.filter(|reply| reply.result.is_ok()))
+                    .map(|reply| reply.time_us),
+                refusal: reply.and_then(|reply| Some(reply.result.as_ref().err()?.reason)),
+            };
+            let track = &mut input.tracks[upload.run][upload.track.unwrap_or(0)];
+            match arrival.content {
+                Content::Section => track.section.push(receipt),
+                Content::Fragment(index) => track.fragments[index].push(receipt),
+                Content::Other => {}
+            }
+        }
+        for (run_index, run) in scenario.runs.iter().enumerate() {
+            for track_index in 0..run.tracks.len() {
+                let flags = input.find_publishable(run, track_index, output);
+                input.tracks[run_index][track_index].is_publishable = flags;
+            }
+        }
+        input
+    }
+
+    /// Returns the arrivals of the fragment that holds the sample `id`.
+    pub fn get_receipts(&self, id: SampleId) -> &[Receipt] {
+        let index = self.scenario.get_track(id).find_fragment(id.index);
+        &self.tracks[id.run][id.track].fragments[index]
+    }
+
+    pub fn is_publishable(&self, id: SampleId) -> bool {
+        let index = self.scenario.get_track(id).find_fragment(id.index);
+        let flags = &self.tracks[id.run][id.track].is_publishable;
+        flags.get(index) == Some(&true)
+    }
+
+    /// Lists the arrivals of all fragments of `run`.
+    pub fn list_receipts(&self, run: usize) -> impl Iterator<Item = &Receipt> {
+        (self.tracks[run].iter()).flat_map(|track| track.fragments.iter().flatten())
+    }
+
+    /// Returns when a gateway returned with a disk that precedes the confirmation of `receipt`.
+    pub fn find_disk_loss(&self, receipt: &Receipt) -> Option<i64> {
+        let confirmed_at_us = receipt.confirmed_at_us?;
+        let mut crashes = self.scenario.list_crashes(receipt.gateway);
+        crashes.find_map(|(times_us, backup_time_us)| {
+            ((backup_time_us?..=times_us.start).contains(&confirmed_at_us))
+                .then_some(times_us.start)
+        })
+    }
+
+    fn find_publishable(&self, run: &Run, track_index: usize, output: &Output) -> Vec<bool> {
+        let track = &run.tracks[track_index];
+        let input = &self.tracks[run.settings.id][track_index];
+        let deadlines_us = self.list_deadlines(run, track_index);
+        let get_record_time = |id: &SampleId| output.recorded_at_us[*id].unwrap_or(i64::MAX);
+        let first_record_us = track.samples.iter().map(get_record_time).min();
+        let has_section = |fragment: &Receipt| {
+            input.section.iter().any(|section| {
+                // The origins return the section of a named run.
+                let is_recorded =
+                    |time_us| run.settings.has_name && first_record_us < Some(time_us);
+                section.gateway == fragment.gateway
+                    && section.time_us <= fragment.time_us
+                    && !self.is_refused_as_ambiguous(section, run)
+                    && (self.find_loss(section))
+                        .is_none_or(|time_us| time_us > fragment.time_us || is_recorded(time_us))
+            })
+        };
+        let mut flags = Vec::<bool>::new();
+        for (index, fragment) in track.fragments.iter().enumerate() {
+            let samples = track.samples[fragment.samples.clone()].iter();
+            let recorded_at_us = samples.map(get_record_time).max().unwrap();
+            let is_usable = |receipt: &Receipt| {
+                receipt.time_us <= deadlines_us[index]
+                    && (self.find_loss(receipt)).is_none_or(|time_us| recorded_at_us < time_us)
+                    && self.is_connected(receipt)
+                    && has_section(receipt)
+                    && !self.is_refused_as_ambiguous(receipt, run)
+            };
+            let has_predecessors = index == 0
+                || flags[index - 1]
+                || track.fragments[index - 1].segment_number != fragment.segment_number;
+            flags.push(has_predecessors && input.fragments[index].iter().any(is_usable));
+        }
+        flags
+    }
+
+    /// Returns the time until which each fragment of a track is on time.
+    fn list_deadlines(&self, run: &Run, track_index: usize) -> Vec<i64> {
+        let settings = &run.settings;
+        let successors = (self.scenario.runs[settings.id + 1..].iter())
+            .filter(|other| other.settings.encoder == settings.encoder);
+        let receipts = successors.flat_map(|other| self.list_receipts(other.settings.id));
+        let restart_us = receipts.map(|receipt| receipt.time_us).min();
+        let fragments = &run.tracks[track_index].fragments;
+        let mut deadlines_us = vec![restart_us.unwrap_or(i64::MAX); fragments.len()];
+        for (index, other) in run.tracks.iter().enumerate() {
+            let timeout_us = match index == track_index {
+                true => MAX_REORDERING_US,
+                false => MAX_TRACK_LAG_US,
+            };
+            let receipts = &self.tracks[settings.id][index].fragments;
+            let mut later = other.fragments.iter().zip(receipts).rev().peekable();
+            let mut earliest_us = i64::MAX;
+            for (fragment, deadline_us) in fragments.iter().zip(&mut deadlines_us).rev() {
+                let start_us = run.tracks[track_index].samples[fragment.samples.start];
+                while let Some((_, receipts)) = later.next_if(|(later, _)| {
+                    other.samples[later.samples.start].capture_time_us > start_us.capture_time_us
+                }) {
+                    let time_us = receipts.first().map_or(i64::MAX, |first| first.time_us);
+                    earliest_us = earliest_us.min(time_us);
+                }
+                *deadline_us = earliest_us.saturating_add(timeout_us).min(*deadline_us);
+            }
+        }
+        deadlines_us
+    }
+
+    /// Returns the time of the crash after which the gateway need not have `receipt`.
+    fn find_loss(&self, receipt: &Receipt) -> Option<i64> {
+        let crashes = self.scenario.list_crashes(receipt.gateway);
+        let losses_us = crashes.filter_map(|(times_us, backup_time_us)| {
+            let disk_time_us = backup_time_us.unwrap_or(times_us.start);
+            let is_written = receipt
+                .confirmed_at_us
+                .is_some_and(|at_us| at_us < disk_time_us)
+                || (receipt.time_us + REACTION_US < disk_time_us
+                    && !self.is_paused(receipt.gateway, receipt.time_us..disk_time_us));
+            (receipt.time_us <= times_us.start && !is_written).then_some(times_us.start)
+        });
+        losses_us.min()
+    }
+
+    fn is_paused(&self, gateway: usize, interval_us: Range<i64>) -> bool {
+        let mut faults = self.scenario.faults.iter();
+        faults
+            .any(|fault| fault.kind == FaultKind::Pause { gateway } && fault.overlaps(&interval_us))
+    }
+
+    /// The only gateway of the only encoder counts as connected, since nothing can overtake it.
+    fn is_connected(&self, receipt: &Receipt) -> bool {
+        let interval_us = receipt.time_us - REACTION_US..receipt.time_us + REACTION_US;
+        let mut faults = self.scenario.faults.iter();
+        self.scenario.gateway_count == 1
+            || !faults.any(|fault| {
+                fault.get_gateway() == Some(receipt.gateway) && fault.overlaps(&interval_us)
+            })
+    }
+
+    /// A request without a run name may be refused while its gateway has another live run.
+    fn is_refused_as_ambiguous(&self, receipt: &Receipt, run: &Run) -> bool {
+        if receipt.refusal != Some(FailureReason::AmbiguousRun) || run.settings.has_name {
+            return false;
+        }
+        // A run expires after three target durations, and a request waits for one.
+        let target_duration_us = self.scenario.segment_us.max(2 * SECOND_US);
+        let interval_us =
+            receipt.time_us - 4 * target_duration_us..receipt.time_us + target_duration_us;
+        let mut others = (0..self.tracks.len()).filter(|other| *other != run.settings.id);
+        others.any(|other| {
+            let sections = self.tracks[other].iter().flat_map(|track| &track.section);
+            (self.list_receipts(other).chain(sections)).any(|other| {
+                other.gateway == receipt.gateway && interval_us.contains(&other.time_us)
+            })
+        })
+    }
+}

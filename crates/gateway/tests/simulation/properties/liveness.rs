@@ -1,0 +1,175 @@
+//! Properties 4 to 6: what can be published is published.
+
+use super::{Checker, Verdict, output::PublishedSample, require};
+use crate::{
+    encoder::{ENCODERS_END_US, Run},
+    history::OperationKind,
+    media::{SECOND_US, SampleId},
+    scenario::Topology,
+};
+
+impl Checker<'_> {
+    /// 4. With one encoder, everything that reaches a connected gateway on time is published.
+    pub(super) fn check_completeness(&self) -> Verdict<u64> {
+        if let Topology::UnlockedEncoders | Topology::LockedEncoders = self.scenario.topology {
+            return Ok(0);
+        }
+        let mut sample_count = 0;
+        for run in &self.scenario.runs {
+            let Some(end_us) = self.find_stream_end(run) else {
+                continue;
+            };
+            for &id in run.tracks.iter().flat_map(|track| &track.samples) {
+                let receipts = self.input.get_receipts(id);
+                if self.input.is_publishable(id) && receipts.last().unwrap().time_us < end_us {
+                    sample_count += 1;
+                    require!(
+                        self.output.published_at_us[id].is_some(),
+                        "4: on time and not published",
+                        "{id:?}, {receipts:?}"
+                    );
+                }
+            }
+        }
+        Ok(sample_count)
+    }
+
+    /// Returns the time before which media of `run` must have arrived to be owed to the viewers, or
+    /// `None` if a deletion may remove it unpublished, or the origins could not know of it.
+    fn find_stream_end(&self, run: &Run) -> Option<i64> {
+        let start_us = run.settings.capture_us.start + run.settings.input_delay_us;
+        let mut end_us = i64::MAX;
+        for operation in &self.history.operations {
+            match operation.kind {
+                OperationKind::Discontinuity => {}
+                OperationKind::End => end_us = end_us.min(operation.requested_at_us),
+                OperationKind::Delete if self.is_provably_later(run, operation.committed_at_us) => {
+                    end_us = i64::MAX;
+                }
+                OperationKind::Delete => return None,
+            }
+        }
+        let samples = run.tracks.iter().flat_map(|track| &track.samples);
+        let known_at_us = samples.flat_map(|id| self.output.recorded_at_us[*id]).min();
+        let is_known = end_us == i64::MAX || known_at_us.is_some_and(|time_us| time_us < end_us);
+        (is_known && start_us < end_us).then(|| end_us - self.get_clock_error_us())
+    }
+
+    /// Whether the gateways' clocks show that `run` began after `time_us`. A gateway that restarts
+    /// before it has had a reply knows only a lower bound for the start.
+    fn is_provably_later(&self, run: &Run, time_us: i64) -> bool {
+        let start_us = run.settings.capture_us.start + run.settings.input_delay_us;
+        let interval_us = start_us - SECOND_US..start_us + SECOND_US;
+        let mut faults = self.scenario.faults.iter();
+        start_us > time_us + self.get_clock_error_us()
+            && !faults.any(|fault| fault.delays_clock() && fault.overlaps(&interval_us))
+    }
+
+    /// 5. A switch skips under one segment of a reachable source, plus the difference of the delays.
+    pub(super) fn check_switches(&self) -> Verdict<u64> {
+        let mut switch_count = 0;
+        let pairs = (self.output.tracks.iter()).flat_map(|samples| samples.array_windows());
+        let get_encoder = |id: SampleId| self.scenario.runs[id.run].settings.encoder;
+        for [previous, first] in pairs {
+            if first.id.track != 0 || get_encoder(previous.id) == get_encoder(first.id) {
+                continue;
+            }
+            switch_count += 1;
+            let (last, end_us) = self.find_newest_sample(previous.id.run, first);
+            let delay_difference_us = self.get_delay_us(last) - self.get_delay_us(first.id);
+            let limit_us =
+                self.scenario.segment_us + delay_difference_us.max(0) + self.get_clock_error_us();
+            let earlier = &self.scenario.get_track(first.id).samples[..first.id.index];
+            let skipped = earlier.iter().rev().take_while(|id| {
+                id.capture_time_us >= end_us
+                    && self.input.is_publishable(**id)
+                    && self.output.published_at_us[**id].is_none()
+            });
+            let skipped_us =
+                (skipped.last()).map_or(0, |id| first.id.capture_time_us - id.capture_time_us);
+            require!(
+                skipped_us < limit_us,
+                "5: switch skips too much",
+                "{skipped_us} us before {first:?}, limit {limit_us} us, after {last:?}"
+            );
+        }
+        Ok(switch_count)
+    }
+
+    /// Returns the sample of `run` with the latest end that precedes `next` in any track, and that end.
+    fn find_newest_sample(&self, run: usize, next: &PublishedSample) -> (SampleId, i64) {
+        let samples = self.output.tracks.iter().flatten();
+        let earlier =
+            samples.filter(|sample| sample.id.run == run && sample.time_us <= next.time_us);
+        let ends = earlier.map(|PublishedSample { id, .. }| {
+            let duration_us = self.scenario.get_track(*id).get_sample_duration_us();
+            (*id, id.capture_time_us + duration_us)
+        });
+        ends.max_by_key(|(_, end_us)| *end_us).unwrap()
+    }
+
+    /// Returns the run's input delay, plus the delay of the request with the sample `id`.
+    fn get_delay_us(&self, id: SampleId) -> i64 {
+        let track = self.scenario.get_track(id);
+        let due_time_us = track.fragments[track.find_fragment(id.index)].due_time_us;
+        let input_delay_us = self.scenario.runs[id.run].settings.input_delay_us;
+        input_delay_us + self.input.get_receipts(id)[0].time_us - due_time_us
+    }
+
+    /// 6. Each track resumes within three target durations after the faults end, and from then on
+    /// it skips nothing and has no backlog.
+    pub(super) fn check_resumption(&self) -> Verdict<u64> {
+        let timeout_us = 3 * self
+            .history
+            .target_duration_us
+            .max(self.scenario.segment_us);
+        let operations = self.history.operations.iter();
+        let faults_end_us = (operations.map(|operation| operation.committed_at_us))
+            .fold(self.scenario.get_faults_end_us(), i64::max);
+        let deadline_us = faults_end_us + timeout_us;
+        let is_live = |run: &&Run| {
+            let samples = run.tracks.iter().flat_map(|track| &track.samples);
+            let mut later = samples.filter(|id| {
+                id.capture_time_us > faults_end_us + self.scenario.segment_us + SECOND_US
+            });
+            run.is_final()
+                && self.find_stream_end(run) > Some(ENCODERS_END_US)
+                && later.all(|id| self.input.is_publishable(*id))
+        };
+        let Some(run) = self.scenario.runs.iter().find(is_live) else {
+            return Ok(0);
+        };
+        for track_index in 0..run.tracks.len() {
+            let samples = self.output.tracks.iter().flatten();
+            let samples = samples.filter(|sample| sample.id.track == track_index);
+            let samples = Vec::from_iter(samples.filter(|sample| sample.time_us > faults_end_us));
+            let resumed_at_us = samples.iter().map(|sample| sample.time_us).min();
+            require!(
+                resumed_at_us.is_some_and(|time_us| time_us <= deadline_us),
+                "6: not resumed",
+                "track {track_index} resumes at {resumed_at_us:?}, and the faults end at {faults_end_us}"
+            );
+            let mut covered_us = deadline_us;
+            for sample in samples {
+                let (id, track) = (sample.id, self.scenario.get_track(sample.id));
+                if id.capture_time_us <= covered_us + 1 {
+                    covered_us =
+                        covered_us.max(id.capture_time_us + track.get_sample_duration_us());
+                }
+                let arrived_at_us = self.input.get_receipts(id)[0].time_us;
+                require!(
+                    sample.time_us
+                        <= deadline_us.max(arrived_at_us + self.scenario.segment_us + SECOND_US),
+                    "6: lasting backlog",
+                    "{sample:?} arrived at {arrived_at_us}, and the faults end at {faults_end_us}"
+                );
+            }
+            require!(
+                covered_us >= ENCODERS_END_US - SECOND_US / 5,
+                "6: skip after the faults",
+                "track {track_index} skips at capture time {covered_us}, and the faults end at {faults_end_us}"
+            );
+        }
+        Ok(1)
+    }
+}

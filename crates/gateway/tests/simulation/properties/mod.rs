@@ -1,0 +1,98 @@
+//! Judges a history. It knows the scenario, and nothing of the state of the code under test.
+
+mod input;
+mod liveness;
+mod output;
+mod safety;
+
+use input::Input;
+use output::Output;
+
+use crate::{history::History, scenario::Scenario};
+
+/// A broken property.
+#[derive(Debug)]
+pub struct Violation {
+    /// The property's number, and the kind of the violation.
+    pub kind: &'static str,
+    pub message: String,
+}
+
+/// Counts what the checks have judged, which shows that none passes for lack of cases.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Coverage {
+    pub confirmed_samples: u64,
+    pub published_samples: u64,
+    pub required_samples: u64,
+    pub switches: u64,
+    pub resumptions: u64,
+}
+
+type Verdict<T = ()> = Result<T, Violation>;
+
+struct Checker<'a> {
+    scenario: &'a Scenario,
+    history: &'a History,
+    input: Input<'a>,
+    output: Output,
+}
+
+macro_rules! require {
+    ($condition:expr, $kind:expr, $($argument:tt)*) => {
+        let is_met: bool = $condition;
+        if !is_met {
+            return Err($crate::properties::Violation {
+                kind: $kind,
+                message: format!($($argument)*),
+            });
+        }
+    };
+}
+use require;
+
+pub fn check_history(scenario: &Scenario, history: &History) -> Verdict<Coverage> {
+    require!(
+        history.errors.is_empty(),
+        "0: error",
+        "{}",
+        history.errors[0]
+    );
+    require!(
+        history.unanswered_uploads.is_empty(),
+        "0: unanswered request",
+        "uploads {:?}",
+        history.unanswered_uploads
+    );
+    let output = Output::decode(scenario, history)?;
+    let checker = Checker {
+        scenario,
+        history,
+        input: Input::new(scenario, history, &output),
+        output,
+    };
+    let mut coverage = Coverage {
+        confirmed_samples: checker.check_retrieval()?,
+        published_samples: checker.check_decoding()?,
+        ..Coverage::default()
+    };
+    checker.check_order()?;
+    checker.check_deletions()?;
+    if !scenario.has_random_planner {
+        checker.check_order_of_runs()?;
+        checker.check_declarations()?;
+        coverage.required_samples = checker.check_completeness()?;
+        coverage.switches = checker.check_switches()?;
+        coverage.resumptions = checker.check_resumption()?;
+    }
+    Ok(coverage)
+}
+
+impl std::ops::AddAssign for Coverage {
+    fn add_assign(&mut self, other: Self) {
+        self.confirmed_samples += other.confirmed_samples;
+        self.published_samples += other.published_samples;
+        self.required_samples += other.required_samples;
+        self.switches += other.switches;
+        self.resumptions += other.resumptions;
+    }
+}

@@ -1,0 +1,172 @@
+//! Decodes the published and the recorded parts into samples.
+
+use bytes::Bytes;
+use livetier_cmaf::{Fragment, InitSection};
+use livetier_timeline::SegmentHeader;
+
+use super::{Verdict, Violation, require};
+use crate::{
+    history::{Entry, History},
+    media::SampleId,
+    scenario::Scenario,
+};
+
+/// A value for each sample, by run, track and index.
+pub struct SampleTable<T>(Vec<Vec<Vec<T>>>);
+
+pub struct Output {
+    /// The tracks of each epoch of the stream.
+    pub tracks: Vec<Vec<PublishedSample>>,
+    pub published_at_us: SampleTable<Option<i64>>,
+    /// When a recording first had the sample.
+    pub recorded_at_us: SampleTable<Option<i64>>,
+    /// Whether a recording has the sample at the end.
+    pub is_retrievable: SampleTable<bool>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PublishedSample {
+    pub id: SampleId,
+    pub time_us: i64,
+    pub header: SegmentHeader,
+    pub starts_part: bool,
+    pub follows_gap: bool,
+}
+
+impl Output {
+    pub fn decode(scenario: &Scenario, history: &History) -> Verdict<Self> {
+        let mut output = Self {
+            tracks: Vec::new(),
+            published_at_us: SampleTable::new(scenario),
+            recorded_at_us: SampleTable::new(scenario),
+            is_retrievable: SampleTable::new(scenario),
+        };
+        let mut decoder = Decoder {
+            scenario,
+            section: None,
+        };
+        for entries in history.timelines.values() {
+            let samples = decoder.decode_track(entries)?;
+            for sample in &samples {
+                let previous = output.published_at_us[sample.id].replace(sample.time_us);
+                require!(previous.is_none(), "3: published twice", "{sample:?}");
+            }
+            output.tracks.push(samples);
+        }
+        let kind = "1: recorded with another section";
+        for part in &history.appends {
+            for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
+                output.recorded_at_us[id].get_or_insert(part.time_us);
+            }
+        }
+        for part in &history.recordings {
+            for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
+                output.is_retrievable[id] = true;
+            }
+        }
+        Ok(output)
+    }
+}
+
+struct Decoder<'a> {
+    scenario: &'a Scenario,
+    /// The section of the previous part.
+    section: Option<InitSection>,
+}
+
+impl Decoder<'_> {
+    fn decode_track(&mut self, entries: &[Entry]) -> Verdict<Vec<PublishedSample>> {
+        let (mut samples, mut follows_gap) = (Vec::new(), false);
+        for entry in entries {
+            let Some(media) = &entry.media else {
+                follows_gap = true;
+                continue;
+            };
+            let kind = "2: published with another section";
+            let ids = self.decode_part(&media.section, &media.bytes, kind)?;
+            require!(
+                ids[0].is_key_frame || !media.part.independent,
+                "2: declared independent",
+                "{:?}",
+                ids[0]
+            );
+            let track = self.scenario.get_track(ids[0]);
+            let duration_us = ids.len() as i64 * track.sample_ticks * 1_000_000 / track.timescale;
+            require!(
+                duration_us.abs_diff(media.part.duration_us.into()) <= 1,
+                "2: wrong duration",
+                "{:?} for {} samples from {:?}",
+                media.part,
+                ids.len(),
+                ids[0]
+            );
+            let ids = ids.into_iter().enumerate();
+            samples.extend(ids.map(|(index, id)| PublishedSample {
+                id,
+                time_us: entry.time_us,
+                header: entry.header,
+                starts_part: index == 0,
+                follows_gap: follows_gap && index == 0,
+            }));
+            follows_gap = false;
+        }
+        Ok(samples)
+    }
+
+    /// Fails with `kind` unless `section` is that of each sample.
+    fn decode_part(
+        &mut self,
+        section: &Bytes,
+        bytes: &Bytes,
+        kind: &'static str,
+    ) -> Verdict<Vec<SampleId>> {
+        let create_violation = |error| Violation {
+            kind: "2: unreadable part",
+            message: format!("{error}"),
+        };
+        let init = match self.section.take().filter(|init| init.bytes == section) {
+            Some(init) => init,
+            None => InitSection::parse(section).map_err(create_violation)?,
+        };
+        let fragments = Fragment::parse_all(bytes, self.section.insert(init));
+        let mut ids = Vec::new();
+        for sample in (fragments.map_err(create_violation)?.iter()).flat_map(|item| &item.samples) {
+            let id = SampleId::decode(&sample.data).expect("the gateway keeps a sample's bytes");
+            let track = self.scenario.get_track(id);
+            require!(track.section == section, kind, "{id:?}");
+            require!(
+                sample.decode_time == track.first_ticks + id.index as i64 * track.sample_ticks
+                    && sample.is_independent == id.is_key_frame
+                    && track.samples[id.index] == id,
+                "2: altered sample",
+                "{id:?} is {sample:?}"
+            );
+            ids.push(id);
+        }
+        Ok(ids)
+    }
+}
+
+impl<T: Clone + Default> SampleTable<T> {
+    fn new(scenario: &Scenario) -> Self {
+        let runs = scenario.runs.iter().map(|run| {
+            let tracks = run.tracks.iter();
+            Vec::from_iter(tracks.map(|track| vec![T::default(); track.samples.len()]))
+        });
+        Self(runs.collect())
+    }
+}
+
+impl<T> std::ops::Index<SampleId> for SampleTable<T> {
+    type Output = T;
+
+    fn index(&self, id: SampleId) -> &T {
+        &self.0[id.run][id.track][id.index]
+    }
+}
+
+impl<T> std::ops::IndexMut<SampleId> for SampleTable<T> {
+    fn index_mut(&mut self, id: SampleId) -> &mut T {
+        &mut self.0[id.run][id.track][id.index]
+    }
+}

@@ -1,0 +1,197 @@
+//! Properties 1 to 3: nothing confirmed is lost, and nothing wrong is published.
+
+use super::{Checker, Verdict, output::PublishedSample, require};
+use crate::{history::OperationKind, media::SampleId};
+
+impl Checker<'_> {
+    /// 1. Every confirmed sample is retrievable, unless it was deleted or lost its only disk.
+    pub(super) fn check_retrieval(&self) -> Verdict<u64> {
+        let deleted_at_us = self.list_commit_times(OperationKind::Delete).max();
+        let mut sample_count = 0;
+        for id in self.scenario.list_samples() {
+            let recorded_at_us = self.output.recorded_at_us[id];
+            let is_deleted = |time_us| Some(time_us) <= deleted_at_us;
+            if recorded_at_us.is_some_and(is_deleted) {
+                continue;
+            }
+            require!(
+                self.output.is_retrievable[id] || recorded_at_us.is_none(),
+                "1: removed from its recording",
+                "{id:?}"
+            );
+            let confirmation = self.input.get_receipts(id).iter().find(|receipt| {
+                (receipt.confirmed_at_us).is_some_and(|time_us| !is_deleted(time_us))
+                    && self.input.find_disk_loss(receipt).is_none()
+            });
+            if let Some(receipt) = confirmation {
+                sample_count += 1;
+                require!(
+                    self.output.is_retrievable[id] || self.has_retrievable_copy(id),
+                    "1: confirmed and not retrievable",
+                    "{id:?}, {receipt:?}"
+                );
+            }
+        }
+        Ok(sample_count)
+    }
+
+    /// Of locked encoders that share one fixed URL, the first copy of a sample counts.
+    fn has_retrievable_copy(&self, id: SampleId) -> bool {
+        let settings = &self.scenario.runs[id.run].settings;
+        let runs = self.scenario.runs.iter();
+        let mut copies = runs
+            .filter(|run| run.settings.gateways == settings.gateways)
+            .flat_map(|run| &run.tracks[id.track].samples)
+            .filter(|copy| copy.capture_time_us == id.capture_time_us);
+        settings.is_locked
+            && !settings.has_name
+            && copies.any(|copy| self.output.recorded_at_us[*copy].is_some())
+    }
+
+    /// 2. Every published sample has an unbroken chain from its key frame. Its section is checked
+    /// when it is decoded.
+    pub(super) fn check_decoding(&self) -> Verdict<u64> {
+        for samples in &self.output.tracks {
+            for (index, sample) in samples.iter().enumerate() {
+                let previous = index.checked_sub(1).map(|index| &samples[index]);
+                let is_chained = previous.is_some_and(|previous| {
+                    is_successor(previous.id, sample.id) && !is_after_break(previous, sample)
+                });
+                require!(
+                    sample.id.is_key_frame || is_chained,
+                    "2: broken chain",
+                    "{sample:?} follows {previous:?}"
+                );
+            }
+        }
+        Ok(self.output.tracks.iter().map(Vec::len).sum::<usize>() as u64)
+    }
+
+    /// 3. No track publishes the samples of a run out of order. Duplicates are found in decoding.
+    pub(super) fn check_order(&self) -> Verdict {
+        for samples in &self.output.tracks {
+            let mut newest = std::collections::BTreeMap::new();
+            for sample in samples {
+                let previous = newest.insert((sample.id.run, sample.id.track), sample.id.index);
+                require!(
+                    previous < Some(sample.id.index),
+                    "3: out of order",
+                    "{sample:?} follows index {previous:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// 3. After a deletion, no run is published of which a gateway had confirmed media or the
+    /// origins had a part, and no sample that had reached a gateway.
+    pub(super) fn check_deletions(&self) -> Verdict {
+        for deleted_at_us in self.list_commit_times(OperationKind::Delete) {
+            let is_before =
+                |time_us: Option<i64>| time_us.is_some_and(|time_us| time_us < deleted_at_us);
+            let mut is_deleted_run = vec![false; self.scenario.runs.len()];
+            for id in self.scenario.list_samples() {
+                is_deleted_run[id.run] |= is_before(self.output.recorded_at_us[id])
+                    || self.input.get_receipts(id).iter().any(|receipt| {
+                        is_before(receipt.confirmed_at_us)
+                            && self.input.find_disk_loss(receipt).is_none()
+                    });
+            }
+            for sample in self.output.tracks.iter().flatten() {
+                if sample.time_us > deleted_at_us {
+                    let receipts = self.input.get_receipts(sample.id);
+                    require!(
+                        receipts
+                            .iter()
+                            .any(|receipt| receipt.time_us >= deleted_at_us),
+                        "3: sample published after its deletion",
+                        "{sample:?}, deleted at {deleted_at_us}"
+                    );
+                    require!(
+                        !is_deleted_run[sample.id.run],
+                        "3: run published after its deletion",
+                        "{sample:?}, deleted at {deleted_at_us}"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// 3. Locked runs follow each other by capture time. For others, only the order of arrival can
+    /// be observed, so a switch goes back by no more than the difference between their delays.
+    pub(super) fn check_order_of_runs(&self) -> Verdict {
+        let pairs = (self.output.tracks.iter()).flat_map(|samples| samples.array_windows());
+        for [previous, sample] in pairs.filter(|[left, right]| left.id.run != right.id.run) {
+            if sample.id.capture_time_us > previous.id.capture_time_us {
+                continue;
+            }
+            require!(
+                !self.scenario.runs[sample.id.run].settings.is_locked,
+                "3: locked runs overlap",
+                "{sample:?} follows {previous:?}"
+            );
+            let earlier_us = self.input.get_receipts(previous.id)[0].time_us;
+            let later_us = self.get_part_arrival_us(sample);
+            require!(
+                later_us + self.get_clock_error_us() >= earlier_us,
+                "3: runs out of order",
+                "{sample:?} arrived at {later_us}, and follows {previous:?}, which arrived at {earlier_us}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Audio follows its run's video, so a part counts as arrived when the latest track's has.
+    fn get_part_arrival_us(&self, first: &PublishedSample) -> i64 {
+        let samples = self.output.tracks.iter().flat_map(|samples| {
+            let index = samples.partition_point(|sample| sample.header.msn < first.header.msn);
+            let rest = samples[index..].iter().enumerate();
+            rest.take_while(|(index, sample)| *index == 0 || !sample.starts_part)
+        });
+        let samples = samples.filter(|(_, sample)| sample.id.run == first.id.run);
+        let receipts = samples.flat_map(|(_, sample)| self.input.get_receipts(sample.id));
+        receipts.map(|receipt| receipt.time_us).max().unwrap()
+    }
+
+    /// A gateway's cluster clock trails the origins' by the time that a reply takes.
+    pub(super) fn get_clock_error_us(&self) -> i64 {
+        self.scenario.max_latency_us
+    }
+
+    /// A playlist declares each skip: with a gap, or with a discontinuity, which every change
+    /// between unlocked runs needs.
+    pub(super) fn check_declarations(&self) -> Verdict {
+        let pairs = (self.output.tracks.iter()).flat_map(|samples| samples.array_windows());
+        for [previous, sample] in pairs.filter(|[left, right]| !is_successor(left.id, right.id)) {
+            let track = self.scenario.get_track(sample.id);
+            let is_same_timeline = previous.id.run == sample.id.run
+                || self.scenario.runs[sample.id.run].settings.is_locked;
+            let step_us = sample.id.capture_time_us - previous.id.capture_time_us;
+            let is_continuous = step_us.abs_diff(track.get_sample_duration_us()) <= 1;
+            require!(
+                previous.header.discontinuity_sequence < sample.header.discontinuity_sequence
+                    || is_same_timeline && (is_continuous || sample.follows_gap),
+                "2: undeclared skip",
+                "{sample:?} follows {previous:?}"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_commit_times(&self, kind: OperationKind) -> impl Iterator<Item = i64> {
+        let operations = self.history.operations.iter();
+        (operations.filter(move |operation| operation.kind == kind))
+            .map(|operation| operation.committed_at_us)
+    }
+}
+
+fn is_successor(previous: SampleId, id: SampleId) -> bool {
+    (previous.run, previous.track, previous.index + 1) == (id.run, id.track, id.index)
+}
+
+/// A player resets its decoder at a discontinuity and at a gap.
+fn is_after_break(previous: &PublishedSample, sample: &PublishedSample) -> bool {
+    sample.follows_gap
+        || previous.header.discontinuity_sequence != sample.header.discontinuity_sequence
+}

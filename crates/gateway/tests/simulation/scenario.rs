@@ -1,0 +1,467 @@
+//! Draws the encoders and the faults of one simulation from its seed.
+
+use std::ops::Range;
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use crate::{
+    encoder::{Content, Delivery, ENCODERS_END_US, Run, RunSettings, Track, Upload},
+    history::OperationKind,
+    media::{SECOND_US, SampleId},
+};
+
+/// No fault begins or lasts after this time.
+const FAULTS_END_US: i64 = 20 * SECOND_US;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topology {
+    OneEncoder,
+    OneEncoderOnTwoGateways,
+    UnlockedEncoders,
+    LockedEncoders,
+}
+
+/// Something that happens to a node during `interval_us`, or at its start.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub interval_us: Range<i64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FaultKind {
+    /// With `backup_time_us`, the gateway returns with the disk that it had at that time.
+    Crash {
+        gateway: usize,
+        backup_time_us: Option<i64>,
+    },
+    Pause {
+        gateway: usize,
+    },
+    /// Separates the gateway from the origins. With `loses_only_replies`, its requests arrive.
+    Partition {
+        gateway: usize,
+        loses_only_replies: bool,
+    },
+    /// The origins have no quorum.
+    Outage,
+    /// Attempts of earlier requests and a deposed leader's proposals commit late, and again.
+    DelayedProposals,
+    /// Shifts the origins' wall clock. A gateway's core has none.
+    ClockJump {
+        offset_us: i64,
+        restarts_origin: bool,
+    },
+    Operation(OperationKind),
+}
+
+pub struct Scenario {
+    pub topology: Topology,
+    pub has_run_names: bool,
+    pub has_random_planner: bool,
+    pub gateway_count: usize,
+    pub segment_us: i64,
+    /// The longest time that a message between a gateway and the origins takes without a fault.
+    pub max_latency_us: i64,
+    pub runs: Vec<Run>,
+    pub uploads: Vec<Upload>,
+    pub faults: Vec<Fault>,
+    /// The faults that have been applied to `uploads`, for the report of a failure.
+    pub upload_faults: Vec<(Range<i64>, String)>,
+}
+
+impl Scenario {
+    pub fn generate(seed: u64, has_run_names: bool) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let topology = choose_value(
+            &mut random,
+            [
+                Topology::OneEncoder,
+                Topology::OneEncoderOnTwoGateways,
+                Topology::UnlockedEncoders,
+                Topology::LockedEncoders,
+            ],
+        );
+        let scenario = Self {
+            topology,
+            has_run_names,
+            has_random_planner: random.random_bool(0.2),
+            gateway_count: match topology {
+                Topology::OneEncoder => 1,
+                Topology::OneEncoderOnTwoGateways => 2,
+                _ => choose_value(&mut random, [1, 2, 2]),
+            },
+            segment_us: choose_value(&mut random, [SECOND_US, 2 * SECOND_US, 2 * SECOND_US]),
+            max_latency_us: choose_value(&mut random, [2_000, 10_000, 80_000]),
+            runs: Vec::new(),
+            uploads: Vec::new(),
+            faults: Vec::new(),
+            upload_faults: Vec::new(),
+        };
+        let mut generator = Generator { random, scenario };
+        generator.add_runs();
+        generator.add_node_faults();
+        generator.add_uploads();
+        generator.add_upload_faults();
+        generator.scenario
+    }
+
+    pub fn describe(&self) -> String {
+        let runs = self.runs.iter().map(|run| format!("{:?}", run.settings));
+        let faults = self.faults.iter().map(|fault| format!("{fault:?}"));
+        let upload_faults = (self.upload_faults.iter())
+            .map(|(interval_us, description)| format!("{interval_us:?}: {description}"));
+        let lines = Vec::from_iter(runs.chain(faults).chain(upload_faults));
+        format!(
+            "{:?}, has_random_planner: {}, max_latency_us: {}\n{}",
+            self.topology,
+            self.has_random_planner,
+            self.max_latency_us,
+            lines.join("\n")
+        )
+    }
+
+    /// Returns when the last fault ends. The start and the stop of a run count as faults.
+    pub fn get_faults_end_us(&self) -> i64 {
+        let node_times_us = self.faults.iter().map(|fault| fault.interval_us.end);
+        // A lost or cut request leaves a hole up to the end of its segment.
+        let upload_times_us = (self.upload_faults.iter())
+            .map(|(times_us, _)| times_us.end.max(times_us.start + self.segment_us));
+        let run_times_us = self.runs.iter().map(|run| match run.is_final() {
+            true => run.tracks[0].fragments[0].due_time_us,
+            false => run.get_stop_time_us(),
+        });
+        (node_times_us
+            .chain(upload_times_us)
+            .chain(run_times_us)
+            .max())
+        .unwrap()
+    }
+
+    pub fn count_faults(&self) -> usize {
+        self.faults.len()
+            + self.upload_faults.len()
+            + self.runs.len()
+            + usize::from(self.has_random_planner)
+    }
+
+    pub fn get_track(&self, id: SampleId) -> &Track {
+        &self.runs[id.run].tracks[id.track]
+    }
+
+    /// Lists the samples that the encoders have sent.
+    pub fn list_samples(&self) -> impl Iterator<Item = SampleId> {
+        let tracks = self.runs.iter().flat_map(|run| &run.tracks);
+        tracks.flat_map(|track| track.samples.iter().copied())
+    }
+
+    /// Lists the intervals during which `gateway` has no process, each with its backup's time.
+    pub fn list_crashes(&self, gateway: usize) -> impl Iterator<Item = (Range<i64>, Option<i64>)> {
+        self.faults
+            .iter()
+            .filter_map(move |fault| match fault.kind {
+                FaultKind::Crash { backup_time_us, .. } if fault.get_gateway() == Some(gateway) => {
+                    Some((fault.interval_us.clone(), backup_time_us))
+                }
+                _ => None,
+            })
+    }
+}
+
+struct Generator {
+    random: SmallRng,
+    scenario: Scenario,
+}
+
+impl Generator {
+    fn add_runs(&mut self) {
+        let (random, scenario) = (&mut self.random, &self.scenario);
+        let topology = scenario.topology;
+        let delivery = choose_value(
+            random,
+            [
+                Delivery::ChunkedSegments,
+                Delivery::ChunkedSegments,
+                Delivery::WholeSegments,
+                Delivery::LongRequest,
+            ],
+        );
+        let video_track_count = choose_value(random, [0, 1, 1, 1, 1, 2]);
+        let template = RunSettings {
+            id: 0,
+            encoder: 0,
+            gateways: Vec::from_iter(0..scenario.gateway_count),
+            has_name: scenario.has_run_names,
+            capture_us: 0..0,
+            finishes_requests: true,
+            input_delay_us: 0,
+            is_locked: match topology {
+                Topology::LockedEncoders => true,
+                Topology::UnlockedEncoders => false,
+                _ => random.random_bool(0.2),
+            },
+            video_track_count,
+            has_audio: video_track_count == 0 || random.random_bool(0.8),
+            section_variant: 0,
+            frames_per_s: choose_value(random, [10, 25, 30]),
+            segment_us: scenario.segment_us,
+            key_frames_per_segment: choose_value(random, [1, 1, 1, 2]),
+            fragment_us: choose_value(
+                random,
+                [
+                    1,
+                    100_000,
+                    200_000,
+                    333_000,
+                    333_000,
+                    333_000,
+                    500_000,
+                    2 * SECOND_US,
+                ],
+            ),
+            delivery,
+            has_styp: random.random_bool(0.5),
+            has_manifest: delivery != Delivery::LongRequest && random.random_bool(0.7),
+        };
+        if let Topology::OneEncoder | Topology::OneEncoderOnTwoGateways = topology {
+            return self.add_encoder(template, false);
+        }
+        for encoder in 0..2 {
+            let settings = RunSettings {
+                encoder,
+                gateways: vec![encoder % self.scenario.gateway_count],
+                ..template.clone()
+            };
+            let may_stop = encoder == 0;
+            self.add_encoder(settings, may_stop);
+        }
+    }
+
+    /// Adds the runs of one encoder. With `may_stop`, the last one may end during the faults.
+    fn add_encoder(&mut self, mut settings: RunSettings, may_stop: bool) {
+        let random = &mut self.random;
+        let max_delay_us = choose_value(random, [50_000, 300_000, 1_500_000]);
+        settings.input_delay_us = random.random_range(1000..max_delay_us);
+        let mut start_us = random.random_range(0..3 * SECOND_US);
+        let stops = may_stop && random.random_bool(0.4);
+        for remaining_restarts in (0..=choose_value(random, [0, 0, 1, 1, 2])).rev() {
+            let latest_end_us = FAULTS_END_US - 2 * SECOND_US;
+            let is_last = start_us >= latest_end_us - SECOND_US || remaining_restarts == 0;
+            let end_us = if is_last && (!stops || start_us >= latest_end_us - SECOND_US) {
+                ENCODERS_END_US
+            } else {
+                random.random_range(start_us + SECOND_US / 2..latest_end_us)
+            };
+            settings.id = self.scenario.runs.len();
+            settings.capture_us = start_us..end_us;
+            settings.finishes_requests = end_us == ENCODERS_END_US || random.random_bool(0.3);
+            settings.section_variant = choose_value(random, [0, settings.id as u32]);
+            self.scenario.runs.push(Run::new(settings.clone()));
+            if is_last {
+                return;
+            }
+            let max_pause_us = choose_value(random, [300_000, 2 * SECOND_US, 10 * SECOND_US]);
+            start_us = latest_end_us.min(end_us + random.random_range(20_000..max_pause_us));
+        }
+    }
+
+    fn add_node_faults(&mut self) {
+        // Each scenario draws from a few kinds, so that one kind also occurs often and alone.
+        let kinds = Vec::from_iter((0..3).map(|_| self.random.random_range(0..12)));
+        for _ in 0..choose_value(&mut self.random, [0, 1, 1, 2, 3, 5]) {
+            let interval_us = self.draw_interval();
+            let random = &mut self.random;
+            let gateway = random.random_range(0..self.scenario.gateway_count);
+            let kind = match kinds.choose(random).unwrap() {
+                0 | 1 => FaultKind::Crash {
+                    gateway,
+                    backup_time_us: None,
+                },
+                2 => FaultKind::Crash {
+                    gateway,
+                    backup_time_us: Some(
+                        random.random_range(-SECOND_US..=interval_us.start).max(0),
+                    ),
+                },
+                3 => FaultKind::Pause { gateway },
+                4 | 5 => FaultKind::Partition {
+                    gateway,
+                    loses_only_replies: random.random_bool(0.3),
+                },
+                6 => FaultKind::Outage,
+                7 => FaultKind::DelayedProposals,
+                8 => FaultKind::ClockJump {
+                    restarts_origin: random.random_bool(0.5),
+                    offset_us: choose_value(random, [-3600, -5, 5, 3600]) * SECOND_US,
+                },
+                9 => FaultKind::Operation(OperationKind::Discontinuity),
+                10 => FaultKind::Operation(OperationKind::Delete),
+                _ => FaultKind::Operation(OperationKind::End),
+            };
+            let fault = Fault { kind, interval_us };
+            if !(self.scenario.faults.iter()).any(|other| other.excludes_fault(&fault)) {
+                self.scenario.faults.push(fault);
+            }
+        }
+    }
+
+    /// Half of the encoders repeat the requests that a gateway's downtime has failed.
+    fn add_uploads(&mut self) {
+        let repeats_failures = self.random.random_bool(0.5);
+        let scenario = &mut self.scenario;
+        for run in &scenario.runs {
+            for &gateway in &run.settings.gateways {
+                let downtimes = Vec::from_iter(scenario.list_crashes(gateway).map(|crash| crash.0));
+                let restart_times_us = Vec::from_iter(downtimes.iter().map(|times| times.end));
+                for upload in run.list_uploads(gateway, &restart_times_us) {
+                    let (start_us, end_us) = (upload.get_start_time_us(), upload.get_end_time_us());
+                    let downtime = (downtimes.iter())
+                        .find(|times| times.start <= end_us && start_us < times.end);
+                    if let Some(downtime) = downtime
+                        && repeats_failures
+                        && run.settings.delivery != Delivery::LongRequest
+                        && downtime.end < run.get_stop_time_us()
+                    {
+                        let mut copy = upload.clone();
+                        copy.hold_chunks(&(0..downtime.end + 1000));
+                        scenario.uploads.push(copy);
+                    }
+                    scenario.uploads.push(upload);
+                }
+            }
+        }
+    }
+
+    fn add_upload_faults(&mut self) {
+        let kinds = Vec::from_iter((0..2).map(|_| self.random.random_range(0..6)));
+        for _ in 0..choose_value(&mut self.random, [0, 0, 1, 2, 3, 6]) {
+            let interval_us = self.draw_interval();
+            let time_us = interval_us.start;
+            let (random, uploads) = (&mut self.random, &mut self.scenario.uploads);
+            let is_current = |upload: &Upload| {
+                upload.get_start_time_us() <= time_us
+                    && time_us <= upload.get_end_time_us() + self.scenario.segment_us
+            };
+            let indices = Vec::from_iter((0..uploads.len()).filter(|&i| is_current(&uploads[i])));
+            let Some(&index) = indices.choose(random) else {
+                continue;
+            };
+            let original = uploads[index].clone();
+            let is_long = original.get_end_time_us() - original.get_start_time_us()
+                > self.scenario.segment_us;
+            let action = match kinds.choose(random).unwrap() {
+                0 if !is_long => {
+                    uploads[index].hold_chunks(&(0..interval_us.end));
+                    "is delayed"
+                }
+                1 if !is_long => {
+                    uploads.push(original.clone());
+                    uploads
+                        .last_mut()
+                        .unwrap()
+                        .hold_chunks(&(0..interval_us.end));
+                    "is repeated"
+                }
+                2 if !is_long => {
+                    uploads.remove(index);
+                    "is lost"
+                }
+                3 if !is_long => {
+                    cut_upload(&mut uploads[index], random);
+                    if random.random_bool(0.5) {
+                        uploads.push(original.clone());
+                        uploads
+                            .last_mut()
+                            .unwrap()
+                            .hold_chunks(&(0..interval_us.end));
+                        "is cut and repeated"
+                    } else {
+                        "is cut"
+                    }
+                }
+                4 => {
+                    let link = (original.run, original.gateway);
+                    for upload in uploads.iter_mut() {
+                        if (upload.run, upload.gateway) == link {
+                            upload.hold_chunks(&interval_us);
+                        }
+                    }
+                    "and all others of its link arrive in a burst"
+                }
+                _ => {
+                    uploads[index].hold_chunks(&interval_us);
+                    "stalls"
+                }
+            };
+            let description = format!(
+                "{} of run {} to gateway {} {action}",
+                original.path, original.run, original.gateway
+            );
+            (self.scenario.upload_faults).push((interval_us, description));
+        }
+    }
+
+    fn draw_interval(&mut self) -> Range<i64> {
+        let random = &mut self.random;
+        let max_duration_us = choose_value(random, [300_000, 3 * SECOND_US, 10 * SECOND_US]);
+        let duration_us = random.random_range(10_000..max_duration_us);
+        let start_us = random.random_range(0..FAULTS_END_US - duration_us);
+        start_us..start_us + duration_us
+    }
+}
+
+impl Fault {
+    pub fn get_gateway(&self) -> Option<usize> {
+        match self.kind {
+            FaultKind::Crash { gateway, .. }
+            | FaultKind::Pause { gateway }
+            | FaultKind::Partition { gateway, .. } => Some(gateway),
+            _ => None,
+        }
+    }
+
+    /// Whether a gateway's cluster clock can trail that of the origins because of this fault.
+    pub fn delays_clock(&self) -> bool {
+        matches!(
+            self.kind,
+            FaultKind::Crash { .. }
+                | FaultKind::ClockJump {
+                    restarts_origin: true,
+                    ..
+                }
+        )
+    }
+
+    pub fn overlaps(&self, interval_us: &Range<i64>) -> bool {
+        self.interval_us.start <= interval_us.end && interval_us.start <= self.interval_us.end
+    }
+
+    /// A process cannot crash or pause while it is down or paused.
+    fn excludes_fault(&self, other: &Self) -> bool {
+        let stops_process = |fault: &Self| {
+            matches!(
+                fault.kind,
+                FaultKind::Crash { .. } | FaultKind::Pause { .. }
+            )
+        };
+        stops_process(self)
+            && stops_process(other)
+            && self.get_gateway() == other.get_gateway()
+            && self.overlaps(&other.interval_us)
+    }
+}
+
+/// Ends `upload` with a reset, inside one of its chunks or just before it.
+fn cut_upload(upload: &mut Upload, random: &mut SmallRng) {
+    let chunk_count = random.random_range(1..=upload.chunks.len());
+    upload.chunks.truncate(chunk_count);
+    let last = &mut upload.chunks[chunk_count - 1];
+    let length = random.random_range(0..last.bytes.len().max(1));
+    last.bytes.truncate(choose_value(random, [0, length]));
+    last.content = Content::Other;
+    upload.is_cut = true;
+}
+
+fn choose_value<T: Copy, const N: usize>(random: &mut SmallRng, values: [T; N]) -> T {
+    values[random.random_range(0..N)]
+}
