@@ -14,7 +14,7 @@ use super::disk::{self, Disk, DiskOperation, DiskReply, DiskRequest};
 use crate::failure::{Failure, FailureReason};
 
 pub(crate) const WRITE_DELAY_US: i64 = 100_000;
-pub(crate) const EXTENSION: &str = "media";
+const EXTENSION: &str = "media";
 const RETRY_INTERVAL_US: i64 = 200_000;
 /// A file that stays absent for this long is lost.
 const MISSING_FILE_TIMEOUT_US: i64 = 30_000_000;
@@ -36,7 +36,7 @@ pub(crate) struct Spool {
     write_deadlines: BTreeMap<FragmentId, i64>,
     is_writing: bool,
     write_retry_at_us: i64,
-    next_id: FragmentId,
+    pub next_id: FragmentId,
     file_bytes: usize,
     unwritten_bytes: usize,
     pub requests: Vec<DiskRequest>,
@@ -82,8 +82,6 @@ pub(crate) struct FragmentInfo {
     pub previous_end_us: Option<i64>,
     /// The encoder starts the track's segments with `styp` boxes.
     pub has_marks: bool,
-    /// The source's earlier media was published through the parts API.
-    pub continues_stream: bool,
     /// The part in which an earlier release may have published the fragment ends at this time.
     pub part_end_us: Option<i64>,
 }
@@ -458,6 +456,10 @@ impl FileBuilder {
             section,
         });
         true
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.entries.is_empty()
     }
 
     /// Returns the file's name, chunks and index.
