@@ -99,6 +99,22 @@ impl<'a> StreamEditor<'a> {
                 self.get_publisher(candidates.sources)?.detach_track(track);
                 self.pad_track(track, *next_msn);
             }
+            Action::ShiftDates { offset_us } => {
+                let mut publisher = self.get_publisher(candidates.sources)?;
+                let publication = publisher.get_publication_mut();
+                let total_us = publication
+                    .program_date_offset_us
+                    .saturating_add(*offset_us);
+                validate_time(
+                    "the magnitude of the date offset",
+                    total_us.saturating_abs(),
+                )?;
+                publication.program_date_offset_us = total_us;
+                publication.arrival_offset_us = publication
+                    .arrival_offset_us
+                    .map(|time_us| time_us + offset_us);
+                self.state.discontinuity_pending = true;
+            }
             Action::SetRules(rules) => {
                 validate_rules(*rules)?;
                 let mut publisher = self.get_publisher(candidates.sources)?;
@@ -143,6 +159,7 @@ impl<'a> StreamEditor<'a> {
     ) -> Result<(), Rejection> {
         validate_rules(rules)?;
         validate_time("start_us", start.start_us)?;
+        validate_time("captured_at_us", start.captured_at_us.unwrap_or(0))?;
         validate_time("date_us", start.date_us)?;
         validate_time("the stated date", start.stated_date_us.unwrap_or(0))?;
         validate_time(
@@ -171,6 +188,8 @@ impl<'a> StreamEditor<'a> {
             date_offset_us: date_us - start.start_us,
             program_date_offset_us: (start.stated_date_us)
                 .map_or(0, |stated_us| stated_us - date_us),
+            arrival_offset_us: (start.captured_at_us)
+                .map(|time_us| time_us + (date_us - start.date_us) - start.start_us),
             cursors: BTreeMap::new(),
             published_at_us: previous.as_ref().map_or(0, |old| old.published_at_us),
             min_arrival_us: previous.as_ref().map_or(0, |old| match old.source == id {

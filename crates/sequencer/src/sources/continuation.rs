@@ -92,6 +92,7 @@ pub(super) fn inherit_publication(
         },
         date_offset_us: header.date_us - time_us,
         program_date_offset_us: header.program_date_offset_us,
+        arrival_offset_us: None,
         cursors,
         published_at_us: 0,
         min_arrival_us: 0,

@@ -91,6 +91,10 @@ pub enum Action {
     },
 
     SetRules(SegmentRules),
+    /// The first segment that no track has begun starts a period, whose HLS dates are shifted.
+    ShiftDates {
+        offset_us: i64,
+    },
 }
 
 /// The times at which a source's period begins.
@@ -104,6 +108,9 @@ pub struct PeriodStart {
     pub date_us: i64,
     /// The date that the encoder states for `start_us`.
     pub stated_date_us: Option<i64>,
+    /// The cluster time at `date_us`. Without it, the dates are never shifted.
+    #[serde(default)]
+    pub captured_at_us: Option<i64>,
 }
 
 /// How the log groups the selected source's parts into segments.

@@ -31,6 +31,9 @@ pub(crate) struct Publication {
     /// Added to a decode time, it gives the date.
     pub(super) date_offset_us: i64,
     pub(super) program_date_offset_us: i64,
+    /// Added to a decode time, it gives the arrival time at which the HLS date is true.
+    #[serde(default)]
+    pub(super) arrival_offset_us: Option<i64>,
     pub(super) cursors: BTreeMap<TrackId, Cursor>,
     /// The latest arrival of a published part, of this source or an earlier one.
     pub(super) published_at_us: i64,

@@ -21,6 +21,8 @@ pub struct Encoder {
     pub duration_us: i64,
     pub first_decode_time_us: i64,
     pub continues_stream: bool,
+    /// The real time that passes in one second of the encoder's clock.
+    pub second_us: i64,
     pub tracks: Vec<EncoderTrack>,
 }
 
@@ -85,6 +87,7 @@ pub fn create_encoder(id: &'static str, gateway: &'static str, times_ms: Range<i
         duration_us: (times_ms.end - times_ms.start) * 1000,
         first_decode_time_us: 0,
         continues_stream: false,
+        second_us: SECOND,
         tracks: ["v0", "v1", "a0"].map(create_track).into(),
     }
 }
@@ -154,7 +157,10 @@ impl Encoder {
                 length: 1000,
                 checksum: Checksum::compute(format!("{} {data}", self.id).as_bytes()),
                 section: InitId::compute(&section),
-                arrived_at_us: origin_us + self.start_us + range_us.end + track.delay_us,
+                arrived_at_us: origin_us
+                    + self.start_us
+                    + range_us.end * self.second_us / SECOND
+                    + track.delay_us,
                 fragment_duration_us: (end_us - start_us) as u32,
                 independent: is_key_frame || !is_video,
                 starts_segment: is_key_frame && track.has_marks,

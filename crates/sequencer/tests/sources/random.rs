@@ -121,6 +121,7 @@ fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> 
         boundary_us: start_us,
         date_us: ORIGIN_US,
         stated_date_us: None,
+        captured_at_us: None,
     };
     Some(match random.random_range(0..20) {
         0 => Action::Select {

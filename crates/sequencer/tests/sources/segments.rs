@@ -160,3 +160,31 @@ fn epoch_timestamps_give_the_dates() {
         );
     }
 }
+
+#[test]
+fn dates_follow_the_arrivals_of_an_encoder_whose_clock_drifts() {
+    for (second_us, duration_s) in [(1_050_000, 40), (1_003_000, 600), (997_000, 600)] {
+        let mut encoder = create_encoder("A", "g1", 0..duration_s * 1000);
+        encoder.second_us = second_us;
+        let fixture = run_encoders(&[encoder], duration_s + 3);
+        let segment = fixture.get_track("v0").segments().back().unwrap();
+        let end_date_us = segment.end_date_us() + segment.header.program_date_offset_us;
+        assert!(
+            (end_date_us - ORIGIN_US - duration_s * second_us).abs() < SECOND,
+            "{second_us}"
+        );
+        assert_eq!(segment.header.discontinuity_sequence, 1);
+        assert_eq!(fixture.count_unpublished(), 0);
+    }
+}
+
+#[test]
+fn upload_of_a_file_shifts_no_date() {
+    let mut encoder = create_encoder("A", "g1", 0..200_000);
+    encoder.second_us = SECOND / 4;
+    assert!(
+        !run_encoders(&[encoder], 51)
+            .describe_track("v0")
+            .contains('|')
+    );
+}

@@ -1,5 +1,6 @@
 //! Decides what a stream publishes. No stored log depends on this module, so it may change freely.
 
+mod dates;
 mod limits;
 mod mapping;
 mod repair;
@@ -126,6 +127,7 @@ impl<'a> Planner<'a> {
             .or_else(|| self.plan_repairs(grid, source))
             .or_else(|| self.plan_switch(grid, source))
             .or_else(|| self.plan_limits(grid, source))
+            .or_else(|| self.plan_dates(grid, source))
             .or_else(|| self.plan_descriptions(grid, source))
     }
 

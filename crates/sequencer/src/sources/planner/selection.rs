@@ -107,7 +107,10 @@ impl<'a> Planner<'a> {
                     _ => {}
                 }
             }
-            is_better && !is_worse && self.is_interchangeable(selected, other)
+            is_better
+                && !is_worse
+                && self.is_interchangeable(selected, other)
+                && !self.has_more_tracks(selected, other)
         })?;
         Some(continue_with(grid, id))
     }
@@ -230,6 +233,7 @@ impl<'a> Planner<'a> {
         if let Some((grid, selected)) = selected
             && grid.publication.source != start.id
             && self.is_interchangeable(selected, start.source)
+            && continues_any_track(grid, start.source)
         {
             return Some(continue_with(grid, start.id));
         }
@@ -293,6 +297,9 @@ impl<'a> Planner<'a> {
                     .filter(|stated_us| (stated_us - date_us).abs() <= MAX_EPOCH_OFFSET_US)
                     .unwrap_or(date_us),
                 stated_date_us,
+                captured_at_us: stated_date_us
+                    .is_none()
+                    .then_some(start.captured_at_us.max(0)),
             },
             rules,
         }];
@@ -435,6 +442,18 @@ impl<'a> Planner<'a> {
     fn get_idle_us(&self) -> i64 {
         (self.inputs.sequencer.clock_ms - self.state.updated_at_ms) as i64 * 1000
     }
+}
+
+fn continues_any_track(grid: Grid, source: &Source) -> bool {
+    let mut cursors = grid.publication.cursors.values();
+    cursors.any(|cursor| {
+        let recording = source.tracks.get(&cursor.source_track);
+        cursor.is_attached
+            && matches!(
+                recording.and_then(|track| cursor.find_next_part(track)),
+                Some((_, true))
+            )
+    })
 }
 
 fn continue_with(grid: Grid, id: &str) -> Decision {
