@@ -9,8 +9,6 @@ use crate::media::{
     build_fragment, build_section,
 };
 
-/// The encoders that outlast the faults stop at this time.
-pub const ENCODERS_END_US: i64 = 36 * SECOND_US;
 /// The Unix time at virtual time 0. It is a multiple of every sample and segment duration.
 pub const START_UNIX_TIME_US: i64 = 1_800_000_000 * SECOND_US;
 
@@ -34,6 +32,8 @@ pub struct RunSettings {
     /// The capture times. The process is killed at their end, unless `finishes_requests`.
     pub capture_us: Range<i64>,
     pub finishes_requests: bool,
+    /// The run continues after all faults.
+    pub is_final: bool,
     /// From the capture of a sample to its output.
     pub input_delay_us: i64,
     /// Timestamps count from the Unix epoch. Otherwise they start at 0.
@@ -198,11 +198,6 @@ impl Run {
                 content: Content::Other,
             });
         }
-    }
-
-    /// Whether the run continues after all faults.
-    pub fn is_final(&self) -> bool {
-        self.settings.capture_us.end == ENCODERS_END_US
     }
 
     /// When the process sends its last byte.

@@ -41,6 +41,7 @@ pub type Files = BTreeMap<String, Bytes>;
 #[derive(Default)]
 pub struct MemoryDisk {
     pub files: RefCell<Files>,
+    pub fails_writes: bool,
     /// The files that were removed after the latest write, which a power cut can bring back.
     removed_files: RefCell<Files>,
 }
@@ -97,6 +98,9 @@ impl Disk for MemoryDisk {
     }
 
     fn write_file(&self, name: &str, chunks: &[Bytes]) -> io::Result<()> {
+        if self.fails_writes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.removed_files.take();
         (self.files.borrow_mut()).insert(name.into(), chunks.concat().into());
         Ok(())

@@ -1,5 +1,7 @@
 //! Writes CMAF in which each sample states its own identity.
 
+use std::fmt;
+
 use bytes::{Buf, BufMut, Bytes};
 
 pub const SECOND_US: i64 = 1_000_000;
@@ -13,7 +15,7 @@ const SYNC_FLAGS: u32 = 0x0200_0000;
 const NON_SYNC_FLAGS: u32 = 0x0101_0000;
 
 /// The whole content of a sample.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct SampleId {
     pub run: usize,
     pub track: usize,
@@ -51,6 +53,17 @@ impl SampleId {
             capture_time_us: bytes.get_i64(),
             is_key_frame: unit_type == IDR_SLICE,
         })
+    }
+}
+
+impl fmt::Debug for SampleId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let key = if self.is_key_frame { " key" } else { "" };
+        write!(
+            formatter,
+            "<run {} track {} sample {}{key} captured {}>",
+            self.run, self.track, self.index, self.capture_time_us
+        )
     }
 }
 

@@ -50,6 +50,7 @@ fn create_random_action(sequencer: &Sequencer, random: &mut SmallRng) -> Option<
                 boundary_us: part.start_us,
                 date_us: START_UNIX_TIME_US + random.random_range(0..40_000_000),
                 stated_date_us: None,
+                captured_at_us: None,
             },
             rules,
         },

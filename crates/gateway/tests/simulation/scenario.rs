@@ -5,13 +5,10 @@ use std::ops::Range;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use crate::{
-    encoder::{Content, Delivery, ENCODERS_END_US, Run, RunSettings, Track, Upload},
+    encoder::{Content, Delivery, Run, RunSettings, Track, Upload},
     history::OperationKind,
     media::{SECOND_US, SampleId},
 };
-
-/// No fault begins or lasts after this time.
-const FAULTS_END_US: i64 = 20 * SECOND_US;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topology {
@@ -43,6 +40,10 @@ pub enum FaultKind {
         gateway: usize,
         loses_only_replies: bool,
     },
+    /// The gateway's disk fails every write.
+    WriteErrors {
+        gateway: usize,
+    },
     /// The origins have no quorum.
     Outage,
     /// Attempts of earlier requests and a deposed leader's proposals commit late, and again.
@@ -61,6 +62,8 @@ pub struct Scenario {
     pub has_random_planner: bool,
     pub gateway_count: usize,
     pub segment_us: i64,
+    /// The capture time at which the final runs stop.
+    pub end_us: i64,
     /// The longest time that a message between a gateway and the origins takes without a fault.
     pub max_latency_us: i64,
     pub runs: Vec<Run>,
@@ -82,6 +85,8 @@ impl Scenario {
                 Topology::LockedEncoders,
             ],
         );
+        let segment_us = choose_value(&mut random, [SECOND_US, 2 * SECOND_US]);
+        let faults_end_us = choose_value(&mut random, [8, 12, 12, 20]) * SECOND_US;
         let scenario = Self {
             topology,
             has_run_names,
@@ -91,14 +96,19 @@ impl Scenario {
                 Topology::OneEncoderOnTwoGateways => 2,
                 _ => choose_value(&mut random, [1, 2, 2]),
             },
-            segment_us: choose_value(&mut random, [SECOND_US, 2 * SECOND_US, 2 * SECOND_US]),
+            segment_us,
+            end_us: faults_end_us + 5 * segment_us + 2 * SECOND_US,
             max_latency_us: choose_value(&mut random, [2_000, 10_000, 80_000]),
             runs: Vec::new(),
             uploads: Vec::new(),
             faults: Vec::new(),
             upload_faults: Vec::new(),
         };
-        let mut generator = Generator { random, scenario };
+        let mut generator = Generator {
+            random,
+            scenario,
+            faults_end_us,
+        };
         generator.add_runs();
         generator.add_node_faults();
         generator.add_uploads();
@@ -127,7 +137,7 @@ impl Scenario {
         // A lost or cut request leaves a hole up to the end of its segment.
         let upload_times_us = (self.upload_faults.iter())
             .map(|(times_us, _)| times_us.end.max(times_us.start + self.segment_us));
-        let run_times_us = self.runs.iter().map(|run| match run.is_final() {
+        let run_times_us = self.runs.iter().map(|run| match run.settings.is_final {
             true => run.tracks[0].fragments[0].due_time_us,
             false => run.get_stop_time_us(),
         });
@@ -171,6 +181,8 @@ impl Scenario {
 struct Generator {
     random: SmallRng,
     scenario: Scenario,
+    /// No fault begins or lasts after this time.
+    faults_end_us: i64,
 }
 
 impl Generator {
@@ -194,6 +206,7 @@ impl Generator {
             has_name: scenario.has_run_names,
             capture_us: 0..0,
             finishes_requests: true,
+            is_final: false,
             input_delay_us: 0,
             is_locked: match topology {
                 Topology::LockedEncoders => true,
@@ -206,19 +219,7 @@ impl Generator {
             frames_per_s: choose_value(random, [10, 25, 30]),
             segment_us: scenario.segment_us,
             key_frames_per_segment: choose_value(random, [1, 1, 1, 2]),
-            fragment_us: choose_value(
-                random,
-                [
-                    1,
-                    100_000,
-                    200_000,
-                    333_000,
-                    333_000,
-                    333_000,
-                    500_000,
-                    2 * SECOND_US,
-                ],
-            ),
+            fragment_us: draw_fragment_duration(random),
             delivery,
             has_styp: random.random_bool(0.5),
             has_manifest: delivery != Delivery::LongRequest && random.random_bool(0.7),
@@ -227,11 +228,14 @@ impl Generator {
             return self.add_encoder(template, false);
         }
         for encoder in 0..2 {
-            let settings = RunSettings {
+            let mut settings = RunSettings {
                 encoder,
                 gateways: vec![encoder % self.scenario.gateway_count],
                 ..template.clone()
             };
+            if self.random.random_bool(0.3) {
+                settings.fragment_us = draw_fragment_duration(&mut self.random);
+            }
             let may_stop = encoder == 0;
             self.add_encoder(settings, may_stop);
         }
@@ -245,16 +249,17 @@ impl Generator {
         let mut start_us = random.random_range(0..3 * SECOND_US);
         let stops = may_stop && random.random_bool(0.4);
         for remaining_restarts in (0..=choose_value(random, [0, 0, 1, 1, 2])).rev() {
-            let latest_end_us = FAULTS_END_US - 2 * SECOND_US;
+            let latest_end_us = self.faults_end_us - 2 * SECOND_US;
             let is_last = start_us >= latest_end_us - SECOND_US || remaining_restarts == 0;
             let end_us = if is_last && (!stops || start_us >= latest_end_us - SECOND_US) {
-                ENCODERS_END_US
+                self.scenario.end_us
             } else {
                 random.random_range(start_us + SECOND_US / 2..latest_end_us)
             };
             settings.id = self.scenario.runs.len();
             settings.capture_us = start_us..end_us;
-            settings.finishes_requests = end_us == ENCODERS_END_US || random.random_bool(0.3);
+            settings.is_final = end_us == self.scenario.end_us;
+            settings.finishes_requests = settings.is_final || random.random_bool(0.3);
             settings.section_variant = choose_value(random, [0, settings.id as u32]);
             self.scenario.runs.push(Run::new(settings.clone()));
             if is_last {
@@ -267,7 +272,7 @@ impl Generator {
 
     fn add_node_faults(&mut self) {
         // Each scenario draws from a few kinds, so that one kind also occurs often and alone.
-        let kinds = Vec::from_iter((0..3).map(|_| self.random.random_range(0..12)));
+        let kinds = Vec::from_iter((0..3).map(|_| self.random.random_range(0..13)));
         for _ in 0..choose_value(&mut self.random, [0, 1, 1, 2, 3, 5]) {
             let interval_us = self.draw_interval();
             let random = &mut self.random;
@@ -295,6 +300,7 @@ impl Generator {
                     offset_us: choose_value(random, [-3600, -5, 5, 3600]) * SECOND_US,
                 },
                 9 => FaultKind::Operation(OperationKind::Discontinuity),
+                11 => FaultKind::WriteErrors { gateway },
                 10 => FaultKind::Operation(OperationKind::Delete),
                 _ => FaultKind::Operation(OperationKind::End),
             };
@@ -404,8 +410,8 @@ impl Generator {
     fn draw_interval(&mut self) -> Range<i64> {
         let random = &mut self.random;
         let max_duration_us = choose_value(random, [300_000, 3 * SECOND_US, 10 * SECOND_US]);
-        let duration_us = random.random_range(10_000..max_duration_us);
-        let start_us = random.random_range(0..FAULTS_END_US - duration_us);
+        let duration_us = random.random_range(10_000..max_duration_us.min(self.faults_end_us));
+        let start_us = random.random_range(0..self.faults_end_us - duration_us);
         start_us..start_us + duration_us
     }
 }
@@ -460,6 +466,11 @@ fn cut_upload(upload: &mut Upload, random: &mut SmallRng) {
     last.bytes.truncate(choose_value(random, [0, length]));
     last.content = Content::Other;
     upload.is_cut = true;
+}
+
+fn draw_fragment_duration(random: &mut SmallRng) -> i64 {
+    let durations_ms = [0, 100, 200, 200, 333, 333, 333, 333, 500, 500, 1000, 2000];
+    choose_value(random, durations_ms) * 1000
 }
 
 fn choose_value<T: Copy, const N: usize>(random: &mut SmallRng, values: [T; N]) -> T {

@@ -11,7 +11,6 @@ use livetier_sequencer::{
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    encoder::ENCODERS_END_US,
     gateway::{Gateway, Process},
     history::{Arrival, History, Operation, OperationKind, Reply},
     media::SECOND_US,
@@ -28,7 +27,7 @@ const CALL_TIMEOUT_US: i64 = 5 * SECOND_US;
 const MAX_RETRY_DELAY_US: i64 = 500_000;
 const BACKLOG_TIMEOUT_US: i64 = 15 * SECOND_US;
 /// The simulation continues for this long after the encoders have stopped.
-const SETTLING_US: i64 = 10 * SECOND_US;
+const SETTLING_US: i64 = 8 * SECOND_US;
 
 macro_rules! trace {
     ($world:expr, $($argument:tt)*) => {
@@ -116,7 +115,7 @@ pub fn run_scenario(scenario: &Scenario, seed: u64, is_traced: bool) -> History 
     };
     world.schedule_scenario();
     while let Some(((time_us, _), event)) = world.events.pop_first()
-        && time_us < ENCODERS_END_US + SETTLING_US
+        && time_us < scenario.end_us + SETTLING_US
     {
         world.now_us = time_us;
         world.handle_event(event);
@@ -242,7 +241,7 @@ impl World<'_> {
                 };
                 self.poll_operation(operation, None);
             }
-            FaultKind::Partition { .. } | FaultKind::Outage => {}
+            FaultKind::Partition { .. } | FaultKind::WriteErrors { .. } | FaultKind::Outage => {}
         }
     }
 
@@ -257,7 +256,7 @@ impl World<'_> {
         }
     }
 
-    /// Follows the origins' handlers, which wait for the backlog before an end or a discontinuity.
+    /// Follows the origins' handlers, which wait for the backlog before an end.
     fn poll_operation(&mut self, mut operation: Operation, received_at_us: Option<i64>) {
         let (now_us, kind) = (self.now_us, operation.kind);
         if self.find_fault_end(FaultKind::Outage).is_some()
@@ -268,7 +267,7 @@ impl World<'_> {
         let received_at_us =
             received_at_us.unwrap_or_else(|| self.origins.read_cluster_time_us(now_us));
         let backlog = (self.origins.sequencer).find_backlog(STREAM_NAME, received_at_us);
-        if kind != OperationKind::Delete && backlog.is_some() {
+        if kind == OperationKind::End && backlog.is_some() {
             let event = Event::Operation(operation, Some(received_at_us));
             self.schedule_event(now_us + GATEWAY_TIMER_US, event);
         } else if (self.origins).commit_operation(kind, now_us, &mut self.history) {
@@ -373,7 +372,13 @@ impl World<'_> {
                 process.stream.handle_origin_reply(call, result, time);
             }
             ProcessEvent::DiskOperation(request) => {
-                let reply = request.execute(&self.gateways[id.gateway].disk);
+                let gateway = id.gateway;
+                let is_failing = self
+                    .find_fault_end(FaultKind::WriteErrors { gateway })
+                    .is_some();
+                let disk = &mut self.gateways[gateway].disk;
+                disk.fails_writes = is_failing;
+                let reply = request.execute(disk);
                 self.send_event(Event::Process(id, ProcessEvent::DiskReply(reply)));
             }
             ProcessEvent::DiskReply(reply) => process.stream.handle_disk_reply(reply, time),

@@ -42,7 +42,8 @@ pub struct Receipt {
     pub gateway: usize,
     pub time_us: i64,
     pub confirmed_at_us: Option<i64>,
-    refusal: Option<FailureReason>,
+    /// With the time of the reply.
+    refusal: Option<(FailureReason, i64)>,
 }
 
 impl<'a> Input<'a> {
@@ -64,7 +65,8 @@ impl<'a> Input<'a> {
                 time_us: arrival.time_us,
                 confirmed_at_us: (reply.filter(|reply| reply.result.is_ok()))
                     .map(|reply| reply.time_us),
-                refusal: reply.and_then(|reply| Some(reply.result.as_ref().err()?.reason)),
+                refusal: reply
+                    .and_then(|reply| Some((reply.result.as_ref().err()?.reason, reply.time_us))),
             };
             let track = &mut input.tracks[upload.run][upload.track.unwrap_or(0)];
             match arrival.content {
@@ -122,7 +124,7 @@ impl<'a> Input<'a> {
                     |time_us| run.settings.has_name && first_record_us < Some(time_us);
                 section.gateway == fragment.gateway
                     && section.time_us <= fragment.time_us
-                    && !self.is_refused_as_ambiguous(section, run)
+                    && !self.is_rightly_refused(section, run)
                     && (self.find_loss(section))
                         .is_none_or(|time_us| time_us > fragment.time_us || is_recorded(time_us))
             })
@@ -136,7 +138,7 @@ impl<'a> Input<'a> {
                     && (self.find_loss(receipt)).is_none_or(|time_us| recorded_at_us < time_us)
                     && self.is_connected(receipt)
                     && has_section(receipt)
-                    && !self.is_refused_as_ambiguous(receipt, run)
+                    && !self.is_rightly_refused(receipt, run)
             };
             let has_predecessors = index == 0
                 || flags[index - 1]
@@ -186,16 +188,19 @@ impl<'a> Input<'a> {
                 .confirmed_at_us
                 .is_some_and(|at_us| at_us < disk_time_us)
                 || (receipt.time_us + REACTION_US < disk_time_us
-                    && !self.is_paused(receipt.gateway, receipt.time_us..disk_time_us));
+                    && self.can_write(receipt.gateway, receipt.time_us..disk_time_us));
             (receipt.time_us <= times_us.start && !is_written).then_some(times_us.start)
         });
         losses_us.min()
     }
 
-    fn is_paused(&self, gateway: usize, interval_us: Range<i64>) -> bool {
+    fn can_write(&self, gateway: usize, interval_us: Range<i64>) -> bool {
+        let kinds = [
+            FaultKind::Pause { gateway },
+            FaultKind::WriteErrors { gateway },
+        ];
         let mut faults = self.scenario.faults.iter();
-        faults
-            .any(|fault| fault.kind == FaultKind::Pause { gateway } && fault.overlaps(&interval_us))
+        !faults.any(|fault| kinds.contains(&fault.kind) && fault.overlaps(&interval_us))
     }
 
     /// The only gateway of the only encoder counts as connected, since nothing can overtake it.
@@ -208,9 +213,14 @@ impl<'a> Input<'a> {
             })
     }
 
-    /// A request without a run name may be refused while its gateway has another live run.
-    fn is_refused_as_ambiguous(&self, receipt: &Receipt, run: &Run) -> bool {
-        if receipt.refusal != Some(FailureReason::AmbiguousRun) || run.settings.has_name {
+    /// A request may be refused while the disk fails, and one without a run name also while its
+    /// gateway has another live run.
+    fn is_rightly_refused(&self, receipt: &Receipt, run: &Run) -> bool {
+        if let Some((FailureReason::Storage, time_us)) = receipt.refusal {
+            return !self.can_write(receipt.gateway, time_us - REACTION_US..time_us);
+        }
+        let reason = receipt.refusal.map(|(reason, _)| reason);
+        if reason != Some(FailureReason::AmbiguousRun) || run.settings.has_name {
             return false;
         }
         // A run expires after three target durations, and a request waits for one.

@@ -2,7 +2,7 @@
 
 use super::{Checker, Verdict, output::PublishedSample, require};
 use crate::{
-    encoder::{ENCODERS_END_US, Run},
+    encoder::Run,
     history::OperationKind,
     media::{SECOND_US, SampleId},
     scenario::Topology,
@@ -132,8 +132,8 @@ impl Checker<'_> {
             let mut later = samples.filter(|id| {
                 id.capture_time_us > faults_end_us + self.scenario.segment_us + SECOND_US
             });
-            run.is_final()
-                && self.find_stream_end(run) > Some(ENCODERS_END_US)
+            run.settings.is_final
+                && self.find_stream_end(run) > Some(self.scenario.end_us)
                 && later.all(|id| self.input.is_publishable(*id))
         };
         let Some(run) = self.scenario.runs.iter().find(is_live) else {
@@ -165,7 +165,7 @@ impl Checker<'_> {
                 );
             }
             require!(
-                covered_us >= ENCODERS_END_US - SECOND_US / 5,
+                covered_us >= self.scenario.end_us - SECOND_US / 5,
                 "6: skip after the faults",
                 "track {track_index} skips at capture time {covered_us}, and the faults end at {faults_end_us}"
             );

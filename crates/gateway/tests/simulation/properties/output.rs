@@ -1,13 +1,15 @@
 //! Decodes the published and the recorded parts into samples.
 
+use std::fmt;
+
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
-use livetier_timeline::SegmentHeader;
+use livetier_timeline::{Epoch, SegmentHeader};
 
 use super::{Verdict, Violation, require};
 use crate::{
     history::{Entry, History},
-    media::SampleId,
+    media::{SECOND_US, SampleId},
     scenario::Scenario,
 };
 
@@ -24,10 +26,11 @@ pub struct Output {
     pub is_retrievable: SampleTable<bool>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct PublishedSample {
     pub id: SampleId,
     pub time_us: i64,
+    pub epoch: Epoch,
     pub header: SegmentHeader,
     pub starts_part: bool,
     pub follows_gap: bool,
@@ -45,8 +48,8 @@ impl Output {
             scenario,
             section: None,
         };
-        for entries in history.timelines.values() {
-            let samples = decoder.decode_track(entries)?;
+        for ((epoch, _), entries) in &history.timelines {
+            let samples = decoder.decode_track(*epoch, entries)?;
             for sample in &samples {
                 let previous = output.published_at_us[sample.id].replace(sample.time_us);
                 require!(previous.is_none(), "3: published twice", "{sample:?}");
@@ -75,8 +78,8 @@ struct Decoder<'a> {
 }
 
 impl Decoder<'_> {
-    fn decode_track(&mut self, entries: &[Entry]) -> Verdict<Vec<PublishedSample>> {
-        let (mut samples, mut follows_gap) = (Vec::new(), false);
+    fn decode_track(&mut self, epoch: Epoch, entries: &[Entry]) -> Verdict<Vec<PublishedSample>> {
+        let (mut samples, mut follows_gap, mut error_us) = (Vec::new(), false, 0);
         for entry in entries {
             let Some(media) = &entry.media else {
                 follows_gap = true;
@@ -91,19 +94,27 @@ impl Decoder<'_> {
                 ids[0]
             );
             let track = self.scenario.get_track(ids[0]);
-            let duration_us = ids.len() as i64 * track.sample_ticks * 1_000_000 / track.timescale;
+            // A later part of the segment may declare what exceeds the part target.
+            if samples
+                .last()
+                .is_none_or(|last: &PublishedSample| last.header.msn != entry.header.msn)
+            {
+                error_us = 0;
+            }
+            error_us += ids.len() as i64 * track.sample_ticks * SECOND_US / track.timescale
+                - i64::from(media.part.duration_us);
             require!(
-                duration_us.abs_diff(media.part.duration_us.into()) <= 1,
+                error_us.abs() <= track.get_sample_duration_us()
+                    || self.scenario.has_random_planner,
                 "2: wrong duration",
-                "{:?} for {} samples from {:?}",
-                media.part,
-                ids.len(),
+                "{error_us} us are undeclared after the part from {:?}",
                 ids[0]
             );
             let ids = ids.into_iter().enumerate();
             samples.extend(ids.map(|(index, id)| PublishedSample {
                 id,
                 time_us: entry.time_us,
+                epoch,
                 header: entry.header,
                 starts_part: index == 0,
                 follows_gap: follows_gap && index == 0,
@@ -144,6 +155,17 @@ impl Decoder<'_> {
             ids.push(id);
         }
         Ok(ids)
+    }
+}
+
+impl fmt::Debug for PublishedSample {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (id, header) = (self.id, self.header);
+        write!(
+            formatter,
+            "{id:?} published at {} in msn {} of period {}",
+            self.time_us, header.msn, header.discontinuity_sequence
+        )
     }
 }
 

@@ -171,12 +171,30 @@ impl Checker<'_> {
             let is_continuous = step_us.abs_diff(track.get_sample_duration_us()) <= 1;
             require!(
                 previous.header.discontinuity_sequence < sample.header.discontinuity_sequence
-                    || is_same_timeline && (is_continuous || sample.follows_gap),
+                    || is_same_timeline
+                        && (is_continuous
+                            || sample.follows_gap
+                            || self.is_declared_later(previous, sample)),
                 "2: undeclared skip",
                 "{sample:?} follows {previous:?}"
             );
         }
         Ok(())
+    }
+
+    /// All tracks of a segment share one period. So if other tracks are ahead of `sample`, the first
+    /// segment that none has begun has the discontinuity.
+    fn is_declared_later(&self, previous: &PublishedSample, sample: &PublishedSample) -> bool {
+        let samples = self.output.tracks.iter().flatten();
+        let samples = samples.filter(|other| other.epoch == sample.epoch);
+        let earlier = samples
+            .clone()
+            .filter(|other| other.time_us <= sample.time_us);
+        let newest_msn = earlier.map(|other| other.header.msn).max();
+        let mut later = samples.filter(|other| Some(other.header.msn) > newest_msn);
+        later.all(|other| {
+            other.header.discontinuity_sequence > previous.header.discontinuity_sequence
+        })
     }
 
     pub(super) fn list_commit_times(&self, kind: OperationKind) -> impl Iterator<Item = i64> {
