@@ -39,7 +39,10 @@ impl StreamEditor<'_> {
             .iter_media_segments(msn)
             .min_by_key(|&(other, _)| other != kind);
         // One number means one media time in all video renditions.
-        if let (TrackKind::Video, Some((TrackKind::Video, segment))) = (kind, neighbor) {
+        let mut renditions = neighbor.into_iter().chain(self.iter_segments(msn));
+        if kind == TrackKind::Video
+            && let Some((_, segment)) = renditions.find(|&(other, _)| other == kind)
+        {
             return segment.header.date_us;
         }
         let neighbor = neighbor.map(|(_, segment)| segment);

@@ -58,7 +58,7 @@ impl StreamEditor<'_> {
         let track = TrackId(self.state.tracks.len() as u8);
         self.emit_definition(definition, self.list_superseded_tracks());
         self.state.tracks.push(Default::default());
-        self.pad_track(track, self.get_live_msn().min(from_msn.unwrap_or(u64::MAX)));
+        self.declare_gaps(track, self.get_live_msn().min(from_msn.unwrap_or(u64::MAX)));
         Ok(())
     }
 

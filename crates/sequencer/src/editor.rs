@@ -74,6 +74,9 @@ pub(crate) struct TrackState {
     pub unlistings: VecDeque<(u64, u64)>,
     /// The newest expired segment, from which dates continue after a long pause.
     pub last_expired: Option<Segment>,
+    /// The writer has declared gaps up to this segment. Those of a video track can still be pending.
+    #[serde(skip)]
+    pub declared_msn: u64,
 }
 
 impl Recorder<'_> {

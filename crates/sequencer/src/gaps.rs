@@ -92,12 +92,53 @@ impl StreamEditor<'_> {
         if next_msn > self.get_live_msn() {
             return Err(self.create_rejection(track, Conflict::PositionAhead));
         }
-        let previous_msn = self.get_track(track).next_segment_msn();
-        self.pad_track(track, next_msn);
-        if self.get_track(track).next_segment_msn() == previous_msn {
+        if next_msn <= self.get_declared_msn(track) {
             return Ok(Outcome::Unchanged);
         }
+        self.declare_gaps(track, next_msn);
         Ok(Outcome::Applied)
+    }
+
+    /// Pads `track` up to `next_msn`. A video gap is added only when its times are known.
+    pub fn declare_gaps(&mut self, track: TrackId, next_msn: u64) {
+        self.get_state_mut(track).declared_msn = next_msn;
+        self.add_declared_gaps();
+    }
+
+    /// Adds each declared video gap once another rendition has completed that segment, or all of
+    /// them lack it. One number then has one date and one duration in all renditions.
+    pub fn add_declared_gaps(&mut self) {
+        for track in self.stream().definition.track_ids() {
+            let mut next_msn = self.get_state(track).declared_msn;
+            if next_msn <= self.get_next_segment_msn(track) {
+                continue;
+            }
+            if self.get_kind(track) == TrackKind::Video {
+                let renditions = (self.stream().definition.track_ids()).filter(|&other| {
+                    other != track
+                        && self.get_kind(other) == TrackKind::Video
+                        && !self.is_silent(other)
+                });
+                let completed_msn = (renditions.clone())
+                    .filter_map(|other| Some(self.get_track(other).next_position()?.msn))
+                    .max();
+                let lacking_msn = renditions
+                    .map(|other| self.get_state(other).declared_msn)
+                    .min();
+                next_msn = next_msn.min(
+                    lacking_msn
+                        .unwrap_or(u64::MAX)
+                        .max(completed_msn.unwrap_or(0)),
+                );
+            }
+            self.pad_track(track, next_msn);
+        }
+    }
+
+    /// Returns the first segment of `track` that has neither begun nor been declared a gap.
+    fn get_declared_msn(&self, track: TrackId) -> u64 {
+        self.get_next_segment_msn(track)
+            .max(self.get_state(track).declared_msn)
     }
 
     /// Declares a gap in each silent track for every segment that another track has completed, but
@@ -105,7 +146,11 @@ impl StreamEditor<'_> {
     pub fn pad_silent_tracks(&mut self, elapsed_ms: u64, max_gap_count: u64) {
         let earned_count = self.state.tracks.len() as u64 * elapsed_ms / GAP_INTERVAL_MS;
         self.state.recent_gap_count = self.state.recent_gap_count.saturating_sub(earned_count);
-        if self.stream().ended || self.state.lease.explicit_gaps {
+        if self.stream().ended {
+            return;
+        }
+        self.add_declared_gaps();
+        if self.state.lease.explicit_gaps {
             return;
         }
         let (silent_tracks, active_tracks): (Vec<_>, Vec<_>) = self
@@ -169,9 +214,9 @@ impl StreamEditor<'_> {
         Ok(Outcome::Applied)
     }
 
-    /// Whether a silent track may skip to segment `msn`, before the next tick has padded it so far.
+    /// Whether a track may skip to segment `msn`, before its gaps have been added.
     pub fn can_rejoin(&self, track: TrackId, msn: u64) -> bool {
-        self.is_silent(track) && msn <= self.get_live_msn()
+        (self.is_silent(track) && msn <= self.get_live_msn()) || msn == self.get_declared_msn(track)
     }
 
     /// Appends gaps to `track` until its next segment is `next_msn`.

@@ -61,6 +61,7 @@ impl StreamEditor<'_> {
             },
         );
         self.record_activity(track);
+        self.add_declared_gaps();
         Ok(Outcome::PartCommitted(PartKey {
             epoch: self.epoch,
             track,
@@ -140,6 +141,7 @@ impl StreamEditor<'_> {
         }
         let init = self.select_init(track, &upload.writer)?;
         self.pad_track(track, msn);
+        self.get_state_mut(track).declared_msn = 0;
         let period = self.resolve_period(upload);
         self.get_state_mut(track).owner.clone_from(&upload.writer);
         Ok(SegmentHeader {

@@ -126,7 +126,7 @@ impl StreamDefinition {
     }
 
     /// The identifiers of all tracks, in the order of the definition.
-    pub fn track_ids(&self) -> impl Iterator<Item = TrackId> + use<> {
+    pub fn track_ids(&self) -> impl Iterator<Item = TrackId> + Clone + use<> {
         (0..=u8::MAX).map(TrackId).take(self.tracks.len())
     }
 

@@ -119,3 +119,84 @@ fn dates_follow_decode_times_unless_those_jump() {
         assert_eq!(get_date(&fixture, track.into(), msn), expected_us);
     }
 }
+
+/// Returns two video tracks and an audio track, which starts 0.8 s later and leads by a segment.
+fn create_leading_audio(kinds: &[&str]) -> Fixture {
+    let mut fixture = Fixture::with_tracks(kinds, 7200);
+    let audio = kinds.len() as u8 - 1;
+    for (track, msn) in (0..=audio).map(|track| (track, 0)).chain([(audio, 1)]) {
+        put_timed_segment(
+            &mut fixture,
+            track,
+            msn,
+            if track == audio { 800_000 } else { 0 },
+        );
+    }
+    fixture
+}
+
+fn put_timed_segment(fixture: &mut Fixture, track: u8, msn: u64, offset_us: u64) {
+    for part in 0..2 {
+        let decode_time_us = Some(msn * 2_000_000 + offset_us);
+        let upload = PartUpload {
+            decode_time_us,
+            ..create_upload(msn, part)
+        };
+        fixture.put_upload(track, upload).unwrap();
+    }
+}
+
+fn declare_gaps(fixture: &mut Fixture, track: &str, next_msn: u64) {
+    let command = Command::InsertGaps {
+        stream: STREAM.into(),
+        track: track.into(),
+        next_msn,
+        writer: "a".into(),
+    };
+    assert_eq!(fixture.apply_command(command), Ok(Outcome::Applied));
+}
+
+#[test]
+fn early_video_gap_gets_the_times_of_the_other_rendition() {
+    let mut fixture = create_leading_audio(&["video", "video", "audio"]);
+    declare_gaps(&mut fixture, "v1", 2);
+    put_timed_segment(&mut fixture, 0, 1, 0);
+    assert_eq!(
+        list_times(&fixture, 1),
+        [(5, 2_000_000), (2_000_005, 2_000_000)]
+    );
+    assert_eq!(list_times(&fixture, 0), list_times(&fixture, 1));
+}
+
+#[test]
+fn gap_that_all_renditions_declare_is_added_at_once() {
+    let mut fixture = create_leading_audio(&["video", "video", "audio"]);
+    declare_gaps(&mut fixture, "v1", 2);
+    declare_gaps(&mut fixture, "v0", 2);
+    assert_eq!([0, 1].map(|track| fixture.count_gaps(track)), [1, 1]);
+}
+
+#[test]
+fn rendition_may_resume_before_its_gap_is_added() {
+    let mut fixture = create_leading_audio(&["video", "video", "audio"]);
+    declare_gaps(&mut fixture, "v1", 2);
+    put_timed_segment(&mut fixture, 1, 2, 0);
+    (1..3).for_each(|msn| put_timed_segment(&mut fixture, 0, msn, 0));
+    assert_eq!(list_times(&fixture, 0), list_times(&fixture, 1));
+}
+
+#[test]
+fn added_video_track_gets_the_times_of_the_video_that_trails_the_audio() {
+    let mut fixture = create_leading_audio(&["video", "audio"]);
+    let mut description = fixture.stream().definition.tracks[0].clone();
+    description.name = "v2".into();
+    let command = Command::PutTrack {
+        stream: STREAM.into(),
+        description: description.into(),
+        from_msn: None,
+        writer: "a".into(),
+    };
+    fixture.apply_command(command).unwrap();
+    put_timed_segment(&mut fixture, 0, 1, 0);
+    assert_eq!(list_times(&fixture, 2), list_times(&fixture, 0));
+}
