@@ -45,7 +45,7 @@ pub(crate) struct StreamState {
     /// The definition with which the stream was created, if it has changed since.
     pub created_definition: Option<Arc<StreamDefinition>>,
     /// `None` until a source has been selected.
-    #[serde(skip)]
+    #[serde(default)]
     pub publication: Option<Publication>,
 }
 
