@@ -75,7 +75,7 @@ pub(crate) struct TrackState {
     /// The newest expired segment, from which dates continue after a long pause.
     pub last_expired: Option<Segment>,
     /// The writer has declared gaps up to this segment. Those of a video track can still be pending.
-    #[serde(skip)]
+    #[serde(default)]
     pub declared_msn: u64,
 }
 

@@ -5,6 +5,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
+use livetier_encoding::is_default;
 use livetier_timeline::{Checksum, InitId, TrackDefinition};
 use serde::{Deserialize, Serialize};
 
@@ -67,27 +68,39 @@ pub struct TrackAppend {
     pub pending_from_us: Option<i64>,
 }
 
-/// Consecutive samples of one track, as CMAF chunks that can be published unchanged.
+/// Consecutive samples of one track, as CMAF chunks that can be published unchanged. A
+/// snapshot holds every part of the window, so the tags have one letter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourcePart {
     /// The decode time of the first sample. It exceeds the previous part's `last_sample.time_us`.
+    #[serde(rename = "s")]
     pub start_us: i64,
     /// The decode time of the last sample plus its duration.
+    #[serde(rename = "e")]
     pub end_us: i64,
+    #[serde(rename = "f")]
     pub last_sample: Fingerprint,
+    #[serde(rename = "l")]
     pub length: u32,
+    #[serde(rename = "c")]
     pub checksum: Checksum,
+    #[serde(rename = "n")]
     pub section: InitId,
     /// When the fragment with the last sample had reached the gateway.
+    #[serde(rename = "a")]
     pub arrived_at_us: i64,
     /// The longest of the encoder's fragments that have samples in this part.
+    #[serde(rename = "d")]
     pub fragment_duration_us: u32,
     /// A decoder can start at the first sample.
+    #[serde(rename = "i", default, skip_serializing_if = "is_default")]
     pub independent: bool,
     /// The encoder marked the first sample as the start of a segment.
+    #[serde(rename = "m", default, skip_serializing_if = "is_default")]
     pub starts_segment: bool,
     /// Samples are, or may be, missing before this part. Without this flag, a later `start_us` than
     /// the previous part's end means that the encoder produced nothing in between.
+    #[serde(rename = "o", default, skip_serializing_if = "is_default")]
     pub follows_hole: bool,
 }
 
@@ -95,8 +108,10 @@ pub struct SourcePart {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     /// The sample's decode time.
+    #[serde(rename = "t")]
     pub time_us: i64,
     /// A hash of the sample's data.
+    #[serde(rename = "h")]
     pub hash: u64,
 }
 

@@ -1,7 +1,7 @@
 //! The compare-and-swap, holes and expiry of recordings.
 
 use livetier_sequencer::{
-    Rejection,
+    Rejection, Sequencer,
     sources::{AppendRequest, SourceCommand, TrackAppend},
 };
 
@@ -101,4 +101,21 @@ fn recordings_last_for_the_window_and_then_leave_nothing() {
         Vec::from_iter(fixture.sequencer.list_sources(STREAM).map(|(id, _)| id)),
         ["A"]
     );
+}
+
+#[test]
+fn snapshot_restores_the_sources_and_the_selection() {
+    let encoders = [
+        create_encoder("A", "g1", 0..9000),
+        create_encoder("B", "g2", 700..20_000),
+    ];
+    let mut fixture = Fixture::new(&encoders);
+    for time_s in 1..20 {
+        fixture.run_until(time_s * SECOND);
+        let snapshot = livetier_encoding::encode(&fixture.sequencer);
+        assert_eq!(
+            livetier_encoding::decode::<Sequencer>(&snapshot).unwrap(),
+            fixture.sequencer
+        );
+    }
 }
