@@ -11,6 +11,7 @@ use livetier_node::{
     status::{EncoderStatus, NodeStatus},
 };
 use livetier_publisher::IngestClient;
+use serde_json::Value;
 
 use crate::playback::{Rendition, fetch_renditions};
 
@@ -135,6 +136,29 @@ impl Fixture {
     /// Waits until the edge lists the end of `stream`, and downloads it.
     pub async fn download_stream(&self, stream: &str) -> Vec<Rendition> {
         fetch_renditions(self.client(), self.build_dvr_url(stream)).await
+    }
+
+    /// Returns the recording of `track` in each source of `stream` that has it, oldest source first.
+    pub async fn download_recordings(&self, stream: &str, track: &str) -> Vec<Vec<u8>> {
+        let origin_url = self.node("origin-3").http_url().unwrap();
+        let fetch_bytes = async |path: &str| {
+            let (url, mut response) = (format!("{origin_url}/v1/streams/{stream}/{path}"), None);
+            wait_until(&format!("{url} is served"), async || {
+                let request =
+                    (self.client().get(&url)).bearer_auth(self.read_token(TokenScope::Admin));
+                response.insert(request.send().await.unwrap()).status() != 503
+            })
+            .await;
+            let response = response.unwrap().error_for_status().ok()?;
+            Some(response.bytes().await.unwrap().to_vec())
+        };
+        let list: Value = serde_json::from_slice(&fetch_bytes("sources").await.unwrap()).unwrap();
+        let mut recordings = Vec::new();
+        for source in list["sources"].as_array().unwrap() {
+            let id = source["id"].as_str().unwrap();
+            recordings.extend(fetch_bytes(&format!("sources/{id}/tracks/{track}")).await);
+        }
+        recordings
     }
 
     pub fn build_dvr_url(&self, stream: &str) -> reqwest::Url {

@@ -213,7 +213,9 @@ async fn padded_track_rejoins_while_it_trails_by_whole_segments() {
     let (rejoin_number, end_number) = (number, number + TRAILING_SEGMENTS + 2);
     for number in rejoin_number..end_number {
         let late_number = number - TRAILING_SEGMENTS;
-        encoder.send_segments(&[1], late_number..late_number + 1).await;
+        encoder
+            .send_segments(&[1], late_number..late_number + 1)
+            .await;
         fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
         encoder.send_segments(&[0, 2], number..number + 1).await;
         // Longer than the interval at which the origin pads.

@@ -18,6 +18,7 @@ use livetier_publisher::{
 use crate::{
     encoder::{ALL_TRACKS, STREAM, ScriptedEncoder},
     fixture::{Fixture, GATEWAY},
+    gateway_faults::signal_two_origins,
     playback::{Rendition, split_fragments},
 };
 
@@ -92,10 +93,10 @@ async fn invalid_input_is_refused_with_its_cause_and_harms_no_stream() {
 }
 
 #[tokio::test]
-async fn media_that_does_not_fit_the_stream_gets_409_with_its_cause() {
+async fn media_that_the_stream_cannot_take_is_recorded_and_gets_409_with_its_cause() {
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
-    // A gateway spools without the check while the origins are slow, so the request is repeated.
+    // A gateway answers without the origins' verdict while they are slow, so the request is repeated.
     let wait_for_conflict = async |path: &str, body: &[u8], expected: &str| {
         wait_until(&format!("{path} gets 409: {expected}"), async || {
             let (status, message) = encoder.send_file(path, body.into()).await;
@@ -103,40 +104,19 @@ async fn media_that_does_not_fit_the_stream_gets_409_with_its_cause() {
         })
         .await;
     };
-    let (video_init, part) = (encoder.get_init(0), encoder.create_parts(0, 2).remove(0));
-    let unknown_track = "the stream has no track";
-    let dependent_part = encoder.create_parts(0, 2).remove(1);
-    wait_for_conflict(
-        "stream3.mp4",
-        &[&video_init[..], &dependent_part].concat(),
-        unknown_track,
-    )
-    .await;
-    wait_for_conflict("chunk-stream3-00003.m4s", &dependent_part, unknown_track).await;
-    fixture.wait_for_error(STREAM, unknown_track).await;
-    wait_for_conflict("init-stream2.m4s", &video_init, "has codec avc1").await;
-
-    // Half the timescale doubles the duration of each fragment.
-    let mut slow_init = video_init.to_vec();
-    let timescale = livetier_cmaf::InitSection::parse(&slow_init)
-        .unwrap()
-        .timescale;
-    let offset = slow_init
-        .windows(4)
-        .position(|kind| kind == b"mdhd")
-        .unwrap()
-        + 16;
-    slow_init[offset..][..4].copy_from_slice(&(timescale / 2).to_be_bytes());
-    wait_for_conflict(
-        "stream1.mp4",
-        &[slow_init, part.clone()].concat(),
-        "part target",
-    )
-    .await;
+    let mut other_codec = encoder.create_file(0, 0..1);
+    let offset = other_codec.windows(4).position(|kind| kind == b"avc1");
+    other_codec[offset.unwrap()..][..4].copy_from_slice(b"avc3");
+    wait_for_conflict("run=other/stream0.mp4", &other_codec, "has codec avc3").await;
+    fixture.wait_for_error(STREAM, "has codec avc3").await;
 
     fixture.finish_stream(STREAM).await;
-    wait_for_conflict("init-stream0.m4s", &video_init, "has ended").await;
-    wait_for_conflict("chunk-stream0-00003.m4s", &part, "has ended").await;
+    let segment = encoder.create_parts(0, 2).concat();
+    wait_for_conflict("chunk-stream0-00003.m4s", &segment, "has ended").await;
+    fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+    let recordings = fixture.download_recordings(STREAM, "stream0").await;
+    assert!(recordings[0] == encoder.create_file(0, 0..3));
+    assert!(recordings[1].ends_with(&other_codec));
 }
 
 #[tokio::test]
@@ -174,24 +154,6 @@ async fn wrong_token_shows_in_the_status_the_metrics_and_the_log() {
     })
     .await;
     assert!(!spec.read_log_tail().contains("mistyped-secret"));
-}
-
-#[tokio::test]
-async fn known_mismatch_gets_409_without_a_quorum() {
-    let fixture = Fixture::start().await;
-    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
-    for name in ["origin-1", "origin-2"] {
-        fixture.signal_node(name, Signal::STOP).unwrap();
-    }
-    let video = [
-        encoder.get_init(0).into(),
-        encoder.create_parts(0, 0).concat(),
-    ];
-    let (status, message) = encoder.send_file("stream2.mp4", video.concat()).await;
-    assert!(
-        status == 409 && message.contains("has codec avc1"),
-        "{status} {message}"
-    );
 }
 
 #[tokio::test]
@@ -443,48 +405,20 @@ async fn spooled_track_is_added_to_a_stream_that_was_created_without_it() {
 }
 
 #[tokio::test]
-async fn media_is_spooled_but_not_confirmed_until_the_origins_have_described_the_stream() {
+async fn media_of_a_new_stream_is_confirmed_without_a_quorum() {
     let fixture = Fixture::start().await;
-    let signal_origins =
-        |signal| ["origin-1", "origin-2"].map(|name| fixture.signal_node(name, signal).unwrap());
-    signal_origins(Signal::STOP);
+    signal_two_origins(&fixture, Signal::STOP);
     let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
     encoder
         .send_file("init-stream0.m4s", encoder.get_init(0).into())
         .await;
-    for number in 0..2 {
-        let path = format!("chunk-stream0-{}.m4s", number + 1);
-        let body = encoder.create_parts(0, number).concat();
-        let (status, message) = encoder.send_file(&path, body).await;
-        assert!(
-            status == 503 && message.contains("is spooled"),
-            "{status} {message}"
-        );
-    }
-    signal_origins(Signal::CONT);
+    encoder.send_segments(&[0], 0..2).await;
+    signal_two_origins(&fixture, Signal::CONT);
     fixture.wait_for_position(STREAM, (1, 6)).await;
     encoder.send_segments(&[0], 1..2).await;
     assert_eq!(
         count_samples(&fixture.finish_stream(STREAM).await[0]),
         count_sent_samples(&encoder, 0, 0..2)
-    );
-}
-
-#[tokio::test]
-async fn codec_of_the_spooled_media_binds_a_stream_that_does_not_exist_yet() {
-    let fixture = Fixture::start().await;
-    let encoder = ScriptedEncoder::new(&fixture, GATEWAY);
-    encoder.send_inits().await;
-    for name in ["origin-1", "origin-2"] {
-        fixture.signal_node(name, Signal::STOP).unwrap();
-    }
-    encoder.send_segments(ALL_TRACKS, 0..1).await;
-    let (status, message) = encoder
-        .send_file("init-stream2.m4s", encoder.get_init(0).into())
-        .await;
-    assert!(
-        status == 409 && message.contains("has codec avc1"),
-        "{status} {message}"
     );
 }
 

@@ -8,6 +8,7 @@ mod fixture;
 mod gateway_faults;
 mod gateway_input;
 mod gateway_spools;
+mod named_runs;
 mod playback;
 mod publish;
 mod rotation;

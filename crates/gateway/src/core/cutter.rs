@@ -258,7 +258,9 @@ impl Part {
             (None, [piece]) => piece.bytes.clone(),
             (_, pieces) => {
                 let chunks = pieces.iter().map(|piece| &piece.bytes[..]);
-                Vec::from_iter(section.into_iter().chain(chunks)).concat().into()
+                Vec::from_iter(section.into_iter().chain(chunks))
+                    .concat()
+                    .into()
             }
         };
         let sample = &last.samples[last.samples.len() - 1];

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use livetier_sequencer::sources::{AppendRequest, SourceStatus, SourceState, StreamLimits};
+use livetier_sequencer::sources::{AppendRequest, SourceState, SourceStatus, StreamLimits};
 use livetier_timeline::InitId;
 
 use super::{

@@ -224,8 +224,8 @@ impl Stream {
 
     pub fn poll_action(&mut self) -> Option<Action> {
         (self.actions.pop_front())
-        .or_else(|| self.sources.warnings.pop().map(Action::Report))
-        .or_else(|| self.sources.spool.requests.pop().map(Action::Disk))
+            .or_else(|| self.sources.warnings.pop().map(Action::Report))
+            .or_else(|| self.sources.spool.requests.pop().map(Action::Disk))
     }
 
     pub fn get_usage(&self) -> Usage {

@@ -290,7 +290,10 @@ impl From<&StreamDefinition> for StreamLimits {
 fn list_published_sections(stream: &Stream) -> BTreeMap<String, InitId> {
     let tracks = stream.tracks.iter().zip(&stream.definition.tracks);
     let sections = tracks.filter_map(|(track, definition)| {
-        Some((definition.name.clone(), track.segments().back()?.header.init?))
+        Some((
+            definition.name.clone(),
+            track.segments().back()?.header.init?,
+        ))
     });
     sections.collect()
 }
