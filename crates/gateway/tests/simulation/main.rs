@@ -12,6 +12,7 @@ mod properties;
 mod random_planner;
 mod report;
 mod scenario;
+mod scripted;
 mod world;
 
 use std::{collections::BTreeMap, ops::Range, panic::catch_unwind};

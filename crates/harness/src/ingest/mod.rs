@@ -1,10 +1,12 @@
-//! Feeds a scenario from ffmpeg through gateways, with a tap on each side of every gateway.
+//! Feeds a scenario from ffmpeg through gateways, with a tap on each side of every gateway, and
+//! one on each origin's timeline.
 
 mod audit;
 mod encoder;
 mod faults;
 mod fragment_tap;
 mod record;
+mod timeline_tap;
 mod upload_tap;
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
@@ -23,7 +25,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::{
     audit::IngestAudit, encoder::EncoderRun, fragment_tap::FragmentTap, record::IngestRecord,
-    upload_tap::start_upload_taps,
+    timeline_tap::start_timeline_taps, upload_tap::start_upload_taps,
 };
 use crate::{
     RunOptions,
@@ -73,6 +75,7 @@ impl Ingest {
             taps: CancellationToken::new().drop_guard(),
         };
         let config = start_upload_taps(&ingest, client_config)?;
+        start_timeline_taps(&ingest, cluster.config())?;
         for name in &ingest.gateways {
             cluster.set_node_config(name, &config)?;
             cluster.spec_mut(name)?.log_path = options.build_log_path(name);
@@ -160,7 +163,7 @@ impl Ingest {
             run,
             record: self.record.clone(),
             client: testbed.cluster.client().clone(),
-            url: format!("{gateway_url}/v1/cmaf/{STREAM_NAME}"),
+            url: format!("{gateway_url}/v1/cmaf/{STREAM_NAME}/run={}", run.number),
             token: config.read_token(TokenScope::Ingest)?,
         };
         let address = self.start_server(tap.into_router(), None)?;

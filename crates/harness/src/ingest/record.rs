@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use bytes::Bytes;
 use livetier_checker::time::Interval;
+use livetier_timeline::{Checksum, InitId};
 
 use crate::scenario::IngestFault;
 
@@ -11,6 +13,10 @@ use crate::scenario::IngestFault;
 pub struct IngestRecord {
     /// Everything that the encoders produced, by the hash of its bytes.
     pub fragments: HashMap<u64, EncodedFragment>,
+    /// Everything that the gateways sent, whether or not it was published.
+    pub appended: HashMap<Checksum, AppendedPart>,
+    pub sections: HashMap<InitId, Bytes>,
+    /// The published parts.
     pub parts: BTreeMap<PartKey, AcknowledgedPart>,
     /// The interval of a fault in force ends at `u64::MAX`.
     pub faults: Vec<(IngestFault, Interval)>,
@@ -38,8 +44,19 @@ pub struct PartKey {
 }
 
 #[derive(Clone, Copy)]
-pub struct AcknowledgedPart {
+pub struct AppendedPart {
+    pub hash: u64,
     /// Leaves out an initialization section that the gateway has prepended.
     pub fragment_hash: u64,
+    pub length: u32,
+    pub section: InitId,
+    pub sent_us: u64,
+    pub reply_us: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub struct AcknowledgedPart {
+    pub fragment_hash: u64,
+    /// When an origin had committed the part to the stream.
     pub ack_us: u64,
 }
