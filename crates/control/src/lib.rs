@@ -5,7 +5,6 @@ mod dashboard;
 mod outages;
 mod providers;
 mod report;
-mod spools;
 
 pub use client::ControlClient;
 pub use dashboard::add_dashboard;

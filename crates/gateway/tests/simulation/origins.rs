@@ -44,6 +44,8 @@ impl Origins {
     /// An origin starts its cluster clock at its wall clock, and its state from a snapshot.
     pub fn restart_origin(&mut self, now_us: i64) {
         self.clock.raise(now_us, now_us + self.wall_offset_us);
+        let snapshot = livetier_encoding::encode(&self.sequencer);
+        self.sequencer = livetier_encoding::decode(&snapshot).unwrap();
     }
 
     pub fn read_cluster_time_us(&mut self, now_us: i64) -> i64 {

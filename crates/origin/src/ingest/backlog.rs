@@ -1,8 +1,11 @@
-//! Delays the requests that would keep a stream from publishing media that a gateway has confirmed.
+//! Delays the end of a stream until the media that its gateways have confirmed is published.
 
 use std::time::Duration;
 
-use livetier_sequencer::{Command, sources::SourceCommand};
+use livetier_sequencer::{
+    Command,
+    sources::{Backlog, GatewayReport, SourceCommand},
+};
 use tokio::time::{Instant, sleep};
 
 use super::{error::IngestError, request::IngestResult};
@@ -14,7 +17,7 @@ const REPORT_TIMEOUT_US: i64 = 2_000_000;
 /// Exceeds the planner's wait for a missing track or for a takeover, at usual segment durations.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Waits until the media of `stream` that has reached a gateway by now is in the log. Fails if that
+/// Waits until the media of `stream` that has reached a gateway by now is published. Fails if that
 /// makes no progress, or if a gateway that may have a backlog is silent and `is_forced` is false.
 pub(super) async fn wait_for_backlog(
     origin: &Origin,
@@ -23,36 +26,44 @@ pub(super) async fn wait_for_backlog(
 ) -> IngestResult<()> {
     origin.require_current_state().await?;
     let requested_at_us = origin.read_cluster_time_us();
-    let (mut previous_at_us, mut progressed_at) = (None, Instant::now());
-    loop {
-        let now_us = origin.read_cluster_time_us();
-        let mut backlogs = Vec::new();
-        for (gateway, report) in origin.log.read_state().sequencer.list_backlogs(stream) {
-            let is_silent = now_us - report.received_at_us.max(requested_at_us) > REPORT_TIMEOUT_US;
-            if report.is_idle || report.complete_at_us >= requested_at_us || is_silent && is_forced
-            {
-                continue;
-            }
-            if is_silent {
-                return Err(IngestError::Backlog(format!(
-                    "{gateway} may have spooled media and does not report; once it is stopped, \
-                     `end` with ?force=true leaves that media unpublished"
-                )));
-            }
-            backlogs.push((report.complete_at_us, gateway.to_owned()));
-        }
-        let Some((complete_at_us, gateway)) = backlogs.into_iter().min() else {
-            return Ok(());
-        };
-        if previous_at_us.replace(complete_at_us) != Some(complete_at_us) {
+    let (mut previous, mut progressed_at) = (None, Instant::now());
+    while let Some(backlog) = find_backlog(origin, stream, requested_at_us, is_forced)? {
+        if previous.as_ref() != Some(&backlog) {
             progressed_at = Instant::now();
         }
         if progressed_at.elapsed() >= PROGRESS_TIMEOUT {
-            return Err(IngestError::Backlog(format!(
-                "{gateway} cannot upload its spooled media (see livetier status)"
-            )));
+            return Err(IngestError::Backlog(match backlog.gateway {
+                Some(name) => format!("{name} cannot upload its spool (see livetier status)"),
+                None => "the origins have recorded media that they cannot publish yet".into(),
+            }));
         }
+        previous = Some(backlog);
         sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+fn find_backlog(
+    origin: &Origin,
+    stream: &str,
+    requested_at_us: i64,
+    is_forced: bool,
+) -> IngestResult<Option<Backlog>> {
+    let silent_before_us = origin.read_cluster_time_us() - REPORT_TIMEOUT_US;
+    let sequencer = &origin.log.read_state().sequencer;
+    let is_silent =
+        |report: &GatewayReport| report.received_at_us.max(requested_at_us) < silent_before_us;
+    let is_awaited = |report: &GatewayReport| !(is_forced && is_silent(report));
+    let backlog = sequencer.find_backlog_among(stream, requested_at_us, is_awaited);
+    let gateway = backlog
+        .as_ref()
+        .and_then(|backlog| backlog.gateway.as_deref());
+    match (sequencer.list_backlogs(stream)).find(|(name, _)| Some(*name) == gateway) {
+        Some((name, report)) if is_silent(report) => Err(IngestError::Backlog(format!(
+            "{name} may have spooled media and does not report; once that gateway is stopped, \
+             add ?force=true to end the stream without that media"
+        ))),
+        _ => Ok(backlog),
     }
 }
 

@@ -31,9 +31,7 @@ pub(super) enum IngestError {
     NoQuorum,
     #[error("fewer than 2 origins stored the part: {0}")]
     NotStored(io::Error),
-    #[error("{0:#}")]
-    PendingSpool(anyhow::Error),
-    #[error("the request has had no effect, because {0}")]
+    #[error("the stream has not ended, because {0}")]
     Backlog(String),
     #[error("{0}")]
     NotFound(String),
@@ -73,7 +71,6 @@ impl IngestError {
             Self::NotStored(_)
             | Self::Overloaded
             | Self::NoQuorum
-            | Self::PendingSpool(_)
             | Self::Backlog(_)
             | Self::Rejected(Rejection::StaleRequest) => StatusCode::SERVICE_UNAVAILABLE,
         }

@@ -10,7 +10,6 @@ mod recordings;
 mod recovery;
 mod request;
 mod revisions;
-mod spools;
 mod streams;
 
 use std::sync::Arc;

@@ -20,7 +20,6 @@ use super::{
     error::IngestError,
     parts::deserialize_flag,
     request::{IngestRequest, IngestResult},
-    spools,
 };
 use crate::Origin;
 
@@ -122,11 +121,6 @@ pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestRe
         explicit_gaps,
         end_date_us,
     } = request.parse_query()?;
-    if writer.is_none() {
-        request.discard_body();
-        spools::prepare_discontinuity(&request.origin, &stream, request.parse_epoch()?).await?;
-        wait_for_backlog(&request.origin, &stream, false).await?;
-    }
     let mut commands = vec![create_clock_command(&request.origin)];
     commands.extend(end_date_us.map(|end_date_us| Command::CheckEndDate {
         stream: stream.clone(),
@@ -203,7 +197,6 @@ pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<
     let stream = request.authorize_publisher().await?;
     let EndQuery { force } = request.parse_query()?;
     request.discard_body();
-    spools::prepare_end(&request.origin, &stream, request.parse_epoch()?, force).await?;
     wait_for_backlog(&request.origin, &stream, force).await?;
     let clock = create_clock_command(&request.origin);
     request

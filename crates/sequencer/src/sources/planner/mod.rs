@@ -98,8 +98,19 @@ pub fn plan_stream(sequencer: &Sequencer, name: &str, input: &PlannerInput) -> O
 impl Sequencer {
     /// Returns what an end of `stream` at the cluster time `requested_at_us` must wait for.
     pub fn find_backlog(&self, stream: &str, requested_at_us: i64) -> Option<Backlog> {
-        let reports = (self.list_backlogs(stream))
-            .filter(|(_, report)| !report.is_idle && report.complete_at_us < requested_at_us);
+        self.find_backlog_among(stream, requested_at_us, |_| true)
+    }
+
+    /// Like [`Self::find_backlog`], but leaves out the gateways whose report fails `is_awaited`.
+    pub fn find_backlog_among(
+        &self,
+        stream: &str,
+        requested_at_us: i64,
+        is_awaited: impl Fn(&super::GatewayReport) -> bool,
+    ) -> Option<Backlog> {
+        let reports = self.list_backlogs(stream).filter(|(_, report)| {
+            !report.is_idle && report.complete_at_us < requested_at_us && is_awaited(report)
+        });
         if let Some((gateway, report)) = reports.min_by_key(|(_, report)| report.complete_at_us) {
             return Some(Backlog {
                 gateway: Some(gateway.into()),
