@@ -58,7 +58,6 @@ pub struct Run {
 
 pub struct Track {
     pub name: &'static str,
-    pub is_video: bool,
     pub section: Bytes,
     pub timescale: i64,
     pub sample_ticks: i64,
@@ -314,7 +313,6 @@ impl Track {
         samples.truncate(start);
         Self {
             name,
-            is_video,
             section: build_section(is_video, 2 * settings.section_variant + track_index as u32),
             timescale,
             sample_ticks,

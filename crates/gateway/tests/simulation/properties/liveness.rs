@@ -9,7 +9,7 @@ use crate::{
 };
 
 impl Checker<'_> {
-    /// 4. With one encoder, everything that reaches a connected gateway on time is published.
+    /// Property 4: with one encoder, everything that reaches a connected gateway on time is published.
     pub(super) fn check_completeness(&self) -> Verdict<u64> {
         if let Topology::UnlockedEncoders | Topology::LockedEncoders = self.scenario.topology {
             return Ok(0);
@@ -65,7 +65,7 @@ impl Checker<'_> {
             && !faults.any(|fault| fault.delays_clock() && fault.overlaps(&interval_us))
     }
 
-    /// 5. A switch skips under one segment of a reachable source, plus the difference of the delays.
+    /// Property 5: a switch skips under one segment of a reachable source, plus the difference of the delays.
     pub(super) fn check_switches(&self) -> Verdict<u64> {
         let mut switch_count = 0;
         let pairs = (self.output.tracks.iter()).flat_map(|samples| samples.array_windows());
@@ -75,7 +75,7 @@ impl Checker<'_> {
                 continue;
             }
             switch_count += 1;
-            let (last, end_us) = self.find_newest_sample(previous.id.run, first);
+            let (last, end_us) = self.find_newest_sample(first);
             let delay_difference_us = self.get_delay_us(last) - self.get_delay_us(first.id);
             let limit_us =
                 self.scenario.segment_us + delay_difference_us.max(0) + self.get_clock_error_us();
@@ -96,11 +96,11 @@ impl Checker<'_> {
         Ok(switch_count)
     }
 
-    /// Returns the sample of `run` with the latest end that precedes `next` in any track, and that end.
-    fn find_newest_sample(&self, run: usize, next: &PublishedSample) -> (SampleId, i64) {
+    /// Returns the sample of another run with the latest end that precedes `next` in any track, and that end.
+    fn find_newest_sample(&self, next: &PublishedSample) -> (SampleId, i64) {
         let samples = self.output.tracks.iter().flatten();
         let earlier =
-            samples.filter(|sample| sample.id.run == run && sample.time_us <= next.time_us);
+            samples.filter(|sample| sample.id.run != next.id.run && sample.time_us <= next.time_us);
         let ends = earlier.map(|PublishedSample { id, .. }| {
             let duration_us = self.scenario.get_track(*id).get_sample_duration_us();
             (*id, id.capture_time_us + duration_us)
@@ -116,7 +116,7 @@ impl Checker<'_> {
         input_delay_us + self.input.get_receipts(id)[0].time_us - due_time_us
     }
 
-    /// 6. Each track resumes within three target durations after the faults end, and from then on
+    /// Property 6: each track resumes within three target durations after the faults end, and from then on
     /// it skips nothing and has no backlog.
     pub(super) fn check_resumption(&self) -> Verdict<u64> {
         let timeout_us = 3 * self

@@ -4,7 +4,7 @@ use super::{Checker, Verdict, output::PublishedSample, require};
 use crate::{history::OperationKind, media::SampleId};
 
 impl Checker<'_> {
-    /// 1. Every confirmed sample is retrievable, unless it was deleted or lost its only disk.
+    /// Property 1: every confirmed sample is retrievable, unless it was deleted or lost its only disk.
     pub(super) fn check_retrieval(&self) -> Verdict<u64> {
         let deleted_at_us = self.list_commit_times(OperationKind::Delete).max();
         let mut sample_count = 0;
@@ -48,7 +48,7 @@ impl Checker<'_> {
             && copies.any(|copy| self.output.recorded_at_us[*copy].is_some())
     }
 
-    /// 2. Every published sample has an unbroken chain from its key frame. Its section is checked
+    /// Property 2: every published sample has an unbroken chain from its key frame. Its section is checked
     /// when it is decoded.
     pub(super) fn check_decoding(&self) -> Verdict<u64> {
         for samples in &self.output.tracks {
@@ -67,7 +67,7 @@ impl Checker<'_> {
         Ok(self.output.tracks.iter().map(Vec::len).sum::<usize>() as u64)
     }
 
-    /// 3. No track publishes the samples of a run out of order. Duplicates are found in decoding.
+    /// Property 3: no track publishes the samples of a run out of order. Duplicates are found in decoding.
     pub(super) fn check_order(&self) -> Verdict {
         for samples in &self.output.tracks {
             let mut newest = std::collections::BTreeMap::new();
@@ -83,7 +83,7 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// 3. After a deletion, no run is published of which a gateway had confirmed media or the
+    /// Property 3: after a deletion, no run is published of which a gateway had confirmed media or the
     /// origins had a part, and no sample that had reached a gateway.
     pub(super) fn check_deletions(&self) -> Verdict {
         for deleted_at_us in self.list_commit_times(OperationKind::Delete) {
@@ -118,7 +118,7 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// 3. Locked runs follow each other by capture time. For others, only the order of arrival can
+    /// Property 3: locked runs follow each other by capture time. For others, only the order of arrival can
     /// be observed, so a switch goes back by no more than the difference between their delays.
     pub(super) fn check_order_of_runs(&self) -> Verdict {
         let pairs = (self.output.tracks.iter()).flat_map(|samples| samples.array_windows());
