@@ -20,6 +20,10 @@ const MAX_REORDERING_US: i64 = REORDER_TIMEOUT_US * 2 / 3;
 /// The same for later media of another track.
 const MAX_TRACK_LAG_US: i64 = 2 * SECOND_US;
 
+/// A track that is silent for less than this must not get gaps. The origins wait for 6 s, less the
+/// interval between two uploads.
+const MIN_SILENCE_US: i64 = 4 * SECOND_US;
+
 pub struct Input<'a> {
     scenario: &'a Scenario,
     /// By run and track.
@@ -133,11 +137,15 @@ impl<'a> Input<'a> {
         for (index, fragment) in track.fragments.iter().enumerate() {
             let samples = track.samples[fragment.samples.clone()].iter();
             let recorded_at_us = samples.map(get_record_time).max().unwrap();
+            let is_late =
+                |receipt: &Receipt| receipt.time_us > fragment.due_time_us + MAX_REORDERING_US;
             let is_usable = |receipt: &Receipt| {
                 receipt.time_us <= deadlines_us[index]
                     && (self.find_loss(receipt)).is_none_or(|time_us| recorded_at_us < time_us)
                     && self.is_connected(receipt)
                     && has_section(receipt)
+                    && !(is_late(receipt)
+                        && self.ends_silence(run.settings.id, track_index, receipt))
                     && !self.is_rightly_refused(receipt, run)
             };
             let has_predecessors = index == 0
@@ -203,14 +211,34 @@ impl<'a> Input<'a> {
         !faults.any(|fault| kinds.contains(&fault.kind) && fault.overlaps(&interval_us))
     }
 
-    /// The only gateway of the only encoder counts as connected, since nothing can overtake it.
+    /// Whether the gateway reaches the origins at the arrival, and at the end of each outage that
+    /// follows it. A single gateway counts as connected, since no other can overtake it.
     fn is_connected(&self, receipt: &Receipt) -> bool {
-        let interval_us = receipt.time_us - REACTION_US..receipt.time_us + REACTION_US;
-        let mut faults = self.scenario.faults.iter();
-        self.scenario.gateway_count == 1
-            || !faults.any(|fault| {
-                fault.get_gateway() == Some(receipt.gateway) && fault.overlaps(&interval_us)
-            })
+        let faults = self.scenario.faults.iter();
+        let mut time_us = receipt.time_us;
+        while self.scenario.gateway_count > 1 {
+            let interval_us = time_us - REACTION_US..time_us + REACTION_US;
+            let current = faults.clone().filter(|fault| fault.overlaps(&interval_us));
+            if (current.clone()).any(|fault| fault.get_gateway() == Some(receipt.gateway)) {
+                return false;
+            }
+            let outages = current.filter(|fault| fault.kind == FaultKind::Outage);
+            match outages.map(|fault| fault.interval_us.end).max() {
+                Some(end_us) if end_us > time_us => time_us = end_us,
+                _ => break,
+            }
+        }
+        true
+    }
+
+    /// Whether `receipt` ends a long silence of its track, during which another track continued.
+    /// The origins may then have declared gaps up to the newest segment.
+    fn ends_silence(&self, run: usize, track_index: usize, receipt: &Receipt) -> bool {
+        let interval_us = receipt.time_us - MIN_SILENCE_US..receipt.time_us - MAX_REORDERING_US;
+        let has_input = |track: &TrackInput| {
+            (track.fragments.iter().flatten()).any(|other| interval_us.contains(&other.time_us))
+        };
+        !has_input(&self.tracks[run][track_index]) && self.tracks[run].iter().any(has_input)
     }
 
     /// A request may be refused while the disk fails, and one without a run name also while its

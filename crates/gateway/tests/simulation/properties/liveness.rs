@@ -156,6 +156,10 @@ impl Checker<'_> {
                     covered_us =
                         covered_us.max(id.capture_time_us + track.get_sample_duration_us());
                 }
+                // At the end, a standby's last samples follow those of the selected run.
+                if id.capture_time_us > self.scenario.end_us - self.scenario.segment_us {
+                    continue;
+                }
                 let arrived_at_us = self.input.get_receipts(id)[0].time_us;
                 require!(
                     sample.time_us
