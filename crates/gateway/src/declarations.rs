@@ -44,7 +44,6 @@ pub(crate) fn parse_declarations(path: &str, bytes: &[u8]) -> Option<Declaration
 
 /// Returns the `availabilityStartTime` of an MPD if it is the time of the encoder's own start, and
 /// so identifies its run.
-#[expect(dead_code)]
 pub(crate) fn parse_start_time(bytes: &[u8]) -> Option<String> {
     let mpd = Document::parse(str::from_utf8(bytes).ok()?).ok()?;
     let text = mpd.root_element().attribute("availabilityStartTime")?;

@@ -1,77 +1,179 @@
-//! Derives track names from the paths that encoders upload to.
+//! Derives runs and track names from the paths that encoders upload to.
 
 use std::path::Path;
 
+use livetier_cmaf::InitSection;
 use livetier_timeline::validate_name;
+use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, FailureReason};
 
-const MANIFEST_EXTENSIONS: [&str; 2] = [".mpd", ".m3u8"];
-const MEDIA_EXTENSIONS: [&str; 11] = [
-    "m4s", "mp4", "m4v", "m4a", "m4f", "fmp4", "cmfv", "cmfa", "cmaf", "ismv", "isma",
-];
+const MANIFEST_EXTENSIONS: [&str; 2] = ["mpd", "m3u8"];
+const VIDEO_EXTENSIONS: [&str; 3] = ["cmfv", "m4v", "ismv"];
+const AUDIO_EXTENSIONS: [&str; 3] = ["cmfa", "m4a", "isma"];
+const OTHER_MEDIA_EXTENSIONS: [&str; 5] = ["m4s", "mp4", "m4f", "fmp4", "cmaf"];
+const TEXT_AND_METADATA_EXTENSIONS: [&str; 4] = ["cmft", "cmfm", "ismt", "vtt"];
 /// Words that tell an initialization section from a segment, and not one track from another.
 const ROLE_WORDS: [&str; 7] = [
     "init", "header", "chunk", "segment", "seg", "media", "streams",
 ];
 
+/// Where a track's initialization section was uploaded.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct SectionFile {
+    /// Empty if it was uploaded to another gateway.
+    pub file: String,
+    pub is_video: bool,
+}
+
+impl SectionFile {
+    pub fn new(file: &str, init: &InitSection) -> Self {
+        Self {
+            file: file.into(),
+            is_video: init.is_video(),
+        }
+    }
+}
+
 /// Returns the run name of a request to `path`, which follows `/v1/cmaf/STREAM/`, and its file.
 pub(crate) fn split_run(path: &str) -> Result<(Option<&str>, &str), Failure> {
-    let Some(rest) = path.strip_prefix("run=") else {
-        return Ok((None, path));
-    };
-    let (run, file) = rest.split_once('/').unwrap_or((rest, ""));
-    validate_name("run name", run)
-        .map_err(|error| FailureReason::InvalidInput.with_message(error))?;
-    Ok((Some(run), file))
-}
-
-/// Whether `path` is the encoder's own manifest, which the gateway does not need.
-pub(crate) fn is_manifest(path: &str) -> bool {
-    let path = path.to_ascii_lowercase();
-    MANIFEST_EXTENSIONS
+    let prefixes = ["run=", "run%3D", "run%3d"];
+    let rest = prefixes
         .iter()
-        .any(|extension| path.ends_with(extension))
-}
-
-/// Returns the track of a request that starts with an initialization section.
-pub(crate) fn derive_init_track(path: &str) -> String {
-    join_words(strip_extension(path))
-}
-
-/// Returns the track of a request whose path ends with a segment number.
-pub(crate) fn derive_segment_track(path: &str) -> String {
-    join_words(strip_extension(path).trim_end_matches(|character: char| character.is_ascii_digit()))
-}
-
-/// Returns the tracks that a request which starts with a fragment may belong to, the most likely
-/// first, each with the request's segment number. `init_path` is where the track that `path` names
-/// with its digits received its section, if that is known.
-pub(crate) fn list_segment_tracks(
-    path: &str,
-    init_path: Option<&str>,
-) -> Vec<(String, Option<u64>)> {
-    let stem = strip_extension(path);
-    let digit_count = stem.bytes().rev().take_while(u8::is_ascii_digit).count();
-    let unnumbered = (derive_init_track(path), None);
-    if digit_count == 0 || init_path == Some(path) {
-        return vec![unnumbered];
+        .find_map(|prefix| path.trim_start_matches('/').strip_prefix(prefix));
+    let (run, file) = match rest.map(|rest| rest.split_once('/').unwrap_or((rest, ""))) {
+        Some((run, file)) => (Some(run), file),
+        None => (None, path),
+    };
+    if file.split('/').any(|name| name.starts_with("run=")) {
+        return Err(describe_invalid(
+            "run=NAME must directly follow the stream's name in the path",
+        ));
     }
-    let mut tracks = vec![(
-        derive_segment_track(path),
-        stem[stem.len() - digit_count..].parse().ok(),
-    )];
-    let get_directory = |path| Path::new(path).parent();
-    if init_path.is_none_or(|init_path| get_directory(init_path) == get_directory(path)) {
-        tracks.push(unnumbered);
+    if has_extension(file, &TEXT_AND_METADATA_EXTENSIONS) {
+        return Err(describe_invalid(
+            "text and metadata tracks are not supported; remove them from the encoder's output",
+        ));
     }
-    tracks
+    run.map(|run| validate_name("run name", run))
+        .transpose()
+        .map_err(describe_invalid)?;
+    Ok((run, file))
 }
 
-fn strip_extension(path: &str) -> &str {
-    match path.trim_end_matches(')').rsplit_once('.') {
-        Some((stem, extension)) if contains_word(&MEDIA_EXTENSIONS, extension) => stem,
-        _ => path,
+/// Whether `file` holds no media of its own: the encoder's manifest, or a part file such as
+/// `video_7.m4s.2`. An LL-HLS packager uploads each chunk of a segment a second time in such a file.
+pub(crate) fn is_auxiliary_file(file: &str) -> bool {
+    let (stem, extension) = split_extension(file);
+    let is_part_number =
+        !extension.is_empty() && extension.bytes().all(|byte| byte.is_ascii_digit());
+    has_extension(file, &MANIFEST_EXTENSIONS) || (is_part_number && strip_extension(stem) != stem)
+}
+
+/// Returns the track of the initialization section at `section`. `find_section` returns the section
+/// of a known track. If audio and video differ only in their extensions, the later one gets a suffix.
+pub(crate) fn name_track(
+    section: &SectionFile,
+    find_section: impl Fn(&str) -> Option<SectionFile>,
+) -> Result<String, Failure> {
+    let mut name = derive_init_track(&section.file);
+    if find_section(&name).is_some_and(|other| {
+        other.is_video != section.is_video
+            && split_extension(&other.file).1 != split_extension(&section.file).1
+    }) {
+        name = append_media_type(&name, section.is_video);
+    }
+    validate_name("track", &name).map_err(describe_invalid)?;
+    Ok(name)
+}
+
+/// Returns the known track of a request that starts with a fragment, and its segment number.
+pub(crate) fn find_segment_track(
+    file: &str,
+    find_section: impl Fn(&str) -> Option<SectionFile>,
+) -> Option<(String, Option<u64>)> {
+    let is_audio = has_extension(file, &AUDIO_EXTENSIONS);
+    let has_media_type = is_audio || has_extension(file, &VIDEO_EXTENSIONS);
+    let select_track = |name: &str| {
+        let suffixed = append_media_type(name, !is_audio);
+        let has_suffix = |section: &SectionFile| match &*section.file {
+            "" => has_media_type,
+            file => derive_init_track(file) == name,
+        };
+        if let Some(section) = find_section(&suffixed).filter(has_suffix) {
+            return Some((suffixed, section));
+        }
+        let has_other_type = |section: &SectionFile| {
+            has_media_type
+                && section.is_video == is_audio
+                && split_extension(&section.file).1 != split_extension(file).1
+        };
+        Some((
+            name.to_owned(),
+            find_section(name).filter(|section| !has_other_type(section))?,
+        ))
+    };
+    let stem = strip_extension(file);
+    let digits = &stem[stem
+        .trim_end_matches(|character: char| character.is_ascii_digit())
+        .len()..];
+    // Digits at the end are a segment number, unless they belong to the track's name.
+    let unnumbered = select_track(&derive_init_track(file));
+    if digits.is_empty()
+        || unnumbered
+            .as_ref()
+            .is_some_and(|(_, section)| section.file == file)
+    {
+        return unnumbered.map(|(name, _)| (name, None));
+    }
+    let numbered =
+        select_track(&derive_segment_track(file)).map(|(name, _)| (name, digits.parse().ok()));
+    let is_beside_section = |section: &SectionFile| {
+        section.file.is_empty() || Path::new(&section.file).parent() == Path::new(file).parent()
+    };
+    numbered.or(unnumbered
+        .filter(|(_, section)| is_beside_section(section))
+        .map(|(name, _)| (name, None)))
+}
+
+/// Returns the name that the path of an initialization section gives.
+pub(crate) fn derive_init_track(file: &str) -> String {
+    join_words(strip_extension(file))
+}
+
+/// Returns the name that a path with a segment number gives.
+pub(crate) fn derive_segment_track(file: &str) -> String {
+    join_words(strip_extension(file).trim_end_matches(|character: char| character.is_ascii_digit()))
+}
+
+fn append_media_type(name: &str, is_video: bool) -> String {
+    format!("{name}-{}", if is_video { "video" } else { "audio" })
+}
+
+/// DASH-IF ingest puts the extension inside `Streams(...)`.
+fn split_extension(file: &str) -> (&str, &str) {
+    file.trim_end_matches(')')
+        .rsplit_once('.')
+        .unwrap_or((file, ""))
+}
+
+fn has_extension(file: &str, extensions: &[&str]) -> bool {
+    contains_word(extensions, split_extension(file).1)
+}
+
+fn strip_extension(file: &str) -> &str {
+    let lists = [
+        &VIDEO_EXTENSIONS[..],
+        &AUDIO_EXTENSIONS,
+        &OTHER_MEDIA_EXTENSIONS,
+    ];
+    match lists
+        .iter()
+        .any(|extensions| has_extension(file, extensions))
+    {
+        true => split_extension(file).0,
+        false => file,
     }
 }
 
@@ -93,41 +195,143 @@ fn contains_word(words: &[&str], word: &str) -> bool {
         .any(|candidate| candidate.eq_ignore_ascii_case(word))
 }
 
+fn describe_invalid(message: impl ToString) -> Failure {
+    FailureReason::InvalidInput.with_message(message)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
+
+    /// Uploads the sections `files` in order. One with `a` in its extension is audio.
+    fn name_tracks(files: &[&str]) -> BTreeMap<String, SectionFile> {
+        let mut tracks = BTreeMap::new();
+        for file in files {
+            let section = SectionFile {
+                file: file.to_string(),
+                is_video: !split_extension(file).1.contains('a'),
+            };
+            let name = name_track(&section, |name| tracks.get(name).cloned()).unwrap();
+            tracks.insert(name, section);
+        }
+        tracks
+    }
+
+    fn find_track(section_files: &[&str], file: &str) -> Option<(String, Option<u64>)> {
+        let tracks = name_tracks(section_files);
+        find_segment_track(file, |name| tracks.get(name).cloned())
+    }
 
     #[test]
     fn init_and_segment_paths_give_the_same_track() {
-        for (init_path, segment_path, expected) in [
-            ("init-stream10.m4s", "chunk-stream10-00007.m4s", "stream10"),
-            ("video/720/INIT.MP4", "video/720/seg12.m4s", "video-720"),
-            ("a_init.cmfa", "a_1700000000.cmfa", "a"),
-            ("init.mp4", "5.m4s", "main"),
-            ("../../x/init.mp4", "../../x/1.m4s", "x"),
+        for (init_file, file, name, number) in [
+            (
+                "init-stream10.m4s",
+                "chunk-stream10-00007.m4s",
+                "stream10",
+                Some(7),
+            ),
+            (
+                "video/720/INIT.MP4",
+                "video/720/seg12.m4s",
+                "video-720",
+                Some(12),
+            ),
+            ("a_init.cmfa", "a_1700000000.cmfa", "a", Some(1_700_000_000)),
+            ("init.mp4", "5.m4s", "main", Some(5)),
+            ("../../x/init.mp4", "../../x/1.m4s", "x", Some(1)),
+            (
+                "Streams(video1.cmfv)",
+                "Streams(video1.cmfv)",
+                "video1",
+                None,
+            ),
         ] {
-            assert_eq!(derive_init_track(init_path), expected);
-            assert_eq!(derive_segment_track(segment_path), expected);
+            assert_eq!(find_track(&[init_file], file), Some((name.into(), number)));
         }
-        assert_eq!(derive_init_track("Streams(video1.cmfv)"), "video1");
     }
 
     #[test]
     fn segment_number_does_not_select_another_track() {
-        let (numbered, unnumbered) = (
-            ("video".to_owned(), Some(720)),
-            ("video-720".to_owned(), None),
+        let numbered = Some(("video".to_owned(), Some(720)));
+        assert_eq!(
+            find_track(&["video/init.mp4", "video-720/init.mp4"], "video/720.m4s"),
+            numbered
         );
-        for (path, init_path, expected) in [
-            (
-                "video/720.m4s",
-                Some("video-720/init.mp4"),
-                vec![numbered.clone()],
-            ),
-            ("video/720.m4s", None, vec![numbered, unnumbered.clone()]),
-            ("video-720.mp4", Some("video-720.mp4"), vec![unnumbered]),
+        assert_eq!(find_track(&["video-720/init.mp4"], "video/720.m4s"), None);
+        let unnumbered = Some(("video-720".to_owned(), None));
+        assert_eq!(
+            find_track(&["video.mp4", "video-720.mp4"], "video-720.mp4"),
+            unnumbered
+        );
+    }
+
+    #[test]
+    fn paths_that_differ_only_in_their_extensions_give_two_tracks() {
+        for [video_init, audio_init, video_file, audio_file] in [
+            [
+                "Streams(news.cmfv)",
+                "Streams(news.cmfa)",
+                "Streams(news.cmfv)",
+                "Streams(news.cmfa)",
+            ],
+            ["news/init.mp4", "news/init.m4a", "news/1.m4s", "news/1.m4a"],
         ] {
-            assert_eq!(list_segment_tracks(path, init_path), expected);
+            for (sections, expected) in [
+                (
+                    [video_init, audio_init, video_init, audio_init],
+                    ["news", "news-audio"],
+                ),
+                (
+                    [audio_init, video_init, audio_init, video_init],
+                    ["news-video", "news"],
+                ),
+            ] {
+                let names =
+                    [video_file, audio_file].map(|file| find_track(&sections, file).unwrap().0);
+                assert_eq!(names, expected);
+            }
+            assert_eq!(find_track(&[video_init], audio_file), None);
+        }
+        assert_eq!(
+            find_track(&["news/init.m4a", "news-video/init.mp4"], "news/1.m4s")
+                .unwrap()
+                .0,
+            "news"
+        );
+    }
+
+    #[test]
+    fn part_files_and_manifests_hold_no_media_of_their_own() {
+        let files = [
+            "v_7.m4s.2",
+            "a/7.CMFA.10",
+            "live.mpd",
+            "v.m3u8",
+            "v_7.m4s",
+            "video.7",
+            "v.m4s.",
+        ];
+        assert_eq!(
+            files.map(is_auxiliary_file),
+            [true, true, true, true, false, false, false]
+        );
+    }
+
+    #[test]
+    fn run_name_is_the_first_directory() {
+        assert_eq!(split_run("run=a-1/v/1.m4s"), Ok((Some("a-1"), "v/1.m4s")));
+        assert_eq!(split_run("run%3Da/1.m4s"), Ok((Some("a"), "1.m4s")));
+        assert_eq!(split_run("rerun/1.m4s"), Ok((None, "rerun/1.m4s")));
+        for (path, expected) in [
+            ("run=/1.m4s", "run name"),
+            ("v/run=a/1.m4s", "must directly follow"),
+            ("scte/1.cmfm", "not supported"),
+        ] {
+            let failure = split_run(path).unwrap_err();
+            assert!(failure.message.contains(expected), "{failure}");
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     declarations::Declarations,
     failure::{Failure, FailureReason},
     fixed_url::Assignment,
-    paths,
+    paths::{self, SectionFile},
 };
 
 /// Beyond these limits, the least recently used run is forgotten. The origins keep its sections.
@@ -41,8 +41,7 @@ struct NamedRun {
 #[serde(default)]
 struct Section {
     bytes: Bytes,
-    /// Where it was uploaded.
-    file: String,
+    location: SectionFile,
     /// The track has had another section too, so a segment without its own may need either.
     is_ambiguous: bool,
 }
@@ -51,6 +50,17 @@ impl NamedRuns {
     /// Records a request of the run `name`, and returns when the run started.
     pub fn record_use(&mut self, name: &str, now_us: i64) -> i64 {
         self.get_run(name, now_us).started_at_us
+    }
+
+    /// Returns the track of a section that the run `name` has uploaded to `file`.
+    pub fn name_track(
+        &self,
+        name: &str,
+        file: &str,
+        init: &InitSection,
+    ) -> Result<String, Failure> {
+        let find_section = |track: &str| self.runs.get(name)?.find_location(track);
+        paths::name_track(&SectionFile::new(file, init), find_section)
     }
 
     /// Stores the section of `track`. Fails if the run has had another.
@@ -82,7 +92,7 @@ impl NamedRuns {
         }
         let section = Section {
             bytes: init.bytes.clone(),
-            file: file.into(),
+            location: SectionFile::new(file, init),
             is_ambiguous: false,
         };
         sections.insert(track.into(), section);
@@ -100,12 +110,17 @@ impl NamedRuns {
         }
     }
 
-    pub fn set_declarations(&mut self, name: &str, declarations: Declarations, now_us: i64) {
+    /// An encoder can send a manifest for each track.
+    pub fn add_declarations(&mut self, name: &str, declarations: Declarations, now_us: i64) {
         let run = self.get_run(name, now_us);
-        if run.declarations != declarations {
-            run.declarations = declarations;
-            self.is_changed = true;
+        let previous = run.declarations.clone();
+        run.declarations.extend(declarations);
+        if run.declarations.len() > MAX_TRACKS {
+            run.declarations
+                .retain(|track, _| run.sections.contains_key(track));
         }
+        let is_changed = run.declarations != previous;
+        self.is_changed |= is_changed;
     }
 
     pub fn get_declarations(&self, name: &str) -> Option<&Declarations> {
@@ -117,21 +132,20 @@ impl NamedRuns {
         let Some(run) = self.runs.get_mut(name) else {
             return Assignment::Wait;
         };
-        let unnumbered = run.sections.get(&paths::derive_init_track(file));
-        let tracks = paths::list_segment_tracks(file, unnumbered.map(|section| &*section.file));
-        let Some((track, section)) =
-            (tracks.iter()).find_map(|(track, _)| run.sections.get_key_value(track))
+        let Some((track, _)) = paths::find_segment_track(file, |track| run.find_location(track))
         else {
             return Assignment::Wait;
         };
+        let section = &run.sections[&track];
         run.used_at_us = now_us;
         match InitSection::parse(&section.bytes) {
-            Ok(_) if section.is_ambiguous => Assignment::Refuse(describe_reuse(name, track)),
+            Ok(_) if section.is_ambiguous => Assignment::Refuse(describe_reuse(name, &track)),
             Ok(init) => Assignment::Run {
                 run: name.into(),
-                track: track.clone(),
+                track,
                 init,
                 began_at_us: run.started_at_us,
+                shift_us: 0,
             },
             Err(error) => Assignment::Refuse(error.into()),
         }
@@ -191,6 +205,12 @@ impl NamedRuns {
                 _ => return,
             }
         }
+    }
+}
+
+impl NamedRun {
+    fn find_location(&self, track: &str) -> Option<SectionFile> {
+        Some(self.sections.get(track)?.location.clone())
     }
 }
 

@@ -17,7 +17,7 @@ use super::{
     runs::FIXED_URL_FILE,
     spool::{FileBuilder, FragmentId, FragmentInfo, Media, Spool},
 };
-use crate::fixed_url::FixedUrlRuns;
+use crate::fixed_url::{FixedUrlRuns, RestoredPosition};
 
 /// The value of a `.part` file.
 #[derive(Deserialize)]
@@ -178,8 +178,11 @@ impl OldSpool {
                 tracks.push((
                     name.clone(),
                     init,
-                    latest.map(|part| part.start_us + part.duration_us - part.source.offset_us),
-                    latest.and_then(|part| part.source.path_number),
+                    latest.map(|part| RestoredPosition {
+                        end_us: part.start_us + part.duration_us - part.source.offset_us,
+                        arrived_at_us: part.received_at_us,
+                        segment_number: part.source.path_number,
+                    }),
                 ));
             }
         }

@@ -4,7 +4,6 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use livetier_cmaf::{CmafError, Fragment, FragmentReader, InitSection, Item, Splitter};
-use livetier_timeline::validate_name;
 
 use super::{
     runs::{Runs, Version},
@@ -33,7 +32,7 @@ pub(crate) struct Request {
     /// On the cluster clock, and in running time.
     opened_at_us: i64,
     opened_at_running_us: i64,
-    /// The start of the body, if that is the encoder's manifest.
+    /// The start of the body, if that is the encoder's manifest or another file without media.
     manifest: Option<Vec<u8>>,
     splitter: Splitter,
     /// The bytes of the body that have not been handled.
@@ -62,6 +61,8 @@ struct Binding {
     track: String,
     init: Arc<InitSection>,
     started_at_us: i64,
+    /// Added to the decode times of a track that has restarted alone.
+    shift_us: i64,
     reader: FragmentReader,
     /// The start of the latest fragment's last sample, and its end.
     latest_us: Option<(i64, i64)>,
@@ -89,7 +90,7 @@ impl Request {
             file: file.into(),
             opened_at_us: context.now_us,
             opened_at_running_us: context.running_us,
-            manifest: paths::is_manifest(file).then(Vec::new),
+            manifest: paths::is_auxiliary_file(file).then(Vec::new),
             splitter: Splitter::default(),
             buffered_bytes: 0,
             items: VecDeque::new(),
@@ -134,7 +135,13 @@ impl Request {
         while let Some((item, arrived_at_us, running_us)) = self.items.front().cloned() {
             let (Item::Init(bytes) | Item::Fragment(bytes)) = &item;
             let result = match &item {
-                Item::Init(_) => self.handle_section(bytes, target),
+                Item::Init(_) => {
+                    let result = self.handle_section(bytes, target);
+                    target
+                        .runs
+                        .record_section_result(&self.file, result.as_ref().err());
+                    result
+                }
                 Item::Fragment(_) => {
                     self.handle_fragment(bytes, (arrived_at_us, running_us), target)?
                 }
@@ -243,16 +250,16 @@ impl Request {
         let (init, context) = (InitSection::parse(bytes)?, target.context);
         let previous = self.binding.take();
         if let Some(run) = &self.run {
-            let track = (previous.map(|binding| binding.track))
-                .unwrap_or_else(|| paths::derive_init_track(&self.file));
-            validate_name("track", &track)
-                .map_err(|error| FailureReason::InvalidInput.with_message(error))?;
             let named = &mut target.runs.named;
+            let track = match previous {
+                Some(binding) => binding.track,
+                None => named.name_track(run, &self.file, &init)?,
+            };
             self.section_conflict = named
                 .insert_section((run, &track), &self.file, &init, context.now_us)
                 .err();
             let started_at_us = named.record_use(run, context.now_us);
-            self.bind(run.clone(), track, init, started_at_us, target.sources);
+            self.bind(run.clone(), track, init, (started_at_us, 0), target.sources);
         } else {
             (target.runs.fixed).handle_section(
                 self.id,
@@ -279,9 +286,12 @@ impl Request {
                     track,
                     init,
                     began_at_us,
-                } => self.bind(run, track, init, began_at_us, target.sources),
+                    shift_us,
+                } => self.bind(run, track, init, (began_at_us, shift_us), target.sources),
                 Assignment::Wait => return None,
-                Assignment::Refuse(failure) => return Some(Err(failure)),
+                Assignment::Refuse(failure) => {
+                    return Some(Err(target.runs.explain_failure(&self.file, failure)));
+                }
             }
         }
         self.section_conflict = None;
@@ -290,13 +300,18 @@ impl Request {
             Ok(fragments) => fragments,
             Err(error) => return Some(self.handle_refusal(error.into(), target)),
         };
-        let jumps_back = (fragments.first().zip(binding.latest_us))
-            .is_some_and(|(first, (last_sample_us, _))| first.start_us <= last_sample_us);
+        let jumps_back = (fragments.first().zip(binding.latest_us)).is_some_and(
+            |(first, (last_sample_us, _))| first.start_us + binding.shift_us <= last_sample_us,
+        );
         if jumps_back && self.run.is_none() {
             self.binding = None;
             return self.handle_fragment(bytes, arrival_us, target);
         }
         Some(fragments.into_iter().try_for_each(|fragment| {
+            if self.run.is_none() {
+                let (fixed, context) = (&mut target.runs.fixed, target.context.to_fixed_url());
+                fixed.record_fragment(self.id, &fragment, arrival_us.0, &context);
+            }
             (self.accept_fragment(fragment, target))
                 .or_else(|failure| self.handle_refusal(failure, target))
         }))
@@ -333,7 +348,7 @@ impl Request {
         source: String,
         track: String,
         init: InitSection,
-        started_at_us: i64,
+        (started_at_us, shift_us): (i64, i64),
         sources: &Sources,
     ) {
         let known = sources.find_track(&source, &track);
@@ -343,6 +358,7 @@ impl Request {
             track,
             init: Arc::new(init),
             started_at_us,
+            shift_us,
             reader: (sample_duration.map(FragmentReader::with_sample_duration)).unwrap_or_default(),
             latest_us: None,
             is_continuous: false,
@@ -354,7 +370,7 @@ impl Request {
         let binding = binding.expect("a fragment is read with its binding");
         let media = Media {
             init: binding.init.clone(),
-            fragment: Arc::new(fragment),
+            fragment: Arc::new(fragment.shift_time(&binding.init, binding.shift_us)?),
         };
         let was_continuous = std::mem::take(&mut binding.is_continuous);
         let info = FragmentInfo {
@@ -367,16 +383,10 @@ impl Request {
             ..FragmentInfo::describe_media(&media)
         };
         binding.latest_us = Some((info.last_sample_us, info.end_us));
-        let fragment = media.fragment.clone();
-        let (id, is_new) = target.sources.accept_fragment(info, media, &context)?;
+        let id = target.sources.accept_fragment(info, media, &context)?;
         (binding.is_continuous, self.has_fragment) = (true, true);
-        match &self.run {
-            Some(run) => _ = target.runs.named.record_use(run, context.now_us),
-            None if is_new => {
-                let (fixed, context) = (&mut target.runs.fixed, context.to_fixed_url());
-                fixed.record_fragment(&binding.source, &binding.track, &fragment, &context);
-            }
-            None => {}
+        if let Some(run) = &self.run {
+            target.runs.named.record_use(run, context.now_us);
         }
         let spool = &mut target.sources.spool;
         while (self
@@ -416,7 +426,7 @@ impl Request {
         match (&self.run, &manifest) {
             (Some(run), Some(bytes)) => {
                 if let Some(declarations) = parse_declarations(&self.file, bytes) {
-                    (runs.named).set_declarations(run, declarations, context.now_us);
+                    (runs.named).add_declarations(run, declarations, context.now_us);
                 }
             }
             (None, Some(bytes)) => {
@@ -455,7 +465,12 @@ impl Binding {
             .read_fragments(bytes.clone(), &self.init)?
             .into_iter();
         let fragments = fragments
-            .map(|fragment| fragment.extend_wrapped_time(&self.init, expected_us.unwrap_or(0)))
+            .map(|fragment| {
+                fragment.extend_wrapped_time(
+                    &self.init,
+                    expected_us.map_or(0, |end_us| end_us - self.shift_us),
+                )
+            })
             .collect::<Result<_, _>>()?;
         self.is_continuous = was_continuous;
         Ok(fragments)

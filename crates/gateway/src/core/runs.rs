@@ -1,6 +1,8 @@
 //! What the gateway remembers about encoder runs apart from their media, and the files that hold it.
 
-use std::io;
+use std::{collections::BTreeMap, io};
+
+use livetier_timeline::MAX_TRACKS;
 
 use super::{
     clock::TimeShift,
@@ -11,8 +13,9 @@ use super::{
 };
 use crate::{
     declarations::Declarations,
-    failure::Failure,
+    failure::{Failure, FailureReason},
     fixed_url::{self, FixedUrlRuns},
+    paths,
 };
 
 pub(crate) const FIXED_URL_FILE: &str = "runs.fixed";
@@ -21,6 +24,8 @@ const NAMED_FILE: &str = "runs.named";
 pub(crate) struct Runs {
     pub named: NamedRuns,
     pub fixed: FixedUrlRuns,
+    /// Why the latest section of a track was refused.
+    section_failures: BTreeMap<String, Failure>,
     named_file: StateFile,
     fixed_file: StateFile,
 }
@@ -39,6 +44,7 @@ impl Runs {
         Ok(Self {
             named,
             fixed,
+            section_failures: BTreeMap::new(),
             named_file,
             fixed_file,
         })
@@ -46,6 +52,40 @@ impl Runs {
 
     pub fn get_declarations(&self, source: &str) -> Option<&Declarations> {
         (self.named.get_declarations(source)).or_else(|| self.fixed.get_declarations(source))
+    }
+
+    /// Returns the highest stored reading of the cluster clock.
+    pub fn find_latest_time_us(&self) -> Option<i64> {
+        (self.named.find_latest_time_us()).max(self.fixed.find_latest_time_us())
+    }
+
+    /// Remembers the `failure` of the section at `file`, or that it had none.
+    pub fn record_section_result(&mut self, file: &str, failure: Option<&Failure>) {
+        let track = paths::derive_init_track(file);
+        self.section_failures.remove(&track);
+        if let Some(failure) = failure {
+            if self.section_failures.len() >= MAX_TRACKS {
+                self.section_failures.pop_first();
+            }
+            let located = failure.reason.with_message(format!("{failure}, in {file}"));
+            self.section_failures.insert(track, located);
+        }
+    }
+
+    /// Replaces a missing section as the cause of `failure` by the reason for which it was refused.
+    /// ffmpeg ignores that first reply, and each later one would hide it from the operator.
+    pub fn explain_failure(&self, file: &str, failure: Failure) -> Failure {
+        let tracks = [
+            paths::derive_segment_track(file),
+            paths::derive_init_track(file),
+        ];
+        let cause = tracks
+            .iter()
+            .find_map(|track| self.section_failures.get(track));
+        cause
+            .filter(|_| failure.reason == FailureReason::MissingInit)
+            .cloned()
+            .unwrap_or(failure)
     }
 
     /// Returns the version that has all changes so far to the runs with or without a name.
@@ -100,6 +140,7 @@ impl Context<'_> {
     pub fn to_fixed_url(self) -> fixed_url::Context {
         fixed_url::Context {
             now_us: self.now_us,
+            is_synchronized: self.is_synchronized,
             running_us: self.running_us,
             target_duration_us: self.get_target_duration_us(),
             process_id: self.settings.process_id,

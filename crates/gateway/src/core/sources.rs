@@ -63,13 +63,13 @@ impl Sources {
     }
 
     /// Spools a fragment from an encoder, unless it repeats a known one. Returns the identifier of
-    /// either, and whether it is new.
+    /// either.
     pub fn accept_fragment(
         &mut self,
         mut info: FragmentInfo,
         media: Media,
         context: &Context,
-    ) -> Result<(FragmentId, bool), Failure> {
+    ) -> Result<FragmentId, Failure> {
         self.check_capacity(&info)?;
         let source = get_source(&mut self.sources, &info);
         if source.state == SourceState::Deleted {
@@ -79,7 +79,7 @@ impl Sources {
         let (track, _) = source.tracks.entry(info.track.clone()).or_default();
         track.received_at_us = Some(context.running_us);
         match track.classify_fragment(&info) {
-            Relation::Repeats(id) => return Ok((id, false)),
+            Relation::Repeats(id) => return Ok(id),
             Relation::Conflicts => {
                 track.conflict_end_us = Some(info.end_us);
                 return Err(describe_conflict(&info));
@@ -110,7 +110,7 @@ impl Sources {
         let write_at_us = context.running_us + join_us + WRITE_DELAY_US;
         let id = self.spool.insert_fragment(fragment, write_at_us);
         track.insert_fragment(id, &self.spool.get_fragment(id).info);
-        Ok((id, true))
+        Ok(id)
     }
 
     /// Returns why the origins do not publish the track, by their latest reply.

@@ -7,7 +7,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use livetier_cmaf::Fragment;
 use livetier_sequencer::sources::{SourceState, SourceStatus};
 use serde::{Deserialize, Serialize};
 
@@ -106,7 +105,7 @@ impl Stream {
         let runs = Runs::load(disk)?;
         let (sources, corrupt_count) = Sources::load(disk, &settings.gateway)?;
         let arrivals = (sources.spool.list_fragments()).map(|(_, next)| next.info.arrived_at_us);
-        let stored_us = (arrivals.chain(runs.named.find_latest_time_us())).fold(time_us, i64::max);
+        let stored_us = (arrivals.chain(runs.find_latest_time_us())).fold(time_us, i64::max);
         let mut stream = Self {
             name: name.into(),
             settings,
@@ -126,7 +125,6 @@ impl Stream {
         };
         // The previous process may have ended without its last heartbeat.
         stream.forwarder.is_registered = time_us > 0;
-        stream.restore_fixed_url_fragments(time);
         let corrupt_count = corrupt_count + unusable_count;
         if corrupt_count > 0 {
             let message = format!("the fragments of {corrupt_count} corrupt spool files are lost");
@@ -379,22 +377,6 @@ impl Stream {
         (sources.filter(|source| source.state == SourceState::Selected)).count() as u64
     }
 
-    /// Tells the runs without a name how far their spooled media reaches.
-    fn restore_fixed_url_fragments(&mut self, time: Time) {
-        let context = create_context(&self.settings, &self.clock, &self.forwarder, time);
-        for (_, spooled) in self.sources.spool.list_fragments() {
-            let info = &spooled.info;
-            let fragment = Fragment {
-                start_us: info.start_us,
-                end_us: info.end_us,
-                sequence_number: info.sequence_number,
-                ..Fragment::default()
-            };
-            let (fixed, context) = (&mut self.runs.fixed, context.to_fixed_url());
-            fixed.record_fragment(&info.source, &info.track, &fragment, &context);
-        }
-    }
-
     fn report_failure(&mut self, failure: Failure) {
         self.actions.push_back(Action::Report(failure));
     }
@@ -419,6 +401,7 @@ fn create_context<'a>(
     Context {
         settings,
         now_us: clock.get_time_us(time),
+        is_synchronized: clock.is_synchronized(),
         running_us: time.running_us,
         reachable_us: clock.get_reachable_us(time),
         limits: forwarder.get_limits(),

@@ -73,6 +73,8 @@ pub(crate) struct Context<'a> {
     pub settings: &'a Settings,
     /// The cluster clock.
     pub now_us: i64,
+    /// An origin has set the cluster clock.
+    pub is_synchronized: bool,
     pub running_us: i64,
     /// The running time for which the origins have been reachable.
     pub reachable_us: i64,

@@ -1,0 +1,316 @@
+//! The runs, and the sections and manifests that no run has claimed yet.
+//!
+//! Fields that end in `_at_us` are on the cluster clock. The others that hold an instant are on the
+//! listening clock, which stands still while the gateway is down or paused: a silence counts only if a
+//! request could have ended it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use livetier_cmaf::{CmafError, InitSection};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    manifests::Manifest,
+    timeline::{FragmentId, JITTER_US, Timeline},
+};
+use crate::declarations::Declarations;
+
+/// A run expires after this many silent target durations while another sends.
+const EXPIRY_TARGET_DURATIONS: i64 = 3;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct State {
+    /// The listening clock.
+    pub now_us: i64,
+    /// Silences count up to this time. A request that waits beyond its deadline may end one.
+    #[serde(skip)]
+    pub decided_us: i64,
+    #[serde(skip)]
+    pub target_duration_us: i64,
+    pub run_count: u64,
+    /// Oldest first, as are `sections`.
+    pub runs: Vec<Run>,
+    pub sections: Vec<Section>,
+    #[serde(skip)]
+    pub unclaimed_manifests: Vec<Manifest>,
+    #[serde(skip)]
+    pub refusals: Vec<Refusal>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Run {
+    pub id: String,
+    pub began_at_us: i64,
+    pub opened_us: i64,
+    /// An MPD has shown that another run sends, while this one was silent.
+    pub is_stopped: bool,
+    pub manifests: Vec<Manifest>,
+    pub declarations: Declarations,
+    pub tracks: BTreeMap<String, Track>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Track {
+    pub init: StoredSection,
+    /// The decode time at which `init` replaced another section.
+    pub init_start_us: Option<i64>,
+    /// Added to the decode times, to put them on the clock of the run's other tracks.
+    pub shift_us: i64,
+    pub opened_us: i64,
+    pub sent_us: i64,
+    /// The number in the path of the latest request.
+    pub segment_number: Option<u64>,
+    /// The number in the latest `mfhd` box.
+    pub sequence_number: u32,
+    pub timeline: Timeline,
+    /// This process has assigned a request to it.
+    #[serde(skip)]
+    pub is_observed: bool,
+}
+
+/// An initialization section that has had no media.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Section {
+    pub track: String,
+    pub init: StoredSection,
+    pub arrived_at_us: i64,
+    pub opened_us: i64,
+    /// An MPD has shown that the running encoder continues without it.
+    pub is_foreign: bool,
+    pub is_expired: bool,
+    /// The request that carries it, while that is open.
+    #[serde(skip)]
+    pub request: Option<u64>,
+}
+
+/// A recent request that was refused as ambiguous. Its encoder's next one has the same candidates.
+#[derive(Debug)]
+pub(super) struct Refusal {
+    pub track: String,
+    pub fragment: FragmentId,
+    pub arrived_us: i64,
+    /// The `opened_us` of each track and section that can have sent it.
+    pub senders: BTreeSet<i64>,
+}
+
+/// An initialization section that is stored as its bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "Bytes", try_from = "Bytes")]
+pub(super) struct StoredSection(pub InitSection);
+
+impl State {
+    /// Every running encoder starts a request for each of its tracks within this time.
+    pub fn get_wait_us(&self) -> i64 {
+        self.target_duration_us + JITTER_US
+    }
+
+    pub fn get_expiry_us(&self) -> i64 {
+        EXPIRY_TARGET_DURATIONS * self.target_duration_us
+    }
+
+    /// Yields the track `name` of each run that has it, with the run's index.
+    pub fn list_tracks(&self, name: &str) -> impl Iterator<Item = (usize, &Track)> {
+        let runs = self.runs.iter().enumerate();
+        runs.filter_map(move |(index, run)| Some((index, run.tracks.get(name)?)))
+    }
+
+    /// Yields the sections of the track `name`, the pending and the newest ones first.
+    pub fn list_inits(&self, name: &str) -> impl Iterator<Item = &InitSection> {
+        let claimed = self
+            .runs
+            .iter()
+            .filter_map(move |run| Some(&run.tracks.get(name)?.init.0));
+        let pending = self
+            .sections
+            .iter()
+            .filter(move |section| section.track == name);
+        claimed.chain(pending.map(|section| &section.init.0)).rev()
+    }
+
+    /// Returns the candidates of the refused requests whose encoder can send `fragment` next.
+    pub fn list_previous_senders(
+        &self,
+        name: &str,
+        fragment: FragmentId,
+        arrived_us: i64,
+    ) -> BTreeSet<i64> {
+        let wait_us = self.get_wait_us();
+        let refusals = self.refusals.iter().filter(|refusal| {
+            let elapsed_us = (arrived_us - refusal.arrived_us).max(0);
+            let distances_us = (elapsed_us - wait_us).max(0)..=elapsed_us + wait_us;
+            refusal.track == name
+                && (refusal.fragment == fragment
+                    || distances_us.contains(&(fragment.start_us - refusal.fragment.start_us)))
+        });
+        refusals
+            .flat_map(|refusal| &refusal.senders)
+            .copied()
+            .collect()
+    }
+
+    /// The silence counts from the other run's start, since requests that were delayed by a network
+    /// fault arrive together with those of a run that started during it.
+    pub fn is_track_expired(&self, name: &str, run_index: usize) -> bool {
+        let (run, track) = (&self.runs[run_index], &self.runs[run_index].tracks[name]);
+        run.is_stopped
+            || self.list_tracks(name).any(|(_, other)| {
+                (other.opened_us > track.sent_us
+                    || other.sent_us > track.sent_us + self.get_wait_us())
+                    && self.decided_us - track.sent_us.max(other.opened_us) > self.get_expiry_us()
+            })
+    }
+
+    pub fn expire_sections(&mut self) {
+        let is_expired = |section: &Section| {
+            let expiry_us = section.opened_us + self.get_expiry_us();
+            let mut others = self
+                .sections
+                .iter()
+                .filter(|other| other.track == section.track);
+            let is_replaced = self.decided_us > expiry_us
+                && others.any(|other| other.opened_us > section.opened_us);
+            (is_replaced
+                || self
+                    .list_tracks(&section.track)
+                    .any(|(_, track)| track.sent_us > expiry_us))
+                && !self.is_section_in_doubt(section)
+        };
+        let flags = Vec::from_iter(self.sections.iter().map(is_expired));
+        for (section, is_expired) in self.sections.iter_mut().zip(flags) {
+            section.is_expired |= is_expired;
+        }
+    }
+
+    /// Records that an MPD has identified the run of a request of the track `name` that arrived at
+    /// `arrived_us`. The encoders that sent nothing while it waited have stopped.
+    pub fn record_identification(&mut self, name: &str, arrived_us: i64) {
+        for run in self.runs.iter_mut().filter(|run| !run.manifests.is_empty()) {
+            run.is_stopped |=
+                run.get_sent_us() < arrived_us && !run.has_sent_manifest_after(arrived_us);
+        }
+        for section in self
+            .sections
+            .iter_mut()
+            .filter(|section| section.track == name)
+        {
+            section.is_foreign |= section.opened_us <= arrived_us;
+        }
+    }
+
+    /// Records the refusal of a request that ends at `end_us`. Each candidate may have sent it, so it
+    /// counts as sending, unless the request is so late for it that its encoder must have stopped.
+    pub fn record_refusal(&mut self, refusal: Refusal, end_us: i64, arrived_at_us: i64) {
+        let (name, wait_us) = (&refusal.track, self.get_wait_us());
+        let newest_opened_us = refusal.senders.iter().copied().max();
+        let tracks = self
+            .runs
+            .iter_mut()
+            .filter_map(|run| run.tracks.get_mut(name));
+        for track in tracks.filter(|track| refusal.senders.contains(&track.opened_us)) {
+            let is_replaced = Some(track.sent_us) < newest_opened_us;
+            let max_delay_us = if is_replaced { 2 * JITTER_US } else { wait_us };
+            if track.timeline.estimate_time_us(arrived_at_us) - end_us <= max_delay_us {
+                track.sent_us = track.sent_us.max(refusal.arrived_us);
+            }
+        }
+        self.refusals.push(refusal);
+    }
+
+    /// Whether the encoder of `section` may be sending requests that are refused.
+    pub fn is_section_in_doubt(&self, section: &Section) -> bool {
+        let mut refusals = self
+            .refusals
+            .iter()
+            .filter(|refusal| refusal.track == section.track);
+        refusals.any(|refusal| refusal.senders.contains(&section.opened_us))
+    }
+
+    /// Returns the run that started together with `section`, and lacks its track.
+    pub fn find_sibling_run(&self, section: &Section) -> Option<usize> {
+        let measure_distance = |run: &Run| (run.opened_us - section.opened_us).abs();
+        let siblings = self.runs.iter().enumerate().filter(|(_, run)| {
+            !run.tracks.contains_key(&section.track)
+                && run.get_sent_us() >= section.opened_us
+                && measure_distance(run) <= self.get_wait_us()
+                && !self.is_run_replaced(run, section)
+        });
+        siblings
+            .min_by_key(|(_, run)| measure_distance(run))
+            .map(|(index, _)| index)
+    }
+
+    /// Whether a later section for another track of `run` arrived about when `section` did.
+    pub fn is_run_replaced(&self, run: &Run, section: &Section) -> bool {
+        run.list_other_tracks(&section.track).any(|(name, track)| {
+            let pending = self.sections.iter().filter(|other| other.track == *name);
+            let claimed = self.list_tracks(name).map(|(_, other)| other.opened_us);
+            let mut times = pending.map(|other| other.opened_us).chain(claimed);
+            times.any(|opened_us| {
+                opened_us > track.opened_us && opened_us >= section.opened_us - self.get_wait_us()
+            })
+        })
+    }
+}
+
+impl Run {
+    pub fn get_sent_us(&self) -> i64 {
+        (self.tracks.values().map(|track| track.sent_us).max()).unwrap_or(self.opened_us)
+    }
+
+    pub fn list_other_tracks(&self, name: &str) -> impl Iterator<Item = (&String, &Track)> {
+        self.tracks.iter().filter(move |(other, _)| *other != name)
+    }
+
+    /// Whether a track other than `name` has sent media that cannot have been in flight at `time_us`.
+    pub fn has_continued_after(&self, name: &str, time_us: i64) -> bool {
+        self.list_other_tracks(name)
+            .any(|(_, track)| track.sent_us > time_us + JITTER_US)
+    }
+}
+
+impl Track {
+    pub fn new(section: &Section, sent_us: i64, shift_us: i64) -> Self {
+        Self {
+            init: section.init.clone(),
+            init_start_us: None,
+            shift_us,
+            opened_us: section.opened_us,
+            sent_us,
+            segment_number: None,
+            sequence_number: 0,
+            timeline: Timeline::default(),
+            is_observed: true,
+        }
+    }
+}
+
+impl Section {
+    pub fn new(track: &str, init: StoredSection, arrived_at_us: i64, opened_us: i64) -> Self {
+        Self {
+            track: track.into(),
+            init,
+            arrived_at_us,
+            opened_us,
+            is_foreign: false,
+            is_expired: false,
+            request: None,
+        }
+    }
+}
+
+impl From<StoredSection> for Bytes {
+    fn from(section: StoredSection) -> Self {
+        section.0.bytes
+    }
+}
+
+impl TryFrom<Bytes> for StoredSection {
+    type Error = CmafError;
+
+    fn try_from(bytes: Bytes) -> Result<Self, CmafError> {
+        InitSection::parse(&bytes).map(Self)
+    }
+}
