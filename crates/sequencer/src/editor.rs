@@ -45,7 +45,7 @@ pub(crate) struct StreamState {
     /// The definition with which the stream was created, if it has changed since.
     pub created_definition: Option<Arc<StreamDefinition>>,
     /// `None` until a source has been selected.
-    #[serde(skip)]
+    #[serde(default)]
     pub publication: Option<Publication>,
 }
 
@@ -74,6 +74,9 @@ pub(crate) struct TrackState {
     pub unlistings: VecDeque<(u64, u64)>,
     /// The newest expired segment, from which dates continue after a long pause.
     pub last_expired: Option<Segment>,
+    /// The writer has declared gaps up to this segment. Those of a video track can still be pending.
+    #[serde(default)]
+    pub declared_msn: u64,
 }
 
 impl Recorder<'_> {
