@@ -216,19 +216,18 @@ impl<'a> Input<'a> {
     fn is_connected(&self, receipt: &Receipt) -> bool {
         let faults = self.scenario.faults.iter();
         let mut time_us = receipt.time_us;
-        while self.scenario.gateway_count > 1 {
+        loop {
             let interval_us = time_us - REACTION_US..time_us + REACTION_US;
             let current = faults.clone().filter(|fault| fault.overlaps(&interval_us));
             if (current.clone()).any(|fault| fault.get_gateway() == Some(receipt.gateway)) {
-                return false;
+                return self.scenario.gateway_count == 1;
             }
             let outages = current.filter(|fault| fault.kind == FaultKind::Outage);
             match outages.map(|fault| fault.interval_us.end).max() {
                 Some(end_us) if end_us > time_us => time_us = end_us,
-                _ => break,
+                _ => return true,
             }
         }
-        true
     }
 
     /// Whether `receipt` ends a long silence of its track, during which another track continued.
