@@ -98,7 +98,7 @@ impl Sources {
         }
         track.sample_duration = media.fragment.samples.last().map(|sample| sample.duration);
         let interval_us = track.measure_key_frame_interval(&media);
-        if source.state == SourceState::Selected
+        if context.limits.is_some()
             && media.init.is_video()
             && interval_us >= context.get_target_duration_us() + TARGET_MARGIN_US
         {

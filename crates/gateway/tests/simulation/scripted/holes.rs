@@ -20,7 +20,7 @@ fn hole_is_declared_after_the_reorder_timeout_and_late_media_is_recorded_in_it()
     let mut fixture = start_with_one_part();
     fixture.open_request("run=a/video/3.m4s", build_video(0, 30..40, 10));
     fixture.advance_time(280_000);
-    assert_eq!(list_hole_flags(&fixture), []);
+    assert!(list_hole_flags(&fixture).is_empty());
     fixture.advance_time(40_000);
     assert_eq!(list_hole_flags(&fixture), [true]);
 
@@ -39,7 +39,7 @@ fn time_without_the_origins_does_not_count_towards_the_reorder_timeout() {
     fixture.advance_time(10_000_000);
     fixture.is_reachable = true;
     fixture.advance_time(280_000);
-    assert_eq!(list_hole_flags(&fixture), []);
+    assert!(list_hole_flags(&fixture).is_empty());
     fixture.advance_time(400_000);
     assert_eq!(list_hole_flags(&fixture), [true]);
 }
@@ -51,7 +51,7 @@ fn hole_waits_for_an_open_request_that_can_fill_it() {
     fixture.advance_time(2_000_000);
     fixture.send_video(20..30).unwrap();
     fixture.advance_time(2_000_000);
-    assert_eq!(list_hole_flags(&fixture), []);
+    assert!(list_hole_flags(&fixture).is_empty());
     fixture.send_bytes(stalled, build_video(0, 10..20, 10).remove(0));
     assert_eq!(list_hole_flags(&fixture), [false; 2]);
 }

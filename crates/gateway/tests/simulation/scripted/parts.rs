@@ -22,7 +22,7 @@ fn fitting_fragment_is_uploaded_at_once_with_its_bytes_unchanged() {
 fn fragments_of_one_frame_are_joined_and_a_key_frame_starts_a_part() {
     let mut fixture = Fixture::start();
     let id = fixture.open_request("run=a/video/1.m4s", build_video(0, 0..5, 1));
-    assert_eq!(fixture.list_video_parts(), []);
+    assert!(fixture.list_video_parts().is_empty());
     fixture.finish_request(id).unwrap();
     fixture.open_request("run=a/video/2.m4s", build_video(0, 5..75, 1));
     let starts = [0, 5, 15, 25, 35, 45, 55, 60, 70];

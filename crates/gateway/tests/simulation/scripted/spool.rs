@@ -48,7 +48,7 @@ fn failed_read_is_repeated_and_a_corrupt_file_costs_only_its_own_fragments() {
     fixture.restart_gateway();
     (fixture.is_reachable, fixture.disk.is_failing) = (true, true);
     fixture.advance_time(60_000_000);
-    assert_eq!(fixture.list_video_parts(), []);
+    assert!(fixture.list_video_parts().is_empty());
     assert!(fixture.stream.get_status(fixture.time).is_degraded);
 
     fixture.disk.is_failing = false;
