@@ -155,6 +155,14 @@ impl Scenario {
             + usize::from(self.has_random_planner)
     }
 
+    /// Two gateways make two sources of one run without a name. Only the real planner knows them for
+    /// copies. To the log they equal two encoders with one test pattern, which may follow each other.
+    pub fn has_unrelated_copies(&self) -> bool {
+        self.topology == Topology::OneEncoderOnTwoGateways
+            && !self.has_run_names
+            && self.has_random_planner
+    }
+
     pub fn get_track(&self, id: SampleId) -> &Track {
         &self.runs[id.run].tracks[id.track]
     }

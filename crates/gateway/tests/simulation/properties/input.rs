@@ -51,7 +51,7 @@ pub struct Receipt {
 }
 
 impl<'a> Input<'a> {
-    pub fn new(scenario: &'a Scenario, history: &History, output: &Output) -> Self {
+    pub fn new(scenario: &'a Scenario, history: &History) -> Self {
         let create_track = |track: &Track| TrackInput {
             fragments: vec![Vec::new(); track.fragments.len()],
             ..TrackInput::default()
@@ -79,13 +79,22 @@ impl<'a> Input<'a> {
                 Content::Other => {}
             }
         }
-        for (run_index, run) in scenario.runs.iter().enumerate() {
+        input
+    }
+
+    /// Sets [`TrackInput::is_publishable`].
+    pub fn mark_publishable(&mut self, output: &Output) {
+        for (run_index, run) in self.scenario.runs.iter().enumerate() {
             for track_index in 0..run.tracks.len() {
-                let flags = input.find_publishable(run, track_index, output);
-                input.tracks[run_index][track_index].is_publishable = flags;
+                let flags = self.find_publishable(run, track_index, output);
+                self.tracks[run_index][track_index].is_publishable = flags;
             }
         }
-        input
+    }
+
+    pub fn has_crash(&self, gateway: usize, interval_us: Range<i64>) -> bool {
+        let mut crashes = self.scenario.list_crashes(gateway);
+        crashes.any(|(times_us, _)| interval_us.contains(&times_us.start))
     }
 
     /// Returns the arrivals of the fragment that holds the sample `id`.
@@ -188,7 +197,7 @@ impl<'a> Input<'a> {
     }
 
     /// Returns the time of the crash after which the gateway need not have `receipt`.
-    fn find_loss(&self, receipt: &Receipt) -> Option<i64> {
+    pub fn find_loss(&self, receipt: &Receipt) -> Option<i64> {
         let crashes = self.scenario.list_crashes(receipt.gateway);
         let losses_us = crashes.filter_map(|(times_us, backup_time_us)| {
             let disk_time_us = backup_time_us.unwrap_or(times_us.start);

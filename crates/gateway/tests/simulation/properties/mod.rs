@@ -1,5 +1,6 @@
 //! Judges a history. It knows the scenario, and nothing of the state of the code under test.
 
+mod ambiguity;
 mod input;
 mod liveness;
 mod output;
@@ -9,6 +10,12 @@ use input::Input;
 use output::Output;
 
 use crate::{history::History, scenario::Scenario};
+
+/// No wrong assignment explains these.
+const LOSS_KINDS: [&str; 2] = [
+    "1: removed from its recording",
+    "1: confirmed and not retrievable",
+];
 
 /// A broken property.
 #[derive(Debug)]
@@ -26,6 +33,8 @@ pub struct Coverage {
     pub required_samples: u64,
     pub switches: u64,
     pub resumptions: u64,
+    /// Seeds in which a sequence that no gateway can assign has led to a wrong assignment.
+    pub ambiguous_seeds: u64,
 }
 
 type Verdict<T = ()> = Result<T, Violation>;
@@ -63,11 +72,30 @@ pub fn check_history(scenario: &Scenario, history: &History) -> Verdict<Coverage
         "uploads {:?}",
         history.unanswered_uploads
     );
+    let result = check_properties(scenario, history);
+    let is_excused = |violation: &Violation| {
+        !scenario.has_run_names
+            && !LOSS_KINDS.contains(&violation.kind)
+            && ambiguity::find_ambiguous_sequence(scenario, &Input::new(scenario, history))
+                .is_some()
+    };
+    match result {
+        Err(violation) if is_excused(&violation) => Ok(Coverage {
+            ambiguous_seeds: 1,
+            ..Coverage::default()
+        }),
+        result => result,
+    }
+}
+
+fn check_properties(scenario: &Scenario, history: &History) -> Verdict<Coverage> {
     let output = Output::decode(scenario, history)?;
+    let mut input = Input::new(scenario, history);
+    input.mark_publishable(&output);
     let checker = Checker {
         scenario,
         history,
-        input: Input::new(scenario, history, &output),
+        input,
         output,
     };
     let mut coverage = Coverage {
@@ -94,5 +122,6 @@ impl std::ops::AddAssign for Coverage {
         self.required_samples += other.required_samples;
         self.switches += other.switches;
         self.resumptions += other.resumptions;
+        self.ambiguous_seeds += other.ambiguous_seeds;
     }
 }

@@ -52,7 +52,11 @@ impl Output {
             let samples = decoder.decode_track(*epoch, entries)?;
             for sample in &samples {
                 let previous = output.published_at_us[sample.id].replace(sample.time_us);
-                require!(previous.is_none(), "3: published twice", "{sample:?}");
+                require!(
+                    previous.is_none() || scenario.has_unrelated_copies(),
+                    "3: published twice",
+                    "{sample:?}"
+                );
             }
             output.tracks.push(samples);
         }

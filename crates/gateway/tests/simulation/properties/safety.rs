@@ -74,7 +74,7 @@ impl Checker<'_> {
             for sample in samples {
                 let previous = newest.insert((sample.id.run, sample.id.track), sample.id.index);
                 require!(
-                    previous < Some(sample.id.index),
+                    previous < Some(sample.id.index) || self.scenario.has_unrelated_copies(),
                     "3: out of order",
                     "{sample:?} follows index {previous:?}"
                 );
@@ -151,7 +151,12 @@ impl Checker<'_> {
         });
         let samples = samples.filter(|(_, sample)| sample.id.run == first.id.run);
         let receipts = samples.flat_map(|(_, sample)| self.input.get_receipts(sample.id));
-        receipts.map(|receipt| receipt.time_us).max().unwrap()
+        let own = self.input.get_receipts(first.id).iter();
+        receipts
+            .chain(own)
+            .map(|receipt| receipt.time_us)
+            .max()
+            .unwrap()
     }
 
     /// A gateway's cluster clock trails the origins' by the time that a reply takes.
