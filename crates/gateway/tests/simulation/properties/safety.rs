@@ -97,6 +97,12 @@ impl Checker<'_> {
                             && self.input.find_disk_loss(receipt).is_none()
                     });
             }
+            // Without a name, a section that arrives after the deletion opens a run.
+            for (run, tracks) in self.input.tracks.iter().enumerate() {
+                let mut sections = tracks.iter().flat_map(|track| &track.section);
+                is_deleted_run[run] &= self.scenario.has_run_names
+                    || sections.all(|section| section.time_us < deleted_at_us);
+            }
             for sample in self.output.tracks.iter().flatten() {
                 if sample.time_us > deleted_at_us {
                     let receipts = self.input.get_receipts(sample.id);
