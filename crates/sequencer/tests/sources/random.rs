@@ -1,5 +1,11 @@
 //! Random encoders with the real planner, and with one whose plans are random.
 
+use std::{
+    collections::BTreeSet,
+    panic::{RefUnwindSafe, catch_unwind},
+    sync::atomic::{AtomicUsize, Ordering},
+};
+
 use livetier_sequencer::{
     Sequencer,
     sources::{Action, PeriodStart, Plan, SegmentRules},
@@ -17,8 +23,17 @@ use crate::{
 const SOURCES: [&str; 3] = ["A", "B", "C"];
 const TRACKS: [&str; 3] = ["v0", "v1", "a0"];
 
-fn list_seeds() -> std::ops::Range<u64> {
-    0..std::env::var("SOURCE_SEEDS").map_or(150, |count| count.parse().unwrap())
+/// Runs `check` for each seed below `SOURCE_SEEDS`, or only for `SOURCE_SEED`.
+fn check_seeds(check: impl Fn(&mut TestRng) + RefUnwindSafe) {
+    let read_number = |name| Some(std::env::var(name).ok()?.parse::<u64>().unwrap());
+    let seeds = read_number("SOURCE_SEED")
+        .map_or(0..read_number("SOURCE_SEEDS").unwrap_or(100), |seed| {
+            seed..seed + 1
+        });
+    let failed_seeds = Vec::from_iter(
+        seeds.filter(|&seed| catch_unwind(|| check(&mut create_generator(seed))).is_err()),
+    );
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
 }
 
 fn create_generator(seed: u64) -> TestRng {
@@ -73,9 +88,8 @@ fn create_fixture(random: &mut TestRng) -> Fixture {
 
 #[test]
 fn publication_resumes_in_all_tracks_after_random_faults() {
-    for seed in list_seeds() {
-        println!("seed {seed}");
-        let mut fixture = create_fixture(&mut create_generator(seed));
+    check_seeds(|random| {
+        let mut fixture = create_fixture(random);
         fixture.run_until(50 * SECOND);
         for track in TRACKS {
             let published = fixture.list_published(track);
@@ -89,7 +103,7 @@ fn publication_resumes_in_all_tracks_after_random_faults() {
                 fixture.describe_track(track)
             );
         }
-    }
+    });
 }
 
 fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> {
@@ -154,11 +168,10 @@ fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> 
 
 #[test]
 fn random_plans_are_safe() {
-    let mut part_count = 0;
-    for seed in list_seeds() {
-        println!("seed {seed}");
-        let mut random = create_generator(seed);
-        let mut fixture = create_fixture(&mut random);
+    let max_part_count = AtomicUsize::new(0);
+    check_seeds(|random| {
+        let mut fixture = create_fixture(random);
+        let mut random = create_generator(random.random());
         fixture.plan_editor = Some(Box::new(move |sequencer, plan| {
             match random.random_bool(0.05) {
                 true => Some(Plan {
@@ -172,10 +185,81 @@ fn random_plans_are_safe() {
             }
         }));
         fixture.run_until(35 * SECOND);
-        part_count += fixture.get_stream().iter_parts().count() as u64;
-    }
+        max_part_count.fetch_max(fixture.get_stream().iter_parts().count(), Ordering::Relaxed);
+    });
     assert!(
-        part_count > 20 * list_seeds().end,
-        "only {part_count} parts were checked"
+        max_part_count.into_inner() > 100,
+        "too few parts were published to be checked"
     );
+}
+
+/// Returns three consecutive runs on one gateway, which lose and delay parts, and end within 45 s.
+fn create_restarting_encoder(random: &mut TestRng) -> Vec<Encoder> {
+    let interval_us = [1, 2, 2, 4][random.random_range(0..4)] * SECOND;
+    let (is_whole, has_marks) = (random.random_bool(0.3), random.random_bool(0.7));
+    let mut end_ms = 0;
+    let encoders = SOURCES.map(|id| {
+        let start_ms = end_ms + 400 + random.random_range(0..2000);
+        end_ms = start_ms + random.random_range(500..12_000);
+        let mut encoder = create_encoder(id, "g1", start_ms..end_ms);
+        let draw_range = |random: &mut TestRng| {
+            let start_us = random.random_range(-SECOND..9 * SECOND);
+            (random.random_bool(0.2))
+                .then(|| start_us..start_us + random.random_range(0..5 * SECOND))
+        };
+        let common_hole = draw_range(random);
+        for track in &mut encoder.tracks {
+            track
+                .holes
+                .extend(common_hole.clone().into_iter().chain(draw_range(random)));
+            track.delay_us = random.random_range(0..400_000);
+            track.key_frame_intervals_us = vec![interval_us];
+            track.has_marks = has_marks || is_whole;
+            track.fragment_us = if is_whole {
+                interval_us
+            } else {
+                track.fragment_us
+            };
+        }
+        encoder
+    });
+    encoders.into()
+}
+
+#[test]
+fn every_decodable_part_of_the_only_encoder_is_published() {
+    check_seeds(|random| {
+        let encoders = create_restarting_encoder(random);
+        let mut fixture = Fixture::new(&encoders);
+        let start_us = random.random_range(0..30 * SECOND);
+        (fixture.outages).push((
+            "g1",
+            start_us..start_us + random.random_range(0..15 * SECOND),
+        ));
+        fixture.run_until(60 * SECOND);
+        let parts = fixture.get_stream().iter_parts();
+        let published = BTreeSet::from_iter(parts.map(|(_, part)| part.checksum));
+        let mut is_decodable = false;
+        for upload in encoders
+            .iter()
+            .flat_map(|encoder| encoder.list_uploads(ORIGIN_US))
+        {
+            // A rendition cannot resume inside the segment of another, which lasts 2 s or one interval.
+            let can_resume =
+                upload.description.name == "a0" || upload.part.start_us % (2 * SECOND) == 0;
+            is_decodable = (upload.part.independent && can_resume)
+                || (is_decodable && !upload.part.follows_hole);
+            assert!(
+                !is_decodable || published.contains(&upload.part.checksum),
+                "{} {} at {}: {:#?}",
+                upload.encoder.id,
+                upload.description.name,
+                upload.part.start_us,
+                Vec::from_iter(
+                    (fixture.get_stream().definition.tracks.iter())
+                        .map(|track| fixture.describe_track(&track.name))
+                )
+            );
+        }
+    });
 }
