@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use livetier_consensus::{LogId, Snapshot, follows_data_loss};
-use livetier_sequencer::{Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier};
+use livetier_sequencer::{
+    Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier,
+    sources::{AppendRequest, SourceCommand},
+};
 use livetier_timeline::Record;
 use livetier_upgrade::OldState;
 use livetier_wire::ClusterId;
@@ -58,6 +61,9 @@ pub(crate) struct ReplicatedState {
     /// The sum of all ticks.
     pub clock_ms: u64,
     unexpired_ids: BTreeSet<ProposalId>,
+    /// The appends that have been applied, until the driver takes them.
+    #[serde(skip)]
+    pub(super) applied_appends: Vec<AppendRequest>,
     /// See [`super::upgrade`].
     #[serde(skip)]
     pub(super) old: Option<OldState>,
@@ -176,6 +182,11 @@ impl ReplicatedState {
                 nonce: 0,
             };
             self.unexpired_ids = self.unexpired_ids.split_off(&oldest);
+        }
+        if let Command::Source(command) = command
+            && let SourceCommand::Append { request, .. } = &**command
+        {
+            self.applied_appends.push(request.clone());
         }
         self.sequencer.apply_command(command, records)
     }
