@@ -37,7 +37,7 @@ loadLibrary().then(startPlayback, (error) => showText("message", error.message))
 function loadLibrary() {
   const source =
     document.documentElement.dataset.localHlsJs === "true"
-      ? { src: "/player/hls.js" }
+      ? { src: new URL("hls.js", import.meta.url).href }
       : { src: HLS_JS_URL, integrity: HLS_JS_INTEGRITY, crossOrigin: "anonymous" };
   return new Promise((resolve, reject) => {
     const script = Object.assign(document.createElement("script"), source);
@@ -91,7 +91,7 @@ function recordStall() {
 
 function buildPlaylistUrl() {
   const name = isEnabled("dvr") ? "dvr" : "master";
-  const url = new URL(`/live/${encodeURIComponent(streamName)}/${name}.m3u8`, location.href);
+  const url = new URL(`../live/${encodeURIComponent(streamName)}/${name}.m3u8`, import.meta.url);
   if (isEnabled("steering")) url.searchParams.set("steering", "true");
   const token = parameters.get("token");
   if (token) url.searchParams.set("token", token);

@@ -17,13 +17,24 @@ const HEDGE_MARGIN_MS = 120;
 /** The edges' `Retry-After`. It also applies after a failure that has none. */
 const RETRY_DELAY_MS = 1000;
 
+/** The part of a path that is the same on every pathway. A proxy can put a prefix before it. */
+const STREAM_PATH = /(\/t\/[^/]+)?\/live\/[^/]+(\/[0-9a-f]{16}\/[^/]+)?\/[^/]+$/;
+
+/**
+ * Returns the origin of `url`, with the path prefix of its proxy.
+ * @param {URL} url
+ */
+function getRoot(url) {
+  return url.origin + url.pathname.slice(0, STREAM_PATH.exec(url.pathname)?.index ?? 0);
+}
+
 /** The pathways of one playback session, with their priority and health. */
 export class Pathways {
-  /** @type {Map<string, string>} The URL origin of each pathway identifier. */
-  #origins = new Map();
+  /** @type {Map<string, string>} The root URL of each pathway identifier. */
+  #roots = new Map();
   /** @type {string[]} */
   #priority = [];
-  /** @type {Map<string, number>} The end of each URL origin's penalty. */
+  /** @type {Map<string, number>} The end of each root URL's penalty. */
   #penalties = new Map();
   /** @type {string | undefined} */
   #initialId;
@@ -41,16 +52,18 @@ export class Pathways {
    */
   listUrls(context) {
     const url = new URL(context.url, location.href);
-    const origins = this.#sortIds().flatMap((id) => this.#origins.get(id) ?? []);
+    const root = getRoot(url);
+    const roots = this.#sortIds().flatMap((id) => this.#roots.get(id) ?? []);
     if (context.type === "steering-manifest") {
       url.searchParams.set("_HLS_pathway", this.getActiveId() ?? "");
-      origins.unshift(url.origin);
+      roots.unshift(root);
     } else if (context.type === "manifest") {
-      origins.unshift(url.origin);
-    } else if (![...this.#origins.values()].includes(url.origin)) {
+      roots.unshift(root);
+    } else if (![...this.#roots.values()].includes(root)) {
       return [url];
     }
-    return [...new Set(origins)].map((origin) => new URL(origin + url.pathname + url.search));
+    const path = (url.origin + url.pathname).slice(root.length);
+    return [...new Set(roots)].map((other) => new URL(other + path + url.search));
   }
 
   /**
@@ -72,7 +85,7 @@ export class Pathways {
    * @param {boolean} isHealthy
    */
   recordHealth(url, isHealthy) {
-    this.#penalties.set(url.origin, isHealthy ? 0 : performance.now() + PENALTY_MS);
+    this.#penalties.set(getRoot(url), isHealthy ? 0 : performance.now() + PENALTY_MS);
   }
 
   /**
@@ -87,12 +100,12 @@ export class Pathways {
       return;
     }
     if (!playlist.includes("#EXT-X-STREAM-INF")) return;
-    this.#origins.clear();
+    this.#roots.clear();
     const variants = /^#EXT-X-STREAM-INF:.*PATHWAY-ID="([^"]+)".*\r?\n(.+)/gm;
     for (const [, id = "", uri = ""] of playlist.matchAll(variants)) {
-      this.#origins.set(id, new URL(uri, playlistUrl).origin);
+      this.#roots.set(id, getRoot(new URL(uri, playlistUrl)));
     }
-    const ids = [...this.#origins.keys()];
+    const ids = [...this.#roots.keys()];
     this.#initialId =
       /^#EXT-X-CONTENT-STEERING:.*PATHWAY-ID="([^"]+)"/m.exec(playlist)?.[1] ?? ids[0];
     this.#priority = this.#initialId ? [this.#initialId, ...ids] : [];
@@ -106,13 +119,13 @@ export class Pathways {
     const { "PATHWAY-CLONES": clones = [], "PATHWAY-PRIORITY": priority = [], ...rest } = manifest;
     for (const { ID: id, "BASE-ID": baseId, "URI-REPLACEMENT": replacement } of clones) {
       const variantUri = Object.values(replacement["PER-VARIANT-URIS"] ?? {})[0];
-      const base = variantUri ?? this.#origins.get(baseId);
+      const base = variantUri ?? this.#roots.get(baseId);
       if (!base) continue;
       const url = new URL(base);
       if (!variantUri && replacement.HOST) url.hostname = replacement.HOST;
-      this.#origins.set(id, url.origin);
+      this.#roots.set(id, variantUri ? getRoot(url) : url.href.replace(/\/$/, ""));
     }
-    const knownIds = priority.filter((id) => this.#origins.has(id));
+    const knownIds = priority.filter((id) => this.#roots.has(id));
     this.#priority = [...new Set([...knownIds, ...this.#priority])];
     return { ...rest, "PATHWAY-PRIORITY": [this.#initialId] };
   }
@@ -122,7 +135,7 @@ export class Pathways {
     const now = performance.now();
     /** @param {string} id */
     const getUsableTime = (id) =>
-      Math.max(now, this.#penalties.get(this.#origins.get(id) ?? "") ?? 0);
+      Math.max(now, this.#penalties.get(this.#roots.get(id) ?? "") ?? 0);
     return [...this.#priority].sort(
       (first, second) => getUsableTime(first) - getUsableTime(second),
     );

@@ -54,3 +54,18 @@ test("the loader loads a multivariant playlist from a known pathway", async () =
   pathways.readPlaylist('#EXT-X-STREAM-INF:PATHWAY-ID="b"\nlive.m3u8', "https://other.invalid/");
   expect(await loadPlaylist([404, 200], "#EXTM3U", pathways)).toBe("#EXTM3U");
 });
+
+test("the loader keeps the path prefix of each pathway", () => {
+  Object.assign(globalThis, { location: { href: "https://page.invalid/" } });
+  const path = "/t/token/live/live/0123456789abcdef/v0/";
+  const roots = ["https://a.invalid/live/tv", "https://b.invalid"];
+  const pathways = new Pathways();
+  const variants = roots.map(
+    (root) => `#EXT-X-STREAM-INF:PATHWAY-ID="${root}"\n${root}${path}live.m3u8`,
+  );
+  pathways.readPlaylist(variants.join("\n"), "https://a.invalid/");
+  for (const root of roots) {
+    const urls = pathways.listUrls({ url: `${root}${path}p1.m4s?a` } as LoaderContext);
+    expect(urls.map(String)).toEqual(roots.map((other) => `${other}${path}p1.m4s?a`));
+  }
+});

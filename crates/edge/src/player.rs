@@ -7,6 +7,7 @@ use livetier_node::{NodeContext, read_text_file};
 use crate::heads::{Caching, Response};
 
 const PAGE: &str = include_str!("../../../web/index.html");
+const PAGE_TYPE: &str = "text/html; charset=utf-8";
 const MODULES: [(&str, &str); 2] = [
     ("/player/page.js", include_str!("../../../web/page.js")),
     (
@@ -16,7 +17,8 @@ const MODULES: [(&str, &str); 2] = [
 ];
 
 pub struct PlayerFiles {
-    page: Document,
+    /// The page at `/player`, and the one at `/player/`, whose relative URLs differ.
+    pages: [Document; 2],
     scripts: Vec<(&'static str, Document)>,
 }
 
@@ -24,7 +26,7 @@ pub struct PlayerFiles {
 impl Default for PlayerFiles {
     fn default() -> Self {
         Self {
-            page: String::new().into(),
+            pages: [String::new().into(), String::new().into()],
             scripts: Vec::new(),
         }
     }
@@ -42,7 +44,7 @@ impl PlayerFiles {
         }
         let page = PAGE.replace("{{local_hls_js}}", &library_path.is_some().to_string());
         Ok(Self {
-            page: page.into(),
+            pages: ["player", "."].map(|url| page.replace("{{player_url}}", url).into()),
             scripts,
         })
     }
@@ -50,7 +52,8 @@ impl PlayerFiles {
     /// Returns the file at `path`, if there is one.
     pub fn create_response(&self, path: &str) -> Option<Response> {
         let (document, content_type) = match path {
-            "/" | "/player" | "/player/" => (&self.page, "text/html; charset=utf-8"),
+            "/" | "/player" => (&self.pages[0], PAGE_TYPE),
+            "/player/" => (&self.pages[1], PAGE_TYPE),
             _ => (
                 &self.scripts.iter().find(|script| script.0 == path)?.1,
                 "text/javascript; charset=utf-8",

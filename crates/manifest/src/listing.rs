@@ -139,7 +139,7 @@ impl StreamListing {
 
 impl TrackListing {
     /// Whether the track has had a segment.
-    pub(crate) fn has_begun(&self) -> bool {
+    pub fn has_begun(&self) -> bool {
         self.msns.is_some()
     }
 
@@ -154,6 +154,22 @@ impl TrackListing {
             msn: segment.header.msn,
             part: segment.parts.len().saturating_sub(1) as u32,
         })
+    }
+
+    /// Like [`Self::last_position`], but it does not fall when the last segment expires.
+    pub(crate) fn find_newest_position(&self) -> Option<Position> {
+        self.last_position().or_else(|| {
+            let msn = self.msns.as_ref()?.end.checked_sub(1)?;
+            Some(Position {
+                msn,
+                part: u32::MAX,
+            })
+        })
+    }
+
+    /// Whether the listing starts after segment `msn`.
+    pub(crate) fn has_lost_segment(&self, msn: u64) -> bool {
+        self.msns.as_ref().is_some_and(|msns| msn < msns.start)
     }
 
     /// The lowest position that is still free. All segments before its `msn` are complete.

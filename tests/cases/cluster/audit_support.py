@@ -549,6 +549,12 @@ class Publisher:
     def get_track_path(self, track: str) -> str:
         return f"/live/{self.stream}/{self.epoch}/{track}/"
 
+    async def fetch_playlist_name(self, edge="edge-1") -> str:
+        """Returns the file name of the media playlists that a new viewer of `edge` gets."""
+        response = await self.cluster.fetch_from_edge(edge, f"/live/{self.stream}/master.m3u8")
+        assert response.is_success, f"master.m3u8: {response.describe()}"
+        return response.body.decode().strip().rpartition("/")[2]
+
     def format_part_query(self, position: int) -> str:
         msn, part = divmod(position, PARTS_PER_SEGMENT)
         return f"{msn}/{part}?duration_us={333_334 if part < 2 else 333_333}&independent={int(part == 0)}&last={int(part == 5)}"

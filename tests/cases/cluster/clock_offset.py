@@ -17,7 +17,7 @@ from audit_support import *
 
 async def find_dash_live_number(cluster, edge: str) -> int:
     manifest = (await cluster.fetch_from_edge(edge, "/live/final/manifest.mpd")).body.decode()
-    time_path = urllib.parse.urlsplit(re.search(r'<UTCTiming [^>]*value="([^"]+)"', manifest)[1]).path
+    time_path = urllib.parse.urljoin("/live/final/", re.search(r'<UTCTiming [^>]*value="([^"]+)"', manifest)[1])
     now_s = datetime.datetime.fromisoformat((await cluster.fetch_from_edge(edge, time_path)).body.decode()).timestamp()
     period_start_s = float(re.findall(r'<Period [^>]*start="PT([\d.]+)S"', manifest)[-1])
     latency_s = int(re.search(r'<Latency target="(\d+)"', manifest)[1]) / 1000

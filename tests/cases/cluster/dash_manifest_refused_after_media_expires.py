@@ -13,7 +13,7 @@ async def run_scenario(cluster, is_control: bool) -> list[str]:
     await asyncio.sleep(1)
     response = await cluster.fetch_from_edge("edge-1", "/live/final/manifest.mpd")
     assert response.is_success, f"first manifest: {response.describe()}"
-    reload_path = re.search(r"<Location>([^<]*)", response.get_text())[1].replace("&amp;", "&")
+    reload_path = "/live/final/" + re.search(r"<Location>([^<]*)", response.get_text())[1].replace("&amp;", "&")
     await asyncio.sleep(45)
     response = await cluster.fetch_from_edge("edge-1", f"{epoch_path}v0/live.m3u8")
     assert response.is_success, f"HLS playlist: {response.describe()}"

@@ -24,7 +24,7 @@ async def check_live_segment(cluster) -> None:
     manifest = await cluster.fetch_from_edge("edge-1", "/live/final/manifest.mpd")
     assert manifest.is_success, f"manifest.mpd: {manifest.describe()}"
     root = ElementTree.fromstring(manifest.body)
-    time_path = "/" + root.find("mpd:UTCTiming", NAMESPACE).get("value").split("://")[-1].partition("/")[2]
+    time_path = "/live" + root.find("mpd:UTCTiming", NAMESPACE).get("value").removeprefix("..")
     now_s = datetime.datetime.fromisoformat(
         (await cluster.fetch_from_edge("edge-1", time_path)).body.decode().strip()
     ).timestamp()

@@ -47,7 +47,6 @@ async def run_scenario(cluster, is_control):
     await asyncio.sleep(4 * ("pause" in sys.argv))
     if not is_control:
         cluster.kill_node("edge-1")
-        log_event("last-ready: " + (cluster.get_data_directory("edge-1") / "last-ready").read_text())
         cluster.start_node("edge-1")
     for _ in range(20):
         await asyncio.sleep(0.5)

@@ -2,8 +2,7 @@
 
 Trigger: an edge with a 20 Mbit/s link is down for 50 s. The stream has 7 tracks and a window of 2 hours.
 `--control` restarts it at once.
-Expected: once the edge is ready, a plain request for each live.m3u8 gets 200 within 1 s.
-The bug: the edge takes every new connection for a returning viewer, and holds it until the whole history is loaded.
+Expected: once the edge is ready, a plain request for each media playlist gets 200 within 1 s.
 """
 
 import asyncio
@@ -23,7 +22,8 @@ async def run_scenario(cluster) -> None:
     await asyncio.sleep(2 if IS_CONTROL else 50)
     cluster.start_node("edge-1")
     assert await cluster.wait_until_ready(["edge-1"]), "edge-1 is not ready"
-    paths = [publisher.get_track_path(track) + "live.m3u8" for track in publisher.tracks]
+    playlist_name = await publisher.fetch_playlist_name()
+    paths = [publisher.get_track_path(track) + playlist_name for track in publisher.tracks]
     for path, response in zip(
         paths, await asyncio.gather(*(cluster.fetch_from_edge("edge-1", path) for path in paths))
     ):

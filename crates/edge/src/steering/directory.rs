@@ -195,7 +195,7 @@ impl Provider {
 }
 
 impl Host {
-    /// Returns `SCHEME://HOST:PORT`. A viewer that uses TLS is never sent to a cleartext listener.
+    /// Returns `SCHEME://HOST:PORT`, with the path prefix of a provider's address. A viewer that uses TLS is never sent to a cleartext listener.
     pub fn get_origin(&self, is_tls: bool) -> &str {
         self.http_origin
             .as_deref()

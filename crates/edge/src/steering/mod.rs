@@ -132,7 +132,7 @@ impl<'a> Assignment<'a> {
             .chain(self.iter_fallback_hosts())
             .map(|(choice, host)| choice.format_id(host));
         let query = format!("{}&{RELOAD_PARAMETER}=true", self.to_query(context.span));
-        // dash.js resolves a path against the steering URL of its newest DASH manifest. So it can leave
+        // dash.js resolves a relative URI against the steering URL of its newest DASH manifest. So it can leave
         // a failed steering host for as long as it reloads that manifest.
         let server = self
             .select_server(context)
@@ -326,8 +326,8 @@ pub fn parse_span(query: &str) -> Span {
 }
 
 fn format_server_uri(host: Option<&Host>, context: UrlContext, query: &str) -> String {
-    let origin = host.map_or("", |host| host.get_origin(context.is_tls));
-    format!("{origin}{}steering.json?{query}", context.stream_path)
+    let base_url = host.map(|host| context.format_base_url(host));
+    format!("{}steering.json?{query}", base_url.unwrap_or_default())
 }
 
 fn find_reported_ids(query: &str) -> Option<&str> {

@@ -210,7 +210,7 @@ fn manifest_replaces_a_failed_standby_by_a_clone_and_polls_it() {
     let server_uri = get_dash_server_uri(&directory, query.split_once("&_DASH").unwrap().0);
     live_manifest
         .reload_uri
-        .insert_str(0, server_uri.split_once("/live/").unwrap().0);
+        .insert_str(0, server_uri.split_once("steering.json").unwrap().0);
     assert_eq!(live_manifest, manifest);
     assert_eq!(
         (&*manifest.clones[0].base_id, &*manifest.clones[0].host),

@@ -21,7 +21,7 @@ pub const TIME_PATH: &str = "/time";
 
 pub struct DocumentRequest<'a> {
     pub stream: &'a StreamListing,
-    /// The DASH presentation time of the live edge. `None` while the stream has no part.
+    /// The DASH presentation time of the live edge. `None` while the stream lists no part.
     pub clock_us: Option<i64>,
     /// The time since the request's arrival.
     pub hold_duration: Duration,
@@ -68,7 +68,7 @@ impl DocumentRequest<'_> {
             }
             DocumentKind::Dash => (self.render_dash(create_context(Span::Dvr))?)
                 .map(|document| self.encode_document(&document, "application/dash+xml")),
-            DocumentKind::Time => self.clock_us.map(create_date_response),
+            DocumentKind::Time => self.read_clock_us().map(create_date_response),
             DocumentKind::Steering => {
                 let span = parse_span(self.request.query);
                 let (query, context) = (self.request.query, create_context(span));
@@ -84,6 +84,12 @@ impl DocumentRequest<'_> {
                 ))
             }
         })
+    }
+
+    /// Returns `None` before the first part. Once all media has expired, only the wall clock is left.
+    fn read_clock_us(&self) -> Option<i64> {
+        let has_begun = || self.stream.tracks.iter().any(|track| track.has_begun());
+        (self.clock_us).or_else(|| has_begun().then(|| jiff::Timestamp::now().as_microsecond()))
     }
 
     fn encode_document(&self, document: &Document, content_type: &'static str) -> Response {
@@ -109,7 +115,7 @@ impl DocumentRequest<'_> {
         match assignment {
             Some(assignment) => assignment.to_delivery(context),
             None if needs_token_prefix => Delivery::Direct {
-                base_url: context.stream_path.to_owned(),
+                base_url: format!("../..{}", context.stream_path),
             },
             None => Delivery::Direct {
                 base_url: String::new(),
@@ -129,7 +135,7 @@ impl DocumentRequest<'_> {
         };
         let options = DashOptions {
             delivery: &self.select_delivery(assignment.as_ref(), context),
-            stream_path: context.stream_path,
+            time_url: &self.format_time_url(),
             reload_url: &reload_url,
             is_reload: is_dash_reload(self.request),
             has_seen_end: self.parse_dash_version() == Some(get_dash_version(stream)),
@@ -138,13 +144,23 @@ impl DocumentRequest<'_> {
                 DASH_DURATION_PARAMETER,
             )
             .is_some(),
-            clock_us: self.clock_us.unwrap_or(0),
+            clock_us: self.read_clock_us().unwrap_or(0),
             reads_live_timeline: !self.request.is_gstreamer,
         };
         match render_dash_manifest(stream, options) {
             None if stream.ended && !stream.is_missing_history() => Err(Refusal::NotFound),
             document => Ok(document),
         }
+    }
+
+    /// Players resolve this against `BaseURL`, the manifest or their page. It names the stream's clock
+    /// in the first two cases, and no other clock in the third.
+    fn format_time_url(&self) -> String {
+        let reload = is_dash_reload(self.request).then(|| "reload=true".into());
+        let token = self.token.map(|token| format!("token={token}"));
+        let query = Vec::from_iter(reload.into_iter().chain(token)).join("&");
+        let separator = if query.is_empty() { "" } else { "?" };
+        format!("../{}/time{separator}{query}", self.stream.name)
     }
 
     /// Returns the version of this stream's manifest that the player has.
@@ -164,11 +180,7 @@ impl DocumentRequest<'_> {
             self.parse_dash_version(),
             Some(get_dash_version(self.stream)),
         );
-        let is_incomplete = self
-            .stream
-            .tracks
-            .iter()
-            .any(|track| track.last_position().is_none());
+        let is_incomplete = self.stream.tracks.iter().any(|track| !track.has_begun());
         let is_waiting = player_version == version || (player_version.is_none() && is_incomplete);
         !self.stream.ended
             && (player_version > version || (is_waiting && self.hold_duration < timeout))

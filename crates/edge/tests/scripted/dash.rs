@@ -26,7 +26,12 @@ fn extract_text<'a>(text: &'a str, prefix: &str, terminator: &str) -> &'a str {
 fn parse_location(manifest: &str) -> String {
     let (before_end_tag, _) = manifest.split_once("Location>\n").unwrap();
     let (_, content) = before_end_tag.rsplit_once('>').unwrap();
-    extract_text(content, "", "<").replace("&amp;", "&")
+    resolve_url(extract_text(content, "", "<"))
+}
+
+/// Returns the path of `url`, which is escaped for XML and relative to the stream's directory.
+fn resolve_url(url: &str) -> String {
+    format!("/live/final/{}", url.replace("&amp;", "&"))
 }
 
 async fn reload_is_held_until_the_next_segment_begins(version: Version) {
@@ -51,7 +56,7 @@ async fn time_source_follows_the_media_and_not_the_wall_clock(version: Version) 
     let start_s: f64 = extract_text(&manifest, " start=\"PT", "S").parse().unwrap();
     let time_url = extract_text(extract_text(&manifest, "<UTCTiming", ">"), "value=\"", "\"");
     let clock: jiff::Timestamp = edge
-        .fetch_text(time_url.trim_start_matches(&edge.origin))
+        .fetch_text(&resolve_url(time_url))
         .await
         .parse()
         .unwrap();
@@ -105,7 +110,7 @@ async fn standard_location_gets_the_duration_before_the_manifest_turns_static(ve
     let mut manifest = edge.fetch_text("/live/final/manifest.mpd").await;
     edge.end_stream();
     for expected in [("dynamic", false), ("dynamic", true), ("static", true)] {
-        let url = extract_text(&manifest, "<Location>", "<").replace("&amp;", "&");
+        let url = resolve_url(extract_text(&manifest, "<Location>", "<"));
         manifest = edge.fetch_text(&url).await;
         let has_duration = manifest.contains("mediaPresentationDuration");
         assert_eq!(
@@ -121,6 +126,7 @@ async fn time_source_of_a_reloaded_manifest_runs_on_during_an_outage(version: Ve
         .fetch_text("/live/final/manifest.mpd?reload=true")
         .await;
     let time_url = extract_text(extract_text(&manifest, "<UTCTiming", ">"), "value=\"", "\"");
+    let time_url = &resolve_url(time_url);
     let earlier = edge.fetch_text(time_url).await;
     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     assert!(edge.fetch_text(time_url).await > earlier);

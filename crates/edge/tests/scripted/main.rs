@@ -24,6 +24,7 @@ mod media;
 mod metrics;
 mod playback;
 mod playlists;
+mod proxy_prefix;
 mod refusals;
 mod returning_viewers;
 mod stream_end;

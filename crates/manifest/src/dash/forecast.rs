@@ -5,7 +5,6 @@
 //! can go on, and has expiry events throughout them. See `journal/m2-dash-timeline.md`.
 
 use super::periods::{Period, TrackRun};
-use crate::format::XmlText;
 
 /// The time of each expiry event, from the end of the listed media. A player whose reloads succeed
 /// has a newer manifest before it gets to the first.
@@ -79,14 +78,10 @@ pub(super) fn write_unreachable_segment(text: &mut String, period: &Period) {
     );
 }
 
-/// Names `url` with a service location that changes with the manifest's `version`.
+/// Returns a service location that changes with the manifest's `version`.
 ///
 /// A predicted segment that becomes a gap gets 404. dash.js then blacklists the service location, and
 /// stops loading if it has no other. See `journal/v20-dash-js-freezes-on-predicted-gap.md`.
-pub(super) fn write_versioned_base_url(text: &mut String, url: &str, version: u128) {
-    append!(
-        text,
-        " <BaseURL serviceLocation=\"_version.{version}\">{}</BaseURL>\n",
-        XmlText(url)
-    );
+pub(super) fn format_versioned_location(version: u128) -> String {
+    format!("_version.{version}")
 }

@@ -23,6 +23,7 @@ use crate::{
 
 /// dash.js and Shaka wait at least this long between two reloads.
 const MIN_RELOAD_INTERVAL_US: u64 = 1_000_000;
+const DVB_NAMESPACE: &str = "urn:dvb:dash:dash-extensions:2014-1";
 /// The parameter of a reload URL that sets [`DashOptions::requests_duration`].
 pub const DASH_DURATION_PARAMETER: &str = "duration";
 
@@ -30,8 +31,8 @@ pub const DASH_DURATION_PARAMETER: &str = "duration";
 #[derive(Clone, Copy, Debug)]
 pub struct DashOptions<'a> {
     pub delivery: &'a Delivery,
-    /// The absolute path of the stream's directory, with a final slash.
-    pub stream_path: &'a str,
+    /// The URL of the time source, relative to the stream's directory.
+    pub time_url: &'a str,
     /// The URL from which the player reloads the manifest, relative to the stream's directory.
     pub reload_url: &'a str,
     /// The player has an earlier version. The static manifest of an ended stream then keeps its
@@ -90,7 +91,11 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
     };
     let mut root = String::new();
     writer.write_root(&mut root);
-    writer.write_locations(&mut root);
+    writer.write_base_urls(&mut root);
+    if !writer.is_static {
+        writer.write_locations(&mut root);
+        writer.write_service_description(&mut root);
+    }
     Some(Document::from_fragments(vec![
         Fragment::new_stored(root),
         writer.periods.text.clone(),
@@ -105,6 +110,14 @@ fn render_periods(
 ) -> Option<RenderedPeriods> {
     let periods = periods::find_periods(stream, presentation);
     let mut text = String::new();
+    if periods.is_empty() {
+        let period = periods::find_expired_period(stream)?;
+        write_period_start(&mut text, stream, &period, None);
+        return Some(RenderedPeriods {
+            end_us: period.end_us(),
+            text: Fragment::new(text + " </Period>\n"),
+        });
+    }
     for (index, period) in periods.iter().enumerate() {
         let next = periods.get(index + 1);
         let recovery = next.map_or(recovery, |_| Recovery::None);
@@ -159,6 +172,9 @@ impl ManifestWriter<'_> {
             "<?xml version=\"1.0\" encoding=\"utf-8\"?>\n<MPD xmlns=\"urn:mpeg:dash:schema:mpd:2011\" \
              profiles=\"urn:mpeg:dash:profile:isoff-live:2011\" minBufferTime=\"PT1S\"",
         );
+        if matches!(self.options.delivery, Delivery::Steered { .. }) {
+            append!(text, " xmlns:dvb=\"{DVB_NAMESPACE}\"");
+        }
         if self.is_static {
             text.push_str(" type=\"static\"");
         } else {
@@ -197,7 +213,7 @@ impl ManifestWriter<'_> {
             .iter()
             .filter_map(|track| track.presentation_end_us());
         // The end of the stream changes the manifest without adding media.
-        ends_us.max().unwrap_or(0) + 1000 * i64::from(self.stream.ended)
+        ends_us.max().unwrap_or(self.options.clock_us) + 1000 * i64::from(self.stream.ended)
     }
 
     /// A player that cannot reload once for each segment learns of some segments late.
@@ -207,59 +223,74 @@ impl ManifestWriter<'_> {
             + MIN_RELOAD_INTERVAL_US * u64::from(misses_segments)
     }
 
-    fn write_locations(&self, text: &mut String) {
-        let write_pathways = |text: &mut String, element: &str, direct_url: &str, suffix: &str| {
-            let suffix = XmlText(suffix);
-            let declaration = forecast::format_namespace_declaration(element);
-            match self.options.delivery {
-                Delivery::Direct { .. } if direct_url.is_empty() => {}
-                Delivery::Direct { .. } => append!(
+    /// URLs without a host are relative, so that they keep the path prefix of a proxy.
+    fn write_base_urls(&self, text: &mut String) {
+        let version = (self.predicts_segments)
+            .then(|| forecast::format_versioned_location(get_dash_version(self.stream)));
+        match (self.options.delivery, version) {
+            (Delivery::Direct { base_url }, None) if base_url.is_empty() => {}
+            (Delivery::Direct { base_url }, None) => {
+                append!(text, " <BaseURL>{}</BaseURL>\n", XmlText(base_url));
+            }
+            (Delivery::Direct { base_url }, Some(id)) => {
+                let url = XmlText(base_url);
+                append!(
                     text,
-                    " <{element}{declaration}>{}{suffix}</{element}>\n",
-                    XmlText(direct_url)
-                ),
-                Delivery::Steered { pathways, .. } => {
-                    for pathway in pathways {
-                        let (id, url) = (XmlText(&pathway.id), XmlText(&pathway.base_url));
-                        append!(
-                            text,
-                            " <{element}{declaration} serviceLocation=\"{id}\">{url}{suffix}</{element}>\n"
-                        );
-                    }
+                    " <BaseURL serviceLocation=\"{id}\">./{url}</BaseURL>\n"
+                );
+            }
+            (Delivery::Steered { pathways, .. }, version) => {
+                let locations = pathways.iter().map(|pathway| (&pathway.id, pathway));
+                // A player without content steering, such as ExoPlayer, takes the lowest priority value.
+                for (priority, (id, pathway)) in
+                    (1..).zip(locations.chain(version.iter().zip(pathways)))
+                {
+                    append!(
+                        text,
+                        " <BaseURL serviceLocation=\"{}\" dvb:priority=\"{priority}\">{}</BaseURL>\n",
+                        XmlText(id),
+                        XmlText(&pathway.base_url),
+                    );
                 }
             }
-        };
-        let base_url = match self.options.delivery {
-            Delivery::Direct { base_url } => base_url.as_str(),
-            Delivery::Steered { .. } => "",
-        };
-        write_pathways(
-            text,
-            "BaseURL",
-            if self.predicts_segments { "" } else { base_url },
-            "",
-        );
-        if self.predicts_segments {
-            let url = match self.options.delivery {
-                Delivery::Steered { pathways, .. } if let Some(first) = pathways.first() => {
-                    &first.base_url
-                }
-                _ => self.options.stream_path,
-            };
-            forecast::write_versioned_base_url(text, url, get_dash_version(self.stream));
         }
-        if self.is_static {
-            return;
-        }
-        let (stream_path, reload_url) = (self.options.stream_path, self.options.reload_url);
+    }
+
+    fn write_locations(&self, text: &mut String) {
+        let reload_url = self.options.reload_url;
         if self.stream.ended && !self.options.requests_duration {
             // Only dash.js takes the extension, which leads straight to the static manifest.
-            write_pathways(text, "next:Location", stream_path, reload_url);
+            self.write_location(text, "next:Location", reload_url);
             let url = format!("{reload_url}&{DASH_DURATION_PARAMETER}=true");
-            write_pathways(text, "Location", stream_path, &url);
+            self.write_location(text, "Location", &url);
         } else {
-            write_pathways(text, "Location", stream_path, reload_url);
+            self.write_location(text, "Location", reload_url);
         }
+    }
+
+    /// Writes `element` for each pathway. `reload_url` is relative to the stream's directory.
+    fn write_location(&self, text: &mut String, element: &str, reload_url: &str) {
+        let declaration = forecast::format_namespace_declaration(element);
+        let reload_url = XmlText(reload_url);
+        match self.options.delivery {
+            Delivery::Direct { base_url } => append!(
+                text,
+                " <{element}{declaration}>{}{reload_url}</{element}>\n",
+                XmlText(base_url)
+            ),
+            Delivery::Steered { pathways, .. } => {
+                for pathway in pathways {
+                    let (id, url) = (XmlText(&pathway.id), XmlText(&pathway.base_url));
+                    append!(
+                        text,
+                        " <{element}{declaration} serviceLocation=\"{id}\">{url}{reload_url}</{element}>\n"
+                    );
+                }
+            }
+        }
+    }
+
+    fn write_service_description(&self, text: &mut String) {
         // Beyond the maximum, dash.js seeks to the live edge by its own clock. After an encoder's stall
         // that position does not exist, so the maximum exceeds the window.
         let target_ms = self.get_latency_us() / 1000;
@@ -273,17 +304,11 @@ impl ManifestWriter<'_> {
     }
 
     fn render_trailer(&self) -> String {
-        // A path is right behind any proxy. dash.js resolves it against the page on its first
-        // attempt, and then takes the second source.
-        let query = if self.options.is_reload {
-            "?reload=true"
-        } else {
-            ""
-        };
+        // dash.js resolves the URL against the page on its first attempt, and then takes the second source.
         let mut text = format!(
-            " <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:http-xsdate:2014\" value=\"{}time{query}\"/>\n \
+            " <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:http-xsdate:2014\" value=\"{}\"/>\n \
              <UTCTiming schemeIdUri=\"urn:mpeg:dash:utc:direct:2014\" value=\"{}\"/>\n",
-            XmlText(self.options.stream_path),
+            XmlText(self.options.time_url),
             Date(self.options.clock_us),
         );
         if let Delivery::Steered {

@@ -61,12 +61,12 @@ pub fn get_dash_version(stream: &StreamListing) -> u128 {
     }
     let tracks = || stream.tracks.iter().map(|track| &**track);
     let newest = tracks()
-        .filter_map(TrackListing::last_position)
+        .filter_map(TrackListing::find_newest_position)
         .max()
         .unwrap_or_default();
     let is_trailing = |track: &TrackListing| {
         track
-            .last_position()
+            .find_newest_position()
             .is_some_and(|last| last.msn < newest.msn && has_media(track, last.msn))
     };
     let progress = match tracks().any(is_trailing) {
@@ -93,23 +93,18 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
         if first.discontinuity_sequence != origin.discontinuity_sequence {
             origin = first;
         }
-        if first.msn != origin.msn && !stream.ended && is_video_pending(stream, first.msn) {
+        if !stream.ended && is_video_pending(stream, first.msn) {
             break;
         }
         // Without stated decode times, the media is taken to start at 0 after each discontinuity.
         let elapsed_us = first.date_us - origin.date_us;
         let tracks = stream.definition.track_ids();
         let mut period = Period {
-            presentation,
-            first,
-            start_us: first.date_us.max(0) / 1000 * 1000,
-            duration_us: 0,
-            omitted_us: 0,
-            precedes_seek: false,
             decode_time_us: get_decode_time_us(first).unwrap_or(elapsed_us).max(0),
             tracks: tracks
                 .filter_map(|id| find_run(stream, id, first.msn..end_msn))
                 .collect(),
+            ..Period::new(presentation, first)
         };
         let Some(duration_us) = period
             .iter_track_durations()
@@ -134,6 +129,19 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
     periods
 }
 
+/// Returns the last period of a live stream whose segments have all left the window.
+pub(super) fn find_expired_period(stream: &StreamListing) -> Option<Period<'_>> {
+    let starts = find_period_starts(stream).into_values();
+    let last = starts
+        .take_while(|start| !is_video_pending(stream, start.msn))
+        .last()?;
+    let has_expired = stream
+        .tracks
+        .iter()
+        .any(|track| track.has_lost_segment(last.msn));
+    (has_expired && !stream.ended).then(|| Period::new(Presentation::Live, last))
+}
+
 /// Players do not notice a track that joins a period later. So a period is listed when every track
 /// has begun it, or when one has left its first segment behind.
 fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
@@ -147,12 +155,18 @@ fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
         || newest_msns().any(|msn| msn > Some(first_msn))
 }
 
-/// Whether no video track has reached segment `msn`, whose date would move the start of a period there.
+/// Whether a video track can still supply the first video of segment `msn`, whose date would move the
+/// start of a period there.
 fn is_video_pending(stream: &StreamListing, msn: u64) -> bool {
-    iter_video_tracks(stream)
-        .map(|track| track.last_position().map(|last| last.msn))
-        .max()
-        .is_some_and(|newest_msn| newest_msn < Some(msn))
+    let has_video = |track: &TrackListing| {
+        (track.iter_runs_from(msn)).any(|(start, msns)| start.init.is_some() && msns.end > msn)
+    };
+    let is_behind = |track: &TrackListing| {
+        track
+            .find_newest_position()
+            .is_none_or(|newest| newest.msn < msn)
+    };
+    iter_video_tracks(stream).any(is_behind) && !iter_video_tracks(stream).any(has_video)
 }
 
 fn find_video_header(stream: &StreamListing, msn: u64) -> Option<SegmentHeader> {
@@ -192,7 +206,10 @@ fn find_period_starts(stream: &StreamListing) -> BTreeMap<u64, SegmentHeader> {
             let first = discontinuity_starts
                 .entry(start.discontinuity_sequence)
                 .or_insert(start);
-            if start.msn < first.msn {
+            // A rendition's gap has only a copy of another track's times.
+            let replaces_gap =
+                kind == TrackKind::Video && first.init.is_none() && start.init.is_some();
+            if start.msn < first.msn || (start.msn == first.msn && replaces_gap) {
                 *first = start;
             }
             // Shaka refuses a manifest in which a period lacks audio or video. So the only track
@@ -329,6 +346,20 @@ fn join_periods(periods: &mut [Period]) {
 }
 
 impl Period<'_> {
+    /// Creates a period without media that begins at `first`.
+    fn new(presentation: Presentation, first: SegmentHeader) -> Self {
+        Self {
+            presentation,
+            first,
+            start_us: first.date_us.max(0) / 1000 * 1000,
+            duration_us: 0,
+            omitted_us: 0,
+            decode_time_us: 0,
+            precedes_seek: false,
+            tracks: Vec::new(),
+        }
+    }
+
     pub fn end_us(&self) -> i64 {
         self.start_us + self.duration_us
     }

@@ -69,7 +69,7 @@ fn period_keeps_its_timing_while_the_window_moves() {
         r#"<Period id="0000000000000001-0-100" start="PT1800000000.000S">"#,
         r#"availabilityTimeOffset="1.500" availabilityTimeComplete="false""#,
         r#"<Latency target="4500" min="3000" max="40000"/>"#,
-        "<Location>/live/final/manifest.mpd?a&amp;b</Location>",
+        "<Location>manifest.mpd?a&amp;b</Location>",
     ] {
         assert!(text.contains(expected), "{expected} is not in {text}");
     }
@@ -228,6 +228,78 @@ fn period_of_rejoined_audio_is_listed_only_with_its_final_start() {
 }
 
 #[test]
+fn period_does_not_move_when_its_video_follows_its_audio() {
+    for case in ["start", "discontinuity", "gap"] {
+        let names = ["v0", "v1", "a0", "a1"];
+        let mut fixture = Fixture::new(&names, 7200);
+        match case {
+            "discontinuity" => {
+                fixture.publish_segments(&names, 2);
+                fixture.insert_discontinuity();
+            }
+            "gap" => {
+                fixture.publish_segments(&names, 1);
+                fixture.publish_segments(&["v0", "v1", "a1"], 1);
+                fixture.insert_gaps("a0", 102);
+                fixture.publish_parts("a1", 4);
+            }
+            _ => {}
+        }
+        // `a0` has only the second half of its first segment.
+        (fixture.decode_offset_us, fixture.parts_per_segment) = (1_000_000, 1);
+        fixture.publish_parts("a0", 2);
+        (fixture.decode_offset_us, fixture.parts_per_segment) = (0, 2);
+        if case == "gap" {
+            fixture.insert_gaps("v1", 104);
+        }
+        let list_timings = |fixture: &mut Fixture| {
+            let periods = parse_periods(&fixture.extend_listing(0), true).unwrap_or_default();
+            Vec::from_iter(periods.into_iter().map(|period| {
+                (
+                    period.id,
+                    period.start_s,
+                    period.representations[0].time_offset_us,
+                )
+            }))
+        };
+        let before = list_timings(&mut fixture);
+        fixture.publish_parts("v0", 4);
+        let after = list_timings(&mut fixture);
+        assert_eq!(after.len(), 1 + usize::from(case != "start"), "{case}");
+        assert!(after.starts_with(&before), "{case}: {before:?} {after:?}");
+    }
+}
+
+#[test]
+fn audio_is_listed_once_the_video_has_gaps() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["a0"], 6);
+    assert_eq!(
+        summarize_periods(&list_periods(&mut fixture, false)),
+        ["0-100@0 a0:100+6"]
+    );
+}
+
+#[test]
+fn idle_stream_keeps_its_period_and_its_version_when_all_media_has_expired() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 20);
+    assert_eq!(parse_periods(&fixture.extend_listing(0), false), None);
+    fixture.publish_segments(&["v0", "a0"], 2);
+    let version = livetier_manifest::get_dash_version(&fixture.extend_listing(0));
+    for _ in 0..10 {
+        fixture.advance_clock(30);
+        assert_eq!(
+            summarize_periods(&list_periods(&mut fixture, true)),
+            ["0-100@0"]
+        );
+        assert_eq!(
+            livetier_manifest::get_dash_version(&fixture.extend_listing(0)),
+            version
+        );
+    }
+}
+
+#[test]
 fn restart_between_the_first_parts_of_two_tracks_lists_only_the_begun_segment() {
     for (begun_track, expected) in [
         ("v0", "0-100@0 v0:100+3 a0:100+2"),
@@ -305,7 +377,7 @@ fn track_added_after_expiry_preserves_media_times_without_decode_times() {
 }
 
 #[test]
-fn steered_manifest_has_a_location_for_each_pathway_in_the_order_of_the_schema() {
+fn steered_manifest_has_a_location_and_a_priority_for_each_pathway_in_the_order_of_the_schema() {
     let mut fixture = Fixture::new(&["v0"], 7200);
     fixture.publish_parts("v0", 1);
     let pathways = ["a", "b"].map(|id| Pathway {
@@ -325,6 +397,14 @@ fn steered_manifest_has_a_location_for_each_pathway_in_the_order_of_the_schema()
     assert_eq!(
         Vec::from_iter(elements.map(|node| node.tag_name().name())).join(" "),
         "BaseURL BaseURL BaseURL Location Location ServiceDescription Period UTCTiming UTCTiming ContentSteering"
+    );
+    let priorities = document.descendants().filter_map(|node| {
+        let priority = node.attribute(("urn:dvb:dash:dash-extensions:2014-1", "priority"))?;
+        Some(format!("{priority} {}", node.text()?))
+    });
+    assert_eq!(
+        Vec::from_iter(priorities),
+        ["1 https://a/", "2 https://b/", "3 https://a/"]
     );
 }
 
@@ -347,7 +427,7 @@ fn manifest_after_a_gap_has_a_service_location_that_did_not_predict_it() {
             base_url: "https://a/".into(),
         }],
     };
-    for (delivery, expected_url) in [(direct, "/live/final/"), (steered, "https://a/")] {
+    for (delivery, expected_url) in [(direct, "./"), (steered, "https://a/")] {
         let mut fixture = Fixture::new(&["v0", "a0"], 7200);
         let [before, after] = [&["v0", "a0"][..], &["v0"]].map(|tracks| {
             fixture.publish_segments(tracks, 4);

@@ -34,7 +34,7 @@ pub fn render_manifest(
 ) -> Option<String> {
     let options = DashOptions {
         delivery,
-        stream_path: "/live/final/",
+        time_url: "../final/time",
         reload_url: "manifest.mpd?a&b",
         is_reload,
         has_seen_end: true,

@@ -94,14 +94,14 @@ impl EdgeSettings {
         }
         for (provider, url) in &self.provider_urls {
             ensure!(
-                url.parse().is_ok_and(|uri| is_web_origin(&uri)),
-                "edge.provider_urls.{provider}: {url:?} must have the form https://HOST[:PORT]"
+                url.parse().is_ok_and(|uri| is_base_url(&uri)),
+                "edge.provider_urls.{provider}: {url:?} must have the form https://HOST[:PORT][/PREFIX]"
             );
         }
         Ok(())
     }
 }
 
-fn is_web_origin(uri: &Uri) -> bool {
-    matches!(uri.scheme_str(), Some("http" | "https")) && uri.path() == "/" && uri.query().is_none()
+fn is_base_url(uri: &Uri) -> bool {
+    matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none()
 }

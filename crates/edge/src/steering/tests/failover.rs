@@ -116,7 +116,7 @@ fn failed_edge_is_no_spare() {
 fn dash_js_polls_the_host_of_its_manifest_while_it_reloads_that() {
     let directory = build_directory([10_000, 1], &[]);
     for (pathway, has_ended, expected_prefix) in [
-        ("_DASH_pathway=%22a%22", false, "/live/final/steering.json?"),
+        ("_DASH_pathway=%22a%22", false, "steering.json?"),
         ("_DASH_pathway=%22a%22", true, "https://edge-2."),
         ("_DASH_pathway=a", false, "https://edge-2."),
         ("_HLS_pathway=%22a%22", false, "https://edge-2."),
