@@ -7,8 +7,8 @@ use std::{
 };
 
 use livetier_timeline::{
-    Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, SupersededTrack, Track,
-    TrackId, TrackKind,
+    Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, Substitute, SupersededTrack,
+    Track, TrackId, TrackKind, is_dead_at,
 };
 use parking_lot::Mutex;
 
@@ -77,6 +77,7 @@ pub(crate) struct Entry {
     pub duration_us: u32,
     pub is_gap: bool,
     pub closed: bool,
+    pub substitute: Option<Substitute>,
 }
 
 impl StreamListing {
@@ -165,6 +166,19 @@ impl TrackListing {
                 part: u32::MAX,
             })
         })
+    }
+
+    /// Whether the listed segments end with enough gaps in a row for the track to count as stopped.
+    pub(crate) fn is_dead(&self) -> bool {
+        (self.find_newest_position())
+            .is_some_and(|newest| is_dead_at(&self.period_starts, newest.msn))
+    }
+
+    /// Whether another track's segment stands in for the last listed one.
+    pub fn is_substituted(&self) -> bool {
+        self.tail
+            .back()
+            .is_some_and(|last| last.substitute.is_some())
     }
 
     /// Whether the listing starts after segment `msn`.
@@ -389,6 +403,7 @@ impl From<&Segment> for Entry {
             duration_us: segment.duration_us,
             is_gap: segment.is_gap(),
             closed: segment.closed,
+            substitute: segment.substitute,
         }
     }
 }

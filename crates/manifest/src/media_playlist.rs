@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use livetier_timeline::{InitId, SegmentHeader, StreamDefinition, TrackId};
+use livetier_timeline::{InitId, StreamDefinition, TrackId};
 
 use crate::{
     Date, Document, MediaFile, Span, StreamListing, TrackFile, TrackListing,
@@ -22,6 +22,7 @@ impl StreamListing {
         let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
         let (first_msn, mut next_msn) = (extent.first_msn, extent.first_written_msn);
         let writer = SegmentWriter {
+            definition,
             listing,
             first_msn,
             first_written_msn: next_msn,
@@ -82,12 +83,15 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
         return text.push_str("#EXT-X-ENDLIST\n");
     }
     let listing = &stream.tracks[usize::from(track)];
-    let hint = MediaFile::Part(listing.part_end());
-    append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"");
-    if let Some(duration_us) = predict_hint_duration_us(listing, &stream.definition) {
-        append!(text, ",DURATION={}", Seconds(duration_us));
+    // Shaka would wait for the hinted part instead of loading the substitutes.
+    if !listing.is_substituted() {
+        let hint = MediaFile::Part(listing.part_end());
+        append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"");
+        if let Some(duration_us) = predict_hint_duration_us(listing, &stream.definition) {
+            append!(text, ",DURATION={}", Seconds(duration_us));
+        }
+        text.push('\n');
     }
-    text.push('\n');
     for (index, other) in stream.tracks.iter().enumerate() {
         if let Some(last) = other
             .last_position()
@@ -118,6 +122,7 @@ fn predict_hint_duration_us(listing: &TrackListing, definition: &StreamDefinitio
 }
 
 struct SegmentWriter<'a> {
+    definition: &'a StreamDefinition,
     listing: &'a TrackListing,
     /// The first segment of the full playlist.
     first_msn: u64,
@@ -157,11 +162,11 @@ impl SegmentWriter<'_> {
     fn write_skip(&self, text: &mut String, next_msn: u64) {
         let count = next_msn - self.first_msn;
         append!(text, "#EXT-X-SKIP:SKIPPED-SEGMENTS={count}\n");
-        let find_init = |msn| self.find_init(self.listing.get_entry(msn)?.header);
+        let find_init = |msn| self.find_init(self.listing.get_entry(msn)?);
         if let Some(init) =
             find_init(next_msn).filter(|&init| find_init(next_msn - 1) == Some(init))
         {
-            append!(text, "#EXT-X-MAP:URI=\"{}\"\n", MediaFile::Init(init));
+            self.write_map(text, init);
         }
     }
 
@@ -177,14 +182,16 @@ impl SegmentWriter<'_> {
     fn write_segment(&self, text: &mut String, entry: Entry, previous: Option<Entry>) {
         let is_date_implied = entry.header.msn != self.first_written_msn
             && previous.is_some_and(|previous| previous.implies_date_of(entry));
-        let (header, previous) = (entry.header, previous.map(|entry| entry.header));
-        for _ in previous.unwrap_or(header).discontinuity_sequence..header.discontinuity_sequence {
+        let header = entry.header;
+        for _ in
+            previous.unwrap_or(entry).header.discontinuity_sequence..header.discontinuity_sequence
+        {
             text.push_str("#EXT-X-DISCONTINUITY\n");
         }
-        if let Some(init) = self.find_init(header)
+        if let Some(init) = self.find_init(entry)
             && previous.and_then(|previous| self.find_init(previous)) != Some(init)
         {
-            append!(text, "#EXT-X-MAP:URI=\"{}\"\n", MediaFile::Init(init));
+            self.write_map(text, init);
         }
         if !is_date_implied {
             let date_us = header.date_us + header.program_date_offset_us;
@@ -193,25 +200,43 @@ impl SegmentWriter<'_> {
         if header.msn >= self.first_msn_with_parts {
             self.write_parts(text, header.msn);
         }
-        if entry.is_gap {
+        if entry.is_gap && entry.substitute.is_none() {
             text.push_str("#EXT-X-GAP\n");
         }
         if entry.closed {
             let duration = Seconds(entry.duration_us.into());
             append!(
                 text,
-                "#EXTINF:{duration},\n{}\n",
+                "#EXTINF:{duration},\n{}{}\n",
+                self.format_directory(entry.substitute.map(|substitute| substitute.track)),
                 MediaFile::Segment(header.msn)
             );
         }
     }
 
-    /// The gaps before a track's first retained part take that part's initialization section. That of
-    /// an earlier run has expired.
-    fn find_init(&self, header: SegmentHeader) -> Option<InitId> {
-        header
-            .init
-            .or_else(|| (self.listing.iter_runs_from(header.msn)).find_map(|(start, _)| start.init))
+    fn write_map(&self, text: &mut String, (track, init): (Option<TrackId>, InitId)) {
+        let (directory, file) = (self.format_directory(track), MediaFile::Init(init));
+        append!(text, "#EXT-X-MAP:URI=\"{directory}{file}\"\n");
+    }
+
+    /// Returns the relative URL of the directory of `track`. `None` is the playlist's own track.
+    fn format_directory(&self, track: Option<TrackId>) -> String {
+        track.map_or_else(String::new, |track| {
+            format!("../{}/", self.definition.tracks[usize::from(track)].name)
+        })
+    }
+
+    /// Returns the initialization section of `entry`, with its track if that is a substitute.
+    ///
+    /// The gaps before a track's first retained part take that part's section. That of an earlier run
+    /// has expired.
+    fn find_init(&self, entry: Entry) -> Option<(Option<TrackId>, InitId)> {
+        if let Some(substitute) = entry.substitute {
+            return Some((Some(substitute.track), substitute.init));
+        }
+        let find_later =
+            || (self.listing.iter_runs_from(entry.header.msn)).find_map(|(start, _)| start.init);
+        Some((None, entry.header.init.or_else(find_later)?))
     }
 
     fn write_parts(&self, text: &mut String, msn: u64) {

@@ -5,7 +5,8 @@ use livetier_timeline::{CaptionService, TrackDefinition, TrackId, TrackKind, Vid
 use crate::{
     Delivery, Span, StreamListing, TrackFile,
     renditions::{
-        Group, Rendition, find_groups, get_characteristics, has_same_content, iter_tracks,
+        Group, OfferedTrack, Rendition, find_groups, get_characteristics, has_same_content,
+        list_offered_tracks,
     },
 };
 
@@ -80,29 +81,33 @@ impl PathwayRef<'_> {
 struct VariantWriter<'a> {
     stream: &'a StreamListing,
     span: Span,
+    tracks: Vec<OfferedTrack<'a>>,
     audio_groups: Vec<Group<'a>>,
     captions: Vec<&'a CaptionService>,
 }
 
 impl<'a> VariantWriter<'a> {
     fn new(stream: &'a StreamListing, span: Span) -> Self {
-        let definition = &*stream.definition;
-        let mut captions: Vec<_> = iter_tracks(definition, TrackKind::Video)
-            .flat_map(|(_, track)| &track.captions)
+        let tracks = list_offered_tracks(stream, span);
+        let mut captions: Vec<_> = (tracks.iter())
+            .filter(|offered| offered.track.kind == TrackKind::Video)
+            .flat_map(|offered| &offered.track.captions)
             .collect();
         captions.sort_by_key(|caption| &caption.instream_id);
         captions.dedup_by_key(|caption| &caption.instream_id);
-        let mut audio_groups = find_groups(definition);
+        let mut audio_groups = find_groups(&tracks);
         // Without video, encodings of one content are only variants.
-        let is_same_audio = |track: &TrackDefinition| {
-            track.kind == TrackKind::Audio && has_same_content(track, &definition.tracks[0])
+        let is_same_audio = |offered: &OfferedTrack| {
+            offered.track.kind == TrackKind::Audio
+                && has_same_content(offered.track, tracks[0].track)
         };
-        if definition.tracks.iter().all(is_same_audio) {
+        if tracks.iter().all(is_same_audio) {
             audio_groups.clear();
         }
         Self {
             stream,
             span,
+            tracks,
             audio_groups,
             captions,
         }
@@ -139,12 +144,15 @@ impl<'a> VariantWriter<'a> {
 
     /// Returns the video tracks, or else the audio tracks that stand for `group`.
     fn list_variants(&self, group: Option<&Group>) -> Vec<TrackId> {
-        let definition = &self.stream.definition;
-        let video_ids = Vec::from_iter(iter_tracks(definition, TrackKind::Video).map(|(id, _)| id));
+        let videos = self
+            .tracks
+            .iter()
+            .filter(|offered| offered.track.kind == TrackKind::Video);
+        let video_ids = Vec::from_iter(videos.map(|offered| offered.id));
         match group {
             _ if !video_ids.is_empty() => video_ids,
             Some(group) => vec![group.renditions[0].id],
-            None => definition.track_ids().collect(),
+            None => self.tracks.iter().map(|offered| offered.id).collect(),
         }
     }
 

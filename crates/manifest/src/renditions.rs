@@ -1,6 +1,16 @@
-//! Arranges audio tracks into the rendition groups of HLS.
+//! Selects the tracks of a multivariant playlist, and arranges its audio into rendition groups.
 
 use livetier_timeline::{Role, StreamDefinition, TrackDefinition, TrackId, TrackKind};
+
+use crate::{Span, StreamListing};
+
+/// A track of a multivariant playlist.
+#[derive(Clone, Copy)]
+pub(crate) struct OfferedTrack<'a> {
+    pub id: TrackId,
+    pub track: &'a TrackDefinition,
+    pub is_dead: bool,
+}
 
 /// The audio tracks that have one codec. A player skips a variant that names a codec which it lacks.
 pub(crate) struct Group<'a> {
@@ -22,30 +32,55 @@ pub(crate) fn find_default_track<'a>(
     tracks: impl Iterator<Item = (TrackId, &'a TrackDefinition)>,
 ) -> Option<TrackId> {
     let candidates = tracks.filter(|(_, track)| track.kind == TrackKind::Audio);
-    let get_rank = |track: &TrackDefinition| {
-        let is_special = |role: &Role| !matches!(role, Role::Main | Role::Alternate | Role::Dub);
-        (
-            !track.default,
-            track.roles.iter().any(is_special),
-            !track.roles.contains(&Role::Main),
-            !track.roles.is_empty(),
-        )
-    };
     candidates
-        .min_by_key(|(_, track)| get_rank(track))
+        .min_by_key(|(_, track)| track.get_default_rank())
         .map(|(id, _)| id)
 }
 
-/// Returns the groups, the default track's first.
-pub(crate) fn find_groups(definition: &StreamDefinition) -> Vec<Group<'_>> {
-    let default = find_default_track(iter_tracks(definition, TrackKind::Audio));
-    let mut tracks: Vec<_> = iter_tracks(definition, TrackKind::Audio).collect();
-    tracks.sort_by_key(|&(id, _)| Some(id) != default);
+/// Returns the tracks that a multivariant playlist with `span` offers, in the order of the definition.
+///
+/// A viewer who rewinds or replays needs the earlier media of a dead track, and a live viewer cannot
+/// play it. Variants keep their video even if it is all dead, because a player never adds it later.
+pub(crate) fn list_offered_tracks(stream: &StreamListing, span: Span) -> Vec<OfferedTrack<'_>> {
+    let definition = &*stream.definition;
+    let is_dead = |id: TrackId| stream.tracks[usize::from(id)].is_dead();
+    let has_video = iter_tracks(definition, TrackKind::Video).next().is_some();
+    let variant_kind = if has_video {
+        TrackKind::Video
+    } else {
+        TrackKind::Audio
+    };
+    let has_variant = iter_tracks(definition, variant_kind).any(|(id, _)| !is_dead(id));
+    let tracks = definition.track_ids().zip(&definition.tracks);
+    tracks
+        .map(|(id, track)| OfferedTrack {
+            id,
+            track,
+            is_dead: is_dead(id),
+        })
+        .filter(|offered| {
+            !offered.is_dead
+                || span == Span::Dvr
+                || stream.ended
+                || (offered.track.kind == variant_kind && !has_variant)
+        })
+        .collect()
+}
+
+/// Returns the groups, the default track's first. A dead track is the default only if all are dead.
+pub(crate) fn find_groups<'a>(offered_tracks: &[OfferedTrack<'a>]) -> Vec<Group<'a>> {
+    let mut tracks = offered_tracks.to_vec();
+    tracks.retain(|offered| offered.track.kind == TrackKind::Audio);
+    let default = (tracks.iter())
+        .min_by_key(|offered| (offered.is_dead, offered.track.get_default_rank()))
+        .map(|offered| offered.id);
+    tracks.sort_by_key(|offered| (Some(offered.id) != default, offered.is_dead));
     let mut groups: Vec<Group> = Vec::new();
-    for (id, track) in tracks {
+    for offered in tracks {
+        let OfferedTrack { id, track, .. } = offered;
         let has_codec = |group: &Group| group.renditions[0].track.codecs == track.codecs;
         let index = groups.iter().position(has_codec).unwrap_or(groups.len());
-        let rendition = create_rendition(&groups, index, id, track, Some(id) == default);
+        let rendition = create_rendition(&groups, index, offered, Some(id) == default);
         match groups.get_mut(index) {
             Some(group) => group.renditions.push(rendition),
             None => groups.push(Group {
@@ -76,12 +111,11 @@ pub(crate) fn iter_tracks(
         .filter(move |(_, track)| track.kind == kind)
 }
 
-/// Creates the rendition with which `track` joins the group with `index`, which may not exist yet.
+/// Creates the rendition with which a track joins the group with `index`, which may not exist yet.
 fn create_rendition<'a>(
     groups: &[Group],
     index: usize,
-    id: TrackId,
-    track: &'a TrackDefinition,
+    OfferedTrack { id, track, is_dead }: OfferedTrack<'a>,
     is_default: bool,
 ) -> Rendition<'a> {
     let members = groups.get(index).map_or(&[][..], |group| &group.renditions);
@@ -105,7 +139,8 @@ fn create_rendition<'a>(
     let is_distinct = members
         .iter()
         .all(|member| !member.is_autoselected || get_criteria(member.track) != get_criteria(track));
-    let is_autoselected = is_default || (is_distinct && !track.roles.contains(&Role::Commentary));
+    let is_autoselected =
+        is_default || (is_distinct && !is_dead && !track.roles.contains(&Role::Commentary));
     Rendition {
         id,
         track,

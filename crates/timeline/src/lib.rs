@@ -4,6 +4,7 @@
 //! that list holds the same [`Timeline`], so two edges cannot disagree about a stream. This crate
 //! performs no I/O and makes no decisions; `livetier-sequencer` decides which records exist.
 
+mod dead_tracks;
 mod definition;
 mod identifiers;
 mod paged_deque;
@@ -14,6 +15,7 @@ mod timeline;
 mod track;
 pub mod version_1;
 
+pub use dead_tracks::{DEAD_TRACK_GAP_COUNT, Substitute, is_dead_at};
 pub use definition::{
     DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, SupersededTrack,
     TrackDefinition, TrackKind, validate_name,

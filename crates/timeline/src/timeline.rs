@@ -224,6 +224,9 @@ impl Stream {
         {
             self.align_audio_runs(header.msn);
         }
+        if let TrackChange::GapAdded { header, .. } = change {
+            self.select_substitute(id, header.msn);
+        }
         Ok(())
     }
 

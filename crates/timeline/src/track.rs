@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApplyError, InitId, PagedDeque, Part, Position, SegmentHeader, TrackChange};
+use crate::{
+    ApplyError, InitId, PagedDeque, Part, Position, SegmentHeader, Substitute, TrackChange,
+};
 
 /// Whether a run of media begins a DASH period depends on the two runs before it, and that period
 /// can last through the gaps after it. So this many expired runs of the same discontinuity are kept.
@@ -43,6 +45,9 @@ pub struct Segment {
     pub parts: Vec<Part>,
     /// No further part will be added.
     pub closed: bool,
+    /// What HLS players load instead, if this is a gap of a dead audio track.
+    #[serde(skip)]
+    pub substitute: Option<Substitute>,
 }
 
 /// The result of [`Track::find_part`].
@@ -346,6 +351,7 @@ impl Track {
             first_part_index: self.part_indices.end,
             parts: Vec::new(),
             closed: false,
+            substitute: None,
         });
         self.end_us += u64::from(duration_us);
         Ok(())

@@ -2,13 +2,12 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use livetier_timeline::{InitId, SegmentHeader, TrackDefinition, TrackId, TrackKind};
+use livetier_timeline::{
+    DEAD_TRACK_GAP_COUNT, InitId, SegmentHeader, TrackDefinition, TrackId, TrackKind,
+};
 
 use crate::{StreamListing, TrackListing, listing::Entry};
 
-/// A track that has this many gaps in a row leaves the manifest, if players can take another.
-/// Fewer are what an encoder's restart leaves behind.
-const DEAD_TRACK_GAP_COUNT: u64 = 3;
 /// dash.js leaves a period only if its audio and its video both end this close to the period's end.
 const MAX_END_DIFFERENCE_US: i64 = 250_000;
 /// dash.js takes up to 2 s to notice a stall, so it crosses a shorter outage sooner by waiting. After

@@ -1,0 +1,70 @@
+//! Tracks that have stopped, and the audio that plays in their place.
+//!
+//! Browsers show no picture without audio, and no stock player leaves its language by itself. So the
+//! gaps of a dead audio track name another track's segments. The choice is made when the gap's record
+//! is applied, so it is the same on every node and never changes. See `journal/dead-tracks.md`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{InitId, Role, SegmentHeader, Stream, Track, TrackDefinition, TrackId, TrackKind};
+
+/// A track with this many gaps in a row is dead. Fewer are what an encoder's restart leaves behind.
+pub const DEAD_TRACK_GAP_COUNT: u64 = 3;
+
+/// The track whose segment with the same number plays in place of a gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Substitute {
+    pub track: TrackId,
+    pub init: InitId,
+}
+
+/// Whether segment `msn` is at least the [`DEAD_TRACK_GAP_COUNT`]th gap in a row. `period_starts` are
+/// those of [`Track::period_starts`].
+pub fn is_dead_at(period_starts: &[SegmentHeader], msn: u64) -> bool {
+    let begun = period_starts
+        .iter()
+        .rev()
+        .skip_while(|start| start.msn > msn);
+    let first_gap = begun.take_while(|start| start.init.is_none()).last();
+    first_gap.is_some_and(|first| msn - first.msn >= DEAD_TRACK_GAP_COUNT - 1)
+}
+
+impl TrackDefinition {
+    /// Of several audio tracks, the one with the lowest rank plays unless the viewer prefers another.
+    pub fn get_default_rank(&self) -> impl Ord + use<> {
+        let is_special = |role: &Role| !matches!(role, Role::Main | Role::Alternate | Role::Dub);
+        (
+            !self.default,
+            self.roles.iter().any(is_special),
+            !self.roles.contains(&Role::Main),
+            !self.roles.is_empty(),
+        )
+    }
+}
+
+impl Stream {
+    /// Selects the substitute for the newest segment of the track `id`, which is the gap `msn`.
+    pub(crate) fn select_substitute(&mut self, id: TrackId, msn: u64) {
+        let (index, definitions) = (usize::from(id), &self.definition.tracks);
+        let dead = &definitions[index];
+        if dead.kind != TrackKind::Audio || !is_dead_at(self.tracks[index].period_starts(), msn) {
+            return;
+        }
+        let substitute = (self.iter_tracks().zip(definitions))
+            .filter(|(_, other)| other.kind == dead.kind && other.codecs == dead.codecs)
+            .filter_map(|((id, track), other)| Some((id, find_init(track, msn)?, other)))
+            .min_by_key(|(_, _, other)| (other.language != dead.language, other.get_default_rank()))
+            .map(|(track, init, _)| Substitute { track, init });
+        if let Some(gap) = self.tracks[index].segments.back_mut() {
+            gap.substitute = substitute;
+        }
+    }
+}
+
+/// Returns the initialization section of segment `msn`, if that has begun with media. The result does
+/// not depend on how much history this node has loaded.
+fn find_init(track: &Track, msn: u64) -> Option<InitId> {
+    let is_retained = (track.first_listed_msn()?..track.next_segment_msn()?).contains(&msn);
+    let start = (track.period_starts().iter()).rfind(|start| start.msn <= msn)?;
+    start.init.filter(|_| is_retained)
+}
