@@ -13,7 +13,6 @@ mod signalling;
 mod steering;
 mod timeline;
 mod track;
-pub mod version_1;
 
 pub use dead_tracks::{DEAD_TRACK_GAP_COUNT, Substitute, is_dead_at};
 pub use definition::{
