@@ -211,7 +211,7 @@ async fn token_from_the_command_plays_a_protected_stream_and_stays_out_of_the_lo
 
     let variant_uri = fetch_variant_uri(&cluster, &format!("token={token}")).await;
     let url = format!(
-        "{}{variant_uri}?CMCD=bl%3D1234",
+        "{}/live/final/{variant_uri}?CMCD=bl%3D1234",
         cluster.node("edge-1").http_url().unwrap()
     );
     let fetch_status = async |url: &str| cluster.client().get(url).send().await.unwrap().status();

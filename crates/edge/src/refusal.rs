@@ -14,6 +14,7 @@ pub enum Refusal {
     RangeNotSatisfiable,
     Stale,
     HoldTimeout,
+    DeadTrack,
     UpstreamUnavailable,
     Overloaded,
 }
@@ -52,6 +53,7 @@ impl Refusal {
                 unavailable,
                 "the requested media did not arrive within three target durations\n",
             ),
+            Self::DeadTrack => (unavailable, "the track has stopped; reload its playlist\n"),
             Self::UpstreamUnavailable => (
                 unavailable,
                 "no shield can supply the requested media now\n",

@@ -52,7 +52,7 @@ pub struct Segment {
     #[serde(rename = "c")]
     pub closed: bool,
     /// What HLS players load instead, if this is a gap of a dead audio track.
-    #[serde(skip)]
+    #[serde(rename = "u", default, skip_serializing_if = "Option::is_none")]
     pub substitute: Option<Substitute>,
 }
 

@@ -1,6 +1,6 @@
 """An edge that restarts after it has refused its viewers for 40 s gives them only the newest 30 s.
 
-Promise: P2a, and docs/playback-api.md, "Returning viewers".
+Promise: P2a.
 Trigger: edge-1 refuses reloads because its links are too `slow` or are `cut`, or it has a `pause` and then runs for
 4 s. It is then restarted, with working links. `--control` omits the restart.
 Expected: a plain reload starts no later than the last segment that the viewer was told of.

@@ -1,7 +1,6 @@
 """A plain reload that reaches a restarted edge before its first listing gets only the newest 30 s.
 
-Promise: P2a, and docs/playback-api.md, "Returning viewers": for 10 s after a downtime, a plain reload's position is
-the segment that was live when the downtime began.
+Promise: P2a.
 Trigger: an edge 20 ms from its shield is down for 38 s, while viewers retry without `_HLS_msn`.
 With the argument `backlog`, the retries begin when the edge is ready, but the stream is published at four times
 real time, as a gateway's backlog is. `--control` has real time, and begins the retries when the edge is ready.
@@ -18,7 +17,7 @@ async def run_scenario(cluster, is_control):
     await asyncio.sleep(3)
     position = parse_playlist((await cluster.fetch_from_edge("edge-2", path)).get_text()).last_position[0]
     cluster.kill_node("edge-2")
-    while parse_playlist((await cluster.fetch_from_edge("edge-1", path)).get_text()).first_msn < position + 4:
+    while parse_playlist((await cluster.fetch_from_edge("edge-1", path)).get_text()).complete_msn_end < position + 19:
         await asyncio.sleep(0.5)
     cluster.start_node("edge-2")
     started_at, reloads = get_time(), []

@@ -18,7 +18,7 @@ pub struct Playback {
     pub relay: Relay,
     pub edge: ManualEdge,
     events: mpsc::Receiver<Event>,
-    epoch: Epoch,
+    pub epoch: Epoch,
 }
 
 impl Playback {

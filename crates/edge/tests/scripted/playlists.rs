@@ -3,9 +3,13 @@
 use livetier_cluster::testing::wait_until;
 use livetier_relay::testing::{ProbeMode, build_definition};
 use livetier_sequencer::Command;
+use livetier_timeline::TrackKind;
 use reqwest::Version;
 
-use crate::fixture::{STREAM, TestEdge, create_part, send_request};
+use crate::{
+    fixture::{STREAM, TestEdge, create_part, send_request},
+    playback::Playback,
+};
 
 test_both_versions!(
     unknown_track_is_denied_only_after_the_read_barrier,
@@ -212,4 +216,31 @@ async fn unknown_track_is_denied_only_after_the_read_barrier(version: Version) {
     for path in ["../a0/live.m3u8", "../a0/p0.m4s"] {
         assert_eq!(edge.build_request(path).send().await.unwrap().status(), 503);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_hint_of_a_dead_audio_track_is_not_held() {
+    let mut definition = build_definition(2);
+    for track in &mut definition.tracks {
+        (track.kind, track.resolution) = (TrackKind::Audio, None);
+    }
+    let mut playback = Playback::start_with_definition(false, definition).await;
+    playback
+        .upstream
+        .publish_next_part(STREAM, "v1", create_part(0));
+    let command = Command::InsertGaps {
+        stream: STREAM.into(),
+        track: "v1".into(),
+        next_msn: 20,
+        writer: String::new(),
+    };
+    playback.upstream.apply_command(command).unwrap();
+    let path = format!("/{}/v1/", playback.epoch);
+    // A cold edge gets the substitutes with its copy of the timeline.
+    playback.replace_edge();
+    let playlist = playback.fetch_text(0, &format!("{path}live.m3u8")).await;
+    assert!(playlist.contains("\n../v0/s19.m4s\n"), "{playlist}");
+    let response = playback.fetch_file(0, &format!("{path}p1.m4s")).await;
+    assert_eq!(response.status, Some(503));
+    assert!(response.body.starts_with(b"the track has stopped"));
 }

@@ -2,6 +2,7 @@
 
 mod dash;
 mod dash_parser;
+mod dead_tracks;
 mod descriptions;
 mod fixture;
 mod media_playlist;

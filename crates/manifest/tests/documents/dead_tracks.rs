@@ -1,0 +1,117 @@
+//! A dead track is not offered, and its viewers get another track's audio.
+
+use livetier_manifest::{Delivery, Span, render_multivariant_playlist};
+use livetier_timeline::InitId;
+use serde_json::json;
+
+use crate::fixture::{Fixture, render_playlist};
+
+const TRACKS: [&str; 5] = ["a0", "a1", "a2", "v0", "v1"];
+
+/// `a0` is the default, and `a1` a commentary.
+fn create_fixture() -> Fixture {
+    let fields = [
+        json!({"default": true}),
+        json!({"language": "de", "roles": ["commentary"]}),
+        json!({"language": "es"}),
+    ];
+    let mut fixture = Fixture::with_track_fields(&TRACKS, 7200, &fields);
+    fixture.put_init("a2", "other");
+    fixture.publish_segments(&TRACKS, 2);
+    fixture
+}
+
+/// Publishes `count` segments, which are gaps in `dead_tracks`.
+fn publish_without(fixture: &mut Fixture, dead_tracks: &[&str], count: usize) {
+    let running = Vec::from_iter(
+        TRACKS
+            .into_iter()
+            .filter(|name| !dead_tracks.contains(name)),
+    );
+    for _ in 0..count {
+        fixture.publish_segments(&running, 1);
+        let tracks = fixture.stream().tracks.iter();
+        let next_msn = tracks.filter_map(|track| track.next_segment_msn()).max();
+        for track in dead_tracks {
+            fixture.insert_gaps(track, next_msn.unwrap());
+        }
+    }
+}
+
+/// Returns the names of the offered tracks. The default has `!`, and other automatic choices have `?`.
+fn summarize_offer(fixture: &mut Fixture, span: Span) -> String {
+    let delivery = Delivery::Direct {
+        base_url: String::new(),
+    };
+    let text = render_multivariant_playlist(&fixture.extend_listing(0), span, &delivery);
+    assert_eq!(text.contains("mp4a"), text.contains("TYPE=AUDIO"), "{text}");
+    let names = text.lines().filter_map(|line| {
+        let mark = match line {
+            _ if line.contains("DEFAULT=YES") => "!",
+            _ if line.contains("AUTOSELECT=YES") => "?",
+            _ => "",
+        };
+        Some(format!("{}{mark}", line.split('/').nth(1)?))
+    });
+    Vec::from_iter(names).join(" ")
+}
+
+#[test]
+fn dead_track_is_offered_only_for_rewinds_and_is_not_the_default() {
+    let complete = "a0! a1 a2? v0 v1";
+    for (dead_tracks, expected_live, expected_dvr) in [
+        (&["a0"][..], "a2! a1 v0 v1", "a2! a1 a0 v0 v1"),
+        (&["v0", "a2"], "a0! a1 v1", "a0! a1 a2 v0 v1"),
+        (&["a0", "a1", "a2"], "v0 v1", "a0! a1 a2 v0 v1"),
+        (&["v0", "v1"], complete, complete),
+    ] {
+        let mut fixture = create_fixture();
+        publish_without(&mut fixture, dead_tracks, 2);
+        assert_eq!(summarize_offer(&mut fixture, Span::From(0)), complete);
+        publish_without(&mut fixture, dead_tracks, 1);
+        assert_eq!(summarize_offer(&mut fixture, Span::From(0)), expected_live);
+        assert_eq!(summarize_offer(&mut fixture, Span::Dvr), expected_dvr);
+        publish_without(&mut fixture, &[], 1);
+        assert_eq!(summarize_offer(&mut fixture, Span::From(0)), complete);
+        publish_without(&mut fixture, dead_tracks, 3);
+        fixture.end_stream();
+        assert_eq!(summarize_offer(&mut fixture, Span::From(0)), expected_dvr);
+    }
+}
+
+#[test]
+fn dead_audio_track_names_the_segments_of_a_running_one_until_it_returns() {
+    let mut fixture = create_fixture();
+    publish_without(&mut fixture, &["a0"], 4);
+    let text = render_playlist(&fixture.extend_listing(0), Span::Dvr, false).unwrap();
+    assert!(!text.contains("PRELOAD-HINT"), "{text}");
+    publish_without(&mut fixture, &["a0", "a2"], 1);
+    publish_without(&mut fixture, &["a0", "a1", "a2"], 1);
+    publish_without(&mut fixture, &[], 1);
+    let text = render_playlist(&fixture.extend_listing(0), Span::Dvr, false).unwrap();
+    assert!(text.contains("PRELOAD-HINT"), "{text}");
+    let [first, other] = ["first", "other"].map(|content| InitId::compute(content.as_bytes()));
+    let lines = text.lines().filter_map(|line| match line {
+        "#EXT-X-GAP" => Some("gap"),
+        _ if !line.starts_with('#') => Some(line),
+        _ => line.strip_prefix("#EXT-X-MAP:URI=\"")?.strip_suffix('"'),
+    });
+    assert_eq!(
+        Vec::from_iter(lines).join(" "),
+        format!(
+            "i{first}.mp4 s100.m4s s101.m4s gap s102.m4s gap s103.m4s \
+             ../a2/i{other}.mp4 ../a2/s104.m4s ../a2/s105.m4s ../a1/i{first}.mp4 ../a1/s106.m4s \
+             i{first}.mp4 gap s107.m4s s108.m4s"
+        )
+    );
+}
+
+#[test]
+fn listed_gap_stays_a_gap_when_another_track_gets_that_segment_later() {
+    let mut fixture = create_fixture();
+    fixture.publish_parts("v0", 6);
+    fixture.insert_gaps("a0", 105);
+    fixture.publish_parts("a2", 6);
+    let text = render_playlist(&fixture.extend_listing(0), Span::Dvr, false).unwrap();
+    assert_eq!(text.matches("#EXT-X-GAP").count(), 3, "{text}");
+}
