@@ -70,13 +70,13 @@ def validate_cases(cases: list[Case]) -> None:
             sys.exit(f"{case.identifier} is open, but not in the known issues of README.md")
 
 
-def run_script(case: Case, base_port: int, log_path: Path) -> int | None:
+def run_script(case: Case, base_port: int, has_run_names: bool, log_path: Path) -> int | None:
     """Returns the exit status, or None after TIMEOUT_S."""
     with log_path.open("w") as log_file:
         process = subprocess.Popen(
             [sys.executable, "-B", CASE_DIRECTORY / case.command[0], *case.command[1:]],
             cwd=PROJECT_DIRECTORY,
-            env=os.environ | {"AUDIT_BASE_PORT": str(base_port)},
+            env=os.environ | {"AUDIT_BASE_PORT": str(base_port), "AUDIT_RUN_NAMES": str(int(has_run_names))},
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=subprocess.STDOUT,
@@ -96,6 +96,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="identifiers, such as G1 or 'G*'")
     parser.add_argument("--state", choices=["open", "fixed"], help="run only the cases in this state")
+    parser.add_argument("--run-names", action="store_true", help="give each encoder run a name in its URL")
     parser.add_argument("--jobs", type=int, default=min(MAX_DEFAULT_JOBS, max(2, len(os.sched_getaffinity(0)) // 2)))
     parser.add_argument("--base-port", type=int, default=16000, help=f"each job uses {PORTS_PER_JOB} ports from here")
     return parser.parse_args()
@@ -123,7 +124,7 @@ def main() -> int:
             return "skipped"
         base_port, start_time = base_ports.get(), time.monotonic()
         log_path = log_directory / f"{case.identifier}-{index}.log"
-        result = case.describe_result(run_script(case, base_port, log_path))
+        result = case.describe_result(run_script(case, base_port, arguments.run_names, log_path))
         base_ports.put(base_port)
         duration_s = time.monotonic() - start_time
         print(f"{case.identifier:4} {result:7} {duration_s:4.0f} s  {shlex.join(case.command)}", flush=True)

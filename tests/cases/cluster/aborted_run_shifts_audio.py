@@ -23,7 +23,7 @@ async def run_scenario(cluster) -> None:
     await first_run.send_segments(range(5))
     await aborted_run.send_inits()
     for track in ("video", "audio") if IS_CONTROL else ("audio",):
-        await cluster.upload_file("final", f"{track}/0.m4s", aborted_run.build_fragments(track, 0)[0])
+        await cluster.upload_file(aborted_run.run_path, f"{track}/0.m4s", aborted_run.build_fragments(track, 0)[0])
     await asyncio.sleep(4)
     await last_run.send_inits()
     video_task = asyncio.create_task(last_run.send_segments(range(12), is_omitted=lambda track, _: track != "video"))

@@ -14,6 +14,7 @@ from audit_support import HOST, get_time, log_event
 from encoder_support import wait_for_exit
 from irregular_encoders import DASH_MUXER, FIXED_GOP
 from players_support import IS_CONTROL, get_edge_url, run_player_audit, wait_for_segment
+from run_names import create_run_path
 
 FIRST_FRAME_NUMBER = 100_000
 
@@ -24,7 +25,7 @@ def start_encoder(cluster, first_frame_number: int, duration_s: float) -> subpro
         f'ffmpeg -nostdin -v fatal -re -f lavfi -i "color=s=20x2:r=30,{bars},scale=160:90:flags=neighbor[out0];'
         f'sine=r=48000[out1]" -t {duration_s} {FIXED_GOP} -c:a aac {DASH_MUXER} '
         f"""-http_opts "headers='Authorization: Bearer {cluster.tokens["ingest"]}'" """
-        f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/final/manifest.mpd"
+        f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/{create_run_path('final')}/manifest.mpd"
     )
     cluster.helper_processes.append(process := subprocess.Popen(shlex.split(command)))
     return process

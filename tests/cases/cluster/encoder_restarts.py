@@ -10,10 +10,11 @@ import shutil
 import subprocess
 
 from audit_support import *
+from run_names import create_run_path
 
 
 def start_encoder(cluster, width: int) -> subprocess.Popen:
-    url = f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/final/manifest.mpd"
+    url = f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/{create_run_path('final')}/manifest.mpd"
     command = (
         f"ffmpeg -v error -nostdin -re -f lavfi -i testsrc2=s={width}x180:r=30[out0];sine=f={width}:r=48000[out1] -map 0:v -c:v libx264 -threads 1 "
         "-preset ultrafast -tune zerolatency -g 60 -sc_threshold 0 -b:v 300k -map 0:a -c:a aac -f dash -streaming 1 -ldash 1 -seg_duration 2 "

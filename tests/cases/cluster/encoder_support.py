@@ -12,6 +12,7 @@ from collections.abc import Iterator
 
 from audit_support import HOST, log_event
 from gateway_support import GatewayCluster, read_track
+from run_names import create_run_path
 
 H264_OPTIONS = "-c:v libx264 -threads 1 -preset ultrafast -tune zerolatency -sc_threshold 0"
 
@@ -46,7 +47,7 @@ def start_dash_encoder(
             *output_options.split(),
             "-http_opts",
             f"headers='Authorization: Bearer {cluster.tokens['ingest']}'",
-            f"http://{HOST}:{cluster.get_gateway_port(gateway)}/v1/cmaf/{stream}/manifest.mpd",
+            f"http://{HOST}:{cluster.get_gateway_port(gateway)}/v1/cmaf/{create_run_path(stream)}/manifest.mpd",
         ]
     )
     cluster.helper_processes.append(process)

@@ -14,6 +14,7 @@ import sys
 from dataclasses import dataclass, field
 
 from audit_support import BASE_PORT, HOST, Cluster, Response, get_time, log_event, parse_playlist
+from run_names import create_run_path
 
 IS_CONTROL = "--control" in sys.argv
 TIMESCALE = 90_000
@@ -58,12 +59,13 @@ class GatewayCluster(Cluster):
         return self.ports[gateway] + 1
 
     async def upload_file(
-        self, stream: str, path: str, body: bytes, gateway="gateway-1", token=None, timeout_s=20.0
+        self, run_path: str, path: str, body: bytes, gateway="gateway-1", token=None, timeout_s=20.0
     ) -> Response:
+        """`run_path` is the name of a stream, or a result of `create_run_path`."""
         headers = {"Authorization": f"Bearer {token or self.tokens['ingest']}"}
         return await self.send_once(
             self.get_gateway_port(gateway),
-            f"/v1/cmaf/{stream}/{path}",
+            f"/v1/cmaf/{run_path}/{path}",
             method="PUT",
             body=body,
             headers=headers,
@@ -159,7 +161,7 @@ class GatewayCluster(Cluster):
             "1",
         ]
         command += ["-streaming", "1", "-ldash", "1"] if is_streaming else []
-        url = f"http://{HOST}:{self.get_gateway_port(gateway)}/v1/cmaf/{stream}/manifest.mpd"
+        url = f"http://{HOST}:{self.get_gateway_port(gateway)}/v1/cmaf/{create_run_path(stream)}/manifest.mpd"
         command += [*options.split(), "-http_opts", f"headers='Authorization: Bearer {self.tokens['ingest']}'", url]
         process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
         self.helper_processes.append(process)
@@ -222,6 +224,10 @@ class ScriptedEncoder:
     offsets_s: dict = field(default_factory=dict)  # track -> seconds added to its decode times
     statuses: dict = field(default_factory=dict)  # (track, segment) -> status of the latest request
     inits: dict = field(default_factory=dict)
+    run_path: str = ""
+
+    def __post_init__(self) -> None:
+        self.run_path = self.run_path or create_run_path(self.stream, self.run, self.gateway)
 
     def build_fragments(self, track: str, segment: int) -> list[bytes]:
         duration_ticks = SEGMENT_DURATION_S * TIMESCALE // self.fragment_count
@@ -244,7 +250,7 @@ class ScriptedEncoder:
             statuses.append(
                 (
                     await self.cluster.upload_file(
-                        self.stream, f"{track}/init.mp4", self.inits[track], self.gateway, self.token
+                        self.run_path, f"{track}/init.mp4", self.inits[track], self.gateway, self.token
                     )
                 ).status
             )
@@ -259,7 +265,7 @@ class ScriptedEncoder:
             async with asyncio.timeout(30):
                 reader, writer = await asyncio.open_connection(HOST, self.cluster.get_gateway_port(self.gateway))
                 writer.write(
-                    f"PUT /v1/cmaf/{self.stream}/{track}/{segment}.m4s HTTP/1.1\r\nHost: {HOST}\r\nTransfer-Encoding: chunked\r\n"
+                    f"PUT /v1/cmaf/{self.run_path}/{track}/{segment}.m4s HTTP/1.1\r\nHost: {HOST}\r\nTransfer-Encoding: chunked\r\n"
                     f"Authorization: Bearer {self.token or self.cluster.tokens['ingest']}\r\n\r\n".encode()
                 )
                 for index, fragment in enumerate(self.build_fragments(track, segment)):

@@ -31,6 +31,8 @@ from pathlib import Path
 from urllib.parse import urljoin, urlsplit
 from xml.etree import ElementTree
 
+from run_names import create_run_path
+
 X264 = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p"
 FIXED_GOP = f"{X264} -g 60 -sc_threshold 0"
 # The two output forms of docs/encoders.md.
@@ -261,7 +263,7 @@ class Cluster:
         return f"{self.get_url('edge')}/live/{stream}/{file_name}"
 
     def get_gateway_url(self, stream: str, file_name: str) -> str:
-        return f"{self.get_url('gateway')}/v1/cmaf/{stream}/{file_name}"
+        return f"{self.get_url('gateway')}/v1/cmaf/{create_run_path(stream, destination=file_name)}/{file_name}"
 
     def send_ingest(self, path: str, method: str = "GET", body: bytes | None = None) -> Response:
         return send_request(f"{self.get_url('origin')}/v1/streams/{path}", method, body, self.authorization)

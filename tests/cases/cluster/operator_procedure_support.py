@@ -1,9 +1,12 @@
 """Encoders, a recording viewer and read-back checks for a `Deployment` with a gateway."""
 
 import struct
+import sys
+from pathlib import Path
 
 from gateway_support import TAG_PATTERN, ScriptedEncoder, build_init
 from operator_support import *
+from run_names import create_run_path
 
 TRACKS = ("video", "audio")
 
@@ -15,9 +18,12 @@ class TaggedEncoder:
         self.deployment, self.stream, self.run, self.gateway = deployment, stream, run, gateway
         self.token, self.statuses, self.is_stopping = deployment.read_token("ingest"), {}, False
         self.builder, self.errors = ScriptedEncoder(None, run=run), set()
+        # A release without run names would take one for a part of the track's name.
+        is_upgraded = "LIVETIER_PREVIOUS" in Path(sys.argv[0]).read_text()
+        self.run_path = stream if is_upgraded else create_run_path(stream, run, (gateway, "tagged"))
         self.inits = {track: build_init(track, width) for track in TRACKS}
         for track, body in self.inits.items():
-            path = f"/v1/cmaf/{stream}/{track}/init.mp4"
+            path = f"/v1/cmaf/{self.run_path}/{track}/init.mp4"
             response = deployment.send_cleartext(gateway, path, method="PUT", body=body, token=self.token, timeout_s=10)
             require_condition(is_gateway_down or response.status // 100 == 2, f"PUT {path} got {response}")
         self.thread = threading.Thread(target=self.send_segments, daemon=True)
@@ -29,7 +35,7 @@ class TaggedEncoder:
                 time.sleep(max(0, start_time + (index + 0.9) / 3 - get_time()))
                 yield fragment
 
-        path = f"/v1/cmaf/{self.stream}/{track}/{segment}.m4s"
+        path = f"/v1/cmaf/{self.run_path}/{track}/{segment}.m4s"
         response = self.deployment.send_cleartext(
             self.gateway, path, method="PUT", body=generate_fragments(), token=self.token, timeout_s=20
         )

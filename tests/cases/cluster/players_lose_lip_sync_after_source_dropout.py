@@ -15,6 +15,7 @@ import sys
 from audit_support import BASE_PORT, HOST, get_time, log_event
 from irregular_encoders import DASH_MUXER, FIXED_GOP
 from players_support import IS_CONTROL, get_edge_url, run_player_audit, wait_for_segment
+from run_names import create_run_path
 
 ARGUMENTS = [argument for argument in sys.argv[1:] if not argument.startswith("--")]
 PLAYER = ARGUMENTS[0] if ARGUMENTS else "shaka"
@@ -45,7 +46,7 @@ async def run_scenario(cluster, browser) -> None:
         cluster,
         f"-analyzeduration 500000 -i udp://{HOST}:{ENCODER_PORT}?localaddr={HOST} {FIXED_GOP} -c:a aac {DASH_MUXER} "
         f"""-http_opts "headers='Authorization: Bearer {cluster.tokens["ingest"]}'" """
-        f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/final/manifest.mpd",
+        f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/{create_run_path('final')}/manifest.mpd",
     )
     await asyncio.sleep(1)
     bars = "geq=lum='255*mod(floor(N/pow(2,X)),2)':cb=128:cr=128"

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Self
 
 from audit_support import BASE_PORT, BINARY, HOST, Cluster, get_time, log_event, run_audit, wait_until
+from run_names import create_run_path
 
 WEB_DIRECTORY = os.path.abspath(os.environ.get("LIVETIER_WEB", "web"))
 IS_CONTROL = "--control" in sys.argv
@@ -53,7 +54,7 @@ def start_encoder(cluster: Cluster, stream="final", first_frame_number=0, height
         source,
         *options.split(),
         f"headers='Authorization: Bearer {cluster.tokens['ingest']}'",
-        f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/{stream}/manifest.mpd",
+        f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/{create_run_path(stream)}/manifest.mpd",
     ]
     process = subprocess.Popen(command)
     cluster.helper_processes.append(process)

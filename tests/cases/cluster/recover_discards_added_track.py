@@ -19,7 +19,7 @@ def find_violations(deployment: Deployment) -> list[str]:
         stop_nodes(deployment, ORIGINS[:1], signal.SIGKILL)
     encoder.inits["audio"] = build_init("audio")
     options = {"method": "PUT", "body": encoder.inits["audio"], "token": encoder.token}
-    response = deployment.send_cleartext("gateway-1", "/v1/cmaf/final/audio/init.mp4", **options)
+    response = deployment.send_cleartext("gateway-1", f"/v1/cmaf/{encoder.run_path}/audio/init.mp4", **options)
     require_condition(response.status == 200, f"the audio section got {response}")
     operator_procedure_support.TRACKS = ("video", "audio")
     time.sleep(10)

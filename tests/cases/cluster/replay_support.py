@@ -8,6 +8,7 @@ from pathlib import Path
 
 from encoder_support import H264_OPTIONS, find_box, iterate_boxes
 from gateway_support import *
+from run_names import create_run_path
 
 WHOLE = "-streaming 0 -ldash 0 -frag_type none"
 FORMATS = {
@@ -76,6 +77,7 @@ class Replay:
 
     def __init__(self, cluster, stream: str, media: dict, delay_s=0.0) -> None:
         self.cluster, self.stream, self.media, self.start_time = cluster, stream, media, get_time() + delay_s
+        self.run_path = create_run_path(stream, "replay")
         self.replies = []  # (gateway, track, index, status, time)
 
     async def send_segment(self, gateway: str, track: str, index: int, lag_s: float, stop_s: float) -> int:
@@ -83,7 +85,7 @@ class Replay:
         try:
             reader, writer = await asyncio.open_connection(HOST, self.cluster.get_gateway_port(gateway))
             writer.write(
-                f"PUT /v1/cmaf/{self.stream}/chunk-{track}-{index + 1:05}.m4s HTTP/1.1\r\nHost: {HOST}\r\n"
+                f"PUT /v1/cmaf/{self.run_path}/chunk-{track}-{index + 1:05}.m4s HTTP/1.1\r\nHost: {HOST}\r\n"
                 f"Transfer-Encoding: chunked\r\nAuthorization: Bearer {self.cluster.tokens['ingest']}\r\n\r\n".encode()
             )
             for end_s, data in fragments:
@@ -106,7 +108,7 @@ class Replay:
         async def send_track(track: str, lag_s: float) -> None:
             init, _, segments = self.media[track]
             await asyncio.sleep(self.start_time + lag_s - get_time())
-            await self.cluster.upload_file(self.stream, f"init-{track}.m4s", init, gateway)
+            await self.cluster.upload_file(self.run_path, f"init-{track}.m4s", init, gateway)
             tasks = []
             for index, fragments in enumerate(segments):
                 if fragments[0][0] > stop_s:
@@ -116,7 +118,7 @@ class Replay:
                     tasks.append(asyncio.create_task(self.send_segment(gateway, track, index, lag_s, stop_s)))
                 while has_retries and await self.send_segment(gateway, track, index, lag_s, stop_s) in (0, 503, 507):
                     await asyncio.sleep(1)
-                    await self.cluster.upload_file(self.stream, f"init-{track}.m4s", init, gateway)
+                    await self.cluster.upload_file(self.run_path, f"init-{track}.m4s", init, gateway)
             await asyncio.gather(*tasks)
 
         await asyncio.gather(send_track("stream0", lag_s), send_track("stream1", lag_s + audio_lag_s))

@@ -13,10 +13,11 @@ import subprocess
 from audit_support import HOST
 from encoder_support import H264_OPTIONS, count_published_samples, wait_for_exit
 from gateway_support import IS_CONTROL, GatewayCluster, run_case
+from run_names import create_run_path
 
 
 async def run_encoder(cluster: GatewayCluster, duration_s: int, offset_s: float) -> None:
-    url = f"http://encoder:{cluster.tokens['ingest']}@{HOST}:{cluster.get_gateway_port()}/v1/cmaf/final"
+    url = f"http://encoder:{cluster.tokens['ingest']}@{HOST}:{cluster.get_gateway_port()}/v1/cmaf/{create_run_path('final')}"
     muxer = (
         f"-output_ts_offset {offset_s} -f mp4 -frag_duration 333000 -method POST -auth_type basic "
         "-movflags +cmaf+empty_moov+delay_moov+default_base_moof+frag_discont"

@@ -16,6 +16,7 @@ import sys
 from audit_support import HOST, get_time, log_event
 from irregular_encoders import DASH_MUXER, FIXED_GOP
 from players_support import IS_CONTROL, get_edge_url, run_player_audit, wait_for_segment
+from run_names import create_run_path
 
 ARGUMENTS = dict(enumerate(argument for argument in sys.argv[1:] if not argument.startswith("--")))
 PLAYER, LATE_KIND = ARGUMENTS.get(0, "shaka"), ARGUMENTS.get(1, "video")
@@ -33,7 +34,7 @@ def start_encoder(cluster, first_frame_number: int, delay_s: float) -> subproces
         f"""select='gte(t,{video_delay_s})'[out0];sine=r=48000,aselect='gte(t,{audio_delay_s})'[out1]" """
         f"{FIXED_GOP} -vsync passthrough -c:a aac {DASH_MUXER} "
         f"""-http_opts "headers='Authorization: Bearer {cluster.tokens["ingest"]}'" """
-        f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/final/manifest.mpd"
+        f"http://{HOST}:{cluster.ports['gateway-1'] + 1}/v1/cmaf/{create_run_path('final')}/manifest.mpd"
     )
     cluster.helper_processes.append(process := subprocess.Popen(shlex.split(command)))
     return process

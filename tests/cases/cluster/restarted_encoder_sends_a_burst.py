@@ -17,6 +17,7 @@ import subprocess
 from audit_support import HOST
 from encoder_support import H264_OPTIONS, start_dash_encoder, wait_for_exit
 from gateway_support import IS_CONTROL, GatewayCluster, log_event, probe_frames, read_track, run_case
+from run_names import create_run_path
 
 OPTIONS = "-format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative"
 WHOLE_SEGMENTS = "-streaming 0 -ldash 0 -frag_type none"
@@ -36,7 +37,7 @@ def start_second_encoder(cluster: GatewayCluster, stream: str, options: str, spe
         "-map 0:v -map 0:a -c copy -f dash -streaming 1 -ldash 1 -seg_duration 2 -frag_type duration "
         f"-frag_duration 0.333 -use_timeline 0 -method PUT -ignore_io_errors 1 {options}"
     )
-    url = f"http://{HOST}:{cluster.get_gateway_port()}/v1/cmaf/{stream}/manifest.mpd"
+    url = f"http://{HOST}:{cluster.get_gateway_port()}/v1/cmaf/{create_run_path(stream)}/manifest.mpd"
     header = f"headers='Authorization: Bearer {cluster.tokens['ingest']}'"
     process = subprocess.Popen([*FFMPEG, *source, *output_options.split(), "-http_opts", header, url])
     cluster.helper_processes.append(process)

@@ -13,6 +13,7 @@ import subprocess
 from audit_support import HOST
 from encoder_support import H264_OPTIONS, count_published_samples, wait_for_exit
 from gateway_support import IS_CONTROL, GatewayCluster, run_case
+from run_names import create_run_path
 
 EXPECTED_SAMPLE_COUNT = 564
 MUXER_OPTIONS = (
@@ -25,7 +26,7 @@ async def check_stream(cluster: GatewayCluster, index: int) -> None:
     stream = f"final-{index}"
     await asyncio.sleep(0.43 * index)
     outputs = [
-        f"[{MUXER_OPTIONS}]http://encoder:{cluster.tokens['ingest']}@{HOST}:{cluster.get_gateway_port(gateway)}/v1/cmaf/{stream}/manifest.mpd"
+        f"[{MUXER_OPTIONS}]http://encoder:{cluster.tokens['ingest']}@{HOST}:{cluster.get_gateway_port(gateway)}/v1/cmaf/{create_run_path(stream, destination=gateway)}/manifest.mpd"
         for gateway in cluster.gateways[: 1 if IS_CONTROL else 2]
     ]
     command = (

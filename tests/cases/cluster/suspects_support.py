@@ -9,6 +9,7 @@ import sys
 from dataclasses import dataclass
 
 from audit_support import *
+from run_names import create_run_path
 
 IS_CONTROL = "--control" in sys.argv
 ARGUMENTS = [argument for argument in sys.argv[1:] if argument != "--control"]
@@ -55,7 +56,7 @@ class CmafEncoder:
     def __init__(self, cluster: Cluster, track: CmafTrack, track_name="video", stream="final") -> None:
         self.cluster, self.track, self.track_name, self.stream = cluster, track, track_name, stream
         self.statuses: dict[int, int] = {}  # segment index -> status, or 0 without a reply
-        self.port = cluster.ports["gateway-1"] + 1
+        self.port, self.run_path = cluster.ports["gateway-1"] + 1, create_run_path(stream, "cmaf", track_name)
 
     async def upload_file(self, file_name: str, chunks: list[bytes], due_times: list[float]) -> int:
         writer = None
@@ -63,7 +64,7 @@ class CmafEncoder:
             async with asyncio.timeout(30):
                 reader, writer = await asyncio.open_connection(HOST, self.port)
                 writer.write(
-                    f"PUT /v1/cmaf/{self.stream}/{self.track_name}/{file_name} HTTP/1.1\r\nHost: {HOST}\r\n"
+                    f"PUT /v1/cmaf/{self.run_path}/{self.track_name}/{file_name} HTTP/1.1\r\nHost: {HOST}\r\n"
                     f"Authorization: Bearer {self.cluster.tokens['ingest']}\r\nTransfer-Encoding: chunked\r\n\r\n".encode()
                 )
                 reply = asyncio.create_task(reader.readline())

@@ -19,7 +19,7 @@ async def run_scenario(cluster) -> None:
     if not IS_CONTROL:
         cluster.set_links(cluster.origins, cluster.origins, LINK_SILENT)
     for track in second.tracks:
-        await cluster.upload_file("final", f"{track}/init.mp4", build_init("audio"), "gateway-2")
+        await cluster.upload_file(second.run_path, f"{track}/init.mp4", build_init("audio"), "gateway-2")
     await second.send_segments(range(4))
     cluster.set_links(cluster.origins, cluster.origins)
     await cluster.wait_until_drained()

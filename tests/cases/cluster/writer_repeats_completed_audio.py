@@ -17,7 +17,7 @@ async def send_track(encoder: ScriptedEncoder, track: str, start_time: float, om
     for index, fragment in enumerate(fragments):
         await asyncio.sleep(start_time + index / 3 - get_time())
         if IS_CONTROL or index not in omitted:
-            await encoder.cluster.upload_file(encoder.stream, f"{track}/{index}.m4s", fragment, encoder.gateway)
+            await encoder.cluster.upload_file(encoder.run_path, f"{track}/{index}.m4s", fragment, encoder.gateway)
 
 
 async def run_encoder(encoder: ScriptedEncoder, start_time: float, omitted=()) -> None:
