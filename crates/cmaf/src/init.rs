@@ -105,14 +105,15 @@ impl InitSection {
     /// Whether `other` decodes and describes samples in the same way. Muxers also write creation times
     /// and durations into a section, and some upload it again with new ones.
     pub fn is_equivalent(&self, other: &Self) -> bool {
+        // A default duration of 0 is of use to no fragment, and Shaka Packager sets it only when it exits.
+        let (own, others) = (self.sample_defaults, other.sample_defaults);
+        let has_equal_defaults = (own.size, own.flags) == (others.size, others.flags)
+            && (own.duration == others.duration || own.duration.min(others.duration) == 0);
         let has_equal_box = |path| find_box(&self.bytes, path) == find_box(&other.bytes, path);
-        [
-            "moov/trak/mdia/minf/stbl/stsd",
-            "moov/trak/edts",
-            "moov/mvex/trex",
-        ]
-        .into_iter()
-        .all(has_equal_box)
+        ["moov/trak/mdia/minf/stbl/stsd", "moov/trak/edts"]
+            .into_iter()
+            .all(has_equal_box)
+            && has_equal_defaults
             && (self.timescale, &self.language, &self.roles)
                 == (other.timescale, &other.language, &other.roles)
     }

@@ -279,6 +279,9 @@ fn sections_that_differ_only_in_times_are_equivalent() {
     let results =
         [creation_time, timescale, parameter_set].map(|(kind, offset)| change_byte(kind, offset));
     assert_eq!(results, [true, false, false]);
+    let (unset_default_duration, default_flags) =
+        (change_byte(b"trex", 19), change_byte(b"trex", 25));
+    assert_eq!((unset_default_duration, default_flags), (true, false));
 }
 
 #[test]

@@ -237,7 +237,7 @@ fn print_addresses(cluster: &LocalCluster, has_demo: bool) -> Result<()> {
   Player       {edge_url}/?stream={stream}&steering&dvr
   Dashboard    {dashboard_urls}
   Playlist     {edge_url}/live/{stream}/master.m3u8
-  CMAF ingest  {gateway_url}/v1/cmaf/STREAM/manifest.mpd
+  CMAF ingest  {gateway_url}/v1/cmaf/STREAM/run=UNIQUE_NAME/manifest.mpd
   Tokens       {}",
         descriptor_path.display()
     ))

@@ -269,19 +269,14 @@ impl Assignment<'_> {
                 self.wait_for(Decision::JoinByManifest(fit.index))
             }
             _ if self.query.is_contested => self.wait_for(self.refuse()),
-            (Relation::Continues, _)
-                if let (Decision::Claim(section), Some(_)) = (&claim, other_section) =>
+            (Relation::Continues | Relation::Skips, Some(Rank::Timely))
+                if let (Decision::Claim(section), Some(_)) = (&claim, other_section)
+                    && (fit.relation == Relation::Continues
+                        || fit
+                            .run
+                            .has_continued_after(self.query.track, newest.opened_us)) =>
             {
-                // An encoder that uploads whole segments sends its first one that much after its section.
-                let due_us =
-                    newest.opened_us + fit.fragment.duration_us() + self.state.get_wait_us();
-                match self.state.now_us < due_us {
-                    true => Decision::Wait,
-                    false => self.wait_for(Decision::ChangeSection {
-                        run: fit.index,
-                        section: *section,
-                    }),
-                }
+                self.decide_section_change(fit, *section)
             }
             (Relation::Skips, _) => self.wait_for(claim),
             _ => self.wait_for(self.refuse()),
@@ -469,6 +464,26 @@ impl Assignment<'_> {
         let has_one_segment =
             timeline.get_end_us() - timeline.get_start_us() <= state.get_wait_us();
         self.wait_for(if has_one_segment { join } else { claim })
+    }
+
+    /// The request follows the media of `fit`, and another section that no request has claimed.
+    fn decide_section_change(&self, fit: &Fit, section_index: usize) -> Decision {
+        let (state, section) = (self.state, &self.state.sections[section_index]);
+        // An encoder that uploads whole segments sends its first one that much after its section.
+        if state.now_us < section.opened_us + fit.fragment.duration_us() + state.get_wait_us() {
+            return Decision::Wait;
+        }
+        // With new sections for the other tracks too, the segment can be the last before a restart.
+        let may_be_last = fit.relation == Relation::Continues
+            && state.is_run_replaced(fit.run, section)
+            && !state.has_new_manifest_after(fit.track.sent_us);
+        self.wait_for(match may_be_last {
+            true => Decision::Ambiguous(BTreeSet::new()),
+            false => Decision::ChangeSection {
+                run: fit.index,
+                section: section_index,
+            },
+        })
     }
 
     /// No run fits, and no live section is pending.

@@ -211,6 +211,32 @@ fn changed_section_with_continuous_timestamps_continues_the_run() {
 }
 
 #[test]
+fn segment_after_new_sections_of_all_tracks_is_refused_because_it_can_precede_a_restart() {
+    let mut uploads = list_uploads(&[Encoder::new('a', 0, 4), Encoder::new('b', 6100, 3)]);
+    let later = uploads
+        .iter_mut()
+        .filter(|upload| upload.encoder.name == 'b' && upload.segment.is_some());
+    (later.flat_map(|upload| &mut upload.items)).for_each(|(at_ms, _)| *at_ms += 4000);
+    check_tracks(&deliver_uploads(uploads, 0..0).0, ["111? 222", "1111 222"]);
+
+    let changed = Encoder {
+        name: 'b',
+        width: 1,
+        ..Encoder::new('a', 0, 8)
+    };
+    let mut uploads = changed.list_uploads();
+    uploads.retain(|upload| !matches!(upload.segment, Some(0..3)));
+    uploads
+        .iter_mut()
+        .for_each(|upload| upload.hold_until(6100));
+    uploads.extend(Encoder::new('a', 0, 3).list_uploads());
+    check_tracks(
+        &deliver_uploads(uploads, 0..0).0,
+        ["111 ?1111", "111 11111"],
+    );
+}
+
+#[test]
 fn section_of_an_encoder_that_sends_no_media_is_ignored_by_the_manifest() {
     let encoders = [Encoder::new('a', 0, 8), Encoder::new('b', 5000, 0)].map(add_manifest);
     check_uploads(list_uploads(&encoders), "11111111");
