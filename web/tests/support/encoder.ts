@@ -26,6 +26,6 @@ export function startEncoder(
   return processes.start("ffmpeg", [
     ...options.split(/\s+/),
     `headers='Authorization: Bearer ${cluster.file.ingest_token}'`,
-    `${cluster.getNode("gateway-1").http_url}/v1/cmaf/${stream}/manifest.mpd`,
+    `${cluster.getNode("gateway-1").http_url}/v1/cmaf/${stream}/run=${crypto.randomUUID()}/manifest.mpd`,
   ]);
 }

@@ -140,25 +140,27 @@ impl Fixture {
 
     /// Returns the recording of `track` in each source of `stream` that has it, oldest source first.
     pub async fn download_recordings(&self, stream: &str, track: &str) -> Vec<Vec<u8>> {
-        let origin_url = self.node("origin-3").http_url().unwrap();
-        let fetch_bytes = async |path: &str| {
-            let (url, mut response) = (format!("{origin_url}/v1/streams/{stream}/{path}"), None);
-            wait_until(&format!("{url} is served"), async || {
-                let request =
-                    (self.client().get(&url)).bearer_auth(self.read_token(TokenScope::Admin));
-                response.insert(request.send().await.unwrap()).status() != 503
-            })
-            .await;
-            let response = response.unwrap().error_for_status().ok()?;
-            Some(response.bytes().await.unwrap().to_vec())
-        };
-        let list: Value = serde_json::from_slice(&fetch_bytes("sources").await.unwrap()).unwrap();
-        let mut recordings = Vec::new();
+        let list = self.fetch_sources(stream, "").await.unwrap();
+        let (list, mut recordings) = (serde_json::from_slice::<Value>(&list).unwrap(), Vec::new());
         for source in list["sources"].as_array().unwrap() {
-            let id = source["id"].as_str().unwrap();
-            recordings.extend(fetch_bytes(&format!("sources/{id}/tracks/{track}")).await);
+            let path = format!("/{}/tracks/{track}", source["id"].as_str().unwrap());
+            recordings.extend(self.fetch_sources(stream, &path).await);
         }
         recordings
+    }
+
+    /// Returns the body at `path` below the stream's sources, unless the reply is an error.
+    pub async fn fetch_sources(&self, stream: &str, path: &str) -> Option<Vec<u8>> {
+        let origin_url = self.node("origin-3").http_url().unwrap();
+        let url = format!("{origin_url}/v1/streams/{stream}/sources{path}");
+        let mut response = None;
+        wait_until(&format!("{url} is served"), async || {
+            let request = (self.client().get(&url)).bearer_auth(self.read_token(TokenScope::Admin));
+            response.insert(request.send().await.unwrap()).status() != 503
+        })
+        .await;
+        let response = response.unwrap().error_for_status().ok()?;
+        Some(response.bytes().await.unwrap().to_vec())
     }
 
     pub fn build_dvr_url(&self, stream: &str) -> reqwest::Url {

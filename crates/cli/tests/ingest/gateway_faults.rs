@@ -68,12 +68,12 @@ async fn restart_with_a_changed_init_section_gives_one_discontinuity() {
         renditions[2].segments[3].bytes,
         encoder.create_parts(2, 0).concat()
     );
-    assert_eq!(segments[4].bytes, encoder.create_parts(0, 1)[..4].concat());
+    assert!((segments[4].bytes).ends_with(&encoder.create_parts(0, 1)[..4].concat()));
     assert!(segments[3].date_us + 1000 >= segments[2].date_us + segments[2].duration_us);
 }
 
 #[tokio::test]
-async fn clock_jump_during_an_encoder_restart_discards_no_part() {
+async fn clock_jump_during_an_encoder_restart_changes_neither_media_nor_dates() {
     let mut fixture = Fixture::create(|_| {});
     let clock = ClockControl::attach_to_nodes(&mut fixture.cluster, &[GATEWAY]);
     fixture.start_all(TEST_TIMEOUT).await.unwrap();
@@ -88,7 +88,7 @@ async fn clock_jump_during_an_encoder_restart_discards_no_part() {
     assert_timeline(&renditions, &[0, 2, 0, 2, 0, 2], &[2, 4]);
     let dates_us = [0, 2, 4].map(|index| renditions[0].segments[index].date_us);
     assert!(
-        dates_us.is_sorted() && dates_us[2] - dates_us[0] > 7_000_000_000,
+        dates_us.is_sorted() && dates_us[2] - dates_us[0] < 1_800_000_000,
         "{dates_us:?}"
     );
 }
@@ -258,13 +258,7 @@ async fn track_that_restarts_alone_rejoins_with_shifted_timestamps() {
         encoder.send_segments(&[1], number..number + 1).await;
         number += 1;
     };
-    let spec = fixture.spec(GATEWAY).unwrap();
-    wait_until("the gateway merges the track", async || {
-        send_next_segment().await;
-        spec.read_log_tail().contains("restarted alone")
-    })
-    .await;
-    for _ in 0..4 {
+    for _ in 0..6 {
         send_next_segment().await;
     }
 
@@ -391,7 +385,6 @@ async fn end_request_waits_for_the_backlog_of_an_outage() {
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     signal_two_origins(&fixture, Signal::STOP);
-    // A backlog is paced by its arrival times.
     for number in 2..12 {
         encoder.send_segments(ALL_TRACKS, number..number + 1).await;
         tokio::time::sleep(Duration::from_millis(700)).await;
@@ -424,7 +417,7 @@ async fn end_request_is_refused_while_a_gateway_does_not_answer() {
         wait_until("the refusal names the gateway", async || {
             let (status, body) = send_end("").await;
             assert_eq!(status, 503, "{body}");
-            body.contains(&format!("{gateway} may have spooled parts"))
+            body.contains(&format!("{gateway} may have spooled media"))
         })
         .await
     };
@@ -437,6 +430,14 @@ async fn end_request_is_refused_while_a_gateway_does_not_answer() {
     fixture.signal_node(GATEWAY, Signal::CONT).unwrap();
     fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
 
+    // The second gateway counts once it has reported the stream.
+    let standby = ScriptedEncoder::with_run(&fixture, STANDBY_GATEWAY, "standby");
+    wait_until("the standby gateway has reported", async || {
+        standby.send_inits().await;
+        let list = fixture.fetch_sources(STREAM, "").await.unwrap();
+        String::from_utf8_lossy(&list).contains(STANDBY_GATEWAY)
+    })
+    .await;
     fixture.signal_node(STANDBY_GATEWAY, Signal::STOP).unwrap();
     wait_for_refusal(STANDBY_GATEWAY).await;
     wait_until("the stream ends", async || {

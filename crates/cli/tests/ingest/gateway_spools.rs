@@ -1,6 +1,6 @@
 //! Requests to the origins while a gateway has confirmed media that it has not published.
 
-use std::{cell::Cell, fs, process::Command, time::Duration};
+use std::{fs, process::Command};
 
 use livetier_cluster::{Signal, testing::wait_until};
 use livetier_node::TokenScope;
@@ -23,6 +23,18 @@ async fn send_action(fixture: &Fixture, action: &str) -> (u16, String) {
     (response.status().as_u16(), response.text().await.unwrap())
 }
 
+async fn insert_discontinuity(fixture: &Fixture) {
+    wait_until("the discontinuity is committed", async || {
+        let client = &fixture.ingest;
+        client.get_stream(STREAM).await.is_ok()
+            && (client
+                .insert_discontinuity(STREAM, 1, None, false, None)
+                .await)
+                .is_ok()
+    })
+    .await;
+}
+
 async fn wait_for_refused_end(fixture: &Fixture, cause: &str) {
     wait_until("the refusal names its cause", async || {
         let (status, body) = send_action(fixture, "end").await;
@@ -33,23 +45,30 @@ async fn wait_for_refused_end(fixture: &Fixture, cause: &str) {
 }
 
 #[tokio::test]
-async fn end_of_a_stream_without_a_writer_needs_every_gateway() {
+async fn backlog_of_a_gateway_that_has_never_reported_is_recorded_after_the_end() {
     let fixture = Fixture::start().await;
     let definition = json!({
         "target_duration_s": 2, "part_target_s": 0.5, "window_s": 60,
-        "tracks": [{ "name": "audio", "kind": "audio", "bandwidth": 1000, "codecs": "mp4a.40.2" }],
+        "tracks": [{ "name": "stream2", "kind": "audio", "bandwidth": 1000, "codecs": "mp4a.40.2" }],
     });
     let definition = serde_json::from_value(definition).unwrap();
     wait_until("the stream exists", async || {
-        fixture
-            .ingest
-            .create_stream(STREAM, &definition)
-            .await
-            .is_ok()
+        (fixture.ingest.create_stream(STREAM, &definition).await).is_ok()
     })
     .await;
+    signal_two_origins(&fixture, Signal::STOP);
+    let encoder = ScriptedEncoder::with_run(&fixture, GATEWAY, "late");
+    let file = encoder.create_file(2, 0..2);
+    assert_eq!(encoder.send_file("stream2.mp4", file.clone()).await.0, 200);
     fixture.kill_node(GATEWAY).await.unwrap();
-    wait_for_refused_end(&fixture, "gateway-1 may have spooled parts").await;
+    signal_two_origins(&fixture, Signal::CONT);
+    wait_until("the stream ends", async || {
+        send_action(&fixture, "end?force=true").await.0 == 200
+    })
+    .await;
+    fixture.restart_node(GATEWAY).await;
+    fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
+    assert!(fixture.download_recordings(STREAM, "stream2").await == [file]);
 }
 
 #[tokio::test]
@@ -61,48 +80,38 @@ async fn end_is_refused_while_a_gateway_loads_its_spool() {
     let directory = fixture.node(GATEWAY).data_dir.join("streams").join(STREAM);
     fs::create_dir_all(&directory).unwrap();
     let status = Command::new("mkfifo")
-        .arg(directory.join("0.part"))
+        .arg(directory.join("0.media"))
         .status();
     assert!(status.unwrap().success());
     fixture.start_node(GATEWAY).unwrap();
-    wait_for_refused_end(&fixture, "it is starting").await;
+    wait_for_refused_end(&fixture, "gateway-1 may have spooled media").await;
     fixture.kill_node(GATEWAY).await.unwrap();
 }
 
 #[tokio::test]
-async fn discontinuity_without_a_writer_waits_for_the_backlog() {
+async fn discontinuity_beside_a_backlog_loses_no_media() {
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     signal_two_origins(&fixture, Signal::STOP);
-    // A backlog is paced by its arrival times.
-    for number in 2..12 {
-        encoder.send_segments(ALL_TRACKS, number..number + 1).await;
-        tokio::time::sleep(Duration::from_millis(700)).await;
-    }
+    encoder.send_segments(ALL_TRACKS, 2..12).await;
     signal_two_origins(&fixture, Signal::CONT);
-    wait_until("the discontinuity is committed", async || {
-        let (status, body) = send_action(&fixture, "discontinuity").await;
-        assert!(status == 503 || body == r#"{"next_msn":12}"#, "{body}");
-        status == 200
-    })
-    .await;
-    let expected = Vec::from_iter((0..12).map(|number| 2 * number));
-    assert_timeline(&fixture.finish_stream(STREAM).await, &expected, &[]);
+    insert_discontinuity(&fixture).await;
+    encoder.send_segments(ALL_TRACKS, 12..13).await;
+    let renditions = fixture.finish_stream(STREAM).await;
+    let expected = Vec::from_iter((0..13).map(|number| 2 * number));
+    let discontinuities = renditions[0].list_discontinuities();
+    assert_timeline(&renditions, &expected, &discontinuities[..1]);
 }
 
 #[tokio::test]
-async fn discontinuity_without_a_writer_is_refused_while_the_encoder_may_be_running() {
+async fn discontinuity_inside_a_segment_takes_effect_at_the_next_one() {
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
-    let next_number = Cell::new(2);
-    wait_until("the refusal names the encoder's input", async || {
-        let number = next_number.replace(next_number.get() + 1);
-        encoder.send_segments(ALL_TRACKS, number..number + 1).await;
-        let (status, body) = send_action(&fixture, "discontinuity").await;
-        status == 503 && body.contains("gateway-1 has received its media")
-    })
-    .await;
-    fixture.kill_node(GATEWAY).await.unwrap();
-    let (status, body) = send_action(&fixture, "discontinuity").await;
-    assert_eq!(status, 503, "{body}");
+    encoder.send_parts(ALL_TRACKS, 2, 3).await;
+    fixture.wait_for_position(STREAM, (2, 3)).await;
+    insert_discontinuity(&fixture).await;
+    encoder.send_segments(ALL_TRACKS, 2..4).await;
+    let renditions = fixture.finish_stream(STREAM).await;
+    assert_timeline(&renditions, &[0, 2, 4, 6], &[3]);
+    assert!(renditions[0].segments[2].bytes == encoder.create_parts(0, 2).concat());
 }

@@ -18,6 +18,8 @@ pub(crate) const MIN_FRAGMENT_US: i64 = 150_000;
 const DEFAULT_PART_TARGET_US: i64 = 334_000;
 /// HLS requires this share of the part target, except of independent and last parts.
 const MIN_PART_PERCENT: i64 = 85;
+/// A frame spans dropped ones if it lasts over this many times as long as those before it.
+const MIN_LONG_FRAME_RATIO: i64 = 2;
 /// Audio is cut inside a fragment only if both of its ends are further than this from a boundary.
 const MAX_BOUNDARY_DISTANCE_US: i64 = 250_000;
 /// Covers timestamps that were rounded to milliseconds before the encoder.
@@ -143,12 +145,24 @@ impl Cutter {
         if info.part_end_us.is_some() || fits(&end) {
             return end;
         }
-        let fitting_end = (index + 1..end).take_while(fits).last();
-        match &self.open_part {
-            None => fitting_end.unwrap_or(index + 1),
-            Some(part) if self.is_too_short(part) => fitting_end.unwrap_or(index),
-            Some(_) => index,
-        }
+        let fitting_end = (index + 1..end).take_while(fits).last().unwrap_or(index);
+        let is_independent = match &self.open_part {
+            Some(part) if !self.is_too_short(part) => return index,
+            Some(part) => part.pieces[0].independent,
+            None if fitting_end == index => return index + 1,
+            None => media.fragment.samples[index].is_independent,
+        };
+        // No cut beside a frame that spans dropped ones meets both limits. The origins list a part
+        // that ends with such a frame with the part target, and its excess in the next parts.
+        let duration_us = media.get_time_us(fitting_end) - start_us;
+        let sample_count = (self.open_part.iter().flat_map(|part| &part.pieces))
+            .map(|piece| piece.samples.len())
+            .sum::<usize>()
+            + (fitting_end - index);
+        let frame_us = media.get_time_us(fitting_end + 1) - media.get_time_us(fitting_end);
+        let is_long_frame = frame_us * sample_count as i64 > MIN_LONG_FRAME_RATIO * duration_us;
+        fitting_end
+            + usize::from(is_long_frame && self.grid.is_too_short(duration_us, is_independent))
     }
 
     /// Adds at least the samples `index..end` to the open part, and returns the end of those added.
@@ -200,11 +214,7 @@ impl Cutter {
     }
 
     fn is_too_short(&self, part: &Part) -> bool {
-        let duration_us = part.get_duration_us();
-        (!part.pieces[0].independent || duration_us < MIN_FRAGMENT_US)
-            && self.grid.limits.is_some_and(|limits| {
-                100 * duration_us < MIN_PART_PERCENT * i64::from(limits.part_target_us)
-            })
+        (self.grid).is_too_short(part.get_duration_us(), part.pieces[0].independent)
     }
 }
 
@@ -219,6 +229,13 @@ impl Grid {
         (self.limits).map_or(DEFAULT_PART_TARGET_US, |limits| {
             limits.part_target_us.into()
         })
+    }
+
+    fn is_too_short(&self, duration_us: i64, is_independent: bool) -> bool {
+        (!is_independent || duration_us < MIN_FRAGMENT_US)
+            && self.limits.is_some_and(|limits| {
+                100 * duration_us < MIN_PART_PERCENT * i64::from(limits.part_target_us)
+            })
     }
 
     fn get_part_limit_us(&self) -> i64 {

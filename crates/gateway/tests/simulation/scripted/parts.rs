@@ -1,5 +1,6 @@
 //! Where parts begin and end.
 
+use livetier_cmaf::shift_decode_time;
 use livetier_timeline::Checksum;
 
 use super::*;
@@ -57,6 +58,23 @@ fn short_dependent_fragment_is_filled_unless_it_ends_a_segment() {
 
     fixture.open_request("run=a/video/2.m4s", build_video(0, 60..120, 9));
     assert_eq!(fixture.list_video_parts().last(), Some(&(114..120)));
+}
+
+#[test]
+fn short_part_takes_the_long_frame_that_follows_it() {
+    let mut fixture = Fixture::start();
+    // Frame 15 lasts as long as 9 frames, because the next 8 were dropped.
+    let mut long_frame = build_fragments(0, 1..2, 1, 9 * FRAME_TICKS).remove(0);
+    long_frame = shift_decode_time(&long_frame, 6 * FRAME_TICKS as u64)
+        .unwrap()
+        .into();
+    let fragments = [
+        build_video(0, 0..15, 10),
+        vec![long_frame],
+        build_video(0, 24..34, 10),
+    ];
+    fixture.open_request("run=a/video/1.m4s", fragments.concat());
+    assert_eq!(fixture.list_video_parts(), [0..10, 10..24, 24..34]);
 }
 
 #[test]

@@ -61,6 +61,7 @@ fn failed_read_is_repeated_and_a_corrupt_file_costs_only_its_own_fragments() {
 #[test]
 fn backlog_is_uploaded_in_batches_with_the_times_of_its_arrival() {
     let mut fixture = Fixture::start();
+    fixture.advance_time(1_000_000);
     fixture.restart_gateway();
     fixture.is_reachable = false;
     fixture.advance_time(5_000_000);
