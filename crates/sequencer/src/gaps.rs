@@ -29,6 +29,7 @@ impl StreamEditor<'_> {
         request_id: Option<u64>,
         writer: Option<&str>,
         explicit_gaps: bool,
+        has_running_source: bool,
     ) -> Result<Outcome, Rejection> {
         writer.map_or(Ok(()), |writer| validate_name("writer", writer))?;
         self.check_not_ended(TrackId(0))?;
@@ -38,7 +39,7 @@ impl StreamEditor<'_> {
         }
         let next_msn = self.get_next_common_msn();
         // A running encoder's segments are not cut short, and it keeps the stream.
-        if writer.is_some() || !self.has_running_source() {
+        if writer.is_some() || !has_running_source {
             self.stop_tracks(next_msn);
             self.state.lease = WriterLease {
                 writer: writer.map(String::from),
@@ -72,12 +73,6 @@ impl StreamEditor<'_> {
             // The writer that takes the stream has as long for its first part as for any other.
             self.state.updated_at_ms = self.clock_ms;
         }
-    }
-
-    fn has_running_source(&self) -> bool {
-        let timeout_ms = 3 * self.stream().definition.target_duration_us() / 1000;
-        (self.state.publication.as_ref()).is_some_and(|publication| publication.is_active)
-            && self.clock_ms - self.state.updated_at_ms < timeout_ms
     }
 
     pub fn insert_gaps(

@@ -145,11 +145,15 @@ impl Sequencer {
                 request_id,
                 writer,
                 explicit_gaps,
-            } => self.edit_stream(stream, records)?.insert_discontinuity(
-                *request_id,
-                writer.as_deref(),
-                *explicit_gaps,
-            ),
+            } => {
+                let has_running_source = self.has_running_source(stream);
+                self.edit_stream(stream, records)?.insert_discontinuity(
+                    *request_id,
+                    writer.as_deref(),
+                    *explicit_gaps,
+                    has_running_source,
+                )
+            }
             Command::EndStream { stream } => {
                 let outcome = self.edit_stream(stream, records)?.end_stream();
                 if outcome == Outcome::Applied {

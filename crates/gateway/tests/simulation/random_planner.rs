@@ -46,6 +46,7 @@ fn create_random_action(sequencer: &Sequencer, random: &mut SmallRng) -> Option<
         0 | 1 => Action::Select {
             source: id.into(),
             start: PeriodStart {
+                is_same_timeline: random.random(),
                 start_us: part.start_us,
                 boundary_us: part.start_us,
                 date_us: START_UNIX_TIME_US + random.random_range(0..40_000_000),

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use livetier_timeline::{Record, StreamDefinition, TrackDefinition, TrackId};
 
 use super::{
-    Action, SegmentRules, Source, StreamLimits,
+    Action, PeriodStart, SegmentRules, Source, StreamLimits,
     append::validate_time,
     continuation, count_parts,
     publication::{Boundary, Publication, get_next_msn},
@@ -60,8 +60,7 @@ impl<'a> StreamEditor<'a> {
                 start,
                 rules,
             } => {
-                candidates.get_source(source)?;
-                self.select_source(source, start, *rules)?;
+                self.select_source(source, candidates.get_source(source)?, start, *rules)?;
             }
             Action::Continue { source, rules } => {
                 self.continue_with_source(source, *rules, candidates)?;
@@ -154,7 +153,8 @@ impl<'a> StreamEditor<'a> {
     fn select_source(
         &mut self,
         id: &str,
-        start: &super::PeriodStart,
+        source: &Source,
+        start: &PeriodStart,
         rules: SegmentRules,
     ) -> Result<(), Rejection> {
         validate_rules(rules)?;
@@ -167,12 +167,17 @@ impl<'a> StreamEditor<'a> {
             start.boundary_us.saturating_abs(),
         )?;
         let previous = self.state.publication.take();
-        self.insert_discontinuity(None, None, true)?;
+        self.insert_discontinuity(None, None, true, false)?;
         self.take_lease(id);
         let end_date_us = self.state.get_end_date(self.stream());
         let date_us = start.date_us.max(end_date_us.unwrap_or(0));
-        // An encoder's last request can arrive after the first of its successor.
-        let overlap_us = self.stream().definition.max_segment_duration_us() as i64;
+        let min_arrival_us =
+            (previous.as_ref()).map_or(0, |old| old.get_min_arrival_us(self.stream(), id, source));
+        let mut cursors = (previous.as_ref().filter(|_| start.is_same_timeline))
+            .map_or_else(BTreeMap::new, |old| old.cursors.clone());
+        cursors
+            .values_mut()
+            .for_each(|cursor| cursor.is_attached = false);
         let first_msn = self.get_next_common_msn();
         self.state.updated_at_ms = self.clock_ms;
         self.state.publication = Some(Publication {
@@ -190,12 +195,10 @@ impl<'a> StreamEditor<'a> {
                 .map_or(0, |stated_us| stated_us - date_us),
             arrival_offset_us: (start.captured_at_us)
                 .map(|time_us| time_us + (date_us - start.date_us) - start.start_us),
-            cursors: BTreeMap::new(),
+            cursors,
+
             published_at_us: previous.as_ref().map_or(0, |old| old.published_at_us),
-            min_arrival_us: previous.as_ref().map_or(0, |old| match old.source == id {
-                true => old.min_arrival_us,
-                false => old.published_at_us - overlap_us,
-            }),
+            min_arrival_us,
             part_count: count_parts(self.stream(), u64::MAX),
         });
         Ok(())
@@ -250,6 +253,7 @@ impl Publisher<'_, '_> {
         let part = *(recording.get_predecessor(recording.find_index_after(start_us)))
             .filter(|part| part.start_us == start_us && Some(start_us) > recording.get_removed_us())
             .ok_or_else(|| reject("no part starts at start_us"))?;
+        let next_msn = get_next_msn(grid.stream, track);
         let cursors = &grid.publication.cursors;
         let cursor = cursors.get(&track);
         let published_us = cursor.map(|cursor| cursor.last.last_sample.time_us);
@@ -265,13 +269,12 @@ impl Publisher<'_, '_> {
             || part.arrived_at_us < grid.publication.min_arrival_us
         {
             Err(reject("the stream has passed the part"))
-        } else if !part.independent && !is_continuous {
+        } else if !part.independent && !(is_continuous && grid.can_chain(track) && msn == next_msn)
+        {
             Err(reject("the part would not decode"))
         } else if grid.is_too_long(&part) {
             Err(reject("the part exceeds the part target"))
-        } else if !(get_next_msn(grid.stream, track)..=self.editor.get_next_common_msn())
-            .contains(&msn)
-        {
+        } else if !(next_msn..=self.editor.get_next_common_msn()).contains(&msn) {
             Err(reject("the track cannot begin segment msn"))
         } else {
             self.publish_part(track, source_track.into(), part, Some(msn))

@@ -134,9 +134,10 @@ impl StreamSources {
         now_us: i64,
         clock_ms: u64,
     ) {
-        let mut reports = self.gateways.values();
-        if reports.all(|report| now_us - report.received_at_us > MIN_OUTAGE_US) {
-            self.reachable_at_us = now_us;
+        let times_us = self.gateways.values().map(|report| report.received_at_us);
+        let previous_us = times_us.max().unwrap_or(0);
+        if now_us - previous_us > MIN_OUTAGE_US {
+            (self.unreachable_at_us, self.reachable_at_us) = (previous_us, now_us);
         }
         let report: &mut GatewayReport = self.gateways.entry(request.gateway.clone()).or_default();
         (report.received_at_us, report.clock_ms) = (now_us, clock_ms);

@@ -24,15 +24,22 @@ pub(super) enum Overlap<'a> {
     Sample(&'a SourcePart, &'a SourcePart),
 }
 
+impl Source {
+    fn has_epoch_times(&self) -> bool {
+        let mut newest =
+            (self.tracks.values()).filter_map(|track| track.get_predecessor(track.parts.len()));
+        newest.any(|part| part.end_us >= MIN_EPOCH_TIME_US)
+    }
+}
+
 /// Audio is compared only without video, because silence is identical in unrelated runs.
 pub(super) fn find_overlap<'a>(first: &'a Source, second: &'a Source) -> Option<Overlap<'a>> {
-    let (name, recording) = first.find_leading_track()?;
-    let other = second.tracks.get(name)?;
-    let [end_us, other_end_us] =
-        [recording.parts.back()?, other.parts.back()?].map(|part| part.end_us);
-    if end_us.min(other_end_us) >= MIN_EPOCH_TIME_US {
+    if first.has_epoch_times() && second.has_epoch_times() {
         return Some(Overlap::Epoch);
     }
+    let (name, recording) = first.find_leading_track()?;
+    let other = second.tracks.get(name)?;
+    let other_end_us = other.parts.back()?.end_us;
     let count = recording.find_index_after(other_end_us);
     let mut parts = recording
         .parts
@@ -82,6 +89,7 @@ pub(super) fn inherit_publication(
     let runs = runs.filter(|start| start.discontinuity_sequence == header.discontinuity_sequence);
     (source.continues_stream && has_evidence).then(|| Publication {
         source: id.into(),
+
         is_active: true,
         rules,
         first_msn: runs.map(|start| start.msn).min().unwrap_or(header.msn),

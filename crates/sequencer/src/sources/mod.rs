@@ -54,7 +54,8 @@ pub(crate) struct SourceTable {
 struct StreamSources {
     sources: BTreeMap<String, Source>,
     gateways: BTreeMap<String, GatewayReport>,
-    /// The time of the first request after the latest outage.
+    /// The times of the last request before the latest outage, and of the first after it.
+    unreachable_at_us: i64,
     reachable_at_us: i64,
     /// See [`PlanCondition::version`].
     version: u64,
@@ -158,6 +159,16 @@ impl Sequencer {
             boundary_us: boundary_us.or_else(|| source?.find_key_frame_us()),
             tracks: tracks.collect(),
         }
+    }
+
+    /// Whether `stream` has a selected source, and a gateway may still be receiving it.
+    pub(crate) fn has_running_source(&self, stream: &str) -> bool {
+        let mut sources = self.list_sources(stream);
+        let selected = sources.find(|(id, _)| self.find_grid(stream, id).is_some());
+        selected.is_some_and(|(_, source)| {
+            (self.list_backlogs(stream))
+                .any(|(name, report)| !report.is_idle && source.gateways.contains(name))
+        })
     }
 
     /// Returns the publication of the name `stream`, if its selected source is `id`.

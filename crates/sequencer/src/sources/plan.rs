@@ -111,6 +111,9 @@ pub struct PeriodStart {
     /// The cluster time at `date_us`. Without it, the dates are never shifted.
     #[serde(default)]
     pub captured_at_us: Option<i64>,
+    /// The period is on the timeline of the previous one, so no track may go back in decode time.
+    #[serde(default)]
+    pub is_same_timeline: bool,
 }
 
 /// How the log groups the selected source's parts into segments.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use livetier_timeline::{Segment, Stream, TrackId, TrackKind};
 use serde::{Deserialize, Serialize};
 
-use super::{Recording, SegmentRules, SourcePart, recording::ROUNDING_TOLERANCE_US};
+use super::{Recording, SegmentRules, Source, SourcePart, recording::ROUNDING_TOLERANCE_US};
 
 /// The key frames of renditions with different frame rates differ by less than this.
 pub(super) const FRAME_TOLERANCE_US: i64 = 50_000;
@@ -20,6 +20,7 @@ const MAX_BOUNDARY_DISTANCE_US: i64 = 250_000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Publication {
     pub(super) source: String,
+
     /// False after [`super::Action::Deselect`], and once a direct writer has taken the stream.
     pub(crate) is_active: bool,
     pub(super) rules: SegmentRules,
@@ -82,6 +83,17 @@ pub(super) struct Grid<'a> {
     pub publication: &'a Publication,
 }
 
+impl Publication {
+    /// Returns the earliest arrival with which `source` can follow. A run that has published nothing
+    /// is not limited by this one, because an encoder's last request can arrive after its restart.
+    pub(super) fn get_min_arrival_us(&self, stream: &Stream, id: &str, source: &Source) -> i64 {
+        match self.source == id || source.is_unpublished() {
+            true => self.min_arrival_us,
+            false => self.published_at_us - stream.definition.max_segment_duration_us() as i64,
+        }
+    }
+}
+
 impl Cursor {
     /// Returns the part after `last`, and whether it decodes directly after `last`.
     pub fn find_next_part<'a>(&self, recording: &'a Recording) -> Option<(&'a SourcePart, bool)> {
@@ -142,7 +154,13 @@ impl<'a> Grid<'a> {
     /// Whether `part` exceeds the part target by more than rounding or one long frame.
     pub fn is_too_long(&self, part: &SourcePart) -> bool {
         let part_target_us = self.stream.definition.part_target_us() as i64;
-        part.last_sample.time_us - part.start_us > part_target_us * 5 / 4
+        let has_long_frame = 3 * (part.end_us - part.last_sample.time_us) >= part.duration_us();
+        let end_us = if has_long_frame {
+            part.last_sample.time_us
+        } else {
+            part.end_us
+        };
+        end_us - part.start_us > part_target_us + ROUNDING_TOLERANCE_US
     }
 
     /// Returns the next part of the attached `track`, and what happens to it.
@@ -172,9 +190,29 @@ impl<'a> Grid<'a> {
         } else {
             Step::StopAtFullSegment
         };
+        if step == Step::BeginSegment && !part.independent && !self.can_chain(track) {
+            return Some((*part, Step::StopAtBreak));
+        }
         let is_early = step == Step::BeginSegment
             && self.awaits_video(track, get_next_msn(self.stream, track));
         Some((*part, if is_early { Step::StopAtBoundary } else { step }))
+    }
+
+    /// Whether the next segment of `track` may begin without a key frame. A player resets its decoder
+    /// at a gap and at a discontinuity.
+    pub fn can_chain(&self, track: TrackId) -> bool {
+        let newest = self.stream.tracks[usize::from(track)].segments().back();
+        newest.is_some_and(|newest| {
+            let (msn, sequence) = (newest.header.msn + 1, newest.header.discontinuity_sequence);
+            let mut others = self
+                .stream
+                .tracks
+                .iter()
+                .filter_map(|other| other.get_segment(msn));
+            !newest.is_gap()
+                && msn > self.publication.first_msn
+                && others.all(|other| other.header.discontinuity_sequence == sequence)
+        })
     }
 
     /// Whether `track` must not predict the start of segment `msn`.

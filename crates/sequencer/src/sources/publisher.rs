@@ -175,7 +175,8 @@ impl Publisher<'_, '_> {
             },
             |segment| segment.header.date_us,
         );
-        let (discontinuity_sequence, program_date_offset_us) = self.resolve_period(msn, date_us);
+        let (discontinuity_sequence, program_date_offset_us) =
+            self.resolve_period(msn, date_us, part.independent);
         Ok(SegmentHeader {
             msn,
             date_us,
@@ -206,14 +207,15 @@ impl Publisher<'_, '_> {
 
     /// Returns the discontinuity sequence and the program date offset of segment `msn`. The first
     /// track that begins it decides them.
-    fn resolve_period(&mut self, msn: u64, date_us: i64) -> (u64, i64) {
+    fn resolve_period(&mut self, msn: u64, date_us: i64, is_independent: bool) -> (u64, i64) {
         if let Some((_, Segment { header, .. })) = self.editor.iter_segments(msn).next() {
             return (header.discontinuity_sequence, header.program_date_offset_us);
         }
         let program_date_offset_us = self.get_grid().publication.program_date_offset_us;
         let is_newest = msn >= self.editor.get_next_common_msn();
         let state = &mut self.editor.state;
-        let is_pending = is_newest && std::mem::take(&mut state.discontinuity_pending);
+        let is_pending =
+            is_newest && is_independent && std::mem::take(&mut state.discontinuity_pending);
         let period = match state.period {
             Some(period) if !is_pending => period,
             previous => *state.period.insert(Period {
@@ -223,6 +225,6 @@ impl Publisher<'_, '_> {
                 discontinuity_sequence: previous.map_or(0, |old| old.discontinuity_sequence + 1),
             }),
         };
-        (period.discontinuity_sequence, program_date_offset_us)
+        (period.discontinuity_sequence, period.program_date_offset_us)
     }
 }

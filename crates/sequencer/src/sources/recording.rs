@@ -68,6 +68,10 @@ struct ExpiryStep {
 }
 
 impl Source {
+    pub(super) fn is_unpublished(&self) -> bool {
+        (self.tracks.values()).all(|track| track.published_until_us.is_none())
+    }
+
     /// Returns the first video track, or else the first track.
     pub(super) fn find_leading_track(&self) -> Option<(&String, &Recording)> {
         (self.tracks.iter()).min_by_key(|(_, track)| track.description.kind != TrackKind::Video)

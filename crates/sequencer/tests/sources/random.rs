@@ -136,6 +136,7 @@ fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> 
         date_us: ORIGIN_US,
         stated_date_us: None,
         captured_at_us: None,
+        is_same_timeline: random.random(),
     };
     Some(match random.random_range(0..20) {
         0 => Action::Select {

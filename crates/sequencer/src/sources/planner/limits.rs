@@ -3,7 +3,7 @@
 use livetier_timeline::{StreamDefinition, TrackDefinition, TrackKind};
 
 use super::{
-    Decision, Inputs, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio,
+    Decision, Inputs, MAX_SEGMENT_US, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio,
     repair::release_audio,
 };
 use crate::sources::{
@@ -12,7 +12,7 @@ use crate::sources::{
 };
 
 const MIN_SEGMENT_US: i64 = 400_000;
-const MAX_SEGMENT_US: i64 = 30_000_000;
+
 /// The durations of a stream whose first run has stopped within its first segment.
 const DEFAULT_SEGMENT_US: i64 = 2_000_000;
 const DEFAULT_PART_US: i64 = 342_000;
@@ -89,7 +89,7 @@ impl Inputs<'_> {
     /// Returns the definition of a new stream, or `None` if more input is needed first.
     pub(super) fn derive_definition(&self) -> Option<StreamDefinition> {
         let sources = self.list_sources();
-        let (_, source) = sources.min_by_key(|(_, source)| source.get_first_arrival_us())?;
+        let (_, source) = sources.min_by_key(|(_, source)| source.started_at_us)?;
         let recordings = || {
             source
                 .tracks
@@ -111,7 +111,7 @@ impl Inputs<'_> {
                 true => MAX_SEGMENT_US,
                 false => DEFAULT_SEGMENT_US,
             };
-            let timeout_us = INPUT_TIMEOUT_US.max(2 * recording.get_interval_us());
+            let timeout_us = INPUT_TIMEOUT_US.max(2 * self.get_track_interval_us(recording));
             match cadence.get_median_us() {
                 None if last.end_us - first.start_us < limit_us
                     && !self.has_waited(source, last.arrived_at_us, timeout_us)
@@ -122,7 +122,10 @@ impl Inputs<'_> {
                 interval_us => intervals_us.extend(interval_us),
             }
         }
-        let part_us = recordings().filter_map(measure_part_duration).max()?;
+        let all_recordings = self
+            .list_sources()
+            .flat_map(|(_, other)| other.tracks.values());
+        let part_us = all_recordings.filter_map(measure_part_duration).max()?;
         // The few fragments of an aborted run must not set limits that the next run exceeds.
         let (segment_us, part_us) = match intervals_us.into_iter().max() {
             Some(interval_us) => (interval_us, part_us),
@@ -164,7 +167,7 @@ impl Inputs<'_> {
 
     /// Whether another source has continued for a while after the last part of `source`.
     fn has_successor(&self, source: &Source) -> bool {
-        let end_us = source.get_last_arrival_us().unwrap_or(0) + source.get_interval_us();
+        let end_us = source.get_last_arrival_us().unwrap_or(0) + self.get_interval_us(source);
         (self.list_sources())
             .any(|(_, other)| other.get_last_arrival_us() > Some(end_us + TRACK_DISCOVERY_US))
     }

@@ -19,7 +19,7 @@ use crate::{
 const MIN_MEASUREMENT_US: i64 = 3_000_000;
 
 /// Where a source's track is published.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::sources) enum Target {
     Existing(TrackId),
     /// In a track with this name, which must be added first.

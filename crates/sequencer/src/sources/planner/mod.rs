@@ -5,18 +5,20 @@ mod limits;
 mod mapping;
 mod repair;
 mod selection;
+mod switching;
+mod timing;
 
 use livetier_timeline::{Epoch, Stream, TrackId};
 pub(super) use mapping::{Target, map_tracks};
 
 use super::{
-    Action, Plan, PlanCondition, Recording, Source, SourceState, StreamSources, count_parts,
-    publication::Grid,
+    Action, Plan, PlanCondition, Source, SourceState, StreamSources, count_parts, publication::Grid,
 };
 use crate::{Sequencer, editor::StreamState};
 
 /// Players read the list of tracks once, so a run's further tracks are awaited for this long.
 const TRACK_DISCOVERY_US: i64 = 1_000_000;
+const MAX_SEGMENT_US: i64 = 30_000_000;
 /// Longer than any wait of the planner.
 const MAX_WAIT_US: i64 = 3_600_000_000;
 
@@ -53,6 +55,8 @@ struct Inputs<'a> {
     name: &'a str,
     entry: &'a StreamSources,
     clocks: &'a PlannerInput,
+    /// The longest segment that the stream allows, or that any stream does if it does not exist.
+    max_segment_us: i64,
 }
 
 /// A stream that has not ended, with its sources.
@@ -64,13 +68,16 @@ struct Planner<'a> {
 
 /// Returns what should happen next to the stream called `name`, if anything.
 pub fn plan_stream(sequencer: &Sequencer, name: &str, input: &PlannerInput) -> Option<Plan> {
+    let stream = sequencer.timeline.find_stream(name);
     let inputs = Inputs {
         sequencer,
         name,
         entry: sequencer.sources.streams.get(name)?,
         clocks: input,
+        max_segment_us: stream.map_or(MAX_SEGMENT_US, |stream| {
+            stream.definition.max_segment_duration_us() as i64
+        }),
     };
-    let stream = sequencer.timeline.find_stream(name);
     let decision = match stream {
         None => Decision::from(Action::CreateStream {
             definition: inputs.derive_definition()?,
@@ -166,23 +173,6 @@ impl<'a> Inputs<'a> {
                 && self.sequencer.get_source_state(self.name, id, 0) != SourceState::Deleted
         })
     }
-
-    /// Returns the time up to which some gateway has forwarded all that it got of `source`.
-    fn get_watermark_us(&self, source: &Source) -> i64 {
-        let reports = (source.gateways.iter()).filter_map(|name| self.entry.gateways.get(name));
-        let times_us = reports.map(|report| match report.is_idle {
-            true => self.clocks.now_us,
-            false => report.complete_at_us,
-        });
-        times_us.max().unwrap_or(self.clocks.now_us)
-    }
-
-    /// Whether `duration_us` have passed since `time_us` at the gateways of `source`. If they are
-    /// silent, the leader's clock decides, after a longer time.
-    fn has_waited(&self, source: &Source, time_us: i64, duration_us: i64) -> bool {
-        self.get_watermark_us(source) - time_us >= duration_us
-            || self.clocks.now_us - source.appended_at_us >= 5 * duration_us
-    }
 }
 
 impl Decision {
@@ -202,36 +192,5 @@ impl From<Action> for Decision {
             actions: vec![action],
             track_mask: 0,
         }
-    }
-}
-
-impl Source {
-    fn get_first_arrival_us(&self) -> Option<i64> {
-        let parts = self.tracks.values().filter_map(|track| track.parts.front());
-        parts.map(|part| part.arrived_at_us).min()
-    }
-
-    fn get_last_arrival_us(&self) -> Option<i64> {
-        let parts = self.tracks.values().filter_map(|track| track.parts.back());
-        parts.map(|part| part.arrived_at_us).max()
-    }
-
-    /// Returns the longest expected time between two appends to a track.
-    fn get_interval_us(&self) -> i64 {
-        let intervals_us = self.tracks.values().map(Recording::get_interval_us);
-        intervals_us.max().unwrap_or(0)
-    }
-
-    fn get_takeover_delay_us(&self) -> i64 {
-        i64::from(self.settings.takeover_delay_ms) * 1000
-    }
-}
-
-impl Recording {
-    fn get_interval_us(&self) -> i64 {
-        let parts = self.parts.iter().rev().take(3);
-        let durations_us =
-            parts.map(|part| part.duration_us().max(part.fragment_duration_us.into()));
-        durations_us.max().unwrap_or(0)
     }
 }

@@ -12,7 +12,7 @@ use crate::sources::{
 
 /// A track gets gaps when the others have continued without it for this long, and for three target
 /// durations.
-const MIN_SILENCE_US: i64 = 6_000_000;
+pub(super) const MIN_SILENCE_US: i64 = 6_000_000;
 /// A track that trails by this many segments gets gaps, although it is not silent.
 const MAX_TRAILING_SEGMENTS: u64 = 30;
 /// A period's audio may start this long before its video, and a run's first audio this long.
@@ -65,14 +65,9 @@ impl Planner<'_> {
 
     /// Whether another gateway of the run may still deliver what is missing before `part`.
     fn awaits_copy(&self, source: &Source, part: &SourcePart) -> bool {
-        let now_us = self.inputs.clocks.now_us;
-        let mut reports =
-            (source.gateways.iter()).filter_map(|name| self.inputs.entry.gateways.get(name));
-        let timeout_us = source.get_takeover_delay_us();
         source.gateways.len() > 1
             && part.follows_hole
-            && now_us - part.arrived_at_us.max(self.inputs.entry.reachable_at_us) < 2 * timeout_us
-            && reports.any(|report| !report.is_idle && report.complete_at_us < part.arrived_at_us)
+            && self.inputs.get_watermark_us(source) < part.arrived_at_us
     }
 
     /// Gaps can declare only whole segments, and no change of section.
@@ -154,7 +149,13 @@ impl Planner<'_> {
         let newest = self.stream.tracks[usize::from(track)].segments().back();
         let is_after_media = cursor.is_some() && newest.is_some_and(|segment| !segment.is_gap());
         let next_msn = get_next_msn(self.stream, track);
-        self.find_start(grid, recording, cursor, next_msn, is_after_media)
+        self.find_start(
+            grid,
+            recording,
+            cursor,
+            next_msn,
+            [is_after_media, grid.can_chain(track)],
+        )
     }
 
     /// Returns the segment at which a track that the stream lacks would start.
@@ -163,7 +164,7 @@ impl Planner<'_> {
         let period_msn = self.state.period.map_or(0, |period| period.first_msn);
         let first_msn = (grid.publication.first_msn.max(period_msn))
             .max(limit_msn.saturating_sub(MAX_TRAILING_SEGMENTS));
-        let (_, msn) = self.find_start(grid, recording, None, first_msn, false)?;
+        let (_, msn) = self.find_start(grid, recording, None, first_msn, [false; 2])?;
         Some(msn.min(limit_msn))
     }
 
@@ -174,7 +175,7 @@ impl Planner<'_> {
         recording: &'r Recording,
         cursor: Option<&Cursor>,
         next_msn: u64,
-        is_after_media: bool,
+        [is_after_media, can_chain]: [bool; 2],
     ) -> Option<(&'r SourcePart, u64)> {
         let publication = grid.publication;
         let duration_us = i64::from(publication.rules.duration_us);
@@ -193,8 +194,8 @@ impl Planner<'_> {
         ];
         let index = recording.find_index_after(passed_us.into_iter().max().flatten()?);
         // After a dropout, frames decode without a key frame, but must not start a period.
-        let continuing = (cursor.and_then(|cursor| cursor.find_next_part(recording)))
-            .filter(|(_, is_continuous)| *is_continuous && is_after_media);
+        let continuing =
+            (cursor.and_then(|cursor| cursor.find_next_part(recording))).filter(|_| can_chain);
         let parts = recording.parts.range(index..).take(MAX_SEARCHED_PARTS);
         let mut parts = parts.filter(|part| part.arrived_at_us >= publication.min_arrival_us);
         parts.find_map(|part| {
@@ -212,7 +213,7 @@ impl Planner<'_> {
             };
             let is_decodable = part.independent
                 || (continuing == Some((part, true))
-                    && next_msn <= msn
+                    && msn == next_msn
                     && msn < get_next_common_msn(self.stream));
             (is_placed && is_decodable).then_some((part, msn.max(next_msn)))
         })
@@ -243,6 +244,17 @@ impl Planner<'_> {
             true => self.get_gap_limit(grid, TrackKind::Audio),
             false => self.get_gap_limit(grid, grid.get_kind(track)),
         };
+        // The track's media for later segments may still be in a gateway's spool.
+        let watermark_us = self.inputs.get_watermark_us(source);
+        let forwarded_parts = source.tracks.values().filter_map(|other| {
+            other.get_predecessor(
+                other
+                    .parts
+                    .partition_point(|part| part.arrived_at_us <= watermark_us),
+            )
+        });
+        let forwarded_us = forwarded_parts.map(|part| part.end_us).max().unwrap_or(0);
+        let limit_msn = limit_msn.min(find_msn(grid, forwarded_us + FRAME_TOLERANCE_US, next_msn));
         if limit_msn <= next_msn {
             return;
         }
@@ -273,16 +285,24 @@ impl Planner<'_> {
     fn is_silent(&self, source: &Source, recording: Option<&Recording>) -> bool {
         let newest = recording.and_then(|recording| recording.parts.back());
         let end_us = newest.map_or(i64::MIN, |part| part.end_us);
-        let later_parts = (source.tracks.values())
-            .filter_map(|other| other.parts.get(other.find_index_after(end_us)));
-        let Some(passed_at_us) = later_parts.map(|part| part.arrived_at_us).min() else {
-            return false;
-        };
-        let since_us = passed_at_us.max(newest.map_or(0, |part| part.arrived_at_us));
+        let since_us = newest.map_or(0, |part| part.arrived_at_us);
+        let watermark_us = self.inputs.get_watermark_us(source);
         let limit_us = MIN_SILENCE_US.max(3 * self.stream.definition.target_duration_us() as i64);
-        let until_us =
-            (self.inputs.get_watermark_us(source)).min(source.get_last_arrival_us().unwrap_or(0));
-        until_us - since_us + source.get_interval_us() >= limit_us
+        source.tracks.values().any(|other| {
+            let interval_us = self.inputs.get_track_interval_us(other);
+            let index = (other
+                .parts
+                .partition_point(|part| part.arrived_at_us < since_us))
+            .max(other.find_index_after(end_us));
+            let times_us = (other.parts.range(index..).map(|part| part.arrived_at_us))
+                .take_while(|&time_us| time_us <= watermark_us);
+            // A stall of all tracks is no silence of one.
+            let mut silence_us = interval_us;
+            (times_us.clone().zip(times_us.skip(1))).any(|(earlier_us, later_us)| {
+                silence_us += (later_us - earlier_us).clamp(0, interval_us + BOUNDARY_TOLERANCE_US);
+                silence_us >= limit_us
+            })
+        })
     }
 
     /// Begins a period once every track is either beyond a hole that no other track fills, or silent.
@@ -306,11 +326,11 @@ impl Planner<'_> {
         }
         // An attached track may be about to fill the time, or to reach the same hole.
         let since_us = resumed_at_us?.max(grid.publication.published_at_us);
-        let timeout_us = source.get_interval_us() + TRACK_DISCOVERY_US;
+        let timeout_us = self.inputs.get_interval_us(source) + TRACK_DISCOVERY_US;
         if is_any_pending && !self.inputs.has_waited(source, since_us, timeout_us) {
             return None;
         }
-        self.plan_selection(None)
+        self.plan_selection(&|_| true)
     }
 }
 

@@ -1,0 +1,174 @@
+//! Decides when the selected source is left.
+
+use std::collections::BTreeSet;
+
+use livetier_timeline::TrackKind;
+
+use super::{Decision, Planner, Target, map_tracks, timing::STUCK_BACKLOG_US};
+use crate::sources::{
+    Action, Source,
+    continuation::{Overlap, find_overlap},
+    publication::{FRAME_TOLERANCE_US, Grid, Step},
+};
+
+/// An interchangeable source replaces the selected one once that is late by this much.
+const CONTINUATION_DELAY_US: i64 = 250_000;
+
+impl<'a> Planner<'a> {
+    /// Replaces the selected source by an interchangeable one that has what it lacks, if that
+    /// continues every track without a loss.
+    pub(super) fn plan_continuation(&self, grid: Grid, selected: &Source) -> Option<Decision> {
+        let mut others = self
+            .list_recent_sources()
+            .filter(|(id, _)| *id != grid.publication.source);
+        let (id, _) = others.find(|(_, other)| {
+            self.continues_better(grid, selected, other)
+                && self.is_interchangeable(selected, other)
+                && !self.has_more_tracks(selected, other)
+        })?;
+        Some(continue_with(grid, id))
+    }
+
+    fn continues_better(&self, grid: Grid, selected: &Source, other: &Source) -> bool {
+        let mut is_better = false;
+        for (&track, cursor) in
+            (grid.publication.cursors.iter()).filter(|(_, cursor)| cursor.is_attached)
+        {
+            let [Some(own), Some(copy)] =
+                [selected, other].map(|source| source.tracks.get(&cursor.source_track))
+            else {
+                return false;
+            };
+            let timeout_us = self.inputs.get_track_interval_us(own) + CONTINUATION_DELAY_US;
+            let is_late = self.inputs.clocks.now_us - cursor.last.arrived_at_us > timeout_us;
+            match (cursor.find_next_part(copy), grid.find_next_step(track, own)) {
+                (Some((_, true)), Some((_, Step::StopAtBreak))) => {
+                    is_better |= cursor
+                        .find_next_part(own)
+                        .is_some_and(|(_, is_continuous)| !is_continuous);
+                }
+                (Some((_, true)), None) => is_better |= is_late,
+                (Some((_, true)), Some(_)) | (_, Some((_, Step::StopAtBreak))) => {}
+                (Some((_, false)), _) => return false,
+                (None, _) => {
+                    let newest = copy.parts.back();
+                    if newest.is_none_or(|part| part.last_sample != cursor.last.last_sample) {
+                        return false;
+                    }
+                }
+            }
+        }
+        is_better
+    }
+
+    /// Identical samples prove one timeline, unless an encoder with a test pattern or a file as its
+    /// input has started again from the same decode time.
+    pub(super) fn is_interchangeable(&self, selected: &Source, other: &Source) -> bool {
+        let get_start_us = |source: &Source| {
+            let recording = source.find_leading_track()?.1;
+            Some(recording.parts.front()?.start_us).filter(|_| recording.get_removed_us().is_none())
+        };
+        match find_overlap(selected, other) {
+            None => false,
+            Some(Overlap::Epoch) => true,
+            Some(Overlap::Sample(part, copy)) => {
+                let target_us = self.stream.definition.target_duration_us();
+                let is_concurrent = !other.is_restart_of(selected)
+                    && !selected.is_restart_of(other)
+                    && part.arrived_at_us.abs_diff(copy.arrived_at_us) <= target_us;
+                let [start_us, other_start_us] = [selected, other].map(get_start_us);
+                let is_later = |start_us: Option<i64>, earlier_us: Option<i64>| {
+                    start_us > Some(earlier_us.unwrap_or(0) + FRAME_TOLERANCE_US)
+                };
+                is_concurrent
+                    || is_later(other_start_us, start_us)
+                    || is_later(start_us, other_start_us)
+            }
+        }
+    }
+
+    /// Leaves the selected source once it is overdue, or lacks a track that another has.
+    pub(super) fn plan_switch(&self, grid: Grid, selected: &'a Source) -> Option<Decision> {
+        let is_other = |source: &Source| !std::ptr::eq(source, selected);
+        let is_successor = |source: &Source| is_other(source) && self.is_overdue(selected, source);
+        if let Some(decision) = self.plan_selection(&is_successor) {
+            return Some(decision);
+        }
+        let mut others = self
+            .list_recent_sources()
+            .filter(|(_, other)| is_other(other));
+        let (id, better) = others.find(|(_, other)| self.has_more_tracks(other, selected))?;
+        if self.is_interchangeable(selected, better) {
+            return Some(continue_with(grid, id));
+        }
+        // Stopping just before the other source's key frame neither repeats nor skips media.
+        let recording = better.find_leading_track()?.1;
+        let mut key_frames = recording.parts.iter().rev().filter(|part| part.independent);
+        let key_frame_us = key_frames.next()?.start_us;
+        let interval_us = key_frames
+            .next()
+            .map_or(grid.publication.rules.duration_us.into(), |part| {
+                key_frame_us - part.start_us
+            });
+        let is_due = recording.parts.back()?.end_us + FRAME_TOLERANCE_US
+            >= key_frame_us + interval_us
+            || recording.description.kind == TrackKind::Audio;
+        is_due.then(|| Action::Deselect.into())
+    }
+
+    /// Whether `selected` has been silent for so long that `successor` should replace it.
+    fn is_overdue(&self, selected: &Source, successor: &Source) -> bool {
+        let inputs = &self.inputs;
+        let timeout_us = inputs.get_timeout_us(selected, successor);
+        let silence_us =
+            inputs.get_watermark_us(selected) - selected.get_last_arrival_us().unwrap_or(0);
+        // A gateway that forwards both runs reports the backlog of the earlier one.
+        let append_timeout_us = match selected.gateways.is_subset(&successor.gateways) {
+            true => STUCK_BACKLOG_US,
+            false => timeout_us,
+        };
+        silence_us > timeout_us
+            || (inputs.clocks.now_us - selected.appended_at_us > append_timeout_us
+                && !inputs.is_reconnecting())
+    }
+
+    /// Whether `other` runs beside `source`, and has every track that `source` still delivers, and more.
+    pub(super) fn has_more_tracks(&self, other: &Source, source: &Source) -> bool {
+        let inputs = &self.inputs;
+        let is_running = other.get_last_arrival_us()
+            >= Some(inputs.clocks.now_us - inputs.get_timeout_us(other, other));
+        let is_starting = source.get_first_arrival_us() > Some(self.get_live_since_us(source));
+        if !is_running || is_starting || other.is_restart_of(source) {
+            return false;
+        }
+        let [more, fewer] = [other, source].map(|source| self.list_live_tracks(source));
+        more.len() > fewer.len() && more.is_superset(&fewer)
+    }
+
+    /// Returns the time since which a track of `source` must have had a part to count as live.
+    pub(super) fn get_live_since_us(&self, source: &Source) -> i64 {
+        let until_us =
+            (self.inputs.get_watermark_us(source)).min(source.get_last_arrival_us().unwrap_or(0));
+        until_us - self.inputs.get_timeout_us(source, source)
+    }
+
+    /// Lists where `source` has delivered a part about as recently as in its other tracks.
+    fn list_live_tracks(&self, source: &Source) -> BTreeSet<Target> {
+        let since_us = self.get_live_since_us(source);
+        let targets = map_tracks(self.stream, source, None).into_iter();
+        let live_targets = targets.filter(|(name, target)| {
+            !matches!(target, Target::Refused(_))
+                && (source.tracks[*name].parts.back())
+                    .is_some_and(|part| part.arrived_at_us >= since_us)
+        });
+        live_targets.map(|(_, target)| target).collect()
+    }
+}
+
+pub(super) fn continue_with(grid: Grid, id: &str) -> Decision {
+    Action::Continue {
+        source: id.into(),
+        rules: grid.publication.rules,
+    }
+    .into()
+}

@@ -1,0 +1,183 @@
+//! What the arrival times of parts and the gateways' watermarks say about a source.
+
+use super::{Inputs, MAX_SEGMENT_US};
+use crate::sources::{GatewayReport, Recording, Source, publication::FRAME_TOLERANCE_US};
+
+/// After an outage, a gateway may still be waiting for a failed origin for this long.
+const RECONNECTION_US: i64 = 3_000_000;
+/// A gateway that has not reported for this long is not awaited.
+const REPORT_TIMEOUT_US: i64 = 700_000;
+/// A gateway whose watermark trails another's by this much is not awaited either.
+pub(super) const STUCK_BACKLOG_US: i64 = 30_000_000;
+/// The cluster clocks of two gateways differ by less than this.
+const CLOCK_TOLERANCE_US: i64 = 100_000;
+const MAX_START_DELAY_US: i64 = 1_000_000;
+const MAX_BURST_PARTS: usize = 128;
+/// A capture time is estimated from the arrivals of this many parts.
+const ESTIMATION_PART_COUNT: usize = 16;
+
+impl Inputs<'_> {
+    /// Returns the time up to which the gateways have forwarded all that they got of `source`.
+    pub(super) fn get_watermark_us(&self, source: &Source) -> i64 {
+        let names = source.gateways.iter();
+        self.combine_watermarks(names.filter_map(|name| self.entry.gateways.get(name)))
+    }
+
+    /// Returns the lowest watermark among the gateways that can be expected to advance theirs.
+    pub(super) fn combine_watermarks<'r>(
+        &self,
+        reports: impl Iterator<Item = &'r GatewayReport> + Clone,
+    ) -> i64 {
+        let now_us = self.clocks.now_us;
+        let get_time_us = |report: &GatewayReport| match report.is_idle {
+            true => now_us,
+            false => report.complete_at_us,
+        };
+        let highest_us = reports.clone().map(get_time_us).max().unwrap_or(now_us);
+        let awaited = reports.filter(|report| {
+            now_us - report.received_at_us <= REPORT_TIMEOUT_US
+                || (self.is_reconnecting()
+                    && report.received_at_us >= self.entry.unreachable_at_us - REPORT_TIMEOUT_US)
+        });
+        let lowest_us = awaited.map(get_time_us).min().unwrap_or(highest_us);
+        lowest_us.max(highest_us - STUCK_BACKLOG_US)
+    }
+
+    /// Whether the origins have only just become reachable for the stream's gateways.
+    pub(super) fn is_reconnecting(&self) -> bool {
+        self.clocks.now_us - self.entry.reachable_at_us <= RECONNECTION_US
+    }
+
+    /// Whether `duration_us` have passed since `time_us` at the gateways of `source`. If they are
+    /// silent, the leader's clock decides, after a longer time.
+    pub(super) fn has_waited(&self, source: &Source, time_us: i64, duration_us: i64) -> bool {
+        self.get_watermark_us(source) - time_us >= duration_us
+            || self.clocks.now_us - source.appended_at_us.max(self.entry.reachable_at_us)
+                >= 5 * duration_us
+    }
+
+    /// Returns the longest expected time between two appends to a track of `source`.
+    pub(super) fn get_interval_us(&self, source: &Source) -> i64 {
+        let intervals_us = source
+            .tracks
+            .values()
+            .map(|track| self.get_track_interval_us(track));
+        intervals_us.max().unwrap_or(0)
+    }
+
+    /// An encoder may upload a whole segment of short fragments at once. So the interval is the
+    /// longest that a recent sample has waited beyond the least delay, or the size of steady bursts.
+    pub(super) fn get_track_interval_us(&self, recording: &Recording) -> i64 {
+        let end_us = recording.parts.back().map_or(0, |part| part.end_us);
+        let parts = (recording.parts.iter().rev())
+            .take_while(|part| end_us - part.end_us < 2 * self.max_segment_us);
+        let (mut fragment_us, mut longest_us, mut next_us) = (0, 0, end_us);
+        let mut least_delay_us = i64::MAX;
+        for part in parts {
+            if std::mem::replace(&mut next_us, part.start_us) - part.end_us > FRAME_TOLERANCE_US {
+                least_delay_us = i64::MAX;
+            }
+            fragment_us = fragment_us
+                .max(part.duration_us())
+                .max(part.fragment_duration_us.into());
+            least_delay_us = least_delay_us.min(part.arrived_at_us - part.end_us);
+            longest_us = longest_us.max(part.arrived_at_us - part.start_us - least_delay_us);
+        }
+        // Bursts of several segments count if the two latest pauses between them agree.
+        let parts = recording.parts.iter().rev().take(MAX_BURST_PARTS);
+        let pauses_us = (parts.clone().zip(parts.skip(1)))
+            .map(|(part, previous)| {
+                (
+                    part.arrived_at_us - previous.arrived_at_us,
+                    part.duration_us(),
+                )
+            })
+            .filter_map(|(pause_us, duration_us)| (2 * pause_us > duration_us).then_some(pause_us));
+        let pauses_us = Vec::from_iter(pauses_us.take(2));
+        let steady_us = pauses_us
+            .first_chunk()
+            .map_or(0, |&[newer_us, older_us]| newer_us.min(older_us));
+        (longest_us.min(self.max_segment_us))
+            .max(fragment_us)
+            .max(steady_us.min(MAX_SEGMENT_US))
+    }
+
+    /// Returns how long `source` may be silent before `successor` replaces it.
+    pub(super) fn get_timeout_us(&self, source: &Source, successor: &Source) -> i64 {
+        self.get_interval_us(source) + successor.get_takeover_delay_us()
+    }
+}
+
+impl Source {
+    pub(super) fn get_first_arrival_us(&self) -> Option<i64> {
+        let parts = self.tracks.values().filter_map(|track| track.parts.front());
+        parts.map(|part| part.arrived_at_us).min()
+    }
+
+    pub(super) fn get_last_arrival_us(&self) -> Option<i64> {
+        let parts = self.tracks.values().filter_map(|track| track.parts.back());
+        parts.map(|part| part.arrived_at_us).max()
+    }
+
+    pub(super) fn get_takeover_delay_us(&self) -> i64 {
+        i64::from(self.settings.takeover_delay_ms) * 1000
+    }
+
+    /// Whether this run may have begun after `previous` had produced its last sample, as at a restart.
+    /// Any request of either run can be late, so only steady arrivals prove an overlap.
+    pub(super) fn is_restart_of(&self, previous: &Source) -> bool {
+        let recordings = self.tracks.values().filter(|track| !track.parts.is_empty());
+        let captured_at_us = recordings
+            .map(|track| track.estimate_start_capture(0))
+            .min();
+        let started_at_us = self.started_at_us.max(captured_at_us.unwrap_or(0));
+        let steady_at_us = previous
+            .tracks
+            .values()
+            .filter_map(Recording::find_steady_capture)
+            .max();
+        // The request that starts a run can be late too.
+        let is_later = started_at_us > previous.started_at_us
+            || (started_at_us + MAX_START_DELAY_US > previous.started_at_us
+                && self.get_last_arrival_us() > previous.get_last_arrival_us());
+        is_later && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
+    }
+}
+
+impl Recording {
+    /// Estimates when the first sample of the part at `index` would have arrived without any delay.
+    pub(super) fn estimate_start_capture(&self, index: usize) -> i64 {
+        let start_us = self.parts[index].start_us;
+        let mut end_us = start_us;
+        let parts = self.parts.range(index..).take(ESTIMATION_PART_COUNT);
+        // A jump of the decode times need not be a pause.
+        let parts = parts.take_while(|part| {
+            part.start_us - std::mem::replace(&mut end_us, part.end_us) <= FRAME_TOLERANCE_US
+        });
+        let times_us = parts.map(|part| part.arrived_at_us - (part.end_us - start_us));
+        times_us.min().expect("the part at index passes the filter")
+    }
+
+    /// Returns when the newest sample was captured, if two separate uploads agree on that.
+    fn find_steady_capture(&self) -> Option<i64> {
+        let end_us = self.parts.back()?.end_us;
+        let captured_at_us = self.estimate_end_capture(self.parts.len())?;
+        let parts = self.parts.iter().rev().take(ESTIMATION_PART_COUNT);
+        let mut punctual_parts = parts.filter(|part| {
+            part.arrived_at_us + (end_us - part.end_us) - captured_at_us <= CLOCK_TOLERANCE_US
+        });
+        let newest = punctual_parts.next()?;
+        (punctual_parts.any(|part| newest.arrived_at_us - part.arrived_at_us > CLOCK_TOLERANCE_US))
+            .then_some(captured_at_us)
+    }
+
+    /// Estimates the same for the end of the first `count` parts. It is too early if the encoder has
+    /// just paused without a jump of its decode times.
+    pub(super) fn estimate_end_capture(&self, count: usize) -> Option<i64> {
+        let end_us = self.get_predecessor(count)?.end_us;
+        let parts = self.parts.range(..count).rev().take(ESTIMATION_PART_COUNT);
+        parts
+            .map(|part| part.arrived_at_us + (end_us - part.end_us))
+            .min()
+    }
+}
