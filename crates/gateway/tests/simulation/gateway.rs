@@ -10,10 +10,7 @@ use crate::origins::STREAM_NAME;
 
 /// The defaults of the configuration.
 pub const REORDER_TIMEOUT_US: i64 = 300_000;
-const SOURCE_SETTINGS: SourceSettings = SourceSettings {
-    window_s: 7200,
-    takeover_delay_ms: 700,
-};
+const TAKEOVER_DELAY_MS: u32 = 700;
 
 #[derive(Default)]
 pub struct Gateway {
@@ -47,11 +44,20 @@ pub struct MemoryDisk {
 }
 
 impl Gateway {
-    pub fn start_process(&mut self, index: usize, id: u64, now_us: i64) -> io::Result<()> {
+    pub fn start_process(
+        &mut self,
+        index: usize,
+        id: u64,
+        window_s: u32,
+        now_us: i64,
+    ) -> io::Result<()> {
         let settings = Settings {
             gateway: format!("gateway-{index}"),
             process_id: id,
-            source: SOURCE_SETTINGS,
+            source: SourceSettings {
+                window_s,
+                takeover_delay_ms: TAKEOVER_DELAY_MS,
+            },
             reorder_timeout_us: REORDER_TIMEOUT_US,
             spool_limit_bytes: usize::MAX,
         };

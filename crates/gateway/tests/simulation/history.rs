@@ -16,11 +16,13 @@ pub struct History {
     pub replies: BTreeMap<usize, Reply>,
     /// Uploads that a gateway accepted and never answered, although it kept running.
     pub unanswered_uploads: Vec<usize>,
-    /// By the stream's epoch and the track's name.
+    /// By the stream's original epoch and the track's name.
     pub timelines: BTreeMap<(Epoch, String), Vec<Entry>>,
     pub operations: Vec<Operation>,
     /// Each part that any recording has had.
     pub appends: Vec<RecordedPart>,
+    /// The parts that a recovery has removed from `appends`.
+    pub lost_appends: Vec<RecordedPart>,
     /// The parts of all recordings at the end.
     pub recordings: Vec<RecordedPart>,
     /// The largest that the stream has had.
@@ -56,8 +58,12 @@ pub struct PublishedPart {
 }
 
 pub struct RecordedPart {
-    /// When it was committed.
+    /// When it was committed, and when a tick first found it removed.
     pub time_us: i64,
+    pub removed_at_us: Option<i64>,
+    pub source: String,
+    pub track: String,
+    pub start_us: i64,
     pub section: Bytes,
     pub bytes: Bytes,
 }

@@ -1,6 +1,6 @@
 //! The origins as one linearizable log: the real sequencer and planner, and the parts' bytes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use livetier_sequencer::{
@@ -10,7 +10,7 @@ use livetier_sequencer::{
         SourceStatus,
     },
 };
-use livetier_timeline::{Checksum, Record, TrackChange};
+use livetier_timeline::{Checksum, Epoch, Record, TrackChange};
 
 use crate::{
     encoder::START_UNIX_TIME_US,
@@ -26,6 +26,14 @@ pub struct Origins {
     is_traced: bool,
     clock: ClusterClock,
     parts: HashMap<Checksum, Bytes>,
+    backup: Option<Backup>,
+}
+
+/// An earlier state, with the lengths that the history's lists had then.
+struct Backup {
+    sequencer: Sequencer,
+    append_count: usize,
+    entry_counts: BTreeMap<(Epoch, String), usize>,
 }
 
 impl Origins {
@@ -36,6 +44,7 @@ impl Origins {
             is_traced,
             clock: ClusterClock::default(),
             parts: HashMap::new(),
+            backup: None,
         };
         origins.restart_origin(0);
         origins
@@ -46,6 +55,42 @@ impl Origins {
         self.clock.raise(now_us, now_us + self.wall_offset_us);
         let snapshot = livetier_encoding::encode(&self.sequencer);
         self.sequencer = livetier_encoding::decode(&snapshot).unwrap();
+    }
+
+    pub fn save_backup(&mut self, history: &History) {
+        let timelines = history.timelines.iter();
+        self.backup = Some(Backup {
+            sequencer: self.sequencer.clone(),
+            append_count: history.appends.len(),
+            entry_counts: timelines
+                .map(|(key, entries)| (key.clone(), entries.len()))
+                .collect(),
+        });
+    }
+
+    /// Viewers get a new epoch, so what was published after the backup no longer counts.
+    pub fn restore_backup(&mut self, seed: u64, history: &mut History) {
+        let backup = self.backup.take().unwrap();
+        self.sequencer = backup.sequencer;
+        self.sequencer.renew_epochs(seed);
+        history.lost_appends = history.appends.split_off(backup.append_count);
+        for (key, entries) in &mut history.timelines {
+            entries.truncate(backup.entry_counts.get(key).copied().unwrap_or(0));
+        }
+    }
+
+    pub fn observe_expiry(&self, now_us: i64, history: &mut History) {
+        for part in history
+            .appends
+            .iter_mut()
+            .filter(|part| part.removed_at_us.is_none())
+        {
+            let source = self.sequencer.get_source(STREAM_NAME, &part.source);
+            let oldest = source.and_then(|source| source.tracks.get(&part.track)?.parts.front());
+            if oldest.is_none_or(|oldest| oldest.start_us > part.start_us) {
+                part.removed_at_us = Some(now_us);
+            }
+        }
     }
 
     pub fn read_cluster_time_us(&mut self, now_us: i64) -> i64 {
@@ -93,7 +138,8 @@ impl Origins {
             for part in &append.parts {
                 let index = recording.find_index_after(part.start_us).saturating_sub(1);
                 if (recording.parts.get(index)).is_some_and(|own| own.checksum == part.checksum) {
-                    let recorded = self.read_part(recording, part);
+                    let recorded =
+                        self.read_part((&request.source, &append.track), recording, part);
                     history.appends.push(RecordedPart {
                         time_us: now_us,
                         ..recorded
@@ -146,18 +192,27 @@ impl Origins {
 
     pub fn list_recorded_parts(&self) -> Vec<RecordedPart> {
         let mut parts = Vec::new();
-        for (_, source) in self.sequencer.list_sources(STREAM_NAME) {
-            for recording in source.tracks.values() {
+        for (id, source) in self.sequencer.list_sources(STREAM_NAME) {
+            for (track, recording) in &source.tracks {
                 let stored = recording.parts.iter();
-                parts.extend(stored.map(|part| self.read_part(recording, part)));
+                parts.extend(stored.map(|part| self.read_part((id, track), recording, part)));
             }
         }
         parts
     }
 
-    fn read_part(&self, recording: &Recording, part: &SourcePart) -> RecordedPart {
+    fn read_part(
+        &self,
+        (source, track): (&str, &str),
+        recording: &Recording,
+        part: &SourcePart,
+    ) -> RecordedPart {
         RecordedPart {
             time_us: 0,
+            removed_at_us: None,
+            source: source.into(),
+            track: track.into(),
+            start_us: part.start_us,
             section: (recording.get_section(part.section).cloned()).unwrap_or_default(),
             bytes: self.parts[&part.checksum].clone(),
         }
@@ -177,6 +232,7 @@ impl Origins {
         history.target_duration_us =
             (history.target_duration_us).max(definition.target_duration_us() as i64);
         let name = definition.tracks[usize::from(track)].name.clone();
+        let epoch = self.sequencer.get_progress(epoch).unwrap().original_epoch;
         let entries = history.timelines.entry((epoch, name.clone())).or_default();
         let (header, part) = match change {
             TrackChange::PartAdded { header, part, .. } => (header, Some(part)),

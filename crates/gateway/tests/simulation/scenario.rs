@@ -46,6 +46,10 @@ pub enum FaultKind {
     },
     /// The origins have no quorum.
     Outage,
+    /// After an outage, `livetier recover` continues from the state at `backup_time_us`.
+    Recovery {
+        backup_time_us: i64,
+    },
     /// Attempts of earlier requests and a deposed leader's proposals commit late, and again.
     DelayedProposals,
     /// Shifts the origins' wall clock. A gateway's core has none.
@@ -62,6 +66,7 @@ pub struct Scenario {
     pub has_random_planner: bool,
     pub gateway_count: usize,
     pub segment_us: i64,
+    pub window_s: u32,
     /// The capture time at which the final runs stop.
     pub end_us: i64,
     /// The longest time that a message between a gateway and the origins takes without a fault.
@@ -97,6 +102,7 @@ impl Scenario {
                 _ => choose_value(&mut random, [1, 2, 2]),
             },
             segment_us,
+            window_s: 7200,
             end_us: faults_end_us + 5 * segment_us + 2 * SECOND_US,
             max_latency_us: choose_value(&mut random, [2_000, 10_000, 80_000]),
             runs: Vec::new(),
@@ -113,6 +119,7 @@ impl Scenario {
         generator.add_node_faults();
         generator.add_uploads();
         generator.add_upload_faults();
+        generator.add_data_loss();
         generator.scenario
     }
 
@@ -123,9 +130,10 @@ impl Scenario {
             .map(|(interval_us, description)| format!("{interval_us:?}: {description}"));
         let lines = Vec::from_iter(runs.chain(faults).chain(upload_faults));
         format!(
-            "{:?}, has_random_planner: {}, max_latency_us: {}\n{}",
+            "{:?}, has_random_planner: {}, window_s: {}, max_latency_us: {}\n{}",
             self.topology,
             self.has_random_planner,
+            self.window_s,
             self.max_latency_us,
             lines.join("\n")
         )
@@ -412,6 +420,26 @@ impl Generator {
                 original.path, original.run, original.gateway
             );
             (self.scenario.upload_faults).push((interval_us, description));
+        }
+    }
+
+    /// Lets the origins lose media: through a short window, or through a recovery.
+    fn add_data_loss(&mut self) {
+        if self.random.random_bool(0.1) {
+            self.scenario.window_s = 12;
+        }
+        let mut faults = self.scenario.faults.iter();
+        // A recovery undoes operations too.
+        if !faults.any(|fault| matches!(fault.kind, FaultKind::Operation(_)))
+            && self.random.random_bool(0.1)
+        {
+            let interval_us = self.draw_interval();
+            let age_us = choose_value(&mut self.random, [500_000, 5 * SECOND_US, 20 * SECOND_US]);
+            let backup_time_us = (interval_us.start - self.random.random_range(0..age_us)).max(0);
+            for kind in [FaultKind::Recovery { backup_time_us }, FaultKind::Outage] {
+                let interval_us = interval_us.clone();
+                self.scenario.faults.push(Fault { kind, interval_us });
+            }
         }
     }
 

@@ -57,6 +57,7 @@ enum Event {
         fault: usize,
         gateway: usize,
     },
+    LogBackup,
     FaultStart(usize),
     FaultEnd(usize),
     /// The cluster time is that at which the origins received the request.
@@ -138,6 +139,9 @@ impl World<'_> {
                 let fault = index;
                 self.schedule_event(time_us, Event::Backup { fault, gateway });
             }
+            if let FaultKind::Recovery { backup_time_us } = fault.kind {
+                self.schedule_event(backup_time_us, Event::LogBackup);
+            }
             self.schedule_event(fault.interval_us.start, Event::FaultStart(index));
             self.schedule_event(fault.interval_us.end, Event::FaultEnd(index));
         }
@@ -182,12 +186,16 @@ impl World<'_> {
                         .origins
                         .commit_command(&tick, self.now_us, &mut self.history))
                     .unwrap();
+                    if i64::from(self.scenario.window_s) * SECOND_US < self.now_us {
+                        self.origins.observe_expiry(self.now_us, &mut self.history);
+                    }
                 }
             }
             Event::Backup { fault, gateway } => {
                 let gateway = &mut self.gateways[gateway];
                 (gateway.backups).insert(fault, gateway.disk.files.borrow().clone());
             }
+            Event::LogBackup => self.origins.save_backup(&self.history),
             Event::FaultStart(index) => self.start_fault(index),
             Event::FaultEnd(index) => self.end_fault(index),
             Event::Operation(operation, time_us) => self.poll_operation(operation, time_us),
@@ -220,6 +228,10 @@ impl World<'_> {
                 let process = self.gateways[gateway].process.as_mut().unwrap();
                 process.paused_until_us = fault.interval_us.end;
                 process.paused_us += fault.interval_us.end - fault.interval_us.start;
+            }
+            FaultKind::Recovery { .. } => {
+                self.origins
+                    .restore_backup(self.random.random(), &mut self.history);
             }
             FaultKind::DelayedProposals => {
                 self.stale_sequencer = Some(self.origins.sequencer.clone());
@@ -282,7 +294,8 @@ impl World<'_> {
 impl World<'_> {
     fn start_gateway(&mut self, gateway: usize) {
         let id = self.random.random();
-        match self.gateways[gateway].start_process(gateway, id, self.now_us) {
+        match self.gateways[gateway].start_process(gateway, id, self.scenario.window_s, self.now_us)
+        {
             Ok(()) => self.handle_process_event(ProcessId { gateway, id }, ProcessEvent::Timer),
             Err(error) => (self.history.errors).push(format!("a gateway cannot start: {error}")),
         }

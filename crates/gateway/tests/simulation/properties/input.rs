@@ -145,6 +145,7 @@ impl<'a> Input<'a> {
         let mut flags = Vec::<bool>::new();
         for (index, fragment) in track.fragments.iter().enumerate() {
             let samples = track.samples[fragment.samples.clone()].iter();
+            let is_lost = samples.clone().any(|id| output.is_lost[*id]);
             let recorded_at_us = samples.map(get_record_time).max().unwrap();
             let is_late =
                 |receipt: &Receipt| receipt.time_us > fragment.due_time_us + MAX_REORDERING_US;
@@ -160,7 +161,8 @@ impl<'a> Input<'a> {
             let has_predecessors = index == 0
                 || flags[index - 1]
                 || track.fragments[index - 1].segment_number != fragment.segment_number;
-            flags.push(has_predecessors && input.fragments[index].iter().any(is_usable));
+            flags
+                .push(has_predecessors && !is_lost && input.fragments[index].iter().any(is_usable));
         }
         flags
     }

@@ -22,7 +22,9 @@ pub struct Output {
     pub published_at_us: SampleTable<Option<i64>>,
     /// When a recording first had the sample.
     pub recorded_at_us: SampleTable<Option<i64>>,
-    /// Whether a recording has the sample at the end.
+    /// Whether a recovery has removed the sample.
+    pub is_lost: SampleTable<bool>,
+    /// Whether a recording has the sample at the end, or has had it for the whole window.
     pub is_retrievable: SampleTable<bool>,
 }
 
@@ -42,6 +44,7 @@ impl Output {
             tracks: Vec::new(),
             published_at_us: SampleTable::new(scenario),
             recorded_at_us: SampleTable::new(scenario),
+            is_lost: SampleTable::new(scenario),
             is_retrievable: SampleTable::new(scenario),
         };
         let mut decoder = Decoder {
@@ -64,6 +67,13 @@ impl Output {
         for part in &history.appends {
             for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
                 output.recorded_at_us[id].get_or_insert(part.time_us);
+                let expiry_us = part.time_us + i64::from(scenario.window_s) * SECOND_US;
+                output.is_retrievable[id] |= part.removed_at_us >= Some(expiry_us);
+            }
+        }
+        for part in &history.lost_appends {
+            for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
+                output.is_lost[id] = true;
             }
         }
         for part in &history.recordings {

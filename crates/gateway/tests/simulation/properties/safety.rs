@@ -4,14 +4,14 @@ use super::{Checker, Verdict, output::PublishedSample, require};
 use crate::{history::OperationKind, media::SampleId};
 
 impl Checker<'_> {
-    /// Property 1: every confirmed sample is retrievable, unless it was deleted or lost its only disk.
+    /// Property 1: every confirmed sample is retrievable, unless it expired, was deleted or lost its disks.
     pub(super) fn check_retrieval(&self) -> Verdict<u64> {
         let deleted_at_us = self.list_commit_times(OperationKind::Delete).max();
         let mut sample_count = 0;
         for id in self.scenario.list_samples() {
             let recorded_at_us = self.output.recorded_at_us[id];
             let is_deleted = |time_us| Some(time_us) <= deleted_at_us;
-            if recorded_at_us.is_some_and(is_deleted) {
+            if recorded_at_us.is_some_and(is_deleted) || self.output.is_lost[id] {
                 continue;
             }
             require!(
@@ -45,7 +45,9 @@ impl Checker<'_> {
             .filter(|copy| copy.capture_time_us == id.capture_time_us);
         settings.is_locked
             && !settings.has_name
-            && copies.any(|copy| self.output.recorded_at_us[*copy].is_some())
+            && copies.any(|copy| {
+                self.output.recorded_at_us[*copy].is_some() || self.output.is_lost[*copy]
+            })
     }
 
     /// Property 2: every published sample has an unbroken chain from its key frame. Its section is checked
