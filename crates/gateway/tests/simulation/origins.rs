@@ -227,7 +227,10 @@ impl Origins {
         else {
             return;
         };
-        let stream = self.sequencer.timeline().get_stream(epoch).unwrap();
+        // One tick can expire the last segments of an ended stream, and then the stream.
+        let Some(stream) = self.sequencer.timeline().get_stream(epoch) else {
+            return;
+        };
         let definition = &stream.definition;
         history.target_duration_us =
             (history.target_duration_us).max(definition.target_duration_us() as i64);
