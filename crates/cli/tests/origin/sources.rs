@@ -3,10 +3,11 @@
 use std::{fs, ops::Range, time::Duration};
 
 use bytes::Bytes;
+use livetier_cluster::testing::wait_until;
 use livetier_ingest_client::{IngestClient, IngestError};
 use livetier_node::{TokenScope, settings::OriginSettings};
 use livetier_sequencer::sources::{
-    AppendRequest, Fingerprint, SourcePart, SourceStatus, TrackAppend,
+    AppendRequest, Fingerprint, SourcePart, SourceState, SourceStatus, TrackAppend,
 };
 use livetier_timeline::{Checksum, InitId};
 use reqwest::{Method, Response, StatusCode};
@@ -250,6 +251,37 @@ async fn garbage_collection_keeps_a_recording_and_frees_a_rejected_append() {
     }
     origins.restart_origins(&NAMES).await;
     assert_recording(&origins, NAMES[0], "", 0..4).await;
+}
+
+#[tokio::test]
+async fn each_leader_plans_the_publication_of_a_source() {
+    let origins = start_origins().await;
+    let client = create_client(&origins, &NAMES);
+    for stream in ["first", "second"] {
+        let mut append = create_append(0..4, None);
+        append.0.stream = stream.into();
+        (append.0.tracks[0].parts.iter_mut()).for_each(|part| part.independent = true);
+        let mut status = send_append(&client, &append).await.unwrap();
+        append.0.tracks.clear();
+        append.1.clear();
+        wait_until("the source is selected", async || {
+            append.0.complete_at_us = status.sent_at_us;
+            status = send_append(&client, &append).await.unwrap();
+            status.state == SourceState::Selected
+        })
+        .await;
+        wait_until("all parts are published", async || {
+            let stream = client.get_stream(stream).await.ok().flatten();
+            stream.is_some_and(|stream| stream.definition.tracks[0].next_msn >= 3)
+        })
+        .await;
+        if stream == "first" {
+            origins
+                .kill_node(origins.find_leader().await)
+                .await
+                .unwrap();
+        }
+    }
 }
 
 #[tokio::test]
