@@ -29,6 +29,8 @@ pub struct RunSettings {
     pub encoder: usize,
     pub gateways: Vec<usize>,
     pub has_name: bool,
+    /// All runs of the encoder have one name, which is a mistake of its supervisor.
+    pub reuses_name: bool,
     /// The capture times. The process is killed at their end, unless `finishes_requests`.
     pub capture_us: Range<i64>,
     pub finishes_requests: bool,
@@ -217,6 +219,9 @@ impl Run {
             track,
             gateway,
             path: match self.settings.has_name {
+                true if self.settings.reuses_name => {
+                    format!("run=e{}/{file}", self.settings.encoder)
+                }
                 true => format!("run=r{run}/{file}"),
                 false => file.into(),
             },

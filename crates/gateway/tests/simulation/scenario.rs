@@ -63,6 +63,7 @@ pub enum FaultKind {
 pub struct Scenario {
     pub topology: Topology,
     pub has_run_names: bool,
+    pub reuses_run_names: bool,
     pub has_random_planner: bool,
     pub gateway_count: usize,
     pub segment_us: i64,
@@ -95,6 +96,7 @@ impl Scenario {
         let scenario = Self {
             topology,
             has_run_names,
+            reuses_run_names: has_run_names && seed % 16 == 14,
             has_random_planner: random.random_bool(0.2),
             gateway_count: match topology {
                 Topology::OneEncoder => 1,
@@ -220,6 +222,7 @@ impl Generator {
             encoder: 0,
             gateways: Vec::from_iter(0..scenario.gateway_count),
             has_name: scenario.has_run_names,
+            reuses_name: scenario.reuses_run_names,
             capture_us: 0..0,
             finishes_requests: true,
             is_final: false,

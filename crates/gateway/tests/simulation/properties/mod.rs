@@ -74,7 +74,7 @@ pub fn check_history(scenario: &Scenario, history: &History) -> Verdict<Coverage
     );
     let result = check_properties(scenario, history);
     let is_excused = |violation: &Violation| {
-        !scenario.has_run_names
+        (!scenario.has_run_names || scenario.reuses_run_names)
             && !LOSS_KINDS.contains(&violation.kind)
             && ambiguity::find_ambiguous_sequence(scenario, &Input::new(scenario, history))
                 .is_some()
@@ -105,7 +105,7 @@ fn check_properties(scenario: &Scenario, history: &History) -> Verdict<Coverage>
     };
     checker.check_order()?;
     checker.check_deletions()?;
-    if !scenario.has_random_planner {
+    if !scenario.has_random_planner && !scenario.reuses_run_names {
         checker.check_order_of_runs()?;
         checker.check_declarations()?;
         coverage.required_samples = checker.check_completeness()?;
