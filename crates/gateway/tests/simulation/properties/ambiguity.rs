@@ -49,6 +49,10 @@ impl Sender<'_> {
                 section.time_us <= receipt.time_us && self.is_kept(section, receipt.time_us)
             });
             let silent_since_us = previous_us.replace(receipt.time_us);
+            let (own, other) = (&self.run.settings, &rival.run.settings);
+            if !has_section && own.reuses_name && own.encoder == other.encoder {
+                return Some("media without its section, under the name of another run");
+            }
             if !rival.may_have_sent(self, fragment, receipt) {
                 continue;
             }
