@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApplyError, InitId, PagedDeque, Part, Position, SegmentHeader, TrackChange};
+use crate::{
+    ApplyError, InitId, PagedDeque, Part, Position, SegmentHeader, Substitute, TrackChange,
+};
 
 /// Whether a run of media begins a DASH period depends on the two runs before it, and that period
 /// can last through the gaps after it. So this many expired runs of the same discontinuity are kept.
@@ -49,6 +51,9 @@ pub struct Segment {
     /// No further part will be added.
     #[serde(rename = "c")]
     pub closed: bool,
+    /// What HLS players load instead, if this is a gap of a dead audio track.
+    #[serde(rename = "u", default, skip_serializing_if = "Option::is_none")]
+    pub substitute: Option<Substitute>,
 }
 
 /// The result of [`Track::find_part`].
@@ -352,6 +357,7 @@ impl Track {
             first_part_index: self.part_indices.end,
             parts: Vec::new(),
             closed: false,
+            substitute: None,
         });
         self.end_us += u64::from(duration_us);
         Ok(())
