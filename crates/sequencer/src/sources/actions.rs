@@ -259,6 +259,8 @@ impl Publisher<'_, '_> {
         let published_us = cursor.map(|cursor| cursor.last.last_sample.time_us);
         let is_continuous =
             cursor.is_some_and(|cursor| cursor.find_next_part(recording) == Some((&part, true)));
+        let is_decodable =
+            part.independent || (is_continuous && grid.can_chain(track) && msn == next_msn);
         let is_misassigned = (cursors.iter())
             .any(|(other, cursor)| (*other == track) != (cursor.source_track == source_track));
         if is_misassigned {
@@ -269,8 +271,7 @@ impl Publisher<'_, '_> {
             || part.arrived_at_us < grid.publication.min_arrival_us
         {
             Err(reject("the stream has passed the part"))
-        } else if !part.independent && !(is_continuous && grid.can_chain(track) && msn == next_msn)
-        {
+        } else if !is_decodable {
             Err(reject("the part would not decode"))
         } else if grid.is_too_long(&part) {
             Err(reject("the part exceeds the part target"))
