@@ -45,8 +45,8 @@ SAFETY_MUTATIONS = [
     Mutation(
         "accept replies to an earlier process",
         "replica/mod.rs",
-        "incarnation == self.incarnation",
-        "incarnation != 0",
+        "process_id == self.process_id",
+        "process_id != 0",
     ),
     Mutation(
         "confirm entries before their fsync",

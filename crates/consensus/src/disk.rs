@@ -361,10 +361,12 @@ mod tests {
         let create_snapshot = |state: &'static str| Snapshot {
             last: LogId::default(),
             state: state.into(),
+            branches: Vec::new(),
         };
         let create_entry = |payload: &'static str| Entry {
             term: 1,
             payload: payload.into(),
+            branch: None,
         };
         let mut log = Vec::new();
         for (index, entry) in (1..).zip(["", "entry"].map(create_entry)) {
@@ -446,6 +448,7 @@ mod tests {
                 let entry = Entry {
                     term: 1,
                     payload: "entry".into(),
+                    branch: None,
                 };
                 encode_frame(&LogRecord::Entry { index, entry }, &mut encoded);
             }

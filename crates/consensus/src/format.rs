@@ -7,13 +7,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Entry, LogId, log::Log};
+use crate::{Branch, Entry, LogId, log::Log};
 
 /// The state machine after all entries up to `last`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub last: LogId,
     pub state: Bytes,
+    /// Those of all entries up to `last`.
+    #[serde(default)]
+    pub branches: Vec<Branch>,
 }
 
 impl Snapshot {
@@ -110,8 +113,8 @@ pub(crate) fn upgrade_log(mut encoded: &[u8]) -> Vec<u8> {
 /// Converts a snapshot of version 1.
 pub(crate) fn upgrade_snapshot(snapshot: Snapshot) -> Snapshot {
     Snapshot {
-        last: snapshot.last,
         state: mark_as_version_1(&snapshot.state),
+        ..snapshot
     }
 }
 
@@ -148,7 +151,7 @@ mod tests {
         ) {
             let entries: Vec<_> = payloads
                 .into_iter()
-                .map(|payload| Entry { term: 1, payload: payload.into() })
+                .map(|payload| Entry { term: 1, payload: payload.into(), branch: None })
                 .collect();
             let mut encoded = Vec::new();
             for (index, entry) in (1..).zip(entries.clone()) {
@@ -163,7 +166,7 @@ mod tests {
 
         #[test]
         fn corrupt_snapshot_is_rejected(state: Vec<u8>, offset: Index, mask in 1..=u8::MAX) {
-            let snapshot = Snapshot { last: LogId { term: 2, index: 9 }, state: state.into() };
+            let snapshot = Snapshot { last: LogId { term: 2, index: 9 }, state: state.into(), branches: Vec::new() };
             let mut encoded = snapshot.encode();
             prop_assert_eq!(Snapshot::decode(&encoded), Some(snapshot));
             *offset.get_mut(&mut encoded) ^= mask;

@@ -6,7 +6,8 @@
 //! - After a start, a replica takes no part until both peers have reported their logs, unless a
 //!   [`DiskPosition`] proves its disk current. So an empty, old or corrupt disk needs no membership
 //!   change.
-//! - A forced recovery begins a new generation of terms, which fences the replica that it left out.
+//! - A recovery that may have lost entries begins a [`Branch`]. Replicas whose branches have diverged
+//!   ignore each other, and one that a forced recovery left out is fenced.
 //! - Each message names its sender's cluster and process, and those of others are dropped.
 //! - Messages take a detour through the third replica while a link is down.
 //!
@@ -15,6 +16,7 @@
 mod disk;
 mod format;
 mod generation;
+mod history;
 mod links;
 mod log;
 mod message;
@@ -24,9 +26,10 @@ mod replica;
 
 pub use disk::Disk;
 pub use format::Snapshot;
-pub use generation::follows_data_loss;
+pub use generation::{RecoveryCause, follows_data_loss};
+pub use history::Branch;
 pub use log::{Entry, LogId};
-pub use message::{BackupEvidence, Envelope, ReplicaId};
+pub use message::{Envelope, ReplicaId};
 pub use persistence::LogWrite;
 pub use position::DiskPosition;
 pub use replica::{HEARTBEAT_INTERVAL, PeerConflict, Phase, Replica, ReplicaStatus};

@@ -1,9 +1,11 @@
 //! The entries that have not been compacted, in memory.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::Branch;
 
 /// What an entry counts for in size limits, in addition to its payload.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
@@ -22,6 +24,9 @@ pub struct Entry {
     pub term: u64,
     /// Empty in the entry with which a leader begins its term.
     pub payload: Bytes,
+    /// Present in the first entry of a generation.
+    #[serde(default)]
+    pub branch: Option<Box<Branch>>,
 }
 
 #[derive(Debug, Default)]
@@ -30,6 +35,8 @@ pub(crate) struct Log {
     base_offset: u64,
     /// Each entry with the total size of all entries up to it.
     entries: VecDeque<(Entry, u64)>,
+    /// Those of the compacted entries too, once [`Self::prepend_branches`] has supplied them.
+    branches: Arc<[Branch]>,
 }
 
 impl Log {
@@ -39,6 +46,43 @@ impl Log {
             base,
             ..Self::default()
         }
+    }
+
+    /// Creates the log that follows a snapshot.
+    pub fn from_snapshot(last: LogId, branches: &[Branch]) -> Self {
+        Self {
+            branches: branches.into(),
+            ..Self::new(last)
+        }
+    }
+
+    /// Whether the entries of a snapshot are a prefix of this log.
+    pub fn contains_snapshot(&self, last: LogId, branches: &[Branch]) -> bool {
+        self.contains(last) && self.find_branch(last.index) == branches.last()
+    }
+
+    /// Adds those of a snapshot's `branches` that begin with a compacted entry.
+    pub fn prepend_branches(&mut self, branches: &[Branch]) {
+        let compacted = (branches.iter()).filter(|branch| branch.first_index() <= self.base.index);
+        self.branches = compacted.chain(&*self.branches).copied().collect();
+    }
+
+    /// All branches, oldest first.
+    pub fn branches(&self) -> &Arc<[Branch]> {
+        &self.branches
+    }
+
+    /// Returns the last branch that begins at or before `index`.
+    pub fn find_branch(&self, index: u64) -> Option<&Branch> {
+        (self.branches.iter()).rfind(|branch| branch.first_index() <= index)
+    }
+
+    /// Returns the index of the first entry of the last branch that has a payload, or 0. That entry
+    /// is committed.
+    pub fn find_used_branch_index(&self) -> u64 {
+        let offset = (self.entries.iter()).rposition(|(entry, _)| !entry.payload.is_empty());
+        let index = self.base.index + offset.map_or(0, |offset| offset as u64 + 1);
+        self.find_branch(index).map_or(0, Branch::first_index)
     }
 
     /// The last compacted entry.
@@ -100,12 +144,19 @@ impl Log {
             .back()
             .map_or(self.base_offset, |&(_, offset)| offset);
         let size = entry.payload.len() as u64 + ENTRY_OVERHEAD_BYTES;
+        if let Some(branch) = entry.branch.as_deref() {
+            self.branches = self.branches.iter().chain([branch]).copied().collect();
+        }
         self.entries.push_back((entry, offset + size));
     }
 
     /// Removes the entries after `index`, which must not precede the base.
     pub fn truncate_after(&mut self, index: u64) {
         self.entries.truncate((index - self.base.index) as usize);
+        let count = (self.branches).partition_point(|branch| branch.first_index() <= index);
+        if count < self.branches.len() {
+            self.branches = self.branches[..count].into();
+        }
     }
 
     /// Removes entries up to `index` while more than `retained_bytes` remain.

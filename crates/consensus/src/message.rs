@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, LogId, position::Lineage};
+use crate::{Entry, LogId, history::HistorySummary, position::Lineage};
 
 /// One of the three replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,22 +43,23 @@ pub struct Envelope {
     /// The identity of the sender's cluster, unless it has applied no entry that states it.
     pub(crate) cluster: Option<u64>,
     /// Identifies the sender's process.
-    pub(crate) incarnation: u64,
+    pub(crate) process_id: u64,
     /// The default while the sender is recovering and has announced none.
     pub(crate) lineage: Lineage,
+    pub(crate) history: HistorySummary,
     /// The sender's term.
     pub(crate) term: u64,
     pub(crate) message: Message,
 }
 
-/// An `incarnation` is that of the replica that asked. It keeps a reply to an earlier process, which
+/// A `process_id` is that of the replica that asked. It keeps a reply to an earlier process, which
 /// may have had another log, from counting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Asks which process receives the messages for a replica.
     IdentityRequest,
     IdentityResponse {
-        incarnation: u64,
+        process_id: u64,
     },
     Ping {
         sent_at: Duration,
@@ -66,7 +67,7 @@ pub(crate) enum Message {
     Pong(Pong),
     RecoveryRequest,
     RecoveryResponse {
-        incarnation: u64,
+        process_id: u64,
         lineages: [Lineage; 3],
         /// The sender has not forgotten any lineage that it has reported before.
         is_complete: bool,
@@ -77,11 +78,11 @@ pub(crate) enum Message {
     },
     PreVoteGranted,
     VoteRequest {
-        incarnation: u64,
+        process_id: u64,
         last: LogId,
     },
     VoteResponse {
-        incarnation: u64,
+        process_id: u64,
         is_granted: bool,
     },
     /// The leader has stepped down, so the followers need not wait for their timeout.
@@ -94,11 +95,11 @@ pub(crate) enum Message {
     },
     Proposal(Bytes),
     ReadRequest {
-        incarnation: u64,
+        process_id: u64,
         read_id: u64,
     },
     ReadResponse {
-        incarnation: u64,
+        process_id: u64,
         read_id: u64,
         commit_index: u64,
     },
@@ -108,7 +109,7 @@ pub(crate) enum Message {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Pong {
     /// `sent_at` is a time on the clock of this process.
-    pub incarnation: u64,
+    pub process_id: u64,
     pub sent_at: Duration,
     /// The latest lineage of the recipient that the sender knows.
     pub lineage: Lineage,
@@ -125,20 +126,22 @@ pub(crate) struct LogSummary {
     pub last: LogId,
     /// The last entry that an earlier process had synced, if the disk has lost it since.
     pub lost: Option<LogId>,
-    /// The disk may be a backup of unknown age, and `term` does not account for that yet.
-    pub backup_evidence: Option<BackupEvidence>,
-    /// The disk has such evidence, but also a position. It is no backup, but the peers may have
-    /// committed entries while it was unused.
-    pub may_lag: bool,
+    /// The last entry that an earlier process knew to be committed, if the disk may have lost it.
+    pub lost_commit: Option<LogId>,
+    /// Another program has written the disk's files, and `term` does not account for that yet.
+    pub is_copy: bool,
+    pub proof: ProofState,
 }
 
-/// The reason for which a disk may be a backup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum BackupEvidence {
-    /// Another program has written its files.
-    CopiedFiles,
-    /// It has been unused for longer than a reboot takes, which an ordinary outage causes too.
-    LongDowntime,
+/// Whether a replica is known to hold every entry that it has confirmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ProofState {
+    #[default]
+    Unproven,
+    /// The disk reaches its position, which no peer has confirmed yet.
+    Pending,
+    /// It holds them, or its term is in a generation that accounts for their loss.
+    Proven,
 }
 
 /// Entries from the leader. Without entries it is a heartbeat.

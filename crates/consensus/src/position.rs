@@ -13,6 +13,10 @@ pub struct DiskPosition {
     pub(crate) cluster: Option<u64>,
     pub(crate) term: u64,
     pub(crate) last: LogId,
+    /// The identifier of the branch of `last`.
+    pub(crate) branch_id: Option<u64>,
+    /// The last entry that the replica knew to be committed.
+    pub(crate) committed: LogId,
     /// The latest known lineage of each replica, by [`crate::ReplicaId::index`]. If the replica's
     /// own is the default, it may have confirmed more than this position.
     pub(crate) lineages: [Lineage; 3],
@@ -24,7 +28,7 @@ pub(crate) struct Lineage {
     /// Orders the lineages of one replica.
     pub number: u64,
     /// That of the process that recovered. It identifies the lineage.
-    pub incarnation: u64,
+    pub process_id: u64,
 }
 
 impl DiskPosition {

@@ -18,7 +18,7 @@ impl Replica {
 
     pub(super) fn adopt_term(&mut self, term: u64) {
         if term > self.term {
-            self.exclude_absent_peers(term);
+            self.exclude_absent_peer(term);
             self.term = term;
             self.role = Role::Idle;
         }
@@ -65,12 +65,12 @@ impl Replica {
     }
 
     pub(super) fn request_votes(&mut self) {
-        let (incarnation, last) = (self.incarnation, self.log.last());
+        let (process_id, last) = (self.process_id, self.log.last());
         match self.role {
             Role::PreCandidate => self.broadcast_message(&Message::PreVoteRequest { last }),
             // A candidate that waits only for its own disk is silent, so a voter can replace it.
             Role::Candidate { has_quorum: false } => {
-                self.broadcast_message(&Message::VoteRequest { incarnation, last });
+                self.broadcast_message(&Message::VoteRequest { process_id, last });
             }
             _ => {}
         }
@@ -101,13 +101,13 @@ impl Replica {
     pub(super) fn handle_vote_request(
         &mut self,
         candidate: ReplicaId,
-        incarnation: u64,
+        process_id: u64,
         last: LogId,
     ) {
         if !matches!(self.role, Role::Follower(_)) && self.is_electable(last) {
             self.role = Role::Voter {
                 candidate,
-                incarnation,
+                process_id,
             };
             self.last_contact_at = self.now;
             self.resume_election();
@@ -129,12 +129,12 @@ impl Replica {
         match self.role {
             Role::Voter {
                 candidate,
-                incarnation,
+                process_id,
             } => {
                 self.send_message(
                     candidate,
                     Message::VoteResponse {
-                        incarnation,
+                        process_id,
                         is_granted: is_durable,
                     },
                 );

@@ -7,7 +7,10 @@
 use std::time::Duration;
 
 use super::{HEARTBEAT_INTERVAL, Replica};
-use crate::{Envelope, ReplicaId, generation::get_generation, message::Message};
+use crate::{
+    Envelope, RecoveryCause, ReplicaId, generation::get_generation, history::History,
+    message::Message,
+};
 
 /// A conflict is reported until this long after the latest message that showed it.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -17,13 +20,15 @@ const CONFLICT_TIMEOUT: Duration = Duration::from_secs(1);
 pub enum PeerConflict {
     /// The peer's log belongs to another cluster than this replica's log, or than the third's.
     OtherCluster,
+    /// The peer and this replica, or the two peers, have committed different entries after a recovery.
+    Diverged,
     /// A second process sends messages in the peer's name.
     DuplicateProcess,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct PeerIdentity {
-    pub incarnation: Option<u64>,
+    pub process_id: Option<u64>,
     cluster: Option<u64>,
     /// A forced recovery has begun a generation without this peer, which has been silent since.
     pub is_excluded: bool,
@@ -33,7 +38,9 @@ pub(super) struct PeerIdentity {
     next_request_at: Duration,
     /// The latest other process that has sent a message, and the time of its first one.
     unverified: Option<(u64, Duration)>,
-    conflict: Option<(PeerConflict, Duration)>,
+    pub conflict: Option<(PeerConflict, Duration)>,
+    /// As of the peer's latest message.
+    pub history: Option<History>,
 }
 
 impl PeerIdentity {
@@ -58,40 +65,51 @@ impl Replica {
 
     /// Returns whether `envelope` comes from the process that is the peer in this cluster.
     pub(super) fn verify_sender(&mut self, envelope: &Envelope) -> bool {
-        self.verify_process(envelope) && self.verify_cluster(envelope)
+        self.verify_process(envelope)
+            && self.verify_cluster(envelope)
+            && self.verify_history(envelope)
     }
 
-    /// Notes the peers that have not been seen in the generation of `term`, if that is a new one.
-    pub(super) fn exclude_absent_peers(&mut self, term: u64) {
-        if get_generation(term) > get_generation(self.term) {
-            for peer in &mut self.identities {
-                peer.is_excluded = peer.generation < get_generation(term);
-            }
+    /// Notes the peer that the generation of `term` leaves out, unless it has been seen in that generation.
+    pub(super) fn exclude_absent_peer(&mut self, term: u64) {
+        if get_generation(term) > get_generation(self.term)
+            && let Some(id) = RecoveryCause::from_term(term)
+                .excluded
+                .filter(|&id| id != self.id)
+        {
+            let peer = &mut self.identities[id.index()];
+            peer.is_excluded = peer.generation < get_generation(term);
         }
+    }
+
+    /// Whether the process of the peer `id` has sent a message recently, even one that was dropped.
+    pub(super) fn is_peer_active(&self, id: ReplicaId) -> bool {
+        self.now < self.identities[id.index()].last_message_at + CONFLICT_TIMEOUT
     }
 
     fn verify_process(&mut self, envelope: &Envelope) -> bool {
-        let (from, incarnation, now) = (envelope.from, envelope.incarnation, self.now);
+        let (from, process_id, now) = (envelope.from, envelope.process_id, self.now);
         if matches!(envelope.message, Message::IdentityRequest) {
-            self.send_message(from, Message::IdentityResponse { incarnation });
+            self.send_message(from, Message::IdentityResponse { process_id });
         }
         let is_link_up = self.is_link_up(from);
         let peer = &mut self.identities[from.index()];
-        if peer.incarnation == Some(incarnation) {
+        if peer.process_id == Some(process_id) {
             return true;
         }
-        if let Message::IdentityResponse { incarnation: asker } = envelope.message
-            && asker == self.incarnation
+        if let Message::IdentityResponse { process_id: asker } = envelope.message
+            && asker == self.process_id
         {
             *peer = PeerIdentity {
-                incarnation: Some(incarnation),
+                process_id: Some(process_id),
+                is_excluded: peer.is_excluded,
                 ..PeerIdentity::default()
             };
             self.peer_start_count += 1;
             return true;
         }
-        peer.unverified.take_if(|(other, _)| *other != incarnation);
-        let (_, first_seen_at) = *peer.unverified.get_or_insert((incarnation, now));
+        peer.unverified.take_if(|(other, _)| *other != process_id);
+        let (_, first_seen_at) = *peer.unverified.get_or_insert((process_id, now));
         if is_link_up && now > first_seen_at + CONFLICT_TIMEOUT {
             peer.conflict = Some((PeerConflict::DuplicateProcess, now));
         }
@@ -109,7 +127,7 @@ impl Replica {
             .or(self.get_peer_cluster(self.id.get_third(envelope.from)));
         let peer = &mut self.identities[envelope.from.index()];
         (peer.cluster, peer.last_message_at) = (envelope.cluster, self.now);
-        (peer.generation, peer.is_excluded) = (get_generation(envelope.term), false);
+        peer.generation = get_generation(envelope.term);
         let is_foreign = expected
             .zip(envelope.cluster)
             .is_some_and(|(expected, actual)| expected != actual);
@@ -120,8 +138,6 @@ impl Replica {
     }
 
     fn get_peer_cluster(&self, id: ReplicaId) -> Option<u64> {
-        let peer = &self.identities[id.index()];
-        peer.cluster
-            .filter(|_| self.now < peer.last_message_at + CONFLICT_TIMEOUT)
+        (self.identities[id.index()].cluster).filter(|_| self.is_peer_active(id))
     }
 }

@@ -17,6 +17,8 @@ pub(super) struct DiskProof {
     position: Option<DiskPosition>,
     /// The last entry of `position`, if the disk lacked it at the start.
     pub lost_entry: Option<LogId>,
+    /// The last committed entry of `position`, under the same condition.
+    pub lost_commit: Option<LogId>,
     /// The disk reaches `position`, and no new lineage has been announced.
     is_valid: bool,
     /// The latest lineage of this replica that each peer has reported.
@@ -27,7 +29,7 @@ pub(super) struct DiskProof {
 impl Replica {
     /// Numbers a new lineage from `unix_time_s` on. It then follows the lineages that the peers have
     /// forgotten in a reboot, which would otherwise cause a needless recovery when one reappears.
-    /// It is also the lowest generation after [`Self::mark_possible_backup`].
+    /// A wrong clock causes no more than that.
     pub fn set_start_time(&mut self, unix_time_s: u32) {
         self.start_time_s = unix_time_s;
     }
@@ -41,11 +43,16 @@ impl Replica {
             return false;
         };
         let (last, proof) = (position.last, &mut recovery.proof);
-        let has_entry = last <= self.log.base() || self.log.get_id(last.index) == Some(last);
+        // In another branch, the same term and index name another entry.
+        let has_branch = (self.log.branches().iter()).any(|own| Some(own.id) == position.branch_id);
+        let has_entry = (has_branch || position.branch_id.is_none())
+            && (last <= self.log.base() || self.log.get_id(last.index) == Some(last));
         let is_reached = has_entry && position.term <= self.term;
         proof.position = Some(position);
         proof.lost_entry = (!has_entry).then_some(last);
-        proof.is_valid = is_reached && position.lineages[self.id.index()] != Lineage::default();
+        proof.lost_commit = (!has_entry).then_some(position.committed);
+        proof.is_valid =
+            is_reached && has_branch && position.lineages[self.id.index()] != Lineage::default();
         if proof.is_valid {
             self.lineages = position.lineages;
         }
@@ -57,10 +64,13 @@ impl Replica {
     pub fn get_disk_position(&self) -> Option<DiskPosition> {
         let Some(recovery) = &self.recovery else {
             let durable = self.persistence.durable();
+            let last = self.log.get_id(durable.index).unwrap_or(self.log.base());
             return Some(DiskPosition {
                 cluster: self.cluster,
                 term: durable.term,
-                last: self.log.get_id(durable.index).unwrap_or(self.log.base()),
+                last,
+                branch_id: self.log.find_branch(last.index).map(|branch| branch.id),
+                committed: self.get_committed_id(),
                 lineages: self.lineages,
             });
         };
@@ -118,7 +128,7 @@ impl Replica {
         *latest = Some(reported).max(*latest);
         if is_complete
             && proof.is_valid
-            && reported.incarnation == self.lineages[self.id.index()].incarnation
+            && reported.process_id == self.lineages[self.id.index()].process_id
             && self.persistence.durable().term > 0
         {
             self.recovery = None;
@@ -144,7 +154,7 @@ impl Replica {
         proof.is_valid = false;
         self.lineages[self.id.index()] = Lineage {
             number: u64::from(self.start_time_s).max(latest.number + 1),
-            incarnation: self.incarnation,
+            process_id: self.process_id,
         };
         self.request_reports();
         false

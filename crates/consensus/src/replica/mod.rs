@@ -1,5 +1,6 @@
 //! The protocol state of one replica, and its interface to the code that drives it.
 
+mod branches;
 mod election;
 mod fencing;
 mod identity;
@@ -20,7 +21,7 @@ use recovery::Recovery;
 use replication::{Following, Leadership};
 
 use crate::{
-    Entry, Envelope, LogId, LogWrite, ReplicaId,
+    Branch, Entry, Envelope, LogId, LogWrite, ReplicaId,
     format::decode_log,
     generation::get_generation,
     links::Link,
@@ -45,7 +46,7 @@ const MAX_RETAINED_BYTES: u64 = 128 << 20;
 pub struct Replica {
     id: ReplicaId,
     cluster: Option<u64>,
-    incarnation: u64,
+    process_id: u64,
     term: u64,
     role: Role,
     log: Log,
@@ -58,6 +59,8 @@ pub struct Replica {
     lineages: [Lineage; 3],
     start_time_s: u32,
     is_fenced: bool,
+    /// The peer whose state is to replace this replica's: see [`Self::discard_history`].
+    kept_peer: Option<ReplicaId>,
     reads: Reads,
     links: [Link; 3],
     identities: [PeerIdentity; 3],
@@ -79,6 +82,8 @@ pub enum Phase {
     AwaitingPeers,
     /// It and a peer have empty or old disks, so committed entries may be lost.
     MajorityLost,
+    /// It reaches no peer but those with [`PeerConflict::Diverged`].
+    Diverged,
     /// It copies the entries that it may have confirmed before its start.
     CatchingUp,
     Follower,
@@ -101,8 +106,8 @@ pub struct ReplicaStatus {
     /// A forced recovery has dropped entries that this replica has committed. The driver must pass
     /// the snapshot of `snapshot_source` to [`Replica::replace_state`].
     pub is_fenced: bool,
-    /// The generation of the log's last entry.
-    pub log_generation: u32,
+    /// The same because of [`Replica::discard_history`]. `is_fenced` is then set too.
+    pub is_discarding_history: bool,
     /// All three disks are old, as after a restore from backups. No newer one is left to wait for,
     /// so the driver calls [`Replica::force_recovery`].
     pub are_all_disks_old: bool,
@@ -128,7 +133,9 @@ impl ReplicaStatus {
     /// Whether a peer's snapshot up to `last` may be stored. A fenced replica needs one that has
     /// each of its entries that a recovery has kept, as one of any later generation does.
     pub fn accepts_snapshot(&self, last: LogId) -> bool {
-        last > self.applied && !(self.is_fenced && get_generation(last.term) <= self.log_generation)
+        let is_later_generation = get_generation(last.term) > get_generation(self.applied.term);
+        self.is_discarding_history
+            || (last > self.applied && (is_later_generation || !self.is_fenced))
     }
 
     /// Whether neither peer answers.
@@ -137,9 +144,10 @@ impl ReplicaStatus {
     }
 
     /// Whether the applied entries are not those of the peers: they are from before a forced
-    /// recovery, or every peer that runs belongs to another cluster.
+    /// recovery, or every peer that runs belongs to another history or another cluster.
     pub fn has_diverged(&self) -> bool {
         self.is_fenced
+            || self.phase == Phase::Diverged
             || (self.is_alone() && self.conflicts.contains(&Some(PeerConflict::OtherCluster)))
     }
 }
@@ -152,7 +160,7 @@ enum Role {
     /// Has voted for `candidate`, and tells it so once the term is durable.
     Voter {
         candidate: ReplicaId,
-        incarnation: u64,
+        process_id: u64,
     },
     PreCandidate,
     Candidate {
@@ -162,25 +170,32 @@ enum Role {
 }
 
 impl Replica {
-    /// Starts a replica from the contents of its log file and the last entry of its snapshot. Either
-    /// may be empty, old or corrupt. `incarnation` must differ from that of every earlier start.
-    pub fn new(id: ReplicaId, incarnation: u64, log_file: &[u8], snapshot: LogId) -> Self {
+    /// Starts a replica from the contents of its log file and the last entry and the branches of its
+    /// snapshot. Either file may be empty, old or corrupt. `process_id` must be random.
+    pub fn new(
+        id: ReplicaId,
+        process_id: u64,
+        log_file: &[u8],
+        snapshot: LogId,
+        branches: &[Branch],
+    ) -> Self {
         let (mut term, mut log) = decode_log(log_file);
         let is_snapshot_lost = snapshot.index < log.base().index;
         if is_snapshot_lost {
             term = 0;
         }
-        if is_snapshot_lost || !log.contains(snapshot) {
-            log = Log::new(snapshot);
+        log.prepend_branches(branches);
+        if is_snapshot_lost || !log.contains_snapshot(snapshot, branches) {
+            log = Log::from_snapshot(snapshot, branches);
         }
         Self {
             id,
             cluster: None,
-            incarnation,
+            process_id,
             term: term.max(log.last().term),
             role: Role::Idle,
+            commit_index: snapshot.index.max(log.find_used_branch_index()),
             log,
-            commit_index: snapshot.index,
             applied: snapshot,
             snapshot_index: snapshot.index,
             persistence: Persistence::default(),
@@ -188,6 +203,7 @@ impl Replica {
             lineages: Default::default(),
             start_time_s: 0,
             is_fenced: false,
+            kept_peer: None,
             reads: Reads::default(),
             links: Default::default(),
             identities: Default::default(),
@@ -213,6 +229,7 @@ impl Replica {
     pub fn advance_time(&mut self, elapsed: Duration) {
         self.now += elapsed.min(HEARTBEAT_INTERVAL);
         self.check_timeouts();
+        self.kept_peer = self.kept_peer.filter(|&peer| self.diverges_from_peer(peer));
         if self.now < self.next_heartbeat_at {
             return;
         }
@@ -240,7 +257,7 @@ impl Replica {
         }
         let Envelope {
             from,
-            incarnation,
+            process_id,
             lineage,
             term,
             message,
@@ -255,7 +272,7 @@ impl Replica {
         match message {
             Message::Ping { sent_at } => {
                 let pong = Pong {
-                    incarnation,
+                    process_id,
                     sent_at,
                     lineage: self.lineages[from.index()],
                     sync_time: self.persistence.estimate_sync_time(self.now),
@@ -263,13 +280,13 @@ impl Replica {
                 };
                 self.send_message(from, Message::Pong(pong));
             }
-            Message::Pong(pong) if pong.incarnation == self.incarnation => {
+            Message::Pong(pong) if pong.process_id == self.process_id => {
                 self.check_lineage(pong.lineage);
                 self.links[from.index()].record_pong(pong, self.now);
             }
             Message::RecoveryRequest => {
                 let response = Message::RecoveryResponse {
-                    incarnation,
+                    process_id,
                     lineages: self.get_announced_lineages(),
                     is_complete: self.is_validated() || self.is_disk_proven(),
                     log: self.summarize_log(),
@@ -277,11 +294,11 @@ impl Replica {
                 self.send_message(from, response);
             }
             Message::RecoveryResponse {
-                incarnation,
+                process_id,
                 lineages,
                 is_complete,
                 log,
-            } if incarnation == self.incarnation => {
+            } if process_id == self.process_id => {
                 self.merge_lineages(from, lineages, is_complete);
                 self.handle_report(from, log);
             }
@@ -329,8 +346,8 @@ impl Replica {
         self.advance_commit_index();
     }
 
-    /// Returns the payload of the next committed entry. It is empty at the start of a term.
-    pub fn take_committed(&mut self) -> Option<(LogId, Bytes)> {
+    /// Returns the next committed entry.
+    pub fn take_committed(&mut self) -> Option<(LogId, Entry)> {
         let index = self.applied.index + 1;
         let entry = self
             .log
@@ -340,7 +357,7 @@ impl Replica {
             term: entry.term,
             index,
         };
-        Some((self.applied, entry.payload.clone()))
+        Some((self.applied, entry.clone()))
     }
 
     /// Iterates over the entries that [`Self::take_committed`] has not supplied, committed or not.
@@ -354,14 +371,19 @@ impl Replica {
     ///
     /// Returns true if the snapshot is ahead of the applied entries. The driver must then replace
     /// its state machine with it before the next [`Self::take_committed`].
-    pub fn adopt_snapshot(&mut self, last: LogId, retained_bytes: u64) -> bool {
+    pub fn adopt_snapshot(
+        &mut self,
+        last: LogId,
+        branches: &[Branch],
+        retained_bytes: u64,
+    ) -> bool {
         self.adopt_term(last.term);
-        if self.log.contains(last) {
+        if self.log.contains_snapshot(last, branches) {
             self.log.compact_entries(last.index, MAX_RETAINED_BYTES);
             let index = last.index.min(self.get_slowest_follower_index());
             self.log.compact_entries(index, retained_bytes);
         } else {
-            self.log = Log::new(last);
+            self.log = Log::from_snapshot(last, branches);
             self.persistence.invalidate_after(0);
         }
         self.persistence.request_replacement();
@@ -403,16 +425,22 @@ impl Replica {
             Role::PreCandidate | Role::Candidate { .. } => (Phase::Candidate, None, None),
             Role::Leader(_) => (Phase::Leader, Some(self.id), None),
         };
+        let conflicts = (self.identities.each_ref()).map(|peer| peer.get_conflict(self.now));
+        let has_diverged = conflicts.contains(&Some(PeerConflict::Diverged))
+            && !self.id.peers().iter().any(|&peer| self.is_link_up(peer));
         ReplicaStatus {
-            phase: self.get_recovery_phase().unwrap_or(phase),
+            phase: match has_diverged {
+                true => Phase::Diverged,
+                false => self.get_recovery_phase().unwrap_or(phase),
+            },
             term: self.term,
             leader,
             applied: self.applied,
             uncompacted_bytes: self.log.count_bytes_after(self.snapshot_index)
                 - self.log.count_bytes_after(self.applied.index),
-            snapshot_source,
-            is_fenced: self.is_fenced,
-            log_generation: get_generation(self.log.last().term),
+            snapshot_source: self.kept_peer.or(snapshot_source),
+            is_fenced: self.is_fenced || self.kept_peer.is_some(),
+            is_discarding_history: self.kept_peer.is_some(),
             is_disk_old: self.summarize_log().lost.is_some(),
             are_all_disks_old: self.are_all_disks_old(),
             election_timeout: self.get_election_timeout(),
@@ -421,10 +449,7 @@ impl Replica {
             write_age: self.persistence.get_write_age(self.now),
             is_reachable,
             is_excluded: self.identities.each_ref().map(|peer| peer.is_excluded),
-            conflicts: self
-                .identities
-                .each_ref()
-                .map(|peer| peer.get_conflict(self.now)),
+            conflicts,
             peer_start_count: self.peer_start_count,
         }
     }
@@ -434,13 +459,13 @@ impl Replica {
         match message {
             Message::PreVoteRequest { last } => self.handle_pre_vote_request(from, last),
             Message::PreVoteGranted => self.handle_pre_vote(),
-            Message::VoteRequest { incarnation, last } => {
-                self.handle_vote_request(from, incarnation, last)
+            Message::VoteRequest { process_id, last } => {
+                self.handle_vote_request(from, process_id, last)
             }
             Message::VoteResponse {
-                incarnation,
+                process_id,
                 is_granted,
-            } if incarnation == self.incarnation => {
+            } if process_id == self.process_id => {
                 self.handle_vote(is_granted);
             }
             Message::Resignation => self.handle_resignation(),
@@ -451,14 +476,14 @@ impl Replica {
                 next_index,
             } => self.handle_rejection(from, attempt, next_index),
             Message::ReadRequest {
-                incarnation,
+                process_id,
                 read_id,
-            } => self.handle_read_request(from, incarnation, read_id),
+            } => self.handle_read_request(from, process_id, read_id),
             Message::ReadResponse {
-                incarnation,
+                process_id,
                 read_id,
                 commit_index,
-            } if incarnation == self.incarnation => {
+            } if process_id == self.process_id => {
                 self.reads.record_answer(read_id, commit_index);
             }
             _ => {}
@@ -471,8 +496,10 @@ impl Replica {
             from: self.id,
             to,
             cluster: self.cluster,
-            incarnation: self.incarnation,
+            process_id: self.process_id,
             lineage: self.get_announced_lineages()[self.id.index()],
+            history: (self.get_history())
+                .summarize_for(self.identities[to.index()].history.as_ref()),
             term: self.term,
             message,
         };

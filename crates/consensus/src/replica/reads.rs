@@ -53,7 +53,7 @@ impl Replica {
     }
 
     pub(super) fn send_read_request(&mut self) {
-        let (incarnation, read_id) = (self.incarnation, self.reads.requested_id);
+        let (process_id, read_id) = (self.process_id, self.reads.requested_id);
         if self.reads.sent_id == read_id {
             return;
         }
@@ -64,7 +64,7 @@ impl Replica {
                 self.send_message(
                     leader,
                     Message::ReadRequest {
-                        incarnation,
+                        process_id,
                         read_id,
                     },
                 );
@@ -74,13 +74,13 @@ impl Replica {
         self.reads.sent_id = read_id;
     }
 
-    pub(super) fn handle_read_request(&mut self, from: ReplicaId, incarnation: u64, read_id: u64) {
+    pub(super) fn handle_read_request(&mut self, from: ReplicaId, process_id: u64, read_id: u64) {
         if self.has_committed_as_leader() {
             let commit_index = self.commit_index;
             self.send_message(
                 from,
                 Message::ReadResponse {
-                    incarnation,
+                    process_id,
                     read_id,
                     commit_index,
                 },

@@ -5,56 +5,67 @@
 //! Each term in which this replica voted is then known to its candidate, and each entry that it
 //! helped to commit is in the log of the other replica of that quorum. So it is enough to adopt the
 //! highest term that the peers report, and to vote only for logs that are as up to date as theirs.
+//!
+//! If fewer than two replicas can prove their disks, nothing shows that the losses came one at a time.
+//! The recovery then begins a generation, and with it a [`crate::Branch`].
 
 use std::time::Duration;
 
 use super::{Phase, Replica, lineage::DiskProof};
 use crate::{
-    BackupEvidence, LogId, ReplicaId,
+    LogId, RecoveryCause, ReplicaId,
     generation::{begin_generation, get_generation},
-    message::{LogSummary, Message},
+    message::{LogSummary, Message, ProofState},
 };
 
 /// A forced recovery that has found no peer by then is cancelled, because the operator has accepted
 /// only the loss of the replicas that were missing at the time.
 const FORCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A position that waits for a slower write does not delay the peers' recovery any longer.
+const MAX_PROOF_WRITE_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
     /// The report of each peer. They are renewed until recovery ends, because a crash of the
     /// peer can drop uncommitted entries that this replica would otherwise wait for.
     reports: [Option<LogSummary>; 3],
-    /// The lowest generation that a forced recovery may begin, and when that permission expires.
-    forced_generation: Option<(u32, Duration)>,
+    /// When the permission to force this recovery expires.
+    forced_until: Duration,
     is_validated: bool,
-    backup_evidence: Option<BackupEvidence>,
-    may_lag: bool,
+    has_begun_generation: bool,
+    is_copy: bool,
     pub proof: DiskProof,
+}
+
+impl Recovery {
+    /// Returns the recovery of a replica that has taken over the state of a peer.
+    pub fn for_copy() -> Self {
+        Self {
+            is_copy: true,
+            ..Self::default()
+        }
+    }
 }
 
 impl Replica {
     /// Lets this replica recover with one peer's report, or although two replicas have lost entries.
     /// Entries that only the missing replica and a lost disk held are lost.
-    ///
-    /// `min_generation` must grow from one call to the next on any replica, as the Unix time does.
-    /// It orders two recoveries that know nothing of each other.
-    pub fn force_recovery(&mut self, min_generation: u32) {
+    pub fn force_recovery(&mut self) {
         let expires_at = self.now + FORCE_TIMEOUT + self.get_election_timeout();
         if let Some(recovery) = &mut self.recovery {
-            recovery.forced_generation = Some((min_generation, expires_at));
+            recovery.forced_until = expires_at;
         }
     }
 
-    /// Reports that the disk may be a backup. If a quorum's may be old, entries may be lost without
-    /// a trace, so the recovery begins a generation. Call it after [`Self::prove_disk`]. Returns
-    /// false if a position shows what the disk must have. The disk then only counts as lagging.
-    pub fn mark_possible_backup(&mut self, evidence: BackupEvidence) -> bool {
-        let may_be_backup = self.get_disk_position().is_none();
+    /// Reports that another program has written the disk's files. Two such disks are evidence of lost
+    /// entries. Call it after [`Self::prove_disk`]. Returns false, and has no effect, if a position
+    /// shows what the disk must have.
+    pub fn mark_copied_disk(&mut self) -> bool {
+        let is_copy = self.get_disk_position().is_none();
         if let Some(recovery) = &mut self.recovery {
-            recovery.backup_evidence = may_be_backup.then_some(evidence);
-            recovery.may_lag = !may_be_backup;
+            recovery.is_copy = is_copy;
         }
-        may_be_backup
+        is_copy
     }
 
     /// Whether this replica may vote and accept entries.
@@ -91,10 +102,20 @@ impl Replica {
             term: self.term,
             last: self.log.last(),
             lost: recovery.and_then(|recovery| recovery.proof.lost_entry),
-            backup_evidence: recovery
-                .filter(|recovery| !recovery.is_validated)
-                .and_then(|recovery| recovery.backup_evidence),
-            may_lag: recovery.is_some_and(|recovery| recovery.may_lag && !recovery.is_validated),
+            lost_commit: recovery.and_then(|recovery| recovery.proof.lost_commit),
+            is_copy: recovery.is_some_and(|recovery| recovery.is_copy && !recovery.is_validated),
+            proof: self.get_proof_state(),
+        }
+    }
+
+    pub(super) fn has_report(&self, peer: ReplicaId) -> bool {
+        (self.recovery.as_ref()).is_some_and(|recovery| recovery.reports[peer.index()].is_some())
+    }
+
+    /// A validated replica keeps the report, which bounds the entries that it may have confirmed.
+    pub(super) fn discard_report(&mut self, peer: ReplicaId) {
+        if let Some(recovery) = (self.recovery.as_mut()).filter(|recovery| !recovery.is_validated) {
+            recovery.reports[peer.index()] = None;
         }
     }
 
@@ -114,26 +135,26 @@ impl Replica {
             report.last = report.last.min(previous.last);
         }
         recovery.reports[from.index()] = Some(report);
-        let forced_generation = recovery.forced_generation;
+        let may_force = self.now < recovery.forced_until;
         let is_complete = self.iter_reports().count() == 2 && !self.is_majority_lost();
-        let highest_term = self.get_highest_term();
-        let term = match forced_generation {
-            _ if self.is_validated() => highest_term,
-            _ if is_complete && self.may_majority_be_old() => {
-                begin_generation(highest_term, self.start_time_s)
-            }
-            _ if is_complete => highest_term,
+        if !self.is_validated() {
             // Even by force, two empty replicas must not form a new cluster without the third.
-            Some((minimum, expires_at))
-                if self.now < expires_at && self.get_newest_entry().index > 0 =>
-            {
-                begin_generation(highest_term, minimum)
+            let may_proceed = is_complete || (may_force && self.get_newest_entry().index > 0);
+            if !may_proceed || self.kept_peer.is_some() || !self.announce_lineage() {
+                return;
             }
-            _ => return,
-        };
-        if self.is_validated() || self.announce_lineage() {
+            if !is_complete {
+                return self.validate_in_new_generation(true);
+            }
+        }
+        let count_logs = |state| self.iter_logs().filter(|log| log.proof == state).count();
+        let proven_count = count_logs(ProofState::Proven);
+        // A validated replica checks this too: a peer can lose the entries that it has yet to copy.
+        if proven_count >= 2 || self.get_proof_state() == ProofState::Proven {
             self.recovery.get_or_insert_default().is_validated = true;
-            self.adopt_term(term);
+            self.adopt_term(self.get_highest_term());
+        } else if is_complete && proven_count + count_logs(ProofState::Pending) < 2 {
+            self.validate_in_new_generation(false);
         }
     }
 
@@ -151,22 +172,47 @@ impl Replica {
         }
     }
 
-    fn is_majority_lost(&self) -> bool {
-        self.has_lost_entries(&self.summarize_log())
-            && self.iter_reports().any(|log| self.has_lost_entries(&log))
+    fn validate_in_new_generation(&mut self, is_forced: bool) {
+        let cause = RecoveryCause {
+            has_lost_entries: self.has_evidence_of_loss(),
+            is_forced,
+            excluded: (self.id.peers().into_iter()).find(|&peer| !self.has_report(peer)),
+        };
+        let term = begin_generation(self.get_newest_entry().term, self.get_highest_term(), cause);
+        let recovery = self.recovery.get_or_insert_default();
+        (recovery.is_validated, recovery.has_begun_generation) = (true, true);
+        self.adopt_term(term);
     }
 
-    /// Whether the disks of a quorum may all lack an entry, although no position proves it. A long
-    /// downtime counts only if no disk is known to be current.
-    fn may_majority_be_old(&self) -> bool {
-        let is_replaced = |log: &LogSummary| {
-            log.backup_evidence == Some(BackupEvidence::CopiedFiles) || self.has_lost_entries(log)
-        };
-        let may_be_old = |log: &LogSummary| log.backup_evidence.is_some() || is_replaced(log);
-        self.iter_logs().any(|log| log.backup_evidence.is_some())
-            && self.iter_logs().filter(may_be_old).count() >= 2
-            && (self.iter_logs().filter(is_replaced).count() >= 2
-                || self.iter_logs().all(|log| may_be_old(&log) || log.may_lag))
+    fn get_proof_state(&self) -> ProofState {
+        if (self.recovery.as_ref()).is_none_or(|recovery| recovery.has_begun_generation) {
+            ProofState::Proven
+        } else if self.is_disk_proven()
+            && !self.persistence.has_failed()
+            && self.persistence.get_write_age(self.now) < MAX_PROOF_WRITE_AGE
+        {
+            ProofState::Pending
+        } else {
+            ProofState::Unproven
+        }
+    }
+
+    fn is_majority_lost(&self) -> bool {
+        let lost_logs = self.iter_logs().filter(|log| self.has_lost_entries(log));
+        lost_logs.count() >= 2
+    }
+
+    /// Whether a position names a committed entry that no known log has, or the disks of a quorum
+    /// are replaced and one of them is a copy.
+    fn has_evidence_of_loss(&self) -> bool {
+        // The reports of a validated replica are older than the peers' latest messages.
+        let histories = self.identities.iter().flat_map(|peer| &peer.history);
+        let newest = (histories.filter(|peer| self.has_report(peer.replica)))
+            .fold(self.get_newest_entry(), |newest, peer| newest.max(peer.last));
+        let is_replaced = |log: &LogSummary| log.is_copy || self.has_lost_entries(log);
+        self.iter_logs().any(|log| log.lost_commit > Some(newest))
+            || (self.iter_logs().any(|log| log.is_copy)
+                && self.iter_logs().filter(is_replaced).count() >= 2)
     }
 
     /// Whether the replica of `log` may have confirmed entries that no known log has, and whose loss

@@ -75,9 +75,11 @@ impl Replica {
             followers: Box::new(ReplicaId::ALL.map(create_progress)),
         });
         self.last_contact_at = self.now;
+        let branch = self.create_branch().map(Box::new);
         self.log.push_entry(Entry {
             term: self.term,
             payload: Bytes::new(),
+            branch,
         });
     }
 
@@ -115,10 +117,11 @@ impl Replica {
 
     pub(super) fn append_proposal(&mut self, payload: Bytes) {
         let has_capacity = self.log.count_bytes_after(self.commit_index) < MAX_UNCOMMITTED_BYTES;
-        if matches!(self.role, Role::Leader(_)) && has_capacity {
+        if matches!(self.role, Role::Leader(_)) && has_capacity && self.is_last_branch_committed() {
             self.log.push_entry(Entry {
                 term: self.term,
                 payload,
+                branch: None,
             });
         }
     }
@@ -217,6 +220,7 @@ impl Replica {
 impl Replica {
     pub(super) fn handle_append(&mut self, leader: ReplicaId, append: Append) {
         self.last_contact_at = self.now;
+        self.truncate_foreign_branches(leader);
         let mut acceptance = match &self.role {
             Role::Follower(following) => following.acceptance,
             _ => Acceptance::default(),

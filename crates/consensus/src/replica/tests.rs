@@ -4,21 +4,22 @@ use super::*;
 use crate::{
     Entry,
     ReplicaId::{First, Second, Third},
-    message::{Acceptance, Append, LogSummary},
+    message::{Acceptance, Append, LogSummary, ProofState},
 };
 
-const INCARNATION: u64 = 7;
-const PEER_INCARNATION: u64 = 8;
+const PROCESS_ID: u64 = 7;
+const PEER_PROCESS_ID: u64 = 8;
 
 /// Delivers `message`, and completes all writes.
 fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: Message) {
-    replica.identities[from.index()].incarnation = Some(PEER_INCARNATION);
+    replica.identities[from.index()].process_id = Some(PEER_PROCESS_ID);
     replica.handle_message(Envelope {
         from,
         to: First,
         cluster: None,
-        incarnation: PEER_INCARNATION,
+        process_id: PEER_PROCESS_ID,
         lineage: Lineage::default(),
+        history: Default::default(),
         term,
         message,
     });
@@ -31,10 +32,11 @@ fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: 
 /// The report of a peer that knows the lineage that `replica` has announced so far.
 fn create_report(replica: &Replica, term: u64, last: LogId) -> Message {
     Message::RecoveryResponse {
-        incarnation: INCARNATION,
+        process_id: PROCESS_ID,
         log: LogSummary {
             term,
             last,
+            proof: ProofState::Proven,
             ..LogSummary::default()
         },
         lineages: replica.lineages,
@@ -43,7 +45,7 @@ fn create_report(replica: &Replica, term: u64, last: LogId) -> Message {
 }
 
 fn create_recovered_replica(reported_terms: [u64; 2]) -> Replica {
-    let mut replica = Replica::new(First, INCARNATION, &[], LogId::default());
+    let mut replica = Replica::new(First, PROCESS_ID, &[], LogId::default(), &[]);
     for (from, term) in First
         .peers()
         .into_iter()
@@ -66,6 +68,7 @@ fn create_first_append(term: u64) -> Message {
         entries: vec![Entry {
             term,
             payload: "entry".into(),
+            branch: None,
         }],
         commit_index: 0,
         read_id: 0,
@@ -92,7 +95,7 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
         (
             3,
             Message::VoteResponse {
-                incarnation: INCARNATION,
+                process_id: PROCESS_ID,
                 is_granted: true,
             },
         ),
@@ -112,7 +115,7 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
 
 #[test]
 fn recovery_ends_although_the_peers_stay_ahead_of_the_disk() {
-    let mut replica = Replica::new(First, INCARNATION, &[], LogId::default());
+    let mut replica = Replica::new(First, PROCESS_ID, &[], LogId::default(), &[]);
     for index in [1, 1, 2] {
         for from in First.peers() {
             let report = create_report(&replica, 1, LogId { term: 1, index });
@@ -141,7 +144,7 @@ fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() 
     assert_eq!(replica.get_status().snapshot_source, Some(Second));
     (0..4).for_each(|_| replica.advance_time(HEARTBEAT_INTERVAL));
     let pong = Message::Pong(Pong {
-        incarnation: INCARNATION,
+        process_id: PROCESS_ID,
         sent_at: replica.now,
         ..Pong::default()
     });

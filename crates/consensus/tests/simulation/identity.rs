@@ -48,8 +48,7 @@ fn start_with_foreign_disk() -> Cluster {
         cluster: Some(2),
         ..other.machines[0].files.clone()
     };
-    // The checker knows only the entries of one cluster.
-    cluster.machines[0].files.commit = Default::default();
+    cluster.checker.allows_histories = true;
     cluster
 }
 

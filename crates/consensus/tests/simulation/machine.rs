@@ -1,9 +1,15 @@
 //! One simulated machine: a disk of real encoded bytes, and the process that drives a replica.
 
-use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use livetier_consensus::{DiskPosition, LogId, LogWrite, Phase, Replica, ReplicaId, Snapshot};
+use livetier_consensus::{
+    Branch, DiskPosition, LogId, LogWrite, Phase, Replica, ReplicaId, Snapshot,
+};
 use rand::RngExt;
 
 use crate::{
@@ -39,8 +45,9 @@ pub struct Machine {
 
 pub struct Process {
     pub replica: Replica,
-    incarnation: u64,
+    process_id: u64,
     state: u64,
+    pub branches: Vec<Branch>,
     last_run_ms: u64,
     /// Each with the time at which it is synced.
     write: Option<(u64, LogWrite)>,
@@ -75,8 +82,16 @@ impl Machine {
     pub fn start_process(&mut self, now_ms: u64, random: &mut Random) {
         self.process.get_or_insert_with(|| {
             let snapshot = Snapshot::decode(&self.files.snapshot).unwrap_or_default();
-            let incarnation = random.random();
-            let mut replica = Replica::new(self.id, incarnation, &self.files.log, snapshot.last);
+            let process_id = random.random();
+            let mut replica = Replica::new(
+                self.id,
+                process_id,
+                &self.files.log,
+                snapshot.last,
+                &snapshot.branches,
+            );
+            // Clocks are wrong by any amount.
+            replica.set_start_time(random.random());
             replica.restore_commit(self.files.commit);
             replica.set_cluster(self.files.cluster);
             if let Some(position) = self.disk_position {
@@ -84,8 +99,9 @@ impl Machine {
             }
             Process {
                 replica,
-                incarnation,
+                process_id,
                 state: decode_state(&snapshot),
+                branches: snapshot.branches,
                 last_run_ms: now_ms,
                 write: None,
                 snapshot_write: None,
@@ -148,15 +164,20 @@ impl Machine {
             self.files.snapshot = snapshot.encode();
             let is_fenced = process.is_replacing_state;
             if is_fenced {
-                process.replica.replace_state(snapshot.last);
+                process
+                    .replica
+                    .replace_state(snapshot.last, &snapshot.branches);
             }
             if is_fenced
-                || process
-                    .replica
-                    .adopt_snapshot(snapshot.last, random.random_range(0..2000))
+                || process.replica.adopt_snapshot(
+                    snapshot.last,
+                    &snapshot.branches,
+                    random.random_range(0..2000),
+                )
             {
                 process.state = decode_state(&snapshot);
-                checker.check_state(snapshot.last.index, process.state)?;
+                process.branches = snapshot.branches;
+                checker.check_state(&process.branches, snapshot.last.index, process.state)?;
             }
         }
         self.files.commit = process.replica.get_status().applied;
@@ -200,6 +221,7 @@ impl Process {
         Snapshot {
             last: self.replica.get_status().applied,
             state: self.state.to_le_bytes().to_vec().into(),
+            branches: self.branches.clone(),
         }
     }
 
@@ -210,10 +232,14 @@ impl Process {
         now_ms: u64,
         checker: &mut Checker,
     ) -> Result<(), Violation> {
-        while let Some((entry_id, payload)) = self.replica.take_committed() {
-            self.state = apply_entry(self.state, entry_id, &payload);
-            checker.check_state(entry_id.index, self.state)?;
-            self.proposal.take_if(|(proposed, _)| *proposed == payload);
+        while let Some((entry_id, entry)) = self.replica.take_committed() {
+            let previous = self.state;
+            self.state = apply_entry(previous, entry_id, &entry);
+            self.branches.extend(entry.branch.as_deref());
+            checker.record_entry(entry_id.index, &entry, previous, self.state);
+            checker.check_state(&self.branches, entry_id.index, self.state)?;
+            self.proposal
+                .take_if(|(proposed, _)| *proposed == entry.payload);
         }
         let (status, completed_id) = (
             self.replica.get_status(),
@@ -229,7 +255,7 @@ impl Process {
             }
         }
         if status.leader == Some(id) {
-            checker.check_leader(status.term, id, self.incarnation)?;
+            checker.check_leader(status.term, id, self.process_id)?;
         }
         let is_new_leader = std::mem::replace(&mut self.leader, status.leader) != status.leader;
         let timeout_ms = status.proposal_timeout.as_millis() as u64;
@@ -244,6 +270,26 @@ impl Process {
 }
 
 impl Files {
+    /// Returns the state after each entry that the files hold, committed or not.
+    pub fn list_states(&self, checker: &Checker) -> HashSet<u64> {
+        let snapshot = Snapshot::decode(&self.snapshot).unwrap_or_default();
+        let replica = Replica::new(
+            ReplicaId::First,
+            0,
+            &self.log,
+            snapshot.last,
+            &snapshot.branches,
+        );
+        let mut state = decode_state(&snapshot);
+        let mut states = HashSet::from_iter(checker.iter_ancestors(state));
+        for (index, entry) in (snapshot.last.index + 1..).zip(replica.iter_unapplied()) {
+            let term = entry.term;
+            state = apply_entry(state, LogId { term, index }, entry);
+            states.insert(state);
+        }
+        states
+    }
+
     fn apply_write(&mut self, write: LogWrite) {
         match write {
             LogWrite::Append(bytes) => self.log.extend(bytes),

@@ -1,5 +1,6 @@
 //! Runs the real protocol and file encoding on simulated machines, in deterministic virtual time.
 
+mod branches;
 mod checker;
 mod cluster;
 mod failover;
@@ -7,6 +8,7 @@ mod identity;
 mod machine;
 mod network;
 mod recovery;
+mod restores;
 mod schedule;
 
 /// Its output for a seed is the same on every platform and in every release.

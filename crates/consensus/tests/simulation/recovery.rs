@@ -1,11 +1,11 @@
 //! Scripted losses that are beyond automatic recovery.
 
-use livetier_consensus::{BackupEvidence, Phase, ReplicaId, follows_data_loss};
+use livetier_consensus::{Branch, Phase, ReplicaId};
 use rand::RngExt;
 
 use crate::{checker::Violation, cluster::Cluster, machine::Files};
 
-fn restart_replica(cluster: &mut Cluster, index: usize, is_wiped: bool) {
+pub fn restart_replica(cluster: &mut Cluster, index: usize, is_wiped: bool) {
     let machine = &mut cluster.machines[index];
     machine.cut_power(&mut cluster.random);
     if is_wiped {
@@ -14,16 +14,16 @@ fn restart_replica(cluster: &mut Cluster, index: usize, is_wiped: bool) {
     machine.start_process(cluster.now_ms, &mut cluster.random);
 }
 
-fn force_recovery(cluster: &mut Cluster, index: usize) {
+pub fn force_recovery(cluster: &mut Cluster, index: usize) {
     cluster.machines[index]
         .process
         .as_mut()
         .unwrap()
         .replica
-        .force_recovery(cluster.now_ms as u32);
+        .force_recovery();
 }
 
-fn assert_phase_persists(cluster: &mut Cluster, index: usize, expected: Phase) {
+pub fn assert_phase_persists(cluster: &mut Cluster, index: usize, expected: Phase) {
     cluster.run_for(3000).unwrap();
     assert_eq!(cluster.machines[index].get_phase(), Some(expected));
 }
@@ -158,13 +158,22 @@ fn replica_that_a_forced_recovery_left_out_is_fenced_and_rejoins() {
     }
 }
 
+/// Returns the branches that the first replica has applied, without the one that began the cluster.
+pub fn list_later_branches(cluster: &Cluster) -> &[Branch] {
+    &cluster.machines[0].process.as_ref().unwrap().branches[1..]
+}
+
 /// Whether the state machine of the first replica has been told of a loss.
-fn has_reported_loss(cluster: &Cluster) -> bool {
-    follows_data_loss(0, cluster.get_status(0).applied.term)
+pub fn has_reported_loss(cluster: &Cluster) -> bool {
+    (list_later_branches(cluster).iter()).any(|branch| branch.cause.has_lost_entries)
+}
+
+fn has_forced_branch(cluster: &Cluster) -> bool {
+    (list_later_branches(cluster).iter()).any(|branch| branch.cause.is_forced)
 }
 
 /// Returns the present files, and then commits further entries on `ids`.
-fn create_outdated_backups(cluster: &mut Cluster, ids: &[ReplicaId]) -> [Files; 3] {
+pub fn create_outdated_backups(cluster: &mut Cluster, ids: &[ReplicaId]) -> [Files; 3] {
     let backups = cluster
         .machines
         .each_ref()
@@ -185,7 +194,7 @@ fn restore_all_disks(cluster: &mut Cluster, backups: [Files; 3]) {
 }
 
 #[test]
-fn forced_recovery_with_a_copy_of_the_survivor_reports_a_loss() {
+fn forced_recovery_with_a_copy_of_the_survivor_begins_a_branch() {
     for restarts_survivor in [false, true] {
         let mut cluster = Cluster::start_healthy();
         cluster.machines[2].cut_power(&mut cluster.random);
@@ -199,7 +208,7 @@ fn forced_recovery_with_a_copy_of_the_survivor_reports_a_loss() {
         }
         (0..2).for_each(|index| force_recovery(&mut cluster, index));
         cluster.measure_requests(&ReplicaId::Third.peers()).unwrap();
-        assert!(has_reported_loss(&cluster));
+        assert!(has_forced_branch(&cluster) && !has_reported_loss(&cluster));
         assert!((0..2).all(|index| cluster.get_status(index).is_excluded[2]));
         cluster.start_processes();
         cluster.run_until_healthy().unwrap();
@@ -208,7 +217,7 @@ fn forced_recovery_with_a_copy_of_the_survivor_reports_a_loss() {
 }
 
 #[test]
-fn forced_recovery_of_an_old_disk_and_a_lagging_one_reports_a_loss() {
+fn forced_recovery_of_an_old_disk_and_a_lagging_one_begins_a_branch() {
     let mut cluster = Cluster::start_healthy();
     cluster.network.cut_replica(ReplicaId::Second, true, true);
     cluster
@@ -223,11 +232,11 @@ fn forced_recovery_of_an_old_disk_and_a_lagging_one_reports_a_loss() {
     restart_replica(&mut cluster, 0, false);
     force_recovery(&mut cluster, 0);
     cluster.measure_requests(&ReplicaId::Third.peers()).unwrap();
-    assert!(has_reported_loss(&cluster));
+    assert!(has_forced_branch(&cluster));
 }
 
 #[test]
-fn crash_at_any_time_after_a_forced_recovery_does_not_hide_the_loss() {
+fn crash_at_any_time_after_a_forced_recovery_does_not_hide_it() {
     for crash_delay_ms in 0..200 {
         let mut cluster = Cluster::start_healthy();
         (0..2).for_each(|index| restart_replica(&mut cluster, index, true));
@@ -240,7 +249,7 @@ fn crash_at_any_time_after_a_forced_recovery_does_not_hide_the_loss() {
             force_recovery(&mut cluster, 0);
         }
         cluster.run_until_healthy().unwrap();
-        assert!(has_reported_loss(&cluster), "{crash_delay_ms} ms");
+        assert!(has_forced_branch(&cluster), "{crash_delay_ms} ms");
     }
 }
 
@@ -261,7 +270,7 @@ fn two_old_disks_beside_an_empty_one_wait_for_the_operator() {
 }
 
 #[test]
-fn two_possible_backups_begin_a_generation_and_one_does_not() {
+fn two_copied_disks_report_a_loss_and_one_does_not() {
     // The second replica is empty in the last case.
     for (backup_count, is_wiped) in [(1, false), (2, false), (3, false), (1, true)] {
         let is_loss_expected = backup_count > 1 || is_wiped;
@@ -277,11 +286,7 @@ fn two_possible_backups_begin_a_generation_and_one_does_not() {
             machine.files = backup;
             machine.start_process(cluster.now_ms, &mut cluster.random);
             let process = machine.process.as_mut().unwrap();
-            assert!(
-                process
-                    .replica
-                    .mark_possible_backup(BackupEvidence::CopiedFiles)
-            );
+            assert!(process.replica.mark_copied_disk());
         }
         if is_wiped {
             restart_replica(&mut cluster, 1, true);
@@ -293,58 +298,16 @@ fn two_possible_backups_begin_a_generation_and_one_does_not() {
 }
 
 #[test]
-fn long_downtime_begins_a_generation_only_without_a_current_replica() {
-    for count in 1..=3 {
-        let mut cluster = Cluster::start_healthy();
-        for index in 0..count {
-            restart_replica(&mut cluster, index, false);
-            let replica = &mut cluster.machines[index].process.as_mut().unwrap().replica;
-            assert!(replica.mark_possible_backup(BackupEvidence::LongDowntime));
-        }
-        cluster.run_until_healthy().unwrap();
-        assert_eq!(has_reported_loss(&cluster), count == 3, "count={count}");
-    }
-}
-
-#[test]
-fn position_of_a_stopped_replica_does_not_show_that_its_peers_are_current() {
-    for reboot_count in 0..=2 {
-        let mut cluster = Cluster::start_healthy();
-        for index in 0..3 {
-            if index < reboot_count {
-                restart_replica(&mut cluster, index, false);
-            } else {
-                cluster.machines[index].kill_process(&mut cluster.random);
-                cluster.machines[index].start_process(cluster.now_ms, &mut cluster.random);
-            }
-            let replica = &mut cluster.machines[index].process.as_mut().unwrap().replica;
-            let may_be_backup = replica.mark_possible_backup(BackupEvidence::LongDowntime);
-            assert_eq!(may_be_backup, index < reboot_count);
-        }
-        cluster.run_until_healthy().unwrap();
-        assert_eq!(
-            has_reported_loss(&cluster),
-            reboot_count == 2,
-            "reboot_count={reboot_count}"
-        );
-    }
-}
-
-#[test]
 fn copied_disks_that_reach_their_positions_begin_no_generation() {
     let mut cluster = Cluster::start_healthy();
     for machine in &mut cluster.machines {
         machine.kill_process(&mut cluster.random);
         machine.start_process(cluster.now_ms, &mut cluster.random);
         let process = machine.process.as_mut().unwrap();
-        assert!(
-            !process
-                .replica
-                .mark_possible_backup(BackupEvidence::CopiedFiles)
-        );
+        assert!(!process.replica.mark_copied_disk());
     }
     cluster.run_until_healthy().unwrap();
-    assert!(!has_reported_loss(&cluster));
+    assert_eq!(list_later_branches(&cluster), []);
 }
 
 #[test]

@@ -24,14 +24,14 @@ const DELAYS_MS: [RangeInclusive<u64>; 4] = [1..=2, 1..=2, 1..=20, 20..=80];
 
 /// An assumption of the protocol that a run breaks on purpose, to show that the checker notices.
 #[derive(Clone, Copy, PartialEq)]
-enum Defect {
+pub enum Defect {
     RecoveryWithOnePeer,
     ConcurrentDiskLosses,
     IneffectiveFsync,
 }
 
 #[derive(Clone, Copy)]
-enum Fault {
+pub enum Fault {
     Crash,
     Restart,
     RestartAll,
@@ -49,7 +49,7 @@ enum Fault {
 }
 
 /// Each run scales these weights at random, so that runs differ in kind as well as in order.
-const FAULT_WEIGHTS: [(Fault, u32); 12] = [
+pub const FAULT_WEIGHTS: [(Fault, u32); 12] = [
     (Fault::Crash, 1),
     (Fault::Restart, 3),
     (Fault::RestartAll, 1),
@@ -72,28 +72,36 @@ fn run_schedule(seed: u64, defect: Option<Defect>) -> Result<u64, Violation> {
         FAULT_WEIGHTS.map(|(fault, weight)| (fault, weight * cluster.random.random_range(0..3))),
     );
     weights.push((Fault::Heal, 8));
+    let mut has_lost_disk = false;
     for _ in 0..FAULT_COUNT {
         run_clients(&mut cluster, defect)?;
         let (fault, _) = weights
             .choose_weighted(&mut cluster.random, |(_, weight)| *weight)
             .unwrap();
+        has_lost_disk |= matches!(fault, Fault::LoseDisk);
         inject_fault(&mut cluster, *fault, defect);
     }
     let acknowledged_count = cluster.checker.get_acknowledged_index();
     check_liveness(&mut cluster)?;
+    let mut branches = (cluster.machines.iter())
+        .flat_map(|machine| &machine.process)
+        .flat_map(|process| &process.branches);
+    if !has_lost_disk && branches.any(|branch| branch.cause.has_lost_entries) {
+        return Err(Violation::FalseLoss);
+    }
     Ok(acknowledged_count)
 }
 
 /// Runs for a random time. It often stops early when a replica changes its phase, so that the next
 /// fault hits an election or a recovery in progress.
-fn run_clients(cluster: &mut Cluster, defect: Option<Defect>) -> Result<(), Violation> {
+pub fn run_clients(cluster: &mut Cluster, defect: Option<Defect>) -> Result<(), Violation> {
     let get_phases = |cluster: &Cluster| cluster.machines.each_ref().map(Machine::get_phase);
     let max_step_count = *[4, 40, 100].choose(&mut cluster.random).unwrap();
     let mut phases = get_phases(cluster);
     for machine in &mut cluster.machines {
         machine.backups.push(machine.files.clone());
         if let (Some(process), Some(Defect::RecoveryWithOnePeer)) = (&mut machine.process, defect) {
-            process.replica.force_recovery(0);
+            process.replica.force_recovery();
         }
     }
     for _ in 0..cluster.random.random_range(0..max_step_count) {
@@ -109,7 +117,7 @@ fn run_clients(cluster: &mut Cluster, defect: Option<Defect>) -> Result<(), Viol
     Ok(())
 }
 
-fn inject_fault(cluster: &mut Cluster, fault: Fault, defect: Option<Defect>) {
+pub fn inject_fault(cluster: &mut Cluster, fault: Fault, defect: Option<Defect>) {
     let leader = cluster
         .find_leader()
         .filter(|_| cluster.random.random_bool(0.3));
@@ -161,7 +169,7 @@ fn inject_fault(cluster: &mut Cluster, fault: Fault, defect: Option<Defect>) {
     }
 }
 
-fn stop_machine(machine: &mut Machine, random: &mut Random) {
+pub fn stop_machine(machine: &mut Machine, random: &mut Random) {
     match random.random() {
         true => machine.cut_power(random),
         false => machine.kill_process(random),
@@ -208,7 +216,7 @@ fn corrupt_byte(bytes: &mut [u8], random: &mut Random) {
 }
 
 /// Ends every fault except slow disks, slow links and message loss.
-fn heal_faults(cluster: &mut Cluster) {
+pub fn heal_faults(cluster: &mut Cluster) {
     cluster.network.is_cut = Default::default();
     for machine in &mut cluster.machines {
         (machine.is_paused, machine.is_disk_failing) = (false, false);
@@ -268,13 +276,19 @@ fn assert_defect_is_detected(defect: Defect) {
 }
 
 /// `LIVETIER_SIMULATION_SEEDS=START..END` selects other seeds.
-#[test]
-fn seeded_fault_schedules_lose_nothing_and_recover() {
-    let seeds = std::env::var("LIVETIER_SIMULATION_SEEDS").unwrap_or("0..2000".into());
+pub fn read_seeds(default_seeds: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var("LIVETIER_SIMULATION_SEEDS") else {
+        return default_seeds;
+    };
     let (start, end) = seeds
         .split_once("..")
         .expect("the seeds have the form START..END");
-    assert_schedules_pass(start.parse().unwrap()..end.parse().unwrap());
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn seeded_fault_schedules_lose_nothing_and_recover() {
+    assert_schedules_pass(read_seeds(0..2000));
 }
 
 #[test]

@@ -1,0 +1,173 @@
+//! Scripted restores and recoveries whose histories diverge.
+
+use livetier_consensus::{PeerConflict, Phase, RecoveryCause, ReplicaId};
+
+use crate::{
+    cluster::Cluster,
+    machine::Files,
+    recovery::{
+        assert_phase_persists, create_outdated_backups, force_recovery, has_reported_loss,
+        list_later_branches, restart_replica,
+    },
+};
+
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::start_healthy();
+    cluster.checker.allows_histories = true;
+    cluster
+}
+
+fn stop_machines(cluster: &mut Cluster) {
+    for machine in &mut cluster.machines {
+        machine.cut_power(&mut cluster.random);
+    }
+}
+
+/// Empties the second replica, forces a recovery without `absent`, and commits an entry.
+fn recover_without(cluster: &mut Cluster, absent: ReplicaId) {
+    stop_machines(cluster);
+    cluster.machines[1].files = Files::default();
+    for id in absent.peers() {
+        restart_replica(cluster, id.index(), false);
+        force_recovery(cluster, id.index());
+    }
+    cluster.measure_requests(&absent.peers()).unwrap();
+    cluster.run_for(100).unwrap();
+}
+
+fn get_last_branch_id(cluster: &Cluster, index: usize) -> u64 {
+    let process = cluster.machines[index].process.as_ref().unwrap();
+    process.branches.last().unwrap().id
+}
+
+fn discard_history(cluster: &mut Cluster, index: usize, kept: ReplicaId) -> bool {
+    let process = cluster.machines[index].process.as_mut().unwrap();
+    process.replica.discard_history(kept)
+}
+
+/// The first replica returns with a history of two recoveries, and so with higher terms than the
+/// others, whose only recovery came later.
+fn start_with_abandoned_history() -> Cluster {
+    let mut cluster = start_cluster();
+    recover_without(&mut cluster, ReplicaId::Third);
+    recover_without(&mut cluster, ReplicaId::Third);
+    recover_without(&mut cluster, ReplicaId::First);
+    cluster.start_processes();
+    assert_phase_persists(&mut cluster, 0, Phase::Diverged);
+    assert!(cluster.get_status(0).term > cluster.get_status(1).term);
+    cluster
+}
+
+#[test]
+fn abandoned_history_with_higher_terms_replaces_nothing() {
+    let mut cluster = start_with_abandoned_history();
+    let expected_id = get_last_branch_id(&cluster, 1);
+    cluster.measure_requests(&ReplicaId::First.peers()).unwrap();
+    let status = cluster.get_status(1);
+    assert_eq!(status.conflicts[0], Some(PeerConflict::Diverged));
+    assert!(status.is_excluded[0] && cluster.get_status(0).has_diverged());
+
+    assert!(!discard_history(&mut cluster, 2, ReplicaId::Second));
+    assert!(discard_history(&mut cluster, 0, ReplicaId::Second));
+    cluster.run_until_healthy().unwrap();
+    assert!((0..3).all(|index| get_last_branch_id(&cluster, index) == expected_id));
+}
+
+#[test]
+fn operator_can_keep_the_history_of_one_replica_against_two() {
+    let mut cluster = start_with_abandoned_history();
+    let kept_id = get_last_branch_id(&cluster, 0);
+    assert!((1..3).all(|index| discard_history(&mut cluster, index, ReplicaId::First)));
+    cluster.run_until_healthy().unwrap();
+    let [.., kept, last] = list_later_branches(&cluster) else {
+        panic!("no branch follows the kept one");
+    };
+    assert!(kept.id == kept_id && last.cause.has_lost_entries);
+}
+
+#[test]
+fn empty_replica_does_not_choose_between_two_histories() {
+    let mut cluster = start_with_abandoned_history();
+    restart_replica(&mut cluster, 1, true);
+    (0..2).for_each(|index| assert_phase_persists(&mut cluster, index, Phase::Diverged));
+    assert!(!discard_history(&mut cluster, 1, ReplicaId::Third));
+    assert!(discard_history(&mut cluster, 0, ReplicaId::Third));
+    cluster.run_until_healthy().unwrap();
+}
+
+#[test]
+fn later_backup_is_not_overwritten_by_a_branch_that_did_not_exclude_it() {
+    let mut cluster = start_cluster();
+    let backups = create_outdated_backups(&mut cluster, &ReplicaId::ALL);
+    let later_backup = cluster.machines[0].files.clone();
+    stop_machines(&mut cluster);
+    for (machine, backup) in cluster.machines.iter_mut().zip(backups) {
+        machine.files = backup;
+    }
+    cluster.start_processes();
+    cluster.run_until_healthy().unwrap();
+    cluster.machines[0].cut_power(&mut cluster.random);
+    cluster.machines[0].files = later_backup;
+    cluster.start_processes();
+    assert_phase_persists(&mut cluster, 0, Phase::Diverged);
+    cluster.measure_requests(&ReplicaId::First.peers()).unwrap();
+}
+
+#[test]
+fn two_backups_of_an_abandoned_branch_do_not_overwrite_the_current_replica() {
+    let mut cluster = start_cluster();
+    recover_without(&mut cluster, ReplicaId::Third);
+    let abandoned = [0, 1].map(|index| cluster.machines[index].files.clone());
+    recover_without(&mut cluster, ReplicaId::First);
+    let expected_id = get_last_branch_id(&cluster, 2);
+    for (machine, backup) in cluster.machines.iter_mut().zip(abandoned) {
+        machine.cut_power(&mut cluster.random);
+        machine.files = backup;
+    }
+    cluster.start_processes();
+    assert_phase_persists(&mut cluster, 2, Phase::Diverged);
+    assert_phase_persists(&mut cluster, 0, Phase::AwaitingPeers);
+    assert_eq!(get_last_branch_id(&cluster, 2), expected_id);
+}
+
+#[test]
+fn reboot_of_two_or_three_replicas_begins_one_branch_without_a_loss() {
+    for reboot_count in 0..=3 {
+        let mut cluster = Cluster::start_healthy();
+        for (index, machine) in cluster.machines.iter_mut().enumerate() {
+            match index < reboot_count {
+                true => machine.cut_power(&mut cluster.random),
+                false => machine.kill_process(&mut cluster.random),
+            }
+        }
+        cluster.start_processes();
+        cluster.run_until_healthy().unwrap();
+        let causes = Vec::from_iter(
+            list_later_branches(&cluster)
+                .iter()
+                .map(|branch| branch.cause),
+        );
+        let expected = vec![RecoveryCause::default(); usize::from(reboot_count >= 2)];
+        assert_eq!(causes, expected, "reboot_count={reboot_count}");
+    }
+}
+
+#[test]
+fn forced_recovery_reports_a_loss_only_if_a_position_shows_one() {
+    for is_survivor_lagging in [false, true] {
+        let mut cluster = start_cluster();
+        if is_survivor_lagging {
+            cluster.network.cut_replica(ReplicaId::First, true, true);
+        }
+        cluster.measure_requests(&ReplicaId::First.peers()).unwrap();
+        cluster.run_for(100).unwrap();
+        cluster.machines[2].cut_power(&mut cluster.random);
+        cluster.machines[1].kill_process(&mut cluster.random);
+        cluster.machines[1].files = Files::default();
+        cluster.machines[1].start_process(cluster.now_ms, &mut cluster.random);
+        cluster.network.is_cut = Default::default();
+        force_recovery(&mut cluster, 1);
+        cluster.measure_requests(&ReplicaId::Third.peers()).unwrap();
+        assert_eq!(has_reported_loss(&cluster), is_survivor_lagging);
+    }
+}
