@@ -208,7 +208,9 @@ impl Replica {
         // The reports of a validated replica are older than the peers' latest messages.
         let histories = self.identities.iter().flat_map(|peer| &peer.history);
         let newest = (histories.filter(|peer| self.has_report(peer.replica)))
-            .fold(self.get_newest_entry(), |newest, peer| newest.max(peer.last));
+            .fold(self.get_newest_entry(), |newest, peer| {
+                newest.max(peer.last)
+            });
         let is_replaced = |log: &LogSummary| log.is_copy || self.has_lost_entries(log);
         self.iter_logs().any(|log| log.lost_commit > Some(newest))
             || (self.iter_logs().any(|log| log.is_copy)

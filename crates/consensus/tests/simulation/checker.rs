@@ -35,7 +35,7 @@ pub struct Checker {
     /// Several disks are restored at once, so there is a tree of histories instead of one.
     pub allows_histories: bool,
     /// By branch and index. An origin builds its URIs from these two.
-    states_by_position: HashMap<(Option<u64>, u64), u64>,
+    states_by_position: HashMap<(u64, u64), u64>,
     /// The index and the previous state of each applied state.
     parents: HashMap<u64, (u64, u64)>,
     /// The states after acknowledged payloads that some disk must keep.
@@ -87,17 +87,22 @@ impl Checker {
         }
     }
 
-    /// `branches` are those of the entries up to `index`.
-    pub fn check_state(
+    /// Checks an entry that a leader of its own branch has committed. A later branch also commits
+    /// what a backup held uncommitted, which the lost history may have replaced.
+    pub fn check_position(
         &mut self,
-        branches: &[Branch],
+        branch: &Branch,
         index: u64,
         state: u64,
     ) -> Result<(), Violation> {
-        let position = (branches.last().map(|branch| branch.id), index);
-        if *self.states_by_position.entry(position).or_insert(state) != state {
-            return Err(Violation::Divergence { index });
-        }
+        let expected = self.states_by_position.entry((branch.id, index));
+        let is_equal = *expected.or_insert(state) == state;
+        is_equal
+            .then_some(())
+            .ok_or(Violation::Divergence { index })
+    }
+
+    pub fn check_state(&mut self, index: u64, state: u64) -> Result<(), Violation> {
         if self.allows_histories || self.is_lost(state) {
             return Ok(());
         }

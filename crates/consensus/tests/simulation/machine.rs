@@ -177,7 +177,7 @@ impl Machine {
             {
                 process.state = decode_state(&snapshot);
                 process.branches = snapshot.branches;
-                checker.check_state(&process.branches, snapshot.last.index, process.state)?;
+                checker.check_state(snapshot.last.index, process.state)?;
             }
         }
         self.files.commit = process.replica.get_status().applied;
@@ -237,7 +237,14 @@ impl Process {
             self.state = apply_entry(previous, entry_id, &entry);
             self.branches.extend(entry.branch.as_deref());
             checker.record_entry(entry_id.index, &entry, previous, self.state);
-            checker.check_state(&self.branches, entry_id.index, self.state)?;
+            if entry_id.term >> 32 == self.replica.get_status().term >> 32 {
+                let branch = self
+                    .branches
+                    .last()
+                    .expect("the first entry begins a branch");
+                checker.check_position(branch, entry_id.index, self.state)?;
+            }
+            checker.check_state(entry_id.index, self.state)?;
             self.proposal
                 .take_if(|(proposed, _)| *proposed == entry.payload);
         }
