@@ -8,7 +8,10 @@
 use std::{collections::HashSet, panic::catch_unwind};
 
 use livetier_consensus::{PeerConflict, Phase, ReplicaId};
-use rand::{RngExt, seq::IndexedRandom};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 use crate::{
     checker::Violation,
@@ -154,16 +157,20 @@ fn resolve_outage(cluster: &mut Cluster, coverage: &mut Coverage) -> Result<(), 
     let has_diverged =
         |id: &ReplicaId| (statuses[id.index()].conflicts).contains(&Some(PeerConflict::Diverged));
     if ReplicaId::ALL.iter().any(has_diverged) {
-        // The kept replica has the newest entry of its history, or else the others keep theirs.
-        let kept = *ReplicaId::ALL.choose(&mut cluster.random).unwrap();
-        let mut remaining = vec![kept];
-        for id in kept.peers() {
-            let process = cluster.machines[id.index()].process.as_mut().unwrap();
-            match process.replica.discard_history(kept) {
-                true => coverage.discard_count += 1,
-                false => remaining.push(id),
+        let mut ids = ReplicaId::ALL;
+        ids.shuffle(&mut cluster.random);
+        // The command refuses to keep a replica from which none has diverged.
+        let mut remaining = Vec::from(ids);
+        for kept in ids {
+            remaining.retain(|id| {
+                let process = cluster.machines[id.index()].process.as_mut().unwrap();
+                !process.replica.discard_history(kept)
+            });
+            if remaining.len() < ids.len() {
+                break;
             }
         }
+        coverage.discard_count += ids.len() - remaining.len();
         cluster.run_for(SETTLING_TIME_MS)?;
         retain_entries_of(cluster, &remaining);
     } else if statuses
