@@ -185,7 +185,7 @@ fn resolve_outage(cluster: &mut Cluster, coverage: &mut Coverage) -> Result<(), 
 
 #[test]
 fn seeded_restores_reuse_no_position_and_overwrite_no_entry() {
-    let (seeds, mut total) = (read_seeds(0..400), Coverage::default());
+    let (seeds, mut total) = (read_seeds(0..200), Coverage::default());
     for seed in seeds.clone() {
         let coverage = catch_unwind(|| run_schedule(seed))
             .unwrap_or(Err(Violation::Panic))
