@@ -1,4 +1,4 @@
-//! Data directories that release 0.1.0 wrote. `stored_formats/generate.sh` describes their content.
+//! Data directories that releases 0.1.0 and 0.2.0 wrote. `stored_formats/generate.sh` describes their content.
 
 use std::{fs, mem::replace, path::Path, time::Duration};
 
@@ -11,14 +11,14 @@ use crate::{
     playback::{Rendition, fetch_playlist, list_rendition_urls},
 };
 
-const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored_formats/0.1.0");
+const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored_formats");
 const ORIGINS: [&str; 3] = ["origin-1", "origin-2", "origin-3"];
 
 /// Gives the origins and the nodes `names` their saved data. The other nodes have none.
-fn create_with_saved_data(names: &[&str]) -> Fixture {
+fn create_with_saved_data(release: &str, names: &[&str]) -> Fixture {
     let fixture = Fixture::create(|_| {});
     for name in ORIGINS.iter().chain(names) {
-        let source = Path::new(DIRECTORY).join(name);
+        let source = Path::new(DIRECTORY).join(release).join(name);
         copy_directory(&source, &fixture.node(name).data_dir).unwrap();
     }
     fixture
@@ -56,22 +56,32 @@ fn assert_media(renditions: &[Rendition]) {
     }
 }
 
-/// The log holds commands, not their results. So a changed rule of the sequencer fails this test.
 #[tokio::test]
-async fn origins_replay_the_same_timeline_and_hold_every_part() {
-    let fixture = create_with_saved_data(&[]);
+async fn origins_replay_the_timeline_of_0_1_0() {
+    assert_replayed_timeline("0.1.0", &ORIGINS).await;
+}
+
+/// The three logs end at different entries, and the longest has entries that were not committed.
+#[tokio::test]
+async fn origins_replay_the_timeline_of_0_2_0() {
+    assert_replayed_timeline("0.2.0", &ORIGINS[..2]).await;
+}
+
+/// `complete_origins` have stored every part.
+async fn assert_replayed_timeline(release: &str, complete_origins: &[&str]) {
+    let fixture = create_with_saved_data(release, &[]);
     fixture.start_all(TEST_TIMEOUT).await.unwrap();
     assert_media(&fixture.download_stream("final").await);
     let urls = list_rendition_urls(fixture.client(), fixture.build_dvr_url("final")).await;
     for (track, url) in urls.into_iter().enumerate() {
-        let expected = fs::read_to_string(format!("{DIRECTORY}/v{track}.m3u8")).unwrap();
+        let expected = fs::read_to_string(format!("{DIRECTORY}/{release}/v{track}.m3u8")).unwrap();
         let playlist = fetch_playlist(fixture.client(), &url, "#EXT-X-ENDLIST").await;
         assert_eq!(
             list_timeline_lines(&playlist),
             list_timeline_lines(&expected)
         );
     }
-    for name in ORIGINS {
+    for name in complete_origins {
         let series = "livetier_origin_repaired_parts_total";
         assert_eq!(fixture.sum_metric(name, series).await, 0.0, "{name}");
         // Release 0.1.0 does not start beside a part file of another version, whatever its log.
@@ -83,7 +93,7 @@ async fn origins_replay_the_same_timeline_and_hold_every_part() {
 
 #[tokio::test]
 async fn shield_serves_stored_parts_that_no_origin_has() {
-    let fixture = create_with_saved_data(&["shield-1"]);
+    let fixture = create_with_saved_data("0.2.0", &["shield-1"]);
     for name in ORIGINS {
         fs::remove_dir_all(fixture.node(name).data_dir.join("parts")).unwrap();
     }
@@ -92,8 +102,17 @@ async fn shield_serves_stored_parts_that_no_origin_has() {
 }
 
 #[tokio::test]
-async fn gateway_publishes_its_spool_without_a_discontinuity() {
-    let fixture = create_with_saved_data(&[GATEWAY]);
+async fn gateway_publishes_its_spool_of_0_1_0() {
+    assert_published_spool("0.1.0").await;
+}
+
+#[tokio::test]
+async fn gateway_publishes_its_spool_of_0_2_0() {
+    assert_published_spool("0.2.0").await;
+}
+
+async fn assert_published_spool(release: &str) {
+    let fixture = create_with_saved_data(release, &[GATEWAY]);
     fixture.start_all(TEST_TIMEOUT).await.unwrap();
     let rendition = fixture.finish_stream("spooled").await.remove(0);
     assert!(rendition.list_discontinuities().is_empty());
