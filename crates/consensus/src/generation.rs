@@ -44,12 +44,6 @@ impl RecoveryCause {
     }
 }
 
-/// Whether two consecutive entries with these terms are in different generations. In a log of format
-/// version 2, which has no branches, that meant that committed entries might be lost.
-pub fn follows_data_loss(previous_term: u64, term: u64) -> bool {
-    get_generation(term) != get_generation(previous_term)
-}
-
 pub(crate) fn get_generation(term: u64) -> u32 {
     (term >> GENERATION_SHIFT) as u32
 }

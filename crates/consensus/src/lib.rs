@@ -26,7 +26,7 @@ mod replica;
 
 pub use disk::Disk;
 pub use format::Snapshot;
-pub use generation::{RecoveryCause, follows_data_loss};
+pub use generation::RecoveryCause;
 pub use history::Branch;
 pub use log::{Entry, LogId};
 pub use message::{Envelope, ReplicaId};

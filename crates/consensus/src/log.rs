@@ -25,7 +25,7 @@ pub struct Entry {
     /// Empty in the entry with which a leader begins its term.
     pub payload: Bytes,
     /// Present in the first entry of a generation.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub branch: Option<Box<Branch>>,
 }
 

@@ -15,6 +15,7 @@ pub struct DiskPosition {
     /// The identifier of the branch of `last`.
     pub(crate) branch_id: Option<u64>,
     /// The last entry that the replica knew to be committed.
+    #[serde(default)]
     pub(crate) committed: LogId,
     /// The latest known lineage of each replica, by [`crate::ReplicaId::index`]. If the replica's
     /// own is the default, it may have confirmed more than this position.

@@ -14,6 +14,7 @@ pub enum Refusal {
     RangeNotSatisfiable,
     Stale,
     HoldTimeout,
+    CancelledName,
     UpstreamUnavailable,
     Overloaded,
 }
@@ -51,6 +52,10 @@ impl Refusal {
             Self::HoldTimeout => (
                 unavailable,
                 "the requested media did not arrive within three target durations\n",
+            ),
+            Self::CancelledName => (
+                unavailable,
+                "the origins have restarted, and this file has another name; reload the playlist\n",
             ),
             Self::UpstreamUnavailable => (
                 unavailable,

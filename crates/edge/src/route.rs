@@ -169,7 +169,8 @@ fn split_component(path: &str) -> Option<(&str, &str)> {
 
 #[cfg(test)]
 mod tests {
-    use livetier_manifest::{MediaFile, format_part_path};
+    use livetier_manifest::{MediaFile, MediaName};
+    use livetier_timeline::{Incarnation};
     use proptest::prelude::*;
 
     use super::*;
@@ -206,9 +207,9 @@ mod tests {
         #![proptest_config(crate::create_proptest_config())]
 
         #[test]
-        fn part_path_round_trips(stream_name in "[a-z._-]{1,20}", track_name in "[a-z0-9]{1,20}", epoch: u64, index: u64) {
-            let path = format!("/t/secret{}", format_part_path(&stream_name, Epoch(epoch), &track_name, index));
-            let file = TrackFile::Media(MediaFile::Part(index));
+        fn part_path_round_trips(stream_name in "[a-z._-]{1,20}", track_name in "[a-z0-9]{1,20}", epoch: u64, incarnation: Option<u64>, index: u64) {
+            let file = TrackFile::Media(MediaName { incarnation: incarnation.map(Incarnation), file: MediaFile::Part(index) });
+            let path = format!("/t/secret/live/{stream_name}/{}/{track_name}/{file}", Epoch(epoch));
             let resource = Resource::Track { epoch: Epoch(epoch), track_name: track_name.as_bytes(), file };
             prop_assert_eq!(Route::parse(&path), Some(Route { token: Some("secret"), stream_name: &stream_name, resource }));
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use livetier_timeline::{
-    Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, SupersededTrack, Track,
+    Epoch, Incarnations, Position, Segment, SegmentHeader, Stream, StreamDefinition, SupersededTrack, Track,
     TrackId, TrackKind,
 };
 use parking_lot::Mutex;
@@ -52,6 +52,7 @@ pub struct TrackListing {
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].
     pub(crate) period_starts: Arc<[SegmentHeader]>,
+    pub incarnations: Incarnations,
 }
 
 /// Old segments. The rewind window starts within the first block.
@@ -211,6 +212,7 @@ impl TrackListing {
             };
         }
         self.part_end = part_end;
+        self.incarnations = track.incarnations().clone();
         let next_msn = self.next_position().map_or(0, |position| position.msn);
         let next_msn = next_msn.max(track.first_listed_msn().unwrap_or(0));
         let offset = track

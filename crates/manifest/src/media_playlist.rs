@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use livetier_timeline::{InitId, SegmentHeader, StreamDefinition, TrackId};
 
 use crate::{
-    Date, Document, MediaFile, Span, StreamListing, TrackFile, TrackListing,
+    Date, Document, MediaFile, MediaName, Span, StreamListing, TrackFile, TrackListing,
     document::Fragment,
     extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
@@ -82,7 +82,7 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
         return text.push_str("#EXT-X-ENDLIST\n");
     }
     let listing = &stream.tracks[usize::from(track)];
-    let hint = MediaFile::Part(listing.part_end());
+    let hint = MediaName::for_part(&listing.incarnations, listing.part_end());
     append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"");
     if let Some(duration_us) = predict_hint_duration_us(listing, &stream.definition) {
         append!(text, ",DURATION={}", Seconds(duration_us));
@@ -201,7 +201,7 @@ impl SegmentWriter<'_> {
             append!(
                 text,
                 "#EXTINF:{duration},\n{}\n",
-                MediaFile::Segment(header.msn)
+                MediaName::for_segment(&self.listing.incarnations, header.msn)
             );
         }
     }
@@ -223,7 +223,7 @@ impl SegmentWriter<'_> {
                 text,
                 "#EXT-X-PART:DURATION={},URI=\"{}\"{}\n",
                 Seconds(part.duration_us.into()),
-                MediaFile::Part(index),
+                MediaName::for_part(&self.listing.incarnations, index),
                 if part.independent {
                     ",INDEPENDENT=YES"
                 } else {

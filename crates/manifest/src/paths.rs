@@ -2,22 +2,46 @@
 
 use std::fmt;
 
-use livetier_timeline::{Epoch, InitId};
+use livetier_timeline::{Incarnation, IncarnationEnd, Incarnations, InitId, Stream, TrackId};
 
 use crate::Span;
 
 /// Returns the playback path of a part, which is the same on every edge.
-pub fn format_part_path(stream_name: &str, epoch: Epoch, track_name: &str, index: u64) -> String {
-    let file = MediaFile::Part(index);
-    format!("/live/{stream_name}/{epoch}/{track_name}/{file}")
+pub fn format_part_path(stream: &Stream, track: TrackId, index: u64) -> String {
+    let (name, epoch, track) = (&stream.name, stream.epoch, usize::from(track));
+    let file = MediaName::for_part(stream.tracks[track].incarnations(), index);
+    let track_name = &stream.definition.tracks[track].name;
+    format!("/live/{name}/{epoch}/{track_name}/{file}")
 }
 
 /// Any file of a track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrackFile {
     Playlist(Span),
-    Media(MediaFile),
+    Media(MediaName),
 }
+
+/// The name of a media file, which has one body for all time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct MediaName {
+    /// Absent for an initialization section, which is named by its content.
+    pub incarnation: Option<Incarnation>,
+    pub file: MediaFile,
+}
+
+/// The result of [`MediaName::check_incarnation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NameStatus {
+    /// It names the track's file with that number, which may not exist yet.
+    Valid,
+    /// A later incarnation began before the file was complete, and has it under another name.
+    Cancelled,
+    /// The track does not have the name's incarnation.
+    Unknown,
+}
+
+/// Formats what precedes the name of a part or a segment in an incarnation.
+pub(crate) struct NamePrefix(pub Option<Incarnation>);
 
 /// An immutable file of a track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,11 +53,50 @@ pub enum MediaFile {
     Init(InitId),
 }
 
+impl MediaName {
+    /// Returns the name under which the part with `index` is published.
+    pub fn for_part(incarnations: &Incarnations, index: u64) -> Self {
+        Self {
+            incarnation: incarnations.find_for_part(index),
+            file: MediaFile::Part(index),
+        }
+    }
+
+    /// Returns the name under which segment `msn` is published.
+    pub fn for_segment(incarnations: &Incarnations, msn: u64) -> Self {
+        Self {
+            incarnation: incarnations.find_for_segment(msn),
+            file: MediaFile::Segment(msn),
+        }
+    }
+
+    /// Returns what this name means in a track with `incarnations`.
+    #[inline]
+    pub fn check_incarnation(self, incarnations: &Incarnations) -> NameStatus {
+        match (incarnations.find_end(self.incarnation), self.file) {
+            (IncarnationEnd::Unknown, _) => NameStatus::Unknown,
+            (IncarnationEnd::Before(next), MediaFile::Part(index)) if index >= next.part_index => {
+                NameStatus::Cancelled
+            }
+            (IncarnationEnd::Before(next), MediaFile::Segment(msn)) if msn >= next.msn => {
+                NameStatus::Cancelled
+            }
+            _ => NameStatus::Valid,
+        }
+    }
+}
+
 impl TrackFile {
     /// Parses the last component of a path.
     #[inline]
     pub fn parse(name: &[u8]) -> Option<Self> {
-        let media = match name {
+        let (incarnation, name) = match name.split_at_checked(16) {
+            Some((digits, [b'-', rest @ ..])) if matches!(rest, [b'p' | b's', ..]) => {
+                (Some(Incarnation(parse_identifier(digits)?)), rest)
+            }
+            _ => (None, name),
+        };
+        let file = match name {
             b"live.m3u8" => return Some(Self::Playlist(Span::From(0))),
             b"dvr.m3u8" => return Some(Self::Playlist(Span::Dvr)),
             [b'l', b'i', b'v', b'e', b'-', rest @ ..] => {
@@ -47,7 +110,7 @@ impl TrackFile {
             }
             _ => return None,
         };
-        Some(Self::Media(media))
+        Some(Self::Media(MediaName { incarnation, file }))
     }
 }
 
@@ -57,8 +120,20 @@ impl fmt::Display for TrackFile {
             Self::Playlist(Span::From(0)) => formatter.write_str("live.m3u8"),
             Self::Playlist(Span::From(msn)) => write!(formatter, "live-{msn}.m3u8"),
             Self::Playlist(Span::Dvr) => formatter.write_str("dvr.m3u8"),
-            Self::Media(file) => file.fmt(formatter),
+            Self::Media(name) => name.fmt(formatter),
         }
+    }
+}
+
+impl fmt::Display for MediaName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", NamePrefix(self.incarnation), self.file)
+    }
+}
+
+impl fmt::Display for NamePrefix {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.map_or(Ok(()), |id| write!(formatter, "{id}-"))
     }
 }
 
@@ -84,7 +159,7 @@ pub fn parse_decimal(digits: &[u8]) -> Option<u64> {
     })
 }
 
-/// Parses an [`Epoch`] or an [`InitId`]: exactly 16 hexadecimal digits.
+/// Parses an epoch, an [`Incarnation`] or an [`InitId`]: exactly 16 hexadecimal digits.
 #[inline]
 pub fn parse_identifier(digits: &[u8]) -> Option<u64> {
     let digits: &[u8; 16] = digits.try_into().ok()?;

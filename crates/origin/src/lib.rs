@@ -24,7 +24,7 @@ use encoders::EncoderMonitor;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
 pub use ingest::FORCE_RECOVERY_PATH;
-use livetier_consensus::{BackupEvidence, Disk};
+use livetier_consensus::Disk;
 use livetier_node::{HttpServer, Listener, NodeContext, ServerLimits};
 use livetier_store::{Options, Store};
 use livetier_timeline::Checksum;
@@ -32,7 +32,7 @@ use log::{Driver, PositionFile, ReplicatedLog};
 use metrics::Metrics;
 use parts::{LocalParts, RepairQueue};
 use peers::Peers;
-pub use status::{is_awaiting_peers, needs_forced_recovery};
+pub use status::{has_diverged, is_awaiting_peers, needs_forced_recovery};
 use tokio::{net::TcpListener, sync::oneshot, task::JoinSet};
 
 /// Also the read buffer of each HTTP/1.1 connection, which is outside the budget for bodies.
@@ -48,13 +48,10 @@ pub async fn run(context: NodeContext) -> Result<()> {
         tokio::task::spawn_blocking(|| Origin::open(context, host, Options::default()))
             .await?
             .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
-    match log::detect_restore(&data_dir, origin.host.get_unix_time_s()) {
-        Ok(None) => {}
-        Ok(Some(evidence)) => driver.mark_possible_backup(evidence),
-        Err(error) => {
-            tracing::warn!(%error, "cannot read the stamp of data_dir");
-            driver.mark_possible_backup(BackupEvidence::CopiedFiles);
-        }
+    let is_copy = log::is_copied_directory(&data_dir)
+        .inspect_err(|error| tracing::warn!(%error, "cannot read the stamp of data_dir"));
+    if is_copy.unwrap_or(true) {
+        driver.mark_copied_disk();
     }
     // With a copy of its earlier log, release 0.1.0 would give new parts the URIs of this one's.
     let write_marker = |origin: &Origin| origin.parts.store.write_upgrade_marker();

@@ -129,7 +129,7 @@ impl Source for OriginSource {
         .ok_or(ProbeError::NoLeader)
     }
 
-    fn report_lost_records(&self, applied: AppliedPrefix) -> Result<(), ProbeError> {
+    fn report_lost_records(&self, cluster: ClusterId, applied: AppliedPrefix) -> Result<(), ProbeError> {
         tracing::warn!(
             sequence = applied.cursor.sequence,
             "a cache has records that the origins have lost, so each live stream gets a new epoch"
@@ -138,7 +138,7 @@ impl Source for OriginSource {
         self.main_runtime.spawn(async move {
             let renewal = origin
                 .log
-                .commit_operation(Operation::RenewTimeline(applied.cursor.cluster));
+                .commit_operation(Operation::RenewTimeline(cluster));
             origin.log.run_with_quorum_timeout(renewal).await
         });
         Err(ProbeError::LostRecords)

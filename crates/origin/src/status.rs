@@ -25,6 +25,11 @@ pub fn is_awaiting_peers(status: &ReplicationStatus) -> bool {
     status.state == format_phase(Phase::AwaitingPeers)
 }
 
+/// Whether the origin that reported `status` reaches only peers with another history.
+pub fn has_diverged(status: &ReplicationStatus) -> bool {
+    status.state == format_phase(Phase::Diverged)
+}
+
 pub(crate) fn register_reports(origin: &Arc<Origin>) {
     let source = origin.clone();
     origin
@@ -98,6 +103,7 @@ fn format_phase(phase: Phase) -> &'static str {
     match phase {
         Phase::AwaitingPeers => "awaiting_peers",
         Phase::MajorityLost => "majority_lost",
+        Phase::Diverged => "diverged",
         Phase::CatchingUp => "catching_up",
         Phase::Follower => "follower",
         Phase::Candidate => "candidate",
@@ -112,6 +118,9 @@ fn list_warnings(origin: &Origin, status: &ReplicaStatus) -> Vec<String> {
         warnings.push(match status.conflicts[id.index()] {
             Some(PeerConflict::OtherCluster) => format!(
                 "The data_dir of {name} belongs to another cluster. Empty the one that is wrong."
+            ),
+            Some(PeerConflict::Diverged) => format!(
+                "The history of {name} has diverged from that of another origin. Choose one with `livetier recover --keep ORIGIN`."
             ),
             Some(PeerConflict::DuplicateProcess) => format!(
                 "A second process claims to be {name}, and is ignored. Stop it on the replaced machine."
@@ -133,7 +142,7 @@ fn list_warnings(origin: &Origin, status: &ReplicaStatus) -> Vec<String> {
         _ => {}
     }
     if status.is_fenced {
-        warnings.push("A forced recovery left this origin out. It is replacing its log.".into());
+        warnings.push("A recovery has abandoned this origin's history. It is replacing its log.".into());
     }
     if !can_write_log(status) {
         warnings.push("The replicated log cannot be written.".into());

@@ -130,6 +130,7 @@ impl Relay {
             epoch,
             track,
             before_msn,
+            ..
         } = request;
         loop {
             let changed = self.history_changes.notified();

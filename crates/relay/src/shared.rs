@@ -23,7 +23,8 @@ pub struct Shared {
     pub(crate) timeline: RwLock<Option<(ClusterId, Timeline)>>,
     /// The last part that a record has added. It is written under the lock of `timeline`.
     pub(crate) newest_key: Mutex<Option<PartKey>>,
-    lost_prefix: Mutex<Option<AppliedPrefix>>,
+    /// With the cluster that lacks it.
+    lost_prefix: Mutex<Option<(ClusterId, AppliedPrefix)>>,
     pub(crate) backlog: Backlog,
     pub(crate) cache: Mutex<Cache>,
     pub(crate) metrics: Metrics,
@@ -65,9 +66,9 @@ impl Shared {
             .map(|(cluster, timeline)| read(*cluster, timeline))
     }
 
-    /// Has this node's probes tell the origins of `applied`, which a caller has and they lack.
-    pub fn report_lost_records(&self, applied: AppliedPrefix) {
-        *self.lost_prefix.lock() = Some(applied);
+    /// Has this node's probes tell the origins of `applied`, which a caller has and `cluster` lacks.
+    pub fn report_lost_records(&self, cluster: ClusterId, applied: AppliedPrefix) {
+        *self.lost_prefix.lock() = Some((cluster, applied));
     }
 
     /// Returns the value of [`livetier_wire::Probe::applied`].
@@ -80,7 +81,7 @@ impl Shared {
             };
             let sequence = timeline.sequence();
             lost_prefix
-                .filter(|prefix| prefix.cursor.cluster == cluster)
+                .and_then(|(lacking, prefix)| (lacking == cluster).then_some(prefix))
                 .unwrap_or(AppliedPrefix {
                     cursor: Cursor { cluster, sequence },
                     newest_part: self.newest_key.lock().and_then(find_checksum),

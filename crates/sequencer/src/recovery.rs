@@ -1,6 +1,6 @@
-//! Keeps URIs from being reused after the origins have lost committed records.
+//! Keeps URIs from being reused after the origins have, or may have, lost committed records.
 
-use livetier_timeline::Checksum;
+use livetier_timeline::{Checksum, Incarnation};
 
 use crate::Sequencer;
 
@@ -11,12 +11,24 @@ pub fn derive_identifier(value: u64, seed: u64) -> u64 {
 }
 
 impl Sequencer {
+    /// Gives the later media of each stream new URIs, and keeps its playlist URLs. After a forced
+    /// recovery a loss is likely, so the requests that were sent before it become stale too.
+    ///
+    /// No record describes this change, so the caller must make all followers load a new tail.
+    pub fn begin_incarnation(&mut self, id: Incarnation, previous_cluster: u64, is_forced: bool) {
+        if is_forced {
+            self.names.begin_generation();
+        }
+        self.timeline.begin_incarnation(id, previous_cluster);
+    }
+
     /// Continues each stream that has not ended under a new epoch. The previous epoch remains as
     /// a superseded stream for one window, so that the URIs of its intact parts stay valid.
     ///
     /// No record describes this change, so the caller must make all followers load a new tail.
     pub fn renew_epochs(&mut self, seed: u64) {
         self.names.begin_generation();
+        self.timeline.clear_forks();
         let live_streams = self.timeline.streams().filter(|stream| !stream.ended);
         for previous in Vec::from_iter(live_streams.map(|stream| stream.epoch)) {
             let epoch = self.find_unused_epoch(derive_identifier(previous.0, seed));

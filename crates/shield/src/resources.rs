@@ -432,6 +432,7 @@ mod tests {
             index: 0,
         };
         let request = FetchRequest {
+        cluster: None,
             key,
             offset: 0,
             priority: Priority::Rewind,

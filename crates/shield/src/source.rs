@@ -308,8 +308,8 @@ impl Source for Shield {
         commit
     }
 
-    fn report_lost_records(&self, applied: AppliedPrefix) -> Result<(), ProbeError> {
-        self.relay.report_lost_records(applied);
+    fn report_lost_records(&self, cluster: ClusterId, applied: AppliedPrefix) -> Result<(), ProbeError> {
+        self.relay.report_lost_records(cluster, applied);
         Err(ProbeError::LostRecords)
     }
 

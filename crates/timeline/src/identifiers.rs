@@ -33,6 +33,11 @@ define_hexadecimal_identifier! {
 }
 
 define_hexadecimal_identifier! {
+    /// A random number chosen whenever the origins may have lost records: see [`crate::Incarnations`].
+    Incarnation
+}
+
+define_hexadecimal_identifier! {
     /// Identifies an initialization section by its content.
     InitId
 }

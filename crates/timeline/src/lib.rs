@@ -6,6 +6,7 @@
 
 mod definition;
 mod identifiers;
+mod incarnations;
 mod paged_deque;
 mod record;
 mod signalling;
@@ -17,12 +18,13 @@ pub use definition::{
     DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, SupersededTrack,
     TrackDefinition, TrackKind, validate_name,
 };
-pub use identifiers::{Checksum, ChecksumHasher, Epoch, InitId, PartKey, Position, TrackId};
+pub use identifiers::{Checksum, ChecksumHasher, Epoch, Incarnation, InitId, PartKey, Position, TrackId};
+pub use incarnations::{IncarnationEnd, IncarnationStart, Incarnations};
 pub use paged_deque::PagedDeque;
 pub use record::{Part, Record, SegmentHeader, TrackChange};
 pub use signalling::{CaptionService, Role, VideoRange};
 pub use steering::{SHARE_TOTAL, SteeringPolicy, SteeringUpdate};
-pub use timeline::{ApplyError, Stream, Timeline};
+pub use timeline::{ApplyError, Fork, Stream, Timeline};
 pub use track::{PartLookup, Segment, Track};
 
 /// The largest part that an origin accepts.

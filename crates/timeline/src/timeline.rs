@@ -5,9 +5,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Part, PartKey, PartLookup, Record, SteeringPolicy, StreamDefinition, SupersededTrack,
+    Epoch, Incarnation, Incarnations, Part, PartKey, PartLookup, Record, SteeringPolicy, StreamDefinition, SupersededTrack,
     Track, TrackChange, TrackId, TrackKind, track::infer_decode_time,
 };
+
+/// A cache that was offline for more incarnations is checked by its newest part alone.
+const MAX_FORK_COUNT: usize = 16;
 
 /// All streams and the steering policy, as of one sequence.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +19,15 @@ pub struct Timeline {
     pub(crate) streams: BTreeMap<Epoch, Stream>,
     pub(crate) epochs: BTreeMap<Arc<str>, Epoch>,
     pub(crate) steering: SteeringPolicy,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) forks: Vec<Fork>,
+}
+
+/// Where the records of an earlier cluster identifier end in this timeline. Any later ones are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fork {
+    pub cluster: u64,
+    pub sequence: u64,
 }
 
 /// One stream.
@@ -77,16 +89,43 @@ impl Timeline {
         self.epochs.get(&stream.name) != Some(&stream.epoch)
     }
 
+    /// The latest forks since the epochs were renewed, oldest first.
+    pub fn forks(&self) -> &[Fork] {
+        &self.forks
+    }
+
+    /// Puts `id` in the names of all later parts and of the open segments. `previous_cluster` has
+    /// numbered the records so far.
+    pub fn begin_incarnation(&mut self, id: Incarnation, previous_cluster: u64) {
+        self.forks.push(Fork {
+            cluster: previous_cluster,
+            sequence: self.sequence,
+        });
+        self.forks.drain(..self.forks.len().saturating_sub(MAX_FORK_COUNT));
+        let live_streams = self.streams.values_mut().filter(|stream| !stream.ended);
+        for track in live_streams.flat_map(|stream| &mut stream.tracks) {
+            track.begin_incarnation(id);
+        }
+    }
+
+    /// Forgets the forks, after new epochs have accounted for the records that they lost.
+    pub fn clear_forks(&mut self) {
+        self.forks.clear();
+    }
+
     /// Copies stream `previous` to the unused `epoch`, which takes its name. `previous` ends, but
     /// its open segments stay open, because lost records may have added parts to them.
     pub fn renew_epoch(&mut self, previous: Epoch, epoch: Epoch) {
         let Some(superseded) = self.streams.get_mut(&previous) else {
             return;
         };
-        let stream = Stream {
+        let mut stream = Stream {
             epoch,
             ..superseded.clone()
         };
+        for track in &mut stream.tracks {
+            track.incarnations = Incarnations::default();
+        }
         superseded.ended = true;
         self.epochs.insert(stream.name.clone(), epoch);
         self.streams.insert(epoch, stream);
@@ -169,9 +208,13 @@ impl Timeline {
                     .streams
                     .get_mut(epoch)
                     .ok_or(ApplyError::UnknownTarget(*epoch))?;
-                stream
-                    .tracks
-                    .resize_with(definition.tracks.len(), Track::default);
+                let added_track = Track {
+                    incarnations: (stream.tracks.first())
+                        .map(|track| track.incarnations.for_added_track())
+                        .unwrap_or_default(),
+                    ..Track::default()
+                };
+                stream.tracks.resize(definition.tracks.len(), added_track);
                 stream.definition = definition.clone();
                 stream.superseded_tracks = superseded_tracks.clone();
             }
@@ -191,6 +234,7 @@ impl Timeline {
                 .collect(),
             epochs: self.epochs.clone(),
             steering: self.steering.clone(),
+            forks: self.forks.clone(),
         }
     }
 }

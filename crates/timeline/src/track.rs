@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApplyError, InitId, PagedDeque, Part, Position, SegmentHeader, TrackChange};
+use crate::{ApplyError, Incarnation, IncarnationStart, Incarnations, InitId, PagedDeque, Part, Position, SegmentHeader, TrackChange};
 
 /// Whether a run of media begins a DASH period depends on the two runs before it, and that period
 /// can last through the gaps after it. So this many expired runs of the same discontinuity are kept.
@@ -28,6 +28,8 @@ pub struct Track {
     pub(crate) segments: PagedDeque<Segment>,
     pub(crate) inits: BTreeMap<InitId, InitSection>,
     pub(crate) period_starts: Vec<SegmentHeader>,
+    #[serde(default, skip_serializing_if = "Incarnations::is_empty")]
+    pub(crate) incarnations: Incarnations,
 }
 
 /// One segment, complete or growing.
@@ -131,6 +133,11 @@ impl Track {
     /// of the video segment with its first number.
     pub fn period_starts(&self) -> &[SegmentHeader] {
         &self.period_starts
+    }
+
+    /// The incarnations in the names of the retained files, loaded or not.
+    pub fn incarnations(&self) -> &Incarnations {
+        &self.incarnations
     }
 
     /// The newest segment, if it can still grow.
@@ -255,6 +262,7 @@ impl Track {
             segments: self.get_window(duration_us).cloned().collect(),
             inits: self.inits.clone(),
             period_starts: self.period_starts.clone(),
+            incarnations: self.incarnations.clone(),
         }
     }
 
@@ -288,6 +296,15 @@ impl Track {
             TrackChange::Unlisted { first_msn } => self.unlisted_end_msn = *first_msn,
         }
         Ok(())
+    }
+
+    pub(crate) fn begin_incarnation(&mut self, id: Incarnation) {
+        let start = IncarnationStart {
+            id,
+            part_index: self.part_indices.end,
+            msn: self.next_position().map_or(0, |position| position.msn),
+        };
+        self.incarnations.append_start(start);
     }
 
     pub(crate) fn close_segment(&mut self) {
@@ -394,6 +411,7 @@ impl Track {
             .count();
         self.period_starts.drain(..begun_count - retained_count);
         self.inits.retain(|_, init| init.last_msn >= first_msn);
+        self.incarnations.expire_before(first_msn);
         self.first_msn = Some(first_msn);
         self.part_indices.start = first_part_index;
     }

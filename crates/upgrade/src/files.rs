@@ -42,7 +42,7 @@ struct DiskPosition {
 #[derive(Serialize, Deserialize)]
 struct Lineage {
     number: u64,
-    incarnation: u64,
+    process_id: u64,
 }
 
 /// Returns the file `STEM.v3` that corresponds to `encoded`, the file `STEM.vVERSION`, up to its

@@ -11,6 +11,8 @@ use http::Uri;
 use livetier_timeline::{Checksum, Part, PartKey, TrackId};
 use serde::{Deserialize, Serialize};
 
+use crate::ClusterId;
+
 /// The order in which requests are served under overload, most important first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -27,6 +29,8 @@ pub enum Priority {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FetchRequest {
     pub key: PartKey,
+    /// The cluster of the requester's timeline, if that lacks the part's checksum.
+    pub cluster: Option<ClusterId>,
     /// The number of leading bytes that the requester already has.
     pub offset: u32,
     pub priority: Priority,
@@ -82,6 +86,7 @@ impl FetchRequest {
     pub(crate) fn parse_uri(uri: &Uri) -> Option<Self> {
         #[derive(Deserialize)]
         struct Query {
+            cluster: Option<ClusterId>,
             offset: u32,
             priority: Priority,
             timeout_ms: Option<u32>,
@@ -96,6 +101,7 @@ impl FetchRequest {
             index: fields.next()?.parse().ok()?,
         };
         let Query {
+            cluster,
             offset,
             priority,
             timeout_ms,
@@ -103,6 +109,7 @@ impl FetchRequest {
         } = serde_urlencoded::from_str(uri.query()?).ok()?;
         Some(Self {
             key,
+            cluster,
             offset,
             priority,
             timeout_ms,
@@ -116,6 +123,7 @@ impl fmt::Display for FetchRequest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
             key,
+            cluster,
             offset,
             priority,
             timeout_ms,
@@ -126,6 +134,9 @@ impl fmt::Display for FetchRequest {
             formatter,
             "/v1/parts/{key}?offset={offset}&priority={priority}"
         )?;
+        if let Some(ClusterId(cluster)) = cluster {
+            write!(formatter, "&cluster={cluster}")?;
+        }
         if *lacks_origin {
             formatter.write_str("&lacks_origin=true")?;
         }
@@ -172,11 +183,11 @@ mod tests {
 
         #[test]
         fn request_round_trips_through_its_uri(
-            epoch: u64, track: u8, index: u64, offset: u32, timeout_ms: Option<u32>, lacks_origin: bool,
+            cluster: Option<u64>, epoch: u64, track: u8, index: u64, offset: u32, timeout_ms: Option<u32>, lacks_origin: bool,
             priority in select(vec![Priority::Live, Priority::Join, Priority::Rewind]),
         ) {
             let key = PartKey { epoch: Epoch(epoch), track: TrackId(track), index };
-            let request = FetchRequest { key, offset, priority, timeout_ms, lacks_origin };
+            let request = FetchRequest { key, cluster: cluster.map(ClusterId), offset, priority, timeout_ms, lacks_origin };
             let uri = request.to_string().parse().unwrap();
             prop_assert_eq!(FetchRequest::parse_uri(&uri), Some(request));
         }

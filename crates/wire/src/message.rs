@@ -33,8 +33,16 @@ impl AppliedPrefix {
             Some(PartLookup::Found { part, .. }) => part.checksum != checksum,
             lookup => lookup == Some(PartLookup::Future),
         };
-        committed.cluster == self.cursor.cluster
-            && (committed.sequence < self.cursor.sequence || self.newest_part.is_some_and(is_lost))
+        let Cursor { cluster, sequence } = self.cursor;
+        if cluster == committed.cluster {
+            return committed.sequence < sequence || self.newest_part.is_some_and(is_lost);
+        }
+        if let Some(fork) = (timeline.forks().iter()).find(|fork| fork.cluster == cluster.0) {
+            return fork.sequence < sequence;
+        }
+        // The records are of an abandoned branch, or from before a renewal, which ends their epochs.
+        let is_live = |key: PartKey| timeline.get_stream(key.epoch).is_some_and(|stream| !stream.ended);
+        (self.newest_part).is_some_and(|part| is_live(part.0) && is_lost(part))
     }
 }
 
@@ -92,6 +100,8 @@ pub struct ProbeAnswer {
 /// Asks for the segments of one track that end just before `before_msn`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HistoryRequest {
+    /// That of the requester's timeline. Another may have other segments under the same numbers.
+    pub cluster: ClusterId,
     pub epoch: Epoch,
     pub track: TrackId,
     pub before_msn: u64,

@@ -1,6 +1,6 @@
 //! The handlers of one caller's requests.
 
-use std::{future::poll_fn, sync::Arc};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -17,6 +17,7 @@ use crate::{
     framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
 };
 
+const CLUSTER_MISMATCH_DELAY: Duration = Duration::from_secs(1);
 /// About 160 kB for the reference stream.
 const HISTORY_PAGE_SEGMENTS: usize = 1024;
 /// Responses take turns by frame. With a short first one, a burst of rewinds starts within a few
@@ -155,7 +156,7 @@ impl<S: Source> Session<S> {
                 cluster == committed.cluster && applied.has_lost_records(committed, timeline)
             }) == Some(true)
         {
-            commit = self.server.source.report_lost_records(applied).and(commit);
+            commit = self.server.source.report_lost_records(committed.cluster, applied).and(commit);
         }
         let held_us = arrived_at
             .elapsed()
@@ -181,8 +182,9 @@ impl<S: Source> Session<S> {
         let source = self.server.source.clone();
         let page = self.server.main_runtime.spawn(async move {
             source.load_history(request).await;
-            source.read_timeline(|_, timeline| {
-                let track = timeline.get_track(request.epoch, request.track)?;
+            source.read_timeline(|cluster, timeline| {
+                let track = timeline.get_track(request.epoch, request.track);
+                let track = track.filter(|_| cluster == request.cluster)?;
                 Some(track.get_history(request.before_msn, HISTORY_PAGE_SEGMENTS))
             })?
         });
@@ -194,6 +196,19 @@ impl<S: Source> Session<S> {
         send_bytes(&mut stream, encode_message(&page)?, true).await
     }
 
+    /// In another cluster, the key can name other bytes. The requester is about to change its cluster,
+    /// or this source is, so the refusal is delayed.
+    async fn fetch_part(&self, request: FetchRequest) -> Result<PartBody, FetchError> {
+        let source = &self.server.source;
+        let body = source.fetch_part(&self.caller, request).await?;
+        if request.cluster.is_none() || request.cluster == source.read_timeline(|cluster, _| cluster) {
+            return Ok(body);
+        }
+        drop(body);
+        tokio::time::sleep(CLUSTER_MISMATCH_DELAY).await;
+        Err(FetchError::UNAVAILABLE)
+    }
+
     async fn serve_fetch(
         &self,
         request: FetchRequest,
@@ -202,7 +217,7 @@ impl<S: Source> Session<S> {
         let result = tokio::select! {
             biased;
             _ = poll_fn(|context| responder.poll_reset(context)) => return Ok(()),
-            result = self.server.source.fetch_part(&self.caller, request) => result,
+            result = self.fetch_part(request) => result,
             () = self.server.shutdown.cancelled() => Err(FetchError::UNAVAILABLE),
         };
         let mut body = match result {

@@ -31,9 +31,9 @@ pub trait Source: Send + Sync + 'static {
     /// with a linearizable read, and ignore both parameters.
     fn probe_commit(&self, caller: &Caller, urgent: bool) -> impl Future<Output = Commit> + Send;
 
-    /// Reports that a caller had `applied` records that a later probe did not find. An error
-    /// replaces that probe's answer.
-    fn report_lost_records(&self, _applied: AppliedPrefix) -> Result<(), ProbeError> {
+    /// Reports that a caller had `applied` records that a later probe did not find in `cluster`. An
+    /// error replaces that probe's answer.
+    fn report_lost_records(&self, _cluster: ClusterId, _applied: AppliedPrefix) -> Result<(), ProbeError> {
         Ok(())
     }
 

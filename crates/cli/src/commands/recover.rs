@@ -6,9 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
 use livetier_control::ControlClient;
 use livetier_node::{ClusterAccess, NodeConfig, Role, TokenScope, status::ReplicationStatus};
-use livetier_origin::{FORCE_RECOVERY_PATH, is_awaiting_peers, needs_forced_recovery};
+use livetier_origin::{FORCE_RECOVERY_PATH, has_diverged, is_awaiting_peers, needs_forced_recovery};
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::Outcome;
@@ -26,16 +26,21 @@ const RISKS: &str = "\
 The cluster continues from the origins that answer now. The risks:
 - Parts that were acknowledged while only the lost disks held them are lost.
 - So are such deletions, ends, `steer` and `drain` commands. Repeat them afterwards.
-- Each live stream continues under new URIs, and its players must load it again.
-- An origin that does not answer now discards the lost records when it returns.";
+- If parts are known to be lost, each live stream gets new URLs, and its players must load it again.
+- An origin that does not answer now discards the lost records when it returns.
+- With --keep, each origin whose history has diverged from the kept one discards its own.";
 
-/// Resume after the loss of two origins, or after a reboot of one while another is lost
+/// Resume after the loss of two origins, or after a reboot of one while another is lost, or choose
+/// between diverged histories
 #[derive(clap::Args)]
 #[command(after_help = RISKS)]
 pub struct Arguments {
     /// Confirm that acknowledged parts may be lost
     #[arg(long)]
     accept_data_loss: bool,
+    /// Continue with the history of this origin, after `livetier status` has reported diverged ones
+    #[arg(long, value_name = "ORIGIN")]
+    keep: Option<String>,
     #[command(flatten)]
     location: ClusterLocation,
     /// Print the result as JSON
@@ -47,7 +52,21 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     let access = arguments.location.load_access()?;
     let client = ControlClient::new(access.config.clone().into())?;
     sleep(SETTLING_TIME).await;
+    let mut names = Vec::new();
+    if let Some(kept) = &arguments.keep {
+        ensure!(
+            arguments.accept_data_loss,
+            "--keep needs --accept-data-loss.\n{RISKS}"
+        );
+        names = discard_other_histories(&access, &client, kept).await?;
+    }
     let mut origins = list_running_origins(&access, &client).await;
+    if let Some((node, _)) = origins.iter().find(|(_, status)| has_diverged(status)) {
+        bail!(
+            "the history of {} has diverged from that of another origin: choose one with --keep ORIGIN",
+            node.name
+        );
+    }
     ensure!(
         origins.len() >= 2,
         "{} of 3 origins answer, and recovery needs 2: start a lost one with an empty data_dir",
@@ -63,7 +82,9 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         );
     }
     origins.retain(|(_, status)| needs_forced_recovery(status));
-    let names: Vec<_> = origins.iter().map(|(node, _)| node.name.as_str()).collect();
+    names.extend(origins.iter().map(|(node, _)| node.name.as_str()));
+    names.sort_unstable();
+    names.dedup();
     ensure!(
         names.is_empty() || arguments.accept_data_loss,
         "{} cannot recover without --accept-data-loss.\n{RISKS}",
@@ -88,6 +109,42 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     Ok(Outcome::from_success(has_quorum))
 }
 
+/// Returns the names of the origins that have replaced their histories with that of `kept`.
+async fn discard_other_histories<'a>(
+    access: &'a ClusterAccess,
+    client: &ControlClient,
+    kept: &str,
+) -> Result<Vec<&'a str>> {
+    let origins = list_running_origins(access, client).await;
+    ensure!(
+        origins.iter().any(|(node, _)| node.name == kept),
+        "--keep must name an origin that answers, and {kept} is none"
+    );
+    let (path, mut names) = (format!("{FORCE_RECOVERY_PATH}?keep={kept}"), Vec::new());
+    for (node, _) in origins.iter().filter(|(node, _)| node.name != kept) {
+        if send_request(access, node, Method::POST, &path).await?["forced"] == true {
+            names.push(node.name.as_str());
+        }
+    }
+    ensure!(
+        !names.is_empty(),
+        "no origin that answers has a history that has diverged from that of {kept}"
+    );
+    let wait_for_agreement = async {
+        loop {
+            sleep(SETTLING_TIME).await;
+            let origins = list_running_origins(access, client).await;
+            if !origins.iter().any(|(_, status)| has_diverged(status)) {
+                return sleep(SETTLING_TIME).await;
+            }
+        }
+    };
+    timeout(RECOVERY_TIMEOUT, wait_for_agreement)
+        .await
+        .with_context(|| format!("an origin has not yet copied the state of {kept}; see `livetier status`"))?;
+    Ok(names)
+}
+
 async fn list_running_origins<'a>(
     access: &'a ClusterAccess,
     client: &ControlClient,
@@ -109,7 +166,7 @@ async fn send_request(
     node: &NodeConfig,
     method: Method,
     path: &str,
-) -> Result<()> {
+) -> Result<Value> {
     let client = access
         .config
         .create_client_builder()?
@@ -119,15 +176,15 @@ async fn send_request(
         .https_url()
         .context("the origin has no https listener")?;
     let request = client.request(method, url + path);
-    request
+    let response = request
         .bearer_auth(access.read_token(TokenScope::Admin)?)
         .send()
         .await?
         .error_for_status()?;
-    Ok(())
+    Ok(response.json().await?)
 }
 
-/// A read succeeds only once two origins have synced an entry of the recovery's generation.
+/// A read succeeds only once two origins have synced an entry of the recovery's branch.
 async fn wait_for_quorum(access: &ClusterAccess) {
     let wait_for_read = async |node| {
         while send_request(access, node, Method::GET, "/v1/steering")

@@ -90,6 +90,7 @@ pub async fn fetch_key(
     priority: Priority,
 ) -> Result<Vec<u8>, FetchError> {
     let fetch = connection.fetch_part(FetchRequest {
+        cluster: None,
         key,
         offset: 0,
         priority,

@@ -92,6 +92,7 @@ async fn unread_rewinds_take_bounded_memory_and_block_no_other_connection() {
     origins.kill_node(NAMES[0]).await.unwrap();
     origins.restart_node(NAMES[0]).await;
     let request = FetchRequest {
+        cluster: None,
         key: PartKey {
             epoch: origins.epoch,
             track: TrackId(0),

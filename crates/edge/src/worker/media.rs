@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use foldhash::HashMap;
 use livetier_http::Responder;
-use livetier_manifest::MediaFile;
+use livetier_manifest::{MediaFile, MediaName, NameStatus};
 use livetier_relay::{FillError, Priority, Relay};
 use livetier_timeline::{Epoch, PartKey, PartLookup, StreamDefinition, Track, TrackId};
 
@@ -47,7 +47,7 @@ const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 pub struct MediaKey {
     epoch: Epoch,
     track: TrackId,
-    file: MediaFile,
+    name: MediaName,
 }
 
 /// The reason for which a file is not served now.
@@ -57,6 +57,8 @@ pub enum MediaError {
     Gone,
     /// This edge's timeline does not have it.
     Unknown,
+    /// The timeline has begun an incarnation that this thread's view lacks, or has lost that of the name.
+    Cancelled,
     /// Its history is still loading.
     NotLoaded,
     /// It is not cached, and too many rewind fetches are in progress.
@@ -119,19 +121,19 @@ impl MediaStore {
             && self.rewind_miss_bytes < MAX_REWIND_MISS_BYTES
     }
 
-    /// Sends `file`, at once or as its bytes arrive.
+    /// Sends the file called `name`, at once or as its bytes arrive.
     pub fn serve_file(
         &mut self,
         stream: &StreamView,
         request: &TrackRequest,
-        file: MediaFile,
+        name: MediaName,
         range: Option<ByteRange>,
         responder: &mut dyn Responder,
     ) -> Result<(), MediaError> {
         let key = MediaKey {
             epoch: stream.listing.epoch,
             track: request.track,
-            file,
+            name,
         };
         if self.overloaded_until.is_some()
             && !request.was_paced
@@ -176,9 +178,13 @@ impl MediaStore {
             .extract_if(.., |key| key.epoch == stream.listing.epoch)
             .collect();
         for key in keys {
-            if let (Ok(layout), Some(assembly)) =
-                (self.read_layout(stream, key), self.assemblies.get_mut(&key))
+            let layout = self.read_layout(stream, key);
+            if matches!(layout, Err(MediaError::Cancelled))
+                && let Some(assembly) = self.assemblies.remove(&key)
             {
+                assembly.abort_readers(Refusal::CancelledName, responder);
+            }
+            if let (Ok(layout), Some(assembly)) = (layout, self.assemblies.get_mut(&key)) {
                 apply_layout(
                     assembly,
                     layout,
@@ -273,20 +279,23 @@ impl MediaStore {
             let track = timeline
                 .get_track(key.epoch, key.track)
                 .ok_or(MediaError::Gone)?;
+            if key.name.check_incarnation(track.incarnations()) != NameStatus::Valid {
+                return Err(MediaError::Cancelled);
+            }
             // Lost records may have added parts to this segment, which caches have served.
             if stream.is_superseded
                 && let Some(segment) = track.get_open_segment()
-                && key.file == MediaFile::Segment(segment.header.msn)
+                && key.name.file == MediaFile::Segment(segment.header.msn)
             {
                 return Err(MediaError::Gone);
             }
-            find_layout(track, &stream.listing.definition, key.file, part_end)
+            find_layout(track, &stream.listing.definition, key.name.file, part_end)
         });
         layout.unwrap_or(Err(MediaError::NotLoaded))
     }
 
     fn is_rewind_segment(&self, stream: &StreamView, key: MediaKey) -> bool {
-        matches!(key.file, MediaFile::Segment(_))
+        matches!(key.name.file, MediaFile::Segment(_))
             && matches!(
                 self.read_layout(stream, key),
                 Ok(Layout::Parts {
@@ -400,7 +409,7 @@ fn apply_layout(
             let fills = indices.skip(assembly.part_count()).map(open_fill);
             assembly.append_parts(fills, length);
             assembly.is_live = priority == Priority::Live;
-            assembly.is_bulk = match key.file {
+            assembly.is_bulk = match key.name.file {
                 MediaFile::Segment(_) => length.is_some(),
                 _ => priority == Priority::Rewind,
             };

@@ -6,7 +6,7 @@ use super::{
     forecast::{Recovery, write_predicted_segments, write_unreachable_segment},
     periods::{Period, Presentation, TrackRun},
 };
-use crate::{MediaFile, StreamListing, format::Seconds};
+use crate::{MediaFile, StreamListing, format::Seconds, paths::NamePrefix};
 
 pub(super) fn write_segment_template(
     text: &mut String,
@@ -21,11 +21,13 @@ pub(super) fn write_segment_template(
     } else {
         ""
     };
+    // The incarnation of the run's next segment names all earlier ones too.
+    let prefix = NamePrefix(run.listing.incarnations.find_for_segment(run.msns.end));
     let directory = format!("{}/{}", stream.epoch, run.definition.name);
     append!(
         text,
         "    <SegmentTemplate timescale=\"1000000\" presentationTimeOffset=\"{offset_us}\" \
-         initialization=\"{directory}/{}\" media=\"{directory}/s$Number$.m4s{query}\"",
+         initialization=\"{directory}/{}\" media=\"{directory}/{prefix}s$Number$.m4s{query}\"",
         MediaFile::Init(run.init),
     );
     if period.presentation == Presentation::LiveWithoutTimeline

@@ -35,17 +35,12 @@ pub(super) async fn post_parts(mut request: IngestRequest) -> IngestResult {
 /// Returns `None` if the part has expired or its stream was deleted since the commit.
 fn find_location(timeline: &Timeline, epoch: Epoch, path: &PartPath) -> Option<String> {
     let stream = timeline.get_stream(epoch)?;
-    let track = &stream.tracks[usize::from(stream.definition.find_track(&path.track)?)];
-    let index = track
+    let track = stream.definition.find_track(&path.track)?;
+    let index = stream.tracks[usize::from(track)]
         .get_segment(path.msn)?
         .part_indices()
         .nth(path.part as usize)?;
-    Some(format_part_path(
-        &path.stream,
-        stream.epoch,
-        &path.track,
-        index,
-    ))
+    Some(format_part_path(stream, track, index))
 }
 
 /// Returns at least one entry.

@@ -87,13 +87,14 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
     }
     let entries = [PartEntry { path, query, bytes }];
     let (outcome, key) = commit_parts(&request.create_proposer()?, &entries).await?;
-    let path = &entries[0].path;
     origin
         .metrics
         .acknowledgement_seconds
         .observe(start.elapsed().as_secs_f64());
-    let location = format_part_path(&path.stream, key.epoch, &path.track, key.index);
-    Ok(([(LOCATION, location)], build_creation_response(outcome)).into_response())
+    // The stream may have been deleted since the commit.
+    let header = (origin.log.read_state().sequencer.timeline().get_stream(key.epoch))
+        .map(|stream| [(LOCATION, format_part_path(stream, key.track, key.index))]);
+    Ok((header, build_creation_response(outcome)).into_response())
 }
 
 /// Syncs the bytes of `entries` on a quorum, and then commits them in one log entry. All belong to

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use livetier_consensus::{
-    BackupEvidence, Disk, Envelope, HEARTBEAT_INTERVAL, LogId, Phase, Replica, ReplicaStatus,
+    Disk, Envelope, HEARTBEAT_INTERVAL, LogId, Phase, Replica, ReplicaId, ReplicaStatus,
 };
 use livetier_sequencer::Command;
 use livetier_timeline::Record;
@@ -38,6 +38,7 @@ pub(super) enum Input {
     Propose(ProposalId, Bytes, Reply),
     Read(oneshot::Sender<()>),
     ForceRecovery,
+    DiscardHistory(ReplicaId, oneshot::Sender<bool>),
     BeginShutdown,
 }
 
@@ -98,12 +99,11 @@ impl Driver {
         }
     }
 
-    /// See [`Replica::mark_possible_backup`].
-    pub fn mark_possible_backup(&mut self, evidence: BackupEvidence) {
-        if self.replica.mark_possible_backup(evidence) {
+    /// See [`Replica::mark_copied_disk`].
+    pub fn mark_copied_disk(&mut self) {
+        if self.replica.mark_copied_disk() {
             tracing::warn!(
-                ?evidence,
-                "data_dir may be a backup; if those of the peers may be too, each live stream gets a new epoch"
+                "data_dir is a copy; if that of a peer is a copy or empty too, each live stream gets a new epoch"
             );
         }
     }
@@ -125,7 +125,7 @@ impl Driver {
             let previous = std::mem::replace(&mut self.now, Instant::now());
             self.replica.advance_time(self.now - previous);
             for input in inputs.drain(..) {
-                self.handle_input(origin, input);
+                self.handle_input(input);
             }
             self.apply_entries(origin)?;
             let status = self.publish_status(origin);
@@ -135,7 +135,7 @@ impl Driver {
         }
     }
 
-    fn handle_input(&mut self, origin: &Origin, input: Input) {
+    fn handle_input(&mut self, input: Input) {
         match input {
             Input::Message(envelope) => self.replica.handle_message(envelope),
             Input::Propose(id, payload, reply) => {
@@ -143,7 +143,8 @@ impl Driver {
                 self.proposals.insert_proposal(id, payload, reply, self.now);
             }
             Input::Read(reply) => self.reads.push_back((self.replica.request_read(), reply)),
-            Input::ForceRecovery => self.replica.force_recovery(origin.host.get_unix_time_s()),
+            Input::ForceRecovery => self.replica.force_recovery(),
+            Input::DiscardHistory(kept, reply) => _ = reply.send(self.replica.discard_history(kept)),
             Input::BeginShutdown => self.replica.begin_shutdown(),
         }
     }
@@ -199,11 +200,11 @@ impl Driver {
             return;
         };
         if stored.ends_fencing {
-            tracing::warn!("a forced recovery left this origin out, so it has discarded its log");
-            self.replica.replace_state(stored.last);
+            tracing::warn!("a recovery has abandoned this origin's history, so it has discarded its log");
+            self.replica.replace_state(stored.last, &stored.branches);
         } else if !self
             .replica
-            .adopt_snapshot(stored.last, self.max_log_bytes / 8)
+            .adopt_snapshot(stored.last, &stored.branches, self.max_log_bytes / 8)
         {
             return;
         }
@@ -222,10 +223,10 @@ impl Driver {
 
     fn apply_entries(&mut self, origin: &Origin) -> Result<()> {
         let (mut records, mut is_new_cluster) = (Vec::new(), false);
-        while let Some((id, payload)) = self.replica.take_committed() {
+        while let Some((id, entry)) = self.replica.take_committed() {
             let mut state = origin.log.state.write();
             let cluster = state.cluster;
-            if let Some((proposal_id, result)) = state.apply_entry(id, &payload, &mut records)? {
+            if let Some((proposal_id, result)) = state.apply_entry(id, &entry, &mut records)? {
                 self.proposals.complete_proposal(proposal_id, result);
             }
             is_new_cluster |= state.cluster != cluster;
@@ -270,7 +271,7 @@ impl Driver {
             );
         }
         if status.are_all_disks_old {
-            self.handle_input(origin, Input::ForceRecovery);
+            self.replica.force_recovery();
         }
         status
     }

@@ -22,7 +22,7 @@ use livetier_wire::Backlog;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use position::PositionFile;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-pub(crate) use stamp::{detect_restore, update_stamp};
+pub(crate) use stamp::{is_copied_directory, update_stamp};
 pub(crate) use state::{Operation, Proposal, ProposalId, ReplicatedState};
 use tokio::{
     sync::{SetOnce, mpsc, oneshot, watch},
@@ -36,7 +36,7 @@ pub(crate) const MAX_QUORUM_TIMEOUT: Duration = Duration::from_secs(15);
 /// An election is shorter than this, so it does not change readiness.
 const MAX_BARRIER_AGE: Duration = Duration::from_secs(1);
 /// After a reboot, only the caches can show that all disks were restored from backups. They get this
-/// long to reconnect before an upload can take the URI of a lost part.
+/// long to reconnect before an upload can take the number of a lost part in a playlist.
 const REBOOT_WRITE_DELAY: Duration = Duration::from_secs(2);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -71,11 +71,11 @@ impl ReplicatedLog {
             .transpose()?
             .unwrap_or_default();
         let mut random = StdRng::seed_from_u64(seed);
-        let mut replica = Replica::new(id, random.random(), &disk.read_log()?, state.applied);
+        let mut replica = Replica::new(id, random.random(), &disk.read_log()?, state.applied, &state.branches);
         replica.restore_exclusions(disk.read_exclusions()?);
         replica.restore_commit(disk.read_commit()?.unwrap_or_default());
-        while let Some((id, payload)) = replica.take_committed() {
-            state.apply_entry(id, &payload, &mut Vec::new())?;
+        while let Some((id, entry)) = replica.take_committed() {
+            state.apply_entry(id, &entry, &mut Vec::new())?;
         }
         replica.set_cluster(state.predict_identity(replica.iter_unapplied()));
         let position = position_file.as_ref().and_then(PositionFile::get_position);
@@ -197,6 +197,11 @@ impl ReplicatedLog {
     /// See [`Replica::force_recovery`].
     pub async fn force_recovery(&self) {
         self.send_input(Input::ForceRecovery).await;
+    }
+
+    /// See [`Replica::discard_history`].
+    pub async fn discard_history(&self, kept: ReplicaId) -> bool {
+        self.call_driver(|reply| Input::DiscardHistory(kept, reply)).await
     }
 
     /// Resigns, and keeps voting until another origin leads.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use livetier_consensus::{Disk, LogId, ReplicaId, ReplicaStatus, Snapshot};
+use livetier_consensus::{Branch, Disk, LogId, ReplicaId, ReplicaStatus, Snapshot};
 
 use super::{ReplicatedLog, ReplicatedState};
 use crate::Origin;
@@ -13,6 +13,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A snapshot that is on stable storage.
 pub(super) struct StoredSnapshot {
     pub last: LogId,
+    pub branches: Vec<Branch>,
     /// Its contents, if it came from a peer.
     pub fetched_state: Option<ReplicatedState>,
     /// It was fetched because of [`ReplicaStatus::is_fenced`].
@@ -54,6 +55,7 @@ fn store_local_snapshot(origin: &Origin, disk: &Disk) -> Result<StoredSnapshot> 
     write_snapshot(origin, disk, &snapshot)?;
     Ok(StoredSnapshot {
         last: snapshot.last,
+        branches: snapshot.branches,
         fetched_state: None,
         ends_fencing: false,
     })
@@ -77,6 +79,7 @@ async fn store_peer_snapshot(
         write_snapshot(origin, &disk, &snapshot)?;
         Ok(StoredSnapshot {
             last: snapshot.last,
+            branches: snapshot.branches,
             fetched_state: Some(state),
             ends_fencing: status.is_fenced,
         })

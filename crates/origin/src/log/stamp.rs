@@ -1,7 +1,7 @@
 //! Tells a restored `data_dir` from one that has only lost power, after a reboot has erased the position.
 //!
 //! The stamp file contains its own change time and creation time. No program can set them, so a copy of
-//! the file contradicts its content. A snapshot of the whole volume keeps them, and shows only by its age.
+//! the file contradicts its content. A snapshot of the whole volume keeps them, and does not show.
 
 use std::{
     fs::{File, Metadata},
@@ -12,7 +12,6 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use livetier_consensus::BackupEvidence;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -22,25 +21,21 @@ const STAMP_PATH: &str = "log/stamp.v2";
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between the two changes of the file in [`write_stamp`].
 const MAX_WRITE_TIME_MS: i64 = 250;
-/// Longer than a reboot. After such an outage, players have stopped retrying their playlists.
-const MAX_DOWNTIME_S: u32 = 300;
 
 #[derive(Serialize, Deserialize)]
 struct Stamp {
     /// By the file system's clock.
     changed_at_ms: i64,
-    unix_time_s: u32,
+    /// Release 0.2.0 stored the Unix time here, and the encoding is positional.
+    reserved: u32,
     /// Shows a copy that was made within [`MAX_WRITE_TIME_MS`]. See [`get_file_identity`].
     file_identity: u64,
 }
 
-/// Returns the reason for which `data_dir` may be a backup. Without a stamp there is none.
-pub(crate) fn detect_restore(
-    data_dir: &Path,
-    unix_time_s: u32,
-) -> io::Result<Option<BackupEvidence>> {
+/// Whether another program has written the files of `data_dir`. Without a stamp, nothing shows that.
+pub(crate) fn is_copied_directory(data_dir: &Path) -> io::Result<bool> {
     let mut file = match File::open(data_dir.join(STAMP_PATH)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
         result => result?,
     };
     let mut encoded = Vec::new();
@@ -48,13 +43,9 @@ pub(crate) fn detect_restore(
     let stamp: Stamp = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
     let metadata = file.metadata()?;
     // After a power cut the change time can be the earlier one, because only the content is synced.
-    if get_change_time_ms(&metadata) > stamp.changed_at_ms.saturating_add(MAX_WRITE_TIME_MS)
-        || get_file_identity(&metadata) != stamp.file_identity
-    {
-        return Ok(Some(BackupEvidence::CopiedFiles));
-    }
-    let downtime_s = unix_time_s.saturating_sub(stamp.unix_time_s);
-    Ok((downtime_s > MAX_DOWNTIME_S).then_some(BackupEvidence::LongDowntime))
+    let latest_change_ms = stamp.changed_at_ms.saturating_add(MAX_WRITE_TIME_MS);
+    Ok(get_change_time_ms(&metadata) > latest_change_ms
+        || get_file_identity(&metadata) != stamp.file_identity)
 }
 
 /// Keeps the stamp current. It begins once the log is, so that a restart cannot hide a restore.
@@ -62,12 +53,7 @@ pub(crate) async fn update_stamp(origin: Arc<Origin>) {
     origin.log.wait_until_synchronized().await;
     let mut has_failed = false;
     loop {
-        let write = |origin: &Origin| {
-            write_stamp(
-                &origin.context.node().data_dir,
-                origin.host.get_unix_time_s(),
-            )
-        };
+        let write = |origin: &Origin| write_stamp(&origin.context.node().data_dir);
         // An outdated stamp can only cause needless new epochs.
         let result = origin.run_blocking(write).await;
         if let Err(error) = &result
@@ -80,7 +66,7 @@ pub(crate) async fn update_stamp(origin: Arc<Origin>) {
     }
 }
 
-fn write_stamp(data_dir: &Path, unix_time_s: u32) -> io::Result<()> {
+fn write_stamp(data_dir: &Path) -> io::Result<()> {
     let file = File::options()
         .write(true)
         .create(true)
@@ -90,7 +76,7 @@ fn write_stamp(data_dir: &Path, unix_time_s: u32) -> io::Result<()> {
     let metadata = file.metadata()?;
     let stamp = Stamp {
         changed_at_ms: get_change_time_ms(&metadata),
-        unix_time_s,
+        reserved: 0,
         file_identity: get_file_identity(&metadata),
     };
     file.write_all_at(&postcard::to_vec(&stamp).map_err(io::Error::other)?, 0)?;
@@ -120,8 +106,8 @@ mod tests {
     fn create_directory(offset_ms: i64) -> tempfile::TempDir {
         let directory = tempfile::tempdir().unwrap();
         fs::create_dir(directory.path().join("log")).unwrap();
-        assert_eq!(detect_restore(directory.path(), 1000).unwrap(), None);
-        write_stamp(directory.path(), 1000).unwrap();
+        assert!(!is_copied_directory(directory.path()).unwrap());
+        write_stamp(directory.path()).unwrap();
         let path = directory.path().join(STAMP_PATH);
         let mut stamp: Stamp = postcard::from_bytes(&fs::read(&path).unwrap()).unwrap();
         stamp.changed_at_ms += offset_ms;
@@ -131,8 +117,7 @@ mod tests {
 
     #[test]
     fn file_that_changed_after_its_stamp_is_a_copy() {
-        let reason = detect_restore(create_directory(-1000).path(), 1000).unwrap();
-        assert_eq!(reason, Some(BackupEvidence::CopiedFiles));
+        assert!(is_copied_directory(create_directory(-1000).path()).unwrap());
     }
 
     #[test]
@@ -146,16 +131,11 @@ mod tests {
         std::thread::sleep(Duration::from_millis(50));
         fs::copy(&path, &copy_path).unwrap();
         fs::rename(copy_path, path).unwrap();
-        let reason = detect_restore(directory.path(), 1000).unwrap();
-        assert_eq!(reason, Some(BackupEvidence::CopiedFiles));
+        assert!(is_copied_directory(directory.path()).unwrap());
     }
 
     #[test]
-    fn original_file_may_be_a_backup_only_after_a_long_downtime() {
-        let directory = create_directory(600_000);
-        for (unix_time_s, expected) in [(0, false), (1300, false), (1301, true)] {
-            let reason = detect_restore(directory.path(), unix_time_s).unwrap();
-            assert_eq!(reason.is_some(), expected, "unix_time_s={unix_time_s}");
-        }
+    fn original_file_is_no_copy() {
+        assert!(!is_copied_directory(create_directory(600_000).path()).unwrap());
     }
 }

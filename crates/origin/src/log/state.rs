@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use livetier_consensus::{LogId, Snapshot, follows_data_loss};
+use livetier_consensus::{Branch, Entry, LogId, Snapshot};
 use livetier_sequencer::{Command, Outcome, Precondition, Rejection, Sequencer, derive_identifier};
-use livetier_timeline::Record;
+use livetier_timeline::{Incarnation, Record};
 use livetier_upgrade::OldState;
 use livetier_wire::ClusterId;
 use serde::{Deserialize, Serialize};
@@ -52,12 +52,15 @@ pub(crate) struct ReplicatedState {
     pub applied: LogId,
     /// The first value of `cluster`. It never changes.
     pub identity: Option<u64>,
-    /// The nonce of the first proposal. It changes whenever committed records may have been lost.
+    /// It changes whenever committed records may have been lost.
     pub cluster: Option<ClusterId>,
     pub sequencer: Sequencer,
     /// The sum of all ticks.
     pub clock_ms: u64,
     unexpired_ids: BTreeSet<ProposalId>,
+    /// Those of the applied entries. A snapshot has them outside its state.
+    #[serde(skip)]
+    pub branches: Vec<Branch>,
     /// See [`super::upgrade`].
     #[serde(skip)]
     pub(super) old: Option<OldState>,
@@ -71,11 +74,14 @@ impl Proposal {
 
 impl ReplicatedState {
     pub fn from_snapshot(snapshot: &Snapshot) -> Result<Self> {
-        match &snapshot.state[..] {
+        let state = match &snapshot.state[..] {
             [FORMAT_VERSION, encoded @ ..] => Ok(livetier_encoding::decode(encoded)?),
             _ => Self::from_old_snapshot(snapshot),
-        }
-        .context("the snapshot has an unknown format")
+        };
+        Ok(Self {
+            branches: snapshot.branches.clone(),
+            ..state.context("the snapshot has an unknown format")?
+        })
     }
 
     pub fn to_snapshot(&self) -> Snapshot {
@@ -86,6 +92,7 @@ impl ReplicatedState {
         Snapshot {
             last: self.applied,
             state,
+            branches: self.branches.clone(),
         }
     }
 
@@ -93,21 +100,21 @@ impl ReplicatedState {
     pub fn apply_entry(
         &mut self,
         id: LogId,
-        payload: &[u8],
+        entry: &Entry,
         records: &mut Vec<Record>,
     ) -> Result<Option<(ProposalId, Result<Outcome, Rejection>)>> {
         let describe_error = || format!("log entry {} has an unknown format", id.index);
         if self
-            .replay_old_entry(id, payload)
+            .replay_old_entry(id, entry)
             .with_context(describe_error)?
         {
             return Ok(None);
         }
-        if follows_data_loss(self.applied.term, id.term) {
-            self.renew_timeline(id.term);
+        if let Some(branch) = &entry.branch {
+            self.begin_branch(**branch);
         }
         self.applied = id;
-        match payload {
+        match &entry.payload[..] {
             [] => Ok(None),
             [FORMAT_VERSION, encoded @ ..] => {
                 let proposal: Proposal =
@@ -123,6 +130,21 @@ impl ReplicatedState {
         ProposalId {
             expires_at_ms: self.clock_ms + PROPOSAL_LIFETIME_MS,
             nonce,
+        }
+    }
+
+    /// Makes shields and edges load a new tail, and gives all later media new URIs. The playlists
+    /// get new URLs too if records are known to be lost, because they would repeat their numbers.
+    fn begin_branch(&mut self, branch: Branch) {
+        self.branches.push(branch);
+        self.identity.get_or_insert(branch.id);
+        match self.cluster.replace(ClusterId(branch.id)) {
+            None => {}
+            Some(_) if branch.cause.has_lost_entries => self.sequencer.renew_epochs(branch.id),
+            Some(ClusterId(previous)) => {
+                let is_forced = branch.cause.is_forced;
+                (self.sequencer).begin_incarnation(Incarnation(branch.id), previous, is_forced)
+            }
         }
     }
 
@@ -142,8 +164,6 @@ impl ReplicatedState {
         if proposal.id.expires_at_ms < self.clock_ms || !self.unexpired_ids.insert(proposal.id) {
             return None;
         }
-        self.identity.get_or_insert(proposal.id.nonce);
-        self.cluster.get_or_insert(ClusterId(proposal.id.nonce));
         Some(match &proposal.operation {
             Operation::Command(command) => self.apply_command(command, records),
             Operation::Request {
@@ -210,6 +230,5 @@ mod tests {
         }
         assert_eq!(state.clock_ms, 101_000);
         assert_eq!(state.unexpired_ids.len(), 20);
-        assert_eq!(state.cluster, Some(ClusterId(first.id.nonce)));
     }
 }

@@ -1,4 +1,4 @@
-//! Carries a state of format version 1 or 2 up to the first entry of the current version.
+//! Carries a state of format version 1 or 2 up to the first branch, which only this version writes.
 //!
 //! Origins stop at different entries, and an old entry can commit after the upgrade. So the old
 //! rules apply to all entries before that one, and each origin converts its state there. Until
@@ -17,10 +17,11 @@ impl ReplicatedState {
     }
 
     /// Returns whether the old rules have applied the entry. If not, the state is of this version.
-    pub(super) fn replay_old_entry(&mut self, id: LogId, payload: &[u8]) -> Result<bool> {
+    pub(super) fn replay_old_entry(&mut self, id: LogId, entry: &Entry) -> Result<bool> {
+        let payload = &entry.payload[..];
         let is_old = OldState::has_old_version(payload);
         let mut old = match self.old.take() {
-            Some(old) if is_old || payload.is_empty() => old,
+            Some(old) if is_old || (payload.is_empty() && entry.branch.is_none()) => old,
             Some(old) => {
                 *self = livetier_encoding::decode(&old.convert())?;
                 return Ok(false);

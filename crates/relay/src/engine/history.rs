@@ -6,7 +6,7 @@ use std::{
 };
 
 use livetier_timeline::{Segment, Stream, Timeline};
-use livetier_wire::HistoryRequest;
+use livetier_wire::{ClusterId, HistoryRequest};
 
 use super::{Action, Environment, UpstreamId, demand::Demand, upstreams::Upstreams};
 use crate::{Event, cache::TrackKey};
@@ -96,7 +96,7 @@ impl HistoryLoader {
         if std::mem::take(&mut self.is_scan_due) {
             environment
                 .shared
-                .read_timeline(|_, timeline| self.add_pages(timeline, demand, now));
+                .read_timeline(|cluster, timeline| self.add_pages(cluster, timeline, demand, now));
         }
         let mut pages = self.pending_pages.values();
         let repeated_page = pages.find(|page| page.is_repeated_as_slow);
@@ -129,6 +129,7 @@ impl HistoryLoader {
             return;
         };
         let (added_count, is_loaded) = (environment.shared.timeline.write().as_mut())
+            .filter(|(cluster, _)| *cluster == request.cluster)
             .and_then(|(_, timeline)| timeline.get_track_mut(epoch, track))
             .map_or((0, false), |track| {
                 let added_count = track.prepend_history(segments);
@@ -152,10 +153,11 @@ impl HistoryLoader {
     }
 
     /// Adds the next pages of `requested_tracks`, then those of the streams in `demand`, and then others.
-    fn add_pages(&mut self, timeline: &Timeline, demand: &Demand, now: Instant) {
+    fn add_pages(&mut self, cluster: ClusterId, timeline: &Timeline, demand: &Demand, now: Instant) {
         let find_request = |(epoch, track): TrackKey| {
             let missing = timeline.get_track(epoch, track)?.get_missing_history()?;
             Some(HistoryRequest {
+                cluster,
                 epoch,
                 track,
                 before_msn: missing.end,

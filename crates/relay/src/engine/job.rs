@@ -191,11 +191,13 @@ impl Job {
         });
         self.check_at = None;
         environment.shared.metrics.fetches.inc();
+        let cluster = environment.cluster.filter(|_| self.header.is_none());
         environment.push_action(Action::StartFetch(
             AttemptId { key, serial },
             upstream,
             FetchRequest {
                 key,
+                cluster,
                 offset,
                 priority,
                 timeout_ms: self.compute_timeout_ms(upstream, upstreams, environment.now),

@@ -74,6 +74,8 @@ struct Environment {
     shared: Arc<Shared>,
     actions: VecDeque<Action>,
     attempt_count: u64,
+    /// That of the timeline.
+    cluster: Option<ClusterId>,
     /// This process recently missed a timer.
     starved_until: Instant,
 }
@@ -87,6 +89,7 @@ impl Engine {
                 shared,
                 actions: VecDeque::new(),
                 attempt_count: 0,
+                cluster: None,
                 starved_until: now,
             },
             upstreams: Upstreams::new(now),
@@ -295,6 +298,7 @@ impl Engine {
                 cursor,
                 is_new_cluster,
             } => {
+                self.environment.cluster = Some(cursor.cluster);
                 if is_new_cluster {
                     self.transfers.abort_all_jobs(&mut self.environment);
                     self.prefetcher

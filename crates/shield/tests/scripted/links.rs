@@ -143,10 +143,12 @@ async fn requested_history_is_loaded_before_that_of_other_streams() {
         ..PathSpec::default()
     });
     let shield = Follower::start(ladder.build_options(RelayRole::Shield, &[&path])).await;
+    let cluster = shield.relay.read_timeline(|cluster, _| cluster).unwrap();
     let server = Server::new(Shield::new(shield.relay, None, None), Default::default());
     let transport = connect_in_memory(&server, CallerRole::Edge, Default::default());
     let (connection, start) = (open_connection(transport).await, Instant::now());
     let request = HistoryRequest {
+        cluster,
         epoch: key.epoch,
         track: key.track,
         before_msn: 10,
