@@ -170,7 +170,7 @@ fn split_component(path: &str) -> Option<(&str, &str)> {
 #[cfg(test)]
 mod tests {
     use livetier_manifest::{MediaFile, MediaName};
-    use livetier_timeline::{Incarnation};
+    use livetier_timeline::Incarnation;
     use proptest::prelude::*;
 
     use super::*;

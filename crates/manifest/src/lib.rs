@@ -29,5 +29,7 @@ pub use extent::{Extent, PlaylistRequest, SKIP_BOUNDARY, Span};
 pub use format::Date;
 pub use listing::{MAX_CACHED_PLAYLISTS, StreamListing, TrackListing};
 pub use multivariant::render_multivariant_playlist;
-pub use paths::{MediaFile, MediaName, NameStatus, TrackFile, format_part_path, parse_decimal, parse_identifier};
+pub use paths::{
+    MediaFile, MediaName, NameStatus, TrackFile, format_part_path, parse_decimal, parse_identifier,
+};
 pub use steering::{Delivery, Pathway, PathwayClone, SteeringManifest};

@@ -7,8 +7,8 @@ use std::{
 };
 
 use livetier_timeline::{
-    Epoch, Incarnations, Position, Segment, SegmentHeader, Stream, StreamDefinition, SupersededTrack, Track,
-    TrackId, TrackKind,
+    Epoch, Incarnations, Position, Segment, SegmentHeader, Stream, StreamDefinition,
+    SupersededTrack, Track, TrackId, TrackKind,
 };
 use parking_lot::Mutex;
 

@@ -129,7 +129,11 @@ impl Source for OriginSource {
         .ok_or(ProbeError::NoLeader)
     }
 
-    fn report_lost_records(&self, cluster: ClusterId, applied: AppliedPrefix) -> Result<(), ProbeError> {
+    fn report_lost_records(
+        &self,
+        cluster: ClusterId,
+        applied: AppliedPrefix,
+    ) -> Result<(), ProbeError> {
         tracing::warn!(
             sequence = applied.cursor.sequence,
             "a cache has records that the origins have lost, so each live stream gets a new epoch"

@@ -142,7 +142,9 @@ fn list_warnings(origin: &Origin, status: &ReplicaStatus) -> Vec<String> {
         _ => {}
     }
     if status.is_fenced {
-        warnings.push("A recovery has abandoned this origin's history. It is replacing its log.".into());
+        warnings.push(
+            "A recovery has abandoned this origin's history. It is replacing its log.".into(),
+        );
     }
     if !can_write_log(status) {
         warnings.push("The replicated log cannot be written.".into());

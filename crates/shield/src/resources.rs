@@ -432,7 +432,7 @@ mod tests {
             index: 0,
         };
         let request = FetchRequest {
-        cluster: None,
+            cluster: None,
             key,
             offset: 0,
             priority: Priority::Rewind,

@@ -308,7 +308,11 @@ impl Source for Shield {
         commit
     }
 
-    fn report_lost_records(&self, cluster: ClusterId, applied: AppliedPrefix) -> Result<(), ProbeError> {
+    fn report_lost_records(
+        &self,
+        cluster: ClusterId,
+        applied: AppliedPrefix,
+    ) -> Result<(), ProbeError> {
         self.relay.report_lost_records(cluster, applied);
         Err(ProbeError::LostRecords)
     }

@@ -18,7 +18,9 @@ pub use definition::{
     DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, SupersededTrack,
     TrackDefinition, TrackKind, validate_name,
 };
-pub use identifiers::{Checksum, ChecksumHasher, Epoch, Incarnation, InitId, PartKey, Position, TrackId};
+pub use identifiers::{
+    Checksum, ChecksumHasher, Epoch, Incarnation, InitId, PartKey, Position, TrackId,
+};
 pub use incarnations::{IncarnationEnd, IncarnationStart, Incarnations};
 pub use paged_deque::PagedDeque;
 pub use record::{Part, Record, SegmentHeader, TrackChange};

@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Incarnation, Incarnations, Part, PartKey, PartLookup, Record, SteeringPolicy, StreamDefinition, SupersededTrack,
-    Track, TrackChange, TrackId, TrackKind, track::infer_decode_time,
+    Epoch, Incarnation, Incarnations, Part, PartKey, PartLookup, Record, SteeringPolicy,
+    StreamDefinition, SupersededTrack, Track, TrackChange, TrackId, TrackKind,
+    track::infer_decode_time,
 };
 
 /// A cache that was offline for more incarnations is checked by its newest part alone.
@@ -101,7 +102,8 @@ impl Timeline {
             cluster: previous_cluster,
             sequence: self.sequence,
         });
-        self.forks.drain(..self.forks.len().saturating_sub(MAX_FORK_COUNT));
+        self.forks
+            .drain(..self.forks.len().saturating_sub(MAX_FORK_COUNT));
         let live_streams = self.streams.values_mut().filter(|stream| !stream.ended);
         for track in live_streams.flat_map(|stream| &mut stream.tracks) {
             track.begin_incarnation(id);

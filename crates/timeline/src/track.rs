@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApplyError, Incarnation, IncarnationStart, Incarnations, InitId, PagedDeque, Part, Position, SegmentHeader, TrackChange};
+use crate::{
+    ApplyError, Incarnation, IncarnationStart, Incarnations, InitId, PagedDeque, Part, Position,
+    SegmentHeader, TrackChange,
+};
 
 /// Whether a run of media begins a DASH period depends on the two runs before it, and that period
 /// can last through the gaps after it. So this many expired runs of the same discontinuity are kept.

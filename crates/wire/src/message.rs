@@ -41,7 +41,11 @@ impl AppliedPrefix {
             return fork.sequence < sequence;
         }
         // The records are of an abandoned branch, or from before a renewal, which ends their epochs.
-        let is_live = |key: PartKey| timeline.get_stream(key.epoch).is_some_and(|stream| !stream.ended);
+        let is_live = |key: PartKey| {
+            timeline
+                .get_stream(key.epoch)
+                .is_some_and(|stream| !stream.ended)
+        };
         (self.newest_part).is_some_and(|part| is_live(part.0) && is_lost(part))
     }
 }

@@ -156,7 +156,11 @@ impl<S: Source> Session<S> {
                 cluster == committed.cluster && applied.has_lost_records(committed, timeline)
             }) == Some(true)
         {
-            commit = self.server.source.report_lost_records(committed.cluster, applied).and(commit);
+            commit = self
+                .server
+                .source
+                .report_lost_records(committed.cluster, applied)
+                .and(commit);
         }
         let held_us = arrived_at
             .elapsed()
@@ -201,7 +205,9 @@ impl<S: Source> Session<S> {
     async fn fetch_part(&self, request: FetchRequest) -> Result<PartBody, FetchError> {
         let source = &self.server.source;
         let body = source.fetch_part(&self.caller, request).await?;
-        if request.cluster.is_none() || request.cluster == source.read_timeline(|cluster, _| cluster) {
+        if request.cluster.is_none()
+            || request.cluster == source.read_timeline(|cluster, _| cluster)
+        {
             return Ok(body);
         }
         drop(body);

@@ -33,7 +33,11 @@ pub trait Source: Send + Sync + 'static {
 
     /// Reports that a caller had `applied` records that a later probe did not find in `cluster`. An
     /// error replaces that probe's answer.
-    fn report_lost_records(&self, _cluster: ClusterId, _applied: AppliedPrefix) -> Result<(), ProbeError> {
+    fn report_lost_records(
+        &self,
+        _cluster: ClusterId,
+        _applied: AppliedPrefix,
+    ) -> Result<(), ProbeError> {
         Ok(())
     }
 

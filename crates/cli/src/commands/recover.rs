@@ -6,7 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
 use livetier_control::ControlClient;
 use livetier_node::{ClusterAccess, NodeConfig, Role, TokenScope, status::ReplicationStatus};
-use livetier_origin::{FORCE_RECOVERY_PATH, has_diverged, is_awaiting_peers, needs_forced_recovery};
+use livetier_origin::{
+    FORCE_RECOVERY_PATH, has_diverged, is_awaiting_peers, needs_forced_recovery,
+};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -141,7 +143,9 @@ async fn discard_other_histories<'a>(
     };
     timeout(RECOVERY_TIMEOUT, wait_for_agreement)
         .await
-        .with_context(|| format!("an origin has not yet copied the state of {kept}; see `livetier status`"))?;
+        .with_context(|| {
+            format!("an origin has not yet copied the state of {kept}; see `livetier status`")
+        })?;
     Ok(names)
 }
 

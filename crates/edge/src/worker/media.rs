@@ -180,7 +180,7 @@ impl MediaStore {
         for key in keys {
             let layout = self.read_layout(stream, key);
             if matches!(layout, Err(MediaError::Cancelled))
-                && let Some(assembly) = self.assemblies.remove(&key)
+                && let Some(mut assembly) = self.assemblies.remove(&key)
             {
                 assembly.abort_readers(Refusal::CancelledName, responder);
             }

@@ -92,8 +92,13 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
         .acknowledgement_seconds
         .observe(start.elapsed().as_secs_f64());
     // The stream may have been deleted since the commit.
-    let header = (origin.log.read_state().sequencer.timeline().get_stream(key.epoch))
-        .map(|stream| [(LOCATION, format_part_path(stream, key.track, key.index))]);
+    let header = (origin
+        .log
+        .read_state()
+        .sequencer
+        .timeline()
+        .get_stream(key.epoch))
+    .map(|stream| [(LOCATION, format_part_path(stream, key.track, key.index))]);
     Ok((header, build_creation_response(outcome)).into_response())
 }
 

@@ -5,7 +5,10 @@ use livetier_node::Permission;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{error::IngestError, request::{IngestRequest, IngestResult}};
+use super::{
+    error::IngestError,
+    request::{IngestRequest, IngestResult},
+};
 use crate::{Origin, status::WAITING_PHASES};
 
 /// A POST to this path makes a waiting origin recover without both peers. The reply is
@@ -40,7 +43,10 @@ async fn discard_history(origin: &Origin, kept_name: &str) -> IngestResult<Json<
         .ok_or_else(|| IngestError::from_invalid_input("keep must name another origin"))?;
     let has_diverged = origin.log.discard_history(kept).await;
     if has_diverged {
-        tracing::warn!(kept_name, "the operator has chosen the history of another origin");
+        tracing::warn!(
+            kept_name,
+            "the operator has chosen the history of another origin"
+        );
     }
     Ok(Json(json!({ "forced": has_diverged })))
 }

@@ -144,7 +144,9 @@ impl Driver {
             }
             Input::Read(reply) => self.reads.push_back((self.replica.request_read(), reply)),
             Input::ForceRecovery => self.replica.force_recovery(),
-            Input::DiscardHistory(kept, reply) => _ = reply.send(self.replica.discard_history(kept)),
+            Input::DiscardHistory(kept, reply) => {
+                _ = reply.send(self.replica.discard_history(kept))
+            }
             Input::BeginShutdown => self.replica.begin_shutdown(),
         }
     }
@@ -200,12 +202,15 @@ impl Driver {
             return;
         };
         if stored.ends_fencing {
-            tracing::warn!("a recovery has abandoned this origin's history, so it has discarded its log");
+            tracing::warn!(
+                "a recovery has abandoned this origin's history, so it has discarded its log"
+            );
             self.replica.replace_state(stored.last, &stored.branches);
-        } else if !self
-            .replica
-            .adopt_snapshot(stored.last, &stored.branches, self.max_log_bytes / 8)
-        {
+        } else if !self.replica.adopt_snapshot(
+            stored.last,
+            &stored.branches,
+            self.max_log_bytes / 8,
+        ) {
             return;
         }
         let state = stored

@@ -71,7 +71,13 @@ impl ReplicatedLog {
             .transpose()?
             .unwrap_or_default();
         let mut random = StdRng::seed_from_u64(seed);
-        let mut replica = Replica::new(id, random.random(), &disk.read_log()?, state.applied, &state.branches);
+        let mut replica = Replica::new(
+            id,
+            random.random(),
+            &disk.read_log()?,
+            state.applied,
+            &state.branches,
+        );
         replica.restore_exclusions(disk.read_exclusions()?);
         replica.restore_commit(disk.read_commit()?.unwrap_or_default());
         while let Some((id, entry)) = replica.take_committed() {
@@ -201,7 +207,8 @@ impl ReplicatedLog {
 
     /// See [`Replica::discard_history`].
     pub async fn discard_history(&self, kept: ReplicaId) -> bool {
-        self.call_driver(|reply| Input::DiscardHistory(kept, reply)).await
+        self.call_driver(|reply| Input::DiscardHistory(kept, reply))
+            .await
     }
 
     /// Resigns, and keeps voting until another origin leads.

@@ -40,6 +40,7 @@ pub struct Cluster {
     /// The disk that is lost, until the documented condition for the next loss holds.
     pub loss: Option<Loss>,
     pub publishers: Process,
+    pub ingest_token: String,
     acknowledgements: mpsc::UnboundedReceiver<AcknowledgedPart>,
     store_options: Options,
     started_at: Instant,
@@ -59,6 +60,9 @@ pub struct Machine {
     pub disk: Arc<Mutex<Disk>>,
     pub max_job_delay: Arc<Mutex<Duration>>,
     pub backups: Vec<Image>,
+    pub clock_error_s: u32,
+    /// The stamp shows at the next start that the files were copied.
+    pub is_copy: bool,
     runtime_directory: PathBuf,
     context: NodeContext,
     pub origin: Option<Arc<Origin>>,
@@ -89,6 +93,7 @@ impl Cluster {
             acknowledged: Vec::new(),
             loss: None,
             publishers: Process::default(),
+            ingest_token: config.read_token(TokenScope::Ingest)?,
             acknowledgements,
             started_at: Instant::now(),
             store_options,
@@ -104,7 +109,7 @@ impl Cluster {
         let publisher = Publisher {
             network: cluster.network.clone(),
             random: cluster.random.clone(),
-            token: config.read_token(TokenScope::Ingest)?,
+            token: cluster.ingest_token.clone(),
             acknowledgements: sender,
         };
         for stream in STREAMS {
@@ -160,13 +165,17 @@ impl Cluster {
             random: self.random.clone(),
             runtime_directory: machine.runtime_directory.clone(),
             epoch: self.started_at,
+            clock_error_s: machine.clock_error_s,
         });
         let open_origin = || Origin::open(machine.context.clone(), host, self.store_options);
         let error_count = machine.disk.lock().errors.error_count;
-        let (origin, driver) = match run_on_disk(&machine.disk, open_origin) {
+        let (origin, mut driver) = match run_on_disk(&machine.disk, open_origin) {
             Err(_) if machine.disk.lock().errors.error_count > error_count => return Ok(()),
             result => result?,
         };
+        if std::mem::take(&mut machine.is_copy) {
+            driver.mark_copied_disk();
+        }
         for task in origin.create_background_tasks() {
             process.spawn_task(task);
         }
@@ -306,6 +315,8 @@ impl Machine {
             disk: Arc::new(Mutex::new(Disk::new(context.node().data_dir.clone()))),
             max_job_delay: Arc::default(),
             backups: vec![Image::new()],
+            clock_error_s: 0,
+            is_copy: false,
             runtime_directory: directory.join("memory").join(name),
             context,
             origin: None,

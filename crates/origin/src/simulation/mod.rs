@@ -15,6 +15,7 @@ mod network;
 mod process;
 mod publisher;
 mod readiness;
+mod restores;
 mod schedule;
 mod snapshots;
 mod system_calls;

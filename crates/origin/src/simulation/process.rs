@@ -31,6 +31,7 @@ pub struct SimulatedHost {
     pub runtime_directory: PathBuf,
     /// The instant of Unix time 0.
     pub epoch: Instant,
+    pub clock_error_s: u32,
 }
 
 impl Process {
@@ -89,7 +90,7 @@ impl Host for SimulatedHost {
     }
 
     fn get_unix_time_s(&self) -> u32 {
-        self.epoch.elapsed().as_secs() as u32
+        self.epoch.elapsed().as_secs() as u32 + self.clock_error_s
     }
 
     fn get_runtime_directory(&self) -> PathBuf {

@@ -153,7 +153,13 @@ impl HistoryLoader {
     }
 
     /// Adds the next pages of `requested_tracks`, then those of the streams in `demand`, and then others.
-    fn add_pages(&mut self, cluster: ClusterId, timeline: &Timeline, demand: &Demand, now: Instant) {
+    fn add_pages(
+        &mut self,
+        cluster: ClusterId,
+        timeline: &Timeline,
+        demand: &Demand,
+        now: Instant,
+    ) {
         let find_request = |(epoch, track): TrackKey| {
             let missing = timeline.get_track(epoch, track)?.get_missing_history()?;
             Some(HistoryRequest {

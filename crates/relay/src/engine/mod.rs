@@ -28,6 +28,7 @@ use std::{
 };
 
 use livetier_node::status::UpstreamStatus;
+use livetier_wire::ClusterId;
 
 pub use self::messages::{Action, AttemptId, Input, RelayRole, UpstreamId, UpstreamSpec};
 use self::{

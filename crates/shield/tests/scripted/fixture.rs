@@ -122,7 +122,7 @@ pub async fn fetch_part(
 ) -> Result<PartResponse, FetchError> {
     connection
         .fetch_part(FetchRequest {
-        cluster: None,
+            cluster: None,
             key,
             offset: 0,
             priority,

@@ -168,7 +168,6 @@ impl From<Sequencer> for version_2::sequencer::Sequencer {
     fn from(stored: Sequencer) -> Self {
         let streams = stored.streams.into_iter();
         Self {
-            sources: Default::default(),
             deletion_times: Default::default(),
             streams: streams
                 .map(|(epoch, state)| (epoch, state.convert()))
