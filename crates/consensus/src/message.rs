@@ -140,7 +140,6 @@ pub(crate) enum ProofState {
     Unproven,
     /// The disk reaches its position, which no peer has confirmed yet.
     Pending,
-    /// It holds them, or its term is in a generation that accounts for their loss.
     Proven,
 }
 

@@ -8,7 +8,7 @@
 use std::mem;
 
 use super::{Replica, Role, recovery::Recovery};
-use crate::{DiskPosition, LogId, ReplicaId, position::Lineage};
+use crate::{DiskPosition, LogId, ReplicaId, generation::get_generation, position::Lineage};
 
 /// The part of a recovery that concerns positions and lineages.
 #[derive(Debug, Default)]
@@ -51,8 +51,12 @@ impl Replica {
         proof.position = Some(position);
         proof.lost_entry = (!has_entry).then_some(last);
         proof.lost_commit = (!has_entry).then_some(position.committed);
-        proof.is_valid =
-            is_reached && has_branch && position.lineages[self.id.index()] != Lineage::default();
+        // Before that, the replica had not accounted for what its disk may have lost.
+        let is_branch_committed =
+            has_branch && get_generation(position.committed.term) == get_generation(position.term);
+        proof.is_valid = is_reached
+            && is_branch_committed
+            && position.lineages[self.id.index()] != Lineage::default();
         if proof.is_valid {
             self.lineages = position.lineages;
         }

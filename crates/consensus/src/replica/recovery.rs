@@ -136,6 +136,7 @@ impl Replica {
         }
         recovery.reports[from.index()] = Some(report);
         let may_force = self.now < recovery.forced_until;
+        let has_begun_generation = recovery.has_begun_generation;
         let is_complete = self.iter_reports().count() == 2 && !self.is_majority_lost();
         if !self.is_validated() {
             // Even by force, two empty replicas must not form a new cluster without the third.
@@ -150,7 +151,7 @@ impl Replica {
         let count_logs = |state| self.iter_logs().filter(|log| log.proof == state).count();
         let proven_count = count_logs(ProofState::Proven);
         // A validated replica checks this too: a peer can lose the entries that it has yet to copy.
-        if proven_count >= 2 || self.get_proof_state() == ProofState::Proven {
+        if proven_count >= 2 || has_begun_generation {
             self.recovery.get_or_insert_default().is_validated = true;
             self.adopt_term(self.get_highest_term());
         } else if is_complete && proven_count + count_logs(ProofState::Pending) < 2 {
@@ -185,7 +186,8 @@ impl Replica {
     }
 
     fn get_proof_state(&self) -> ProofState {
-        if (self.recovery.as_ref()).is_none_or(|recovery| recovery.has_begun_generation) {
+        // Until its generation has a committed branch, this disk may be as old as any backup.
+        if self.recovery.is_none() && self.is_in_current_generation(self.get_committed_id()) {
             ProofState::Proven
         } else if self.is_disk_proven()
             && !self.persistence.has_failed()
