@@ -31,7 +31,7 @@ async fn assert_command_output(
 
 #[tokio::test]
 async fn loss_of_two_origins_needs_a_confirmed_recovery() {
-    let mut origins = start_with_parts().await;
+    let origins = start_with_parts().await;
     assert_command_output(&origins, &["recover"], 0, "No origin needs").await;
     for name in &NAMES[1..] {
         origins.kill_and_wipe(name).await;
@@ -55,13 +55,8 @@ async fn loss_of_two_origins_needs_a_confirmed_recovery() {
     )
     .await;
     origins.assert_parts_served(&NAMES, 0..6).await;
-    let previous_epoch = origins.epoch;
-    wait_until("the stream has a new epoch", async || {
-        let stream = origins.get_stream(NAMES[0]).await;
-        origins.epoch = stream["epoch"].as_str().unwrap().parse().unwrap();
-        origins.epoch != previous_epoch
-    })
-    .await;
+    let stream = origins.get_stream(NAMES[0]).await;
+    assert_eq!(stream["epoch"], origins.epoch.to_string());
     origins.publish_parts(&NAMES, 6..9).await;
     origins.assert_parts_served(&NAMES, 0..9).await;
 }

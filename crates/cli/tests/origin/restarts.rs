@@ -167,6 +167,52 @@ async fn origin_that_a_forced_recovery_left_out_can_take_part_in_the_next() {
 }
 
 #[tokio::test]
+async fn origin_of_an_earlier_recovery_waits_until_the_operator_keeps_a_history() {
+    let [abandoned, wiped, kept] = NAMES;
+    let mut origins = start_with_loss(kept).await;
+    for (survivor, indices) in [(abandoned, 6..8), (kept, 0..3)] {
+        origins.kill_node(abandoned).await.unwrap();
+        origins.kill_and_wipe(wiped).await;
+        start_waiting_origin(&origins, survivor).await;
+        start_waiting_origin(&origins, wiped).await;
+        force_recovery(&origins).await;
+        origins.update_epoch(survivor).await;
+        origins.publish_parts(&[survivor, wiped], indices).await;
+    }
+    origins.start_node(abandoned).unwrap();
+    wait_until("the origin reports the divergence", async || {
+        origins.has_state(abandoned, "diverged").await
+    })
+    .await;
+    origins.publish_parts(&[kept, wiped], 3..5).await;
+    for (arguments, expected) in [
+        (&["--accept-data-loss"][..], "choose one with --keep"),
+        (&["--keep", kept], "needs --accept-data-loss"),
+        (
+            &["--keep", "edge-1", "--accept-data-loss"],
+            "must name an origin",
+        ),
+    ] {
+        let output = origins
+            .run_command(&[&["recover"], arguments].concat())
+            .await;
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(error.contains(expected), "{error}");
+    }
+
+    let arguments = ["recover", "--keep", kept, "--accept-data-loss"];
+    let output = origins.run_command(&arguments).await;
+    assert!(output.status.success(), "{output:?}");
+    origins
+        .wait_until_ready(abandoned, TEST_TIMEOUT)
+        .await
+        .unwrap();
+    origins.kill_node(kept).await.unwrap();
+    origins.publish_parts(&[abandoned, wiped], 5..9).await;
+    origins.assert_parts_served(&[abandoned, wiped], 0..9).await;
+}
+
+#[tokio::test]
 async fn forced_recovery_without_the_third_origin_counts_the_lost_parts() {
     let [survivor, wiped, absent] = NAMES;
     let origins = start_with_loss(absent).await;

@@ -171,3 +171,30 @@ fn forced_recovery_reports_a_loss_only_if_a_position_shows_one() {
         assert_eq!(has_reported_loss(&cluster), is_survivor_lagging);
     }
 }
+
+/// The backup continues a branch in which the lost history has later entries.
+#[test]
+fn backup_that_arrives_before_a_branch_is_committed_begins_its_own() {
+    for delay_ms in 0..40 {
+        let mut cluster = start_cluster();
+        let backups = create_outdated_backups(&mut cluster, &ReplicaId::ALL);
+        for _ in 0..2 {
+            stop_machines(&mut cluster);
+            cluster.start_processes();
+            cluster.run_until_healthy().unwrap();
+        }
+        cluster.run_for(100).unwrap();
+        let [later_backup, ..] = create_outdated_backups(&mut cluster, &ReplicaId::ALL);
+        stop_machines(&mut cluster);
+        for (machine, backup) in cluster.machines.iter_mut().zip(backups) {
+            machine.files = backup;
+        }
+        cluster.start_processes();
+        cluster.run_for(delay_ms).unwrap();
+        cluster.machines[0].cut_power(&mut cluster.random);
+        cluster.machines[0].files = later_backup;
+        cluster.start_processes();
+        cluster.run_for(500).unwrap();
+        cluster.measure_requests(&ReplicaId::First.peers()).unwrap();
+    }
+}
