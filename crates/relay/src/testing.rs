@@ -14,8 +14,8 @@ use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc};
 use livetier_sequencer::{Command, Outcome, PartUpload, Rejection, Sequencer};
 use livetier_timeline::{
-    Checksum, Epoch, Part, PartKey, Position, StreamDefinition, Timeline, TrackDefinition,
-    TrackKind,
+    Checksum, Epoch, Incarnation, Part, PartKey, Position, StreamDefinition, Timeline,
+    TrackDefinition, TrackKind,
 };
 use livetier_wire::{
     Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest,
@@ -33,7 +33,8 @@ const SEGMENT_DURATION_US: u32 = 2_000_000;
 /// A source whose timeline, probes and bodies a test controls.
 pub struct ScriptedUpstream {
     name: Arc<str>,
-    cluster: ClusterId,
+    /// Changes under the lock of `sequencer`.
+    cluster: Mutex<ClusterId>,
     sequencer: RwLock<Sequencer>,
     backlog: Backlog,
     parts: Mutex<HashMap<Checksum, Bytes>>,
@@ -75,7 +76,7 @@ impl ScriptedUpstream {
                 UPSTREAM_COUNT.fetch_add(1, Ordering::Relaxed)
             )
             .into(),
-            cluster,
+            cluster: Mutex::new(cluster),
             sequencer: RwLock::default(),
             backlog: Backlog::default(),
             parts: Mutex::default(),
@@ -94,6 +95,20 @@ impl ScriptedUpstream {
         self.backlog
             .append_records(sequencer.timeline().sequence(), &records);
         result
+    }
+
+    /// Returns a backup for [`Self::begin_incarnation`].
+    pub fn copy_state(&self) -> Sequencer {
+        self.sequencer.read().clone()
+    }
+
+    /// Continues from `backup` as another cluster, as origins do that cannot prove their disks.
+    pub fn begin_incarnation(&self, backup: Sequencer, id: Incarnation) {
+        let mut sequencer = self.sequencer.write();
+        let previous = std::mem::replace(&mut *self.cluster.lock(), ClusterId(id.0));
+        *sequencer = backup;
+        sequencer.begin_incarnation(id, previous.0, false);
+        self.backlog.reset_to(sequencer.timeline().sequence());
     }
 
     /// Creates `stream`. Each track gets the initialization section `init of TRACK`.
@@ -250,7 +265,9 @@ impl Source for ScriptedUpstream {
     }
 
     fn read_timeline<T>(&self, read: impl FnOnce(ClusterId, &Timeline) -> T) -> Option<T> {
-        Some(read(self.cluster, self.sequencer.read().timeline()))
+        let sequencer = self.sequencer.read();
+        let cluster = *self.cluster.lock();
+        Some(read(cluster, sequencer.timeline()))
     }
 
     async fn probe_commit(&self, _: &Caller, _: bool) -> Commit {
@@ -261,10 +278,11 @@ impl Source for ScriptedUpstream {
             .await;
         match *self.probe_mode.borrow() {
             ProbeMode::Fail(error) => Err(error),
-            _ => Ok(Cursor {
-                cluster: self.cluster,
-                sequence: self.sequencer.read().timeline().sequence(),
-            }),
+            _ => (self.read_timeline(|cluster, timeline| Cursor {
+                cluster,
+                sequence: timeline.sequence(),
+            }))
+            .ok_or(ProbeError::NoLeader),
         }
     }
 

@@ -28,7 +28,7 @@ pub struct AppliedPrefix {
 
 impl AppliedPrefix {
     /// Whether `timeline`, which has every record up to `committed`, lacks some of these records.
-    pub(crate) fn has_lost_records(&self, committed: Cursor, timeline: &Timeline) -> bool {
+    pub fn has_lost_records(&self, committed: Cursor, timeline: &Timeline) -> bool {
         let is_lost = |(key, checksum)| match timeline.find_part(key) {
             Some(PartLookup::Found { part, .. }) => part.checksum != checksum,
             lookup => lookup == Some(PartLookup::Future),

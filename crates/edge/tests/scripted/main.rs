@@ -20,6 +20,7 @@ macro_rules! test_both_versions {
 mod dash;
 mod fills;
 mod fixture;
+mod incarnations;
 mod media;
 mod metrics;
 mod playback;
