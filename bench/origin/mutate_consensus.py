@@ -39,8 +39,8 @@ SAFETY_MUTATIONS = [
     Mutation(
         "ignore the peers' reported terms",
         "replica/recovery.rs",
-        "adopt_term(term)",
-        "adopt_term(term.min(1))",
+        "adopt_term(self.get_highest_term())",
+        "adopt_term(1)",
     ),
     Mutation(
         "accept replies to an earlier process",
@@ -127,10 +127,10 @@ FAILOVER_MUTATIONS = [
 
 RECOVERY_MUTATIONS = [
     Mutation(
-        "force a recovery within the old generation",
+        "recover within the old generation",
         "generation.rs",
-        "u64::from(generation) << GENERATION_SHIFT",
-        "term.min(generation.into()).max(term)",
+        "highest_term.max(u64::from(generation) << GENERATION_SHIFT)",
+        "highest_term.max(u64::from(generation) & 1)",
     ),
     Mutation(
         "never replace a fenced state",
@@ -140,15 +140,15 @@ RECOVERY_MUTATIONS = [
     ),
     Mutation(
         "never report a loss",
-        "generation.rs",
-        "get_generation(term) != get_generation(previous_term)",
-        "false",
+        "replica/recovery.rs",
+        "has_lost_entries: self.has_evidence_of_loss(),",
+        "has_lost_entries: false,",
     ),
     Mutation(
         "keep a forced recovery pending",
         "replica/recovery.rs",
-        "self.now < expires_at",
-        "true",
+        "self.now < recovery.forced_until",
+        "!recovery.forced_until.is_zero()",
     ),
     Mutation(
         "never accept a position",
@@ -194,6 +194,105 @@ RECOVERY_MUTATIONS = [
     ),
 ]
 
+BRANCH_MUTATIONS = [
+    Mutation(
+        "compare terms across histories",
+        "replica/identity.rs",
+        "self.verify_history(envelope)",
+        "(self.verify_history(envelope) | true)",
+    ),
+    Mutation(
+        "begin no branch after a reboot of two",
+        "replica/recovery.rs",
+        "proven_count >= 2 ||",
+        "proven_count >= 1 ||",
+    ),
+    Mutation(
+        "begin a branch while a position is pending",
+        "replica/recovery.rs",
+        " && proven_count + count_logs(ProofState::Pending) < 2",
+        "",
+    ),
+    Mutation(
+        "prove a disk before its branch is committed",
+        "replica/recovery.rs",
+        " && self.is_in_current_generation(self.get_committed_id())",
+        "",
+    ),
+    Mutation(
+        "accept a position of another branch",
+        "replica/lineage.rs",
+        "Some(own.id) == position.branch_id",
+        "own.id != 0",
+    ),
+    Mutation(
+        "derive a branch from its term alone",
+        "replica/branches.rs",
+        "(self.process_id, self.term).hash",
+        "self.term.hash",
+    ),
+    Mutation(
+        "append payloads before the branch is committed",
+        "replica/replication.rs",
+        " && self.is_last_branch_committed()",
+        "",
+    ),
+    Mutation(
+        "forget at a start that a branch is committed",
+        "replica/mod.rs",
+        ".max(log.find_used_branch_index())",
+        "",
+    ),
+    Mutation(
+        "let every prefix yield",
+        "history.rs",
+        "branch.cause.excluded == Some(other.replica)",
+        "branch.id != 0",
+    ),
+    Mutation(
+        "let an excluded replica yield its own branch",
+        "history.rs",
+        "let is_excluded = !other.has_committed_branch(common_count)",
+        "let is_excluded = true",
+    ),
+    Mutation(
+        "never let an excluded replica yield",
+        "history.rs",
+        "!is_outdated && !is_excluded",
+        "!is_outdated",
+    ),
+    Mutation(
+        "take an uncommitted branch for a divergence",
+        "history.rs",
+        "!is_outdated && !is_excluded",
+        "!is_excluded",
+    ),
+    Mutation(
+        "let an empty replica choose a history",
+        "replica/branches.rs",
+        "let separates_peers = self.recovery.is_some()",
+        "let separates_peers = false",
+    ),
+    Mutation(
+        "match entries of another branch by their terms",
+        "replica/replication.rs",
+        "self.truncate_foreign_branches(leader);",
+        "",
+    ),
+    Mutation(
+        "keep the terms of a discarded history",
+        "replica/fencing.rs",
+        "self.recovery = Some(Recovery::for_copy());",
+        "",
+    ),
+    Mutation(
+        "ignore lost commits",
+        "replica/recovery.rs",
+        "log.lost_commit > Some(newest)",
+        "log.last > newest",
+    ),
+]
+
 DIRECTORY = "crates/consensus/src"
 TESTS = "-p livetier-consensus --tests --"
 
@@ -203,5 +302,10 @@ if __name__ == "__main__":
             Suite(SAFETY_MUTATIONS, DIRECTORY, f"{TESTS} seeded_ replica::"),
             Suite(FAILOVER_MUTATIONS, DIRECTORY, f"{TESTS} failover::"),
             Suite(RECOVERY_MUTATIONS, DIRECTORY, f"{TESTS} recovery:: identity::"),
+            Suite(
+                BRANCH_MUTATIONS,
+                DIRECTORY,
+                f"{TESTS} branches:: recovery:: replica:: seeded_",
+            ),
         )
     )
