@@ -171,8 +171,8 @@ RECOVERY_MUTATIONS = [
     Mutation(
         "accept a second process",
         "replica/identity.rs",
-        "self.verify_process(envelope) &&",
-        "(self.verify_process(envelope) | true) &&",
+        "self.verify_process(envelope)",
+        "(self.verify_process(envelope) | true)",
     ),
     Mutation(
         "accept an earlier lineage",
