@@ -15,6 +15,7 @@ pub enum Refusal {
     Stale,
     HoldTimeout,
     CancelledName,
+    DeadTrack,
     UpstreamUnavailable,
     Overloaded,
 }
@@ -57,6 +58,7 @@ impl Refusal {
                 unavailable,
                 "the origins have restarted, and this file has another name; reload the playlist\n",
             ),
+            Self::DeadTrack => (unavailable, "the track has stopped; reload its playlist\n"),
             Self::UpstreamUnavailable => (
                 unavailable,
                 "no shield can supply the requested media now\n",

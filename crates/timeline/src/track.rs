@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApplyError, Incarnation, IncarnationStart, Incarnations, InitId, PagedDeque, Part, Position,
-    SegmentHeader, TrackChange,
+    SegmentHeader, Substitute, TrackChange,
 };
 
 /// Whether a run of media begins a DASH period depends on the two runs before it, and that period
@@ -54,6 +54,9 @@ pub struct Segment {
     /// No further part will be added.
     #[serde(rename = "c")]
     pub closed: bool,
+    /// What HLS players load instead, if this is a gap of a dead audio track.
+    #[serde(rename = "u", default, skip_serializing_if = "Option::is_none")]
+    pub substitute: Option<Substitute>,
 }
 
 /// The result of [`Track::find_part`].
@@ -372,6 +375,7 @@ impl Track {
             first_part_index: self.part_indices.end,
             parts: Vec::new(),
             closed: false,
+            substitute: None,
         });
         self.end_us += u64::from(duration_us);
         Ok(())
