@@ -21,7 +21,7 @@ fn create_upstream(cluster: u64) -> (Arc<ScriptedUpstream>, PartKey) {
     let upstream = ScriptedUpstream::with_cluster(ClusterId(cluster));
     upstream.create_stream("final", build_definition(1));
     let keys = (0..12).map(|index| upstream.publish_next_part("final", "v0", vec![index].into()));
-    let key = keys.last().unwrap();
+    let key = keys.max().unwrap();
     (upstream, PartKey { index: 12, ..key })
 }
 

@@ -34,7 +34,7 @@ const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
 const COMMIT_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) enum Input {
-    Message(Envelope),
+    Message(Box<Envelope>),
     Propose(ProposalId, Bytes, Reply),
     Read(oneshot::Sender<()>),
     ForceRecovery,
@@ -137,7 +137,7 @@ impl Driver {
 
     fn handle_input(&mut self, input: Input) {
         match input {
-            Input::Message(envelope) => self.replica.handle_message(envelope),
+            Input::Message(envelope) => self.replica.handle_message(*envelope),
             Input::Propose(id, payload, reply) => {
                 self.replica.propose_entry(payload.clone());
                 self.proposals.insert_proposal(id, payload, reply, self.now);

@@ -197,7 +197,7 @@ impl ReplicatedLog {
     }
 
     pub async fn deliver_message(&self, envelope: Envelope) {
-        self.send_input(Input::Message(envelope)).await;
+        self.send_input(Input::Message(envelope.into())).await;
     }
 
     /// See [`Replica::force_recovery`].
