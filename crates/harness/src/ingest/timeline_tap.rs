@@ -14,7 +14,7 @@ use livetier_synthetic::{
     InitRecord, StreamRecord, TrackRecord, Upload, UploadEvent, UploadRecorder, compute_hash,
     get_unix_time_us,
 };
-use livetier_timeline::{InitId, Part, PartLookup, Position, Stream, Timeline, TrackKind};
+use livetier_timeline::{InitId, Part, PartLookup, Position, Stream, Timeline, TrackId, TrackKind};
 use livetier_wire::{FeedMessage, client::Connection};
 use parking_lot::Mutex;
 use tokio::{net::TcpStream, time::sleep};
@@ -157,7 +157,7 @@ impl TimelineTap {
             last_byte_us: Some(appended.sent_us),
             status: Some(201),
             reply_us: Some(now_us),
-            location: Some(format_part_path(STREAM_NAME, stream.epoch, name, index)),
+            location: Some(format_part_path(stream, TrackId(track_index as u8), index)),
             ..Upload::default()
         }))?)
     }
