@@ -1,6 +1,7 @@
 //! A stream's view of the cluster clock, and the time for which the origins have been reachable.
 
 use livetier_sequencer::sources::ClusterClock;
+use serde::{Deserialize, Serialize};
 
 use super::types::Time;
 
@@ -13,9 +14,21 @@ pub(crate) struct StreamClock {
     clock: ClusterClock,
     /// The first reading that no reply has corrected.
     estimated_from_us: Option<i64>,
+    /// The first reading that earlier processes have left uncorrected, and for how long the wall
+    /// clock says that the gateway was down after them.
+    inherited_estimate: Option<(i64, i64)>,
     replied_at_running_us: Option<i64>,
     /// The reachable time up to the latest reply.
     reachable_us: i64,
+}
+
+/// What the next process needs to continue the clock.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct StoredClock {
+    pub time_us: i64,
+    wall_us: i64,
+    estimated_from_us: Option<i64>,
 }
 
 /// Corrects the readings from `from_us` on.
@@ -23,18 +36,31 @@ pub(crate) struct StreamClock {
 pub(crate) struct TimeShift {
     pub from_us: i64,
     pub delta_us: i64,
+    inherited_estimate: Option<(i64, i64)>,
 }
 
 impl StreamClock {
-    /// `stored_us` is the highest reading that an earlier process has stored.
-    pub fn new(stored_us: i64, time: Time) -> Self {
-        let (mut clock, start_us) = (ClusterClock::default(), stored_us.saturating_add(1));
+    /// `latest_us` is the highest reading in any other file.
+    pub fn new(stored: &StoredClock, latest_us: i64, time: Time) -> Self {
+        let start_us = latest_us.max(stored.time_us) + 1;
+        let downtime_us = time.wall_us - stored.wall_us - (start_us - stored.time_us);
+        let mut clock = ClusterClock::default();
         clock.raise(time.monotonic_us, start_us);
         Self {
             clock,
             estimated_from_us: Some(start_us),
+            inherited_estimate: stored.estimated_from_us.zip(Some(downtime_us.max(0))),
             replied_at_running_us: None,
             reachable_us: 0,
+        }
+    }
+
+    pub fn to_stored(&self, time: Time) -> StoredClock {
+        let inherited_from_us = self.inherited_estimate.map(|(from_us, _)| from_us);
+        StoredClock {
+            time_us: self.get_time_us(time),
+            wall_us: time.wall_us,
+            estimated_from_us: inherited_from_us.or(self.estimated_from_us),
         }
     }
 
@@ -67,11 +93,24 @@ impl StreamClock {
         Some(TimeShift {
             from_us: self.estimated_from_us.take()?,
             delta_us: self.get_time_us(time) - previous_us,
+            inherited_estimate: self.inherited_estimate.take(),
         })
     }
 }
 
 impl TimeShift {
+    /// Also corrects an arrival that an earlier process has estimated. Its lower bound can be years
+    /// too early, and gives the media its date. A wrong wall clock still leaves the result between
+    /// that bound and this process's start.
+    pub fn apply_to_arrival(self, time_us: &mut i64) {
+        match self.inherited_estimate {
+            Some((from_us, downtime_us)) if (from_us..self.from_us).contains(time_us) => {
+                *time_us += (self.delta_us - downtime_us).max(0);
+            }
+            _ => self.apply_to(time_us),
+        }
+    }
+
     pub fn apply_to(self, time_us: &mut i64) {
         if *time_us >= self.from_us {
             *time_us += self.delta_us;

@@ -45,7 +45,7 @@ pub(crate) struct Call {
 
 pub(crate) enum CallKind {
     Upload { track: String },
-    Heartbeat { is_idle: bool },
+    Heartbeat { is_last: bool },
     SectionLookup,
 }
 
@@ -112,7 +112,8 @@ impl Forwarder {
         uploads.into_iter().map(start_upload).collect()
     }
 
-    /// Returns a heartbeat if one is due. That of an idle stream is the last.
+    /// Returns a heartbeat if one is due. That of an idle stream is the last. `sources` is `None`
+    /// while the cluster clock is unknown.
     pub fn start_heartbeat(
         &mut self,
         stream: &str,
@@ -133,7 +134,9 @@ impl Forwarder {
         let mut request = create_request(stream, id, newest.map(|(_, source)| source), context);
         request.is_idle = is_idle;
         request.complete_at_us = sources.map_or(0, |sources| compute_watermark(sources, &request));
-        Some(self.start_call(request, CallKind::Heartbeat { is_idle }, Vec::new()))
+        // The origins ignore a report whose time precedes that of an earlier one.
+        let is_last = is_idle && sources.is_some();
+        Some(self.start_call(request, CallKind::Heartbeat { is_last }, Vec::new()))
     }
 
     /// Returns a request for the initialization sections of `source`, unless one is in progress.
@@ -166,7 +169,7 @@ impl Forwarder {
                 (self.status_call, self.limits) = (id, status.limits);
                 (self.published_sections).clone_from(&status.published_sections);
             }
-            if matches!(call.kind, CallKind::Heartbeat { is_idle: true }) {
+            if matches!(call.kind, CallKind::Heartbeat { is_last: true }) {
                 self.is_registered = id + 1 < self.next_call;
             }
         }

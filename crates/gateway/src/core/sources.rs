@@ -196,7 +196,7 @@ impl Sources {
         }
         for info in self.spool.list_infos_mut() {
             shift.apply_to(&mut info.started_at_us);
-            shift.apply_to(&mut info.arrived_at_us);
+            shift.apply_to_arrival(&mut info.arrived_at_us);
         }
     }
 

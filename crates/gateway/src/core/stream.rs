@@ -8,10 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use livetier_sequencer::sources::{SourceState, SourceStatus};
-use serde::{Deserialize, Serialize};
 
 use super::{
-    clock::{StreamClock, TimeShift},
+    clock::{StoredClock, StreamClock, TimeShift},
     disk::{self, Disk, DiskReply},
     forwarder::{CallKind, Forwarder, Inputs},
     monitor::Monitor,
@@ -85,12 +84,6 @@ pub struct StreamStatus {
     pub has_requests: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(default)]
-struct StoredClock {
-    time_us: i64,
-}
-
 struct StreamInputs<'a> {
     runs: &'a Runs,
     requests: &'a BTreeMap<RequestId, Request>,
@@ -101,15 +94,15 @@ impl Stream {
     pub fn load(name: &str, settings: Settings, disk: &dyn Disk, time: Time) -> io::Result<Self> {
         disk::load_files(disk, "tmp", |name| disk.remove_file(name))?;
         let unusable_count = convert_old_spool(disk)?;
-        let (clock_file, StoredClock { time_us }) = StateFile::load(disk, CLOCK_FILE)?;
+        let (clock_file, stored_clock) = StateFile::load::<StoredClock>(disk, CLOCK_FILE)?;
         let runs = Runs::load(disk)?;
         let (sources, corrupt_count) = Sources::load(disk, &settings.gateway)?;
         let arrivals = (sources.spool.list_fragments()).map(|(_, next)| next.info.arrived_at_us);
-        let stored_us = (arrivals.chain(runs.find_latest_time_us())).fold(time_us, i64::max);
+        let latest_us = (arrivals.chain(runs.find_latest_time_us())).fold(0, i64::max);
         let mut stream = Self {
             name: name.into(),
             settings,
-            clock: StreamClock::new(stored_us, time),
+            clock: StreamClock::new(&stored_clock, latest_us, time),
             clock_file,
             requests: BTreeMap::new(),
             next_request: 0,
@@ -124,7 +117,7 @@ impl Stream {
             section_lookup_at_us: i64::MIN,
         };
         // The previous process may have ended without its last heartbeat.
-        stream.forwarder.is_registered = time_us > 0;
+        stream.forwarder.is_registered = stored_clock.time_us > 0;
         let corrupt_count = corrupt_count + unusable_count;
         if corrupt_count > 0 {
             let message = format!("the fragments of {corrupt_count} corrupt spool files are lost");
@@ -330,9 +323,7 @@ impl Stream {
             }
         }
 
-        let stored_clock = StoredClock {
-            time_us: context.now_us,
-        };
+        let stored_clock = self.clock.to_stored(time);
         if is_idle && !self.forwarder.is_registered {
             self.clock.expire_synchronization(time);
         } else if running_us >= self.clock_write_at_us {

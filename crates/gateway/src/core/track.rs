@@ -132,7 +132,8 @@ impl Track {
     }
 
     pub fn shift_times(&mut self, shift: TimeShift) {
-        (self.history.values_mut()).for_each(|known| shift.apply_to(&mut known.arrived_at_us));
+        (self.history.values_mut())
+            .for_each(|known| shift.apply_to_arrival(&mut known.arrived_at_us));
     }
 
     /// Yields the spooled fragments in decode order.

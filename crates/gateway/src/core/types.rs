@@ -21,6 +21,8 @@ pub struct Time {
     /// Excludes the time in which the process was paused or too busy to read its connections. A
     /// wait for input uses this clock, since the input may have arrived in such a time.
     pub running_us: i64,
+    /// Only estimates for how long the gateway was down.
+    pub wall_us: i64,
 }
 
 /// The configuration of one stream. It may change at any time.

@@ -1,6 +1,6 @@
 //! Reads the clocks that the core takes as input.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
@@ -35,8 +35,10 @@ impl Clock {
 
     fn compute_time(&self, tick: &Time) -> Time {
         let monotonic_us = self.started_at.elapsed().as_micros() as i64;
+        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Time {
             monotonic_us,
+            wall_us: wall_time.as_micros() as i64,
             running_us: tick.running_us + (monotonic_us - tick.monotonic_us).min(MAX_TICK_US),
         }
     }

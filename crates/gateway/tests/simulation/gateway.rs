@@ -65,6 +65,7 @@ impl Gateway {
         let time = Time {
             monotonic_us: start_us,
             running_us: start_us,
+            wall_us: now_us,
         };
         self.process = Some(Process {
             id,
@@ -84,6 +85,7 @@ impl Process {
         Time {
             monotonic_us: now_us + self.clock_offset_us,
             running_us: now_us + self.clock_offset_us - self.paused_us,
+            wall_us: now_us,
         }
     }
 }

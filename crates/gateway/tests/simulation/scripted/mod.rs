@@ -123,6 +123,7 @@ impl Fixture {
         for _ in 0..duration_us / TICK_US {
             self.time.monotonic_us += TICK_US;
             self.time.running_us += TICK_US;
+            self.time.wall_us += TICK_US;
             self.stream.handle_timeout(self.time);
             self.perform_actions();
         }

@@ -80,3 +80,34 @@ fn backlog_is_uploaded_in_batches_with_the_times_of_its_arrival() {
         arrived_at_us
     );
 }
+
+#[test]
+fn arrival_before_the_first_contact_keeps_its_time_across_a_restart() {
+    let mut fixture = Fixture::start();
+    (fixture.disk, fixture.is_reachable) = (TestDisk::default(), false);
+    fixture.restart_gateway();
+    let arrived_at_us = (fixture.origins).read_cluster_time_us(fixture.time.monotonic_us);
+    let items = [vec![build_section(true, 0)], build_video(0, 0..10, 10)];
+    fixture
+        .send_file("run=a/video.mp4", items.concat())
+        .unwrap();
+    fixture.time.monotonic_us += 60_000_000;
+    fixture.time.wall_us += 60_000_000;
+    fixture.is_reachable = true;
+    fixture.restart_gateway();
+    fixture.advance_time(1_000_000);
+    assert_eq!(
+        fixture.list_parts("a", "video")[0].arrived_at_us,
+        arrived_at_us
+    );
+}
+
+#[test]
+fn restarted_gateway_without_an_encoder_reports_that_it_is_idle() {
+    let mut fixture = Fixture::start();
+    fixture.advance_time(2_000_000);
+    fixture.restart_gateway();
+    fixture.advance_time(1_000_000);
+    let mut reports = fixture.origins.sequencer.list_backlogs(STREAM_NAME);
+    assert!(reports.next().unwrap().1.is_idle);
+}
