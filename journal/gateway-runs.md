@@ -1,0 +1,54 @@
+# The gateway forwards runs, and decides nothing about the stream
+
+## The problem
+
+The previous gateway numbered segments, inferred which encoder run had sent each request, and chose between redundant
+encoders by asking the other gateways. About 75 bugs were patched in it, and it grew from 3,200 to 10,000 lines. Twelve that
+lost or mispublished media were still open, and every new tester found more. They had three causes: a request did not name
+its run, the choice between runs had no consensus, and media that lost the choice was deleted.
+
+## The design
+
+Each run is a source in the origins' log, which chooses what to publish. The gateway keeps three jobs: it says which run
+a fragment belongs to, keeps the fragment until the origins hold its samples, and cuts parts.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| The spool holds raw fragments, and parts are cut at each upload from the recording's end | Spool numbered parts, as before | Two gateways, or one before and after a crash, cut one run differently. With stored parts that was G3, G7 and G75. Now a failed compare-and-swap costs one more cut. |
+| A reply has one effect, whether or not the append was accepted: drop what is stored, and cut the rest | Separate paths for success, conflict and restart | One path is exercised by every request. The restart path of the old gateway was 450 lines. |
+| The gateway cuts only parts, track by track | It also numbers segments within a source | That was my first proposal. Two gateways would have had to agree on boundaries, which is consensus again. |
+| A sample's hash proves that two gateways have one run | The checksum of a part | A part's checksum depends on the cut. |
+| One file holds all fragments that wait for a write | One file for each fragment | Fragments of one frame would need 420 synced writes a second for seven tracks at 60 frames a second. The cost is that a corrupt file loses a slice of every track. |
+| A backlog is not paced | Four times real time, as before | Pacing kept a 30 s playlist from sliding past stalled viewers. Playlists no longer slide past a viewer. |
+| Media that the stream cannot take is recorded, and gets 409 | Refuse it | The verdict that a gateway knows may be out of date, and ffmpeg never resends. |
+
+The alternatives were rejected on paper, and not built. The spool stays write-behind, for the reasons in gateway.md.
+
+## Results
+
+@@RESULTS@@
+
+## What went wrong
+
+- **The copy of a changed section.** The old gateway put it before the first part of a period, because Shaka receives the
+  hinted part before any playlist names the new section. The design forgot that, and a ported test noticed. The gateway
+  cannot know at which part the log will switch, so it adds the copy to each key frame of a source whose section differs
+  from the published one. A standby with the same settings gets none.
+- **The cluster clock before the first contact.** A lower bound is safe for ordering against a deletion, but arrival times
+  also give dates. A new stream whose gateway restarted during an outage would have been dated 1970. The gateway now stores
+  its wall clock with the estimate, and uses the difference only to place such arrivals between their two bounds.
+- **The idle report after a restart** carried that lower bound, so the origins ignored it, and `end` would have waited for
+  a gateway that had nothing. It now counts only once the clock is known.
+- **A part beside a long frame (M2).** No cut meets both the part target and the 85% rule. A short part now takes a frame
+  that lasts over twice as long as its others. The log lists it with the part target, and the excess in later parts. The
+  ratio keeps a regular low frame rate from accumulating an excess, which is why this was rejected before.
+
+## Bugs that the design removes
+
+| Bugs | Why they cannot recur |
+|---|---|
+| G3 with one encoder, G7, G75, G76 | An append is a compare-and-swap on decode time. |
+| G3 with two encoders, G20, G44, G53 | Nothing is deleted because it was not published. |
+| G4, G24, G67, G77 | The URL names the run. Without a name, an ambiguous request is refused. |
+| G48, G58 | Arrivals and deletions are ordered by the cluster clock. |
+| J8 with one encoder | Two gateways append to one source, so there is no takeover. |
