@@ -137,6 +137,20 @@ pub(crate) fn find_segment_track(
         .map(|(name, _)| (name, None)))
 }
 
+/// Returns the failure of a segment at `file` whose track has no section, while `other_tracks` have one.
+pub(crate) fn describe_unknown_track(file: &str, other_tracks: &[&str]) -> Failure {
+    let remedy = match other_tracks {
+        [] => "restart the encoder so that it sends one".into(),
+        _ => format!(
+            "the tracks {other_tracks:?} have one; name the files like TRACK/init.mp4 and TRACK/1.m4s"
+        ),
+    };
+    let track = derive_segment_track(file);
+    FailureReason::MissingInit.with_message(format!(
+        "track {track:?} has no initialization section; {remedy}"
+    ))
+}
+
 /// Returns the name that the path of an initialization section gives.
 pub(crate) fn derive_init_track(file: &str) -> String {
     join_words(strip_extension(file))
@@ -144,7 +158,14 @@ pub(crate) fn derive_init_track(file: &str) -> String {
 
 /// Returns the name that a path with a segment number gives.
 pub(crate) fn derive_segment_track(file: &str) -> String {
-    join_words(strip_extension(file).trim_end_matches(|character: char| character.is_ascii_digit()))
+    split_segment_number(file).0
+}
+
+/// Returns the name and the number of a path that ends with a segment number.
+pub(crate) fn split_segment_number(file: &str) -> (String, Option<u64>) {
+    let stem = strip_extension(file);
+    let name = stem.trim_end_matches(|character: char| character.is_ascii_digit());
+    (join_words(name), stem[name.len()..].parse().ok())
 }
 
 fn append_media_type(name: &str, is_video: bool) -> String {

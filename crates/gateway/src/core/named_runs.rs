@@ -152,16 +152,12 @@ impl NamedRuns {
     }
 
     pub fn describe_missing_section(&self, name: &str, file: &str) -> Failure {
-        let tracks = Vec::from_iter(
-            self.runs
-                .get(name)
-                .iter()
-                .flat_map(|run| run.sections.keys()),
-        );
-        FailureReason::MissingInit.with_message(format!(
-            "track {:?} of run {name:?} has no initialization section, and the tracks with one are {tracks:?}; restart the encoder, and name its files like TRACK/init.mp4 and TRACK/1.m4s",
-            paths::derive_segment_track(file)
-        ))
+        let tracks = self
+            .runs
+            .get(name)
+            .into_iter()
+            .flat_map(|run| run.sections.keys());
+        paths::describe_unknown_track(file, &Vec::from_iter(tracks.map(String::as_str)))
     }
 
     pub fn shift_times(&mut self, shift: TimeShift) {

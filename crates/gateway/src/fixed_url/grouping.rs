@@ -4,7 +4,7 @@
 use livetier_cmaf::Fragment;
 
 use super::{
-    assignment::Query,
+    fit::Query,
     state::{Run, Section, State},
     timeline::{JITTER_US, MIN_EPOCH_TIME_US},
 };

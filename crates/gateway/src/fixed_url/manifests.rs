@@ -18,7 +18,10 @@ pub(super) struct Manifest {
     file: String,
     pub start_time: Option<String>,
     pub opened_us: i64,
-    pub sent_us: i64,
+    sent_us: i64,
+    /// This process has received it, so it shows that the encoder has outlasted any downtime.
+    #[serde(skip)]
+    is_observed: bool,
     #[serde(skip)]
     declarations: Declarations,
 }
@@ -30,6 +33,7 @@ impl Manifest {
             start_time: Some(start_time.into()),
             opened_us: 0,
             sent_us: 0,
+            is_observed: false,
             declarations: Declarations::new(),
         }
     }
@@ -48,7 +52,7 @@ impl State {
             if let Some(manifest) = run.manifests.iter_mut().find(|manifest| {
                 is_same(manifest) || (manifest.file.is_empty() && manifest.start_time == start_time)
             }) {
-                (manifest.sent_us, run.is_stopped) = (now_us, false);
+                (manifest.sent_us, manifest.is_observed, run.is_stopped) = (now_us, true, false);
                 return run.add_declarations(declarations);
             }
         }
@@ -62,6 +66,7 @@ impl State {
             start_time,
             opened_us: previous.map_or(now_us, |manifest| manifest.opened_us),
             sent_us: now_us,
+            is_observed: true,
             declarations,
         });
         self.claim_manifest()
@@ -87,7 +92,7 @@ impl State {
         let mut candidates = self.runs.iter().enumerate().filter(|(_, run)| {
             let mut own = run.manifests.iter().filter(|own| own.file == manifest.file);
             run.get_sent_us() + JITTER_US >= since_us
-                && run.opened_us <= manifest.sent_us + JITTER_US
+                && run.opened_us <= manifest.sent_us + self.get_wait_us()
                 && own.all(|own| run.get_sent_us() - own.sent_us > self.get_expiry_us())
         });
         let (manifest, candidates) = (
@@ -133,7 +138,7 @@ impl Run {
     pub fn has_sent_manifest_after(&self, time_us: i64) -> bool {
         self.manifests
             .iter()
-            .any(|manifest| manifest.sent_us > time_us)
+            .any(|manifest| manifest.is_observed && manifest.sent_us > time_us)
     }
 
     /// Returns whether that changes the declarations.

@@ -6,8 +6,10 @@
 //! that no rule can tell apart.
 
 mod assignment;
+mod fit;
 mod grouping;
 mod manifests;
+mod refusals;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -21,11 +23,13 @@ use livetier_timeline::MAX_TRACKS;
 use serde::{Deserialize, Serialize};
 
 use self::{
-    assignment::{Decision, Query, decide_run, read_fragment},
+    assignment::{Decision, decide_run},
+    fit::{Query, read_fragment},
     grouping::{Group, decide_group},
     manifests::Manifest,
-    state::{Refusal, Run, Section, State, StoredSection, Track},
-    timeline::{FragmentId, JITTER_US, Timeline},
+    refusals::{Position, Predecessors, Refusal},
+    state::{Run, Section, State, StoredSection, Track},
+    timeline::{FragmentId, JITTER_US, Relation, Timeline},
 };
 use crate::{
     declarations::Declarations,
@@ -48,9 +52,6 @@ pub(crate) struct FixedUrlRuns {
     /// The requests that are open, or can still contest another.
     #[serde(skip)]
     requests: BTreeMap<u64, Request>,
-    /// The arrival and the end of each track's latest fragment that had no section.
-    #[serde(skip)]
-    foreign_clocks: BTreeMap<String, (i64, i64)>,
     #[serde(skip)]
     running_us: Option<i64>,
     #[serde(skip)]
@@ -95,7 +96,7 @@ struct Request {
     /// On the listening clock.
     arrived_us: i64,
     /// The fragment to assign and its end, once a section has read it.
-    fragment: Option<(FragmentId, i64)>,
+    fragment: Option<Position>,
     run: Option<String>,
     /// The assigned fragment is not recorded yet.
     is_starting: bool,
@@ -219,7 +220,20 @@ impl FixedUrlRuns {
                 self.assign_to_track(id, (&track, number), bytes, arrived_at_us, context)
             }
             None if has_waited => {
-                Assignment::Refuse(describe_missing_section(&paths::derive_segment_track(file)))
+                let (track, segment_number) = paths::split_segment_number(file);
+                let candidates = Predecessors {
+                    unknown_distance_us: Some(0),
+                    ..Predecessors::default()
+                };
+                let arrived_us = request.arrived_us;
+                self.state.refusals.push(Refusal {
+                    track,
+                    position: None,
+                    segment_number,
+                    arrived_us,
+                    candidates,
+                });
+                Assignment::Refuse(self.describe_unknown_track(file))
             }
             None => Assignment::Wait,
         };
@@ -247,6 +261,10 @@ impl FixedUrlRuns {
         let Some(track) = runs.find_map(|run| run.tracks.get_mut(request.track.as_ref()?)) else {
             return;
         };
+        // A late repetition does not show that its encoder still runs.
+        if track.timeline.classify_fragment(fragment, 0) == Relation::Repeats {
+            return;
+        }
         let starts_request = std::mem::take(&mut request.is_starting);
         track
             .timeline
@@ -308,12 +326,7 @@ impl FixedUrlRuns {
                 .flat_map(|track| track.timeline.list_times_mut())
                 .chain([&mut run.began_at_us])
         });
-        let foreign = self.foreign_clocks.values_mut().map(|(at_us, _)| at_us);
-        for at_us in sections
-            .chain(runs)
-            .chain(foreign)
-            .filter(|at_us| **at_us >= from_us)
-        {
+        for at_us in sections.chain(runs).filter(|at_us| **at_us >= from_us) {
             *at_us += delta_us;
             self.is_changed = true;
         }
@@ -343,9 +356,6 @@ impl FixedUrlRuns {
         self.state
             .refusals
             .retain(|refusal| refusal.arrived_us >= oldest_us);
-        let oldest_at_us = context.now_us - self.state.get_expiry_us();
-        self.foreign_clocks
-            .retain(|_, (at_us, _)| *at_us >= oldest_at_us);
     }
 
     fn assign_to_track(
@@ -376,18 +386,17 @@ impl FixedUrlRuns {
             arrived_us: request.arrived_us,
             is_contested: request.is_contested,
             is_synchronized: context.is_synchronized,
-            previous_senders: request
-                .fragment
-                .map_or_else(Default::default, |(fragment, _)| {
-                    self.state
-                        .list_previous_senders(track, fragment, request.arrived_us)
-                }),
+            predecessors: (self.state).find_predecessors(
+                track,
+                request.fragment,
+                segment_number,
+                request.arrived_us,
+            ),
             previous_run: find_run(request),
             busy_runs: others
                 .clone()
                 .filter_map(|(_, other)| find_run(other))
                 .collect(),
-            foreign_clock: self.foreign_clocks.get(track).copied(),
         };
         // The decision on the previous segment changes which runs this one fits.
         let reorder_us = 2 * self.state.get_wait_us();
@@ -492,6 +501,15 @@ impl FixedUrlRuns {
                 Ok(run.inspect(|_| drop(self.state.sections.remove(index))))
             }
             Decision::Jump(run) => {
+                // The runs that the encoder may have been are replaced by the new one.
+                for run in &mut state.runs {
+                    let senders = &query.predecessors.senders;
+                    run.is_stopped |= run
+                        .tracks
+                        .get(name)
+                        .is_some_and(|track| senders.contains(&track.opened_us));
+                }
+                state.refusals.retain(|refusal| refusal.track != name);
                 let run = &state.runs[run];
                 let section = Section::new(
                     name,
@@ -502,26 +520,15 @@ impl FixedUrlRuns {
                 self.start_track(&section, query, context)
             }
             Decision::Wait => Ok(None),
-            Decision::Ambiguous(senders) => {
-                if let Some((fragment, end_us)) = self.requests[&query.request].fragment {
-                    let refusal = Refusal {
-                        track: name.into(),
-                        fragment,
-                        arrived_us: query.arrived_us,
-                        senders,
-                    };
-                    state.record_refusal(refusal, end_us, query.arrived_at_us);
-                }
-                Err(FailureReason::AmbiguousRun.with_message(format!(
-                    "several encoder runs can have sent this segment of track {name:?}; add a run name to each encoder's URL, as in /v1/cmaf/STREAM/run=NAME/..."
-                )))
-            }
-            Decision::MissingSection => {
-                if let Some((_, end_us)) = self.requests[&query.request].fragment {
-                    self.foreign_clocks
-                        .insert(name.into(), (query.arrived_at_us, end_us));
-                }
-                Err(describe_missing_section(name))
+            Decision::Refuse(candidates) => {
+                let is_missing = candidates.unknown_distance_us.is_some()
+                    && (candidates.senders.is_empty() || !query.is_contested);
+                state.record_refusal(query, self.requests[&query.request].fragment, candidates);
+                Err(if is_missing {
+                    describe_missing_section(name)
+                } else {
+                    describe_ambiguity(name)
+                })
             }
             Decision::Invalid(error) => Err(error.into()),
         }
@@ -556,9 +563,14 @@ impl FixedUrlRuns {
         state.runs[index]
             .tracks
             .insert(section.track.clone(), track);
-        self.foreign_clocks.remove(&section.track);
         self.is_changed = true;
         Ok(Some(index))
+    }
+
+    fn describe_unknown_track(&self, file: &str) -> Failure {
+        let sections = self.state.sections.iter();
+        let unused_tracks = Vec::from_iter(sections.map(|section| &*section.track));
+        paths::describe_unknown_track(file, &unused_tracks)
     }
 
     /// Forgets the oldest sections, runs and track names beyond the limits.
@@ -598,8 +610,14 @@ impl FixedUrlRuns {
     }
 }
 
+fn describe_ambiguity(track: &str) -> Failure {
+    FailureReason::AmbiguousRun.with_message(format!(
+        "several encoder runs can have sent this segment of track {track:?}; add a run name to each encoder's URL, as in /v1/cmaf/STREAM/run=NAME/..."
+    ))
+}
+
 fn describe_missing_section(track: &str) -> Failure {
     FailureReason::MissingInit.with_message(format!(
-        "this encoder run has sent no initialization section for track {track:?}; restart the encoder, and name its files like TRACK/init.mp4 and TRACK/1.m4s"
+        "this encoder run has sent no initialization section for track {track:?}; restart the encoder so that it sends one"
     ))
 }

@@ -4,7 +4,7 @@
 //! listening clock, which stands still while the gateway is down or paused: a silence counts only if a
 //! request could have ended it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use livetier_cmaf::{CmafError, InitSection};
@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     manifests::Manifest,
-    timeline::{FragmentId, JITTER_US, Timeline},
+    refusals::Refusal,
+    timeline::{JITTER_US, Timeline},
 };
 use crate::declarations::Declarations;
 
@@ -86,16 +87,6 @@ pub(super) struct Section {
     pub request: Option<u64>,
 }
 
-/// A recent request that was refused as ambiguous. Its encoder's next one has the same candidates.
-#[derive(Debug)]
-pub(super) struct Refusal {
-    pub track: String,
-    pub fragment: FragmentId,
-    pub arrived_us: i64,
-    /// The `opened_us` of each track and section that can have sent it.
-    pub senders: BTreeSet<i64>,
-}
-
 /// An initialization section that is stored as its bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(into = "Bytes", try_from = "Bytes")]
@@ -130,36 +121,16 @@ impl State {
         claimed.chain(pending.map(|section| &section.init.0)).rev()
     }
 
-    /// Returns the candidates of the refused requests whose encoder can send `fragment` next.
-    pub fn list_previous_senders(
-        &self,
-        name: &str,
-        fragment: FragmentId,
-        arrived_us: i64,
-    ) -> BTreeSet<i64> {
-        let wait_us = self.get_wait_us();
-        let refusals = self.refusals.iter().filter(|refusal| {
-            let elapsed_us = (arrived_us - refusal.arrived_us).max(0);
-            let distances_us = (elapsed_us - wait_us).max(0)..=elapsed_us + wait_us;
-            refusal.track == name
-                && (refusal.fragment == fragment
-                    || distances_us.contains(&(fragment.start_us - refusal.fragment.start_us)))
-        });
-        refusals
-            .flat_map(|refusal| &refusal.senders)
-            .copied()
-            .collect()
-    }
-
-    /// The silence counts from the other run's start, since requests that were delayed by a network
-    /// fault arrive together with those of a run that started during it.
+    /// The other run must have lasted for a while, since requests that were delayed by a network fault
+    /// arrive together with those of a run that started during it.
     pub fn is_track_expired(&self, name: &str, run_index: usize) -> bool {
         let (run, track) = (&self.runs[run_index], &self.runs[run_index].tracks[name]);
         run.is_stopped
             || self.list_tracks(name).any(|(_, other)| {
                 (other.opened_us > track.sent_us
                     || other.sent_us > track.sent_us + self.get_wait_us())
-                    && self.decided_us - track.sent_us.max(other.opened_us) > self.get_expiry_us()
+                    && self.decided_us - track.sent_us > self.get_expiry_us()
+                    && self.decided_us - other.opened_us > self.get_wait_us()
             })
     }
 
@@ -170,13 +141,21 @@ impl State {
                 .sections
                 .iter()
                 .filter(|other| other.track == section.track);
-            let is_replaced = self.decided_us > expiry_us
-                && others.any(|other| other.opened_us > section.opened_us);
-            (is_replaced
-                || self
-                    .list_tracks(&section.track)
-                    .any(|(_, track)| track.sent_us > expiry_us))
-                && !self.is_section_in_doubt(section)
+            let is_replaced = |other: &Section| {
+                // The newer section's encoder needs the time to contest a refused request.
+                let start_us = if self.is_section_in_doubt(section) {
+                    other.opened_us + self.get_wait_us()
+                } else {
+                    section.opened_us
+                };
+                other.opened_us > section.opened_us
+                    && self.decided_us > start_us + self.get_expiry_us()
+            };
+            let mut tracks = self.list_tracks(&section.track);
+            (others.any(is_replaced) || tracks.any(|(_, track)| track.sent_us > expiry_us))
+                && !self
+                    .list_refusals(section)
+                    .any(|refusal| refusal.candidates.contested_us.is_some())
         };
         let flags = Vec::from_iter(self.sections.iter().map(is_expired));
         for (section, is_expired) in self.sections.iter_mut().zip(flags) {
@@ -198,34 +177,6 @@ impl State {
         {
             section.is_foreign |= section.opened_us <= arrived_us;
         }
-    }
-
-    /// Records the refusal of a request that ends at `end_us`. Each candidate may have sent it, so it
-    /// counts as sending, unless the request is so late for it that its encoder must have stopped.
-    pub fn record_refusal(&mut self, refusal: Refusal, end_us: i64, arrived_at_us: i64) {
-        let (name, wait_us) = (&refusal.track, self.get_wait_us());
-        let newest_opened_us = refusal.senders.iter().copied().max();
-        let tracks = self
-            .runs
-            .iter_mut()
-            .filter_map(|run| run.tracks.get_mut(name));
-        for track in tracks.filter(|track| refusal.senders.contains(&track.opened_us)) {
-            let is_replaced = Some(track.sent_us) < newest_opened_us;
-            let max_delay_us = if is_replaced { 2 * JITTER_US } else { wait_us };
-            if track.timeline.estimate_time_us(arrived_at_us) - end_us <= max_delay_us {
-                track.sent_us = track.sent_us.max(refusal.arrived_us);
-            }
-        }
-        self.refusals.push(refusal);
-    }
-
-    /// Whether the encoder of `section` may be sending requests that are refused.
-    pub fn is_section_in_doubt(&self, section: &Section) -> bool {
-        let mut refusals = self
-            .refusals
-            .iter()
-            .filter(|refusal| refusal.track == section.track);
-        refusals.any(|refusal| refusal.senders.contains(&section.opened_us))
     }
 
     /// Returns the run that started together with `section`, and lacks its track.

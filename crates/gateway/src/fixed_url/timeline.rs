@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::Xxh3;
 const ROUNDING_US: i64 = 2_000;
 /// The usual variation of a request's delay.
 pub(super) const JITTER_US: i64 = 300_000;
+const MIN_LONG_REQUEST_US: i64 = 12_000_000;
 const MAX_BURST_US: i64 = 4_000_000;
 /// Decode times after the year 2000 count from the Unix epoch.
 pub(super) const MIN_EPOCH_TIME_US: i64 = 946_684_800_000_000;
@@ -115,13 +116,10 @@ impl Timeline {
         arrived_at_us: i64,
     ) {
         let id = FragmentId::compute(fragment);
-        let gain_us = fragment.end_us - self.estimate_time_us(arrived_at_us);
-        if self.is_empty() || gain_us > 0 {
-            (self.clock_at_us, self.clock_us) = (arrived_at_us, fragment.end_us);
-        }
-        if !self.is_empty() && gain_us > 0 {
-            let end_at_us = self.burst_end_at_us.max(arrived_at_us) + 2 * gain_us;
-            self.burst_end_at_us = end_at_us.min(arrived_at_us + MAX_BURST_US);
+        // A segment that is uploaded whole is no burst, so the clock is that of the requests' starts.
+        let request_start_us = self.request_starts.back().map_or(0, |id| id.start_us);
+        if starts_request || id.start_us - request_start_us > MIN_LONG_REQUEST_US {
+            self.advance_clock(fragment.end_us, arrived_at_us);
         }
         if self.is_empty() || id.start_us < self.first.start_us {
             self.first = id;
@@ -165,10 +163,12 @@ impl Timeline {
 
     /// Whether a live encoder cannot have produced `fragment` by `arrived_at_us`.
     pub fn is_early(&self, fragment: &Fragment, arrived_at_us: i64) -> bool {
-        fragment.end_us > self.estimate_time_us(arrived_at_us) + JITTER_US
-            && self.burst_end_at_us < arrived_at_us + JITTER_US
-            // One fragment does not show whether the encoder is faster than real time.
-            && !(self.fragments.len() == 1 && self.clock_us == fragment.start_us && arrived_at_us + JITTER_US >= self.latest_at_us)
+        // One request does not show whether the encoder is faster than real time.
+        let is_second = self.request_starts.len() == 1
+            && (fragment.start_us - self.get_end_us()).abs() <= ROUNDING_US;
+        let may_be_burst = (is_second && arrived_at_us + JITTER_US >= self.latest_at_us)
+            || arrived_at_us + JITTER_US <= self.burst_end_at_us;
+        fragment.end_us > self.estimate_time_us(arrived_at_us) + JITTER_US && !may_be_burst
     }
 
     pub fn has_epoch_times(&self) -> bool {
@@ -194,6 +194,17 @@ impl Timeline {
             &mut self.burst_end_at_us,
         ]
         .into_iter()
+    }
+
+    fn advance_clock(&mut self, end_us: i64, arrived_at_us: i64) {
+        let gain_us = end_us - self.estimate_time_us(arrived_at_us);
+        if self.is_empty() || gain_us > 0 {
+            (self.clock_at_us, self.clock_us) = (arrived_at_us, end_us);
+        }
+        if !self.is_empty() && gain_us > 0 {
+            let end_at_us = self.burst_end_at_us.max(arrived_at_us) + 2 * gain_us;
+            self.burst_end_at_us = end_at_us.min(arrived_at_us + MAX_BURST_US);
+        }
     }
 
     fn list_fragments(&self) -> impl Iterator<Item = FragmentId> {

@@ -1,0 +1,121 @@
+//! The recently refused requests. Their encoders keep sending, and each later request of theirs has the
+//! same candidates, although no run's timeline shows it.
+
+use std::collections::BTreeSet;
+
+use super::{
+    fit::Query,
+    state::{Section, State},
+    timeline::{FragmentId, JITTER_US},
+};
+
+/// The first fragment of a request, and its end.
+pub(super) type Position = (FragmentId, i64);
+
+#[derive(Debug)]
+pub(super) struct Refusal {
+    pub track: String,
+    /// Absent if no section could read the request.
+    pub position: Option<Position>,
+    pub segment_number: Option<u64>,
+    pub arrived_us: i64,
+    pub candidates: Predecessors,
+}
+
+/// What is known about the refused requests that a request can follow.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Predecessors {
+    /// The `opened_us` of each track and section that can have sent one.
+    pub senders: BTreeSet<i64>,
+    /// If an encoder without a known section can have sent one: how far the request is from its clock.
+    pub unknown_distance_us: Option<i64>,
+    /// When two requests last had other samples for one time.
+    pub contested_us: Option<i64>,
+}
+
+impl State {
+    pub fn find_predecessors(
+        &self,
+        name: &str,
+        position: Option<Position>,
+        segment_number: Option<u64>,
+        arrived_us: i64,
+    ) -> Predecessors {
+        let mut found = Predecessors::default();
+        for refusal in self.refusals.iter().filter(|refusal| refusal.track == name) {
+            let elapsed_us = (arrived_us - refusal.arrived_us).max(0);
+            let distance_us = match refusal.position.zip(position) {
+                Some(((refused, _), (own, _))) if refused == own => 0,
+                Some(((refused, _), (own, _))) if own.start_us < refused.start_us => continue,
+                Some(((_, refused_end_us), (_, end_us))) => {
+                    (end_us - refused_end_us - elapsed_us).abs()
+                }
+                None if segment_number.is_some() && segment_number <= refusal.segment_number => {
+                    continue;
+                }
+                None => 0,
+            };
+            if distance_us <= self.get_wait_us() {
+                let candidates = &refusal.candidates;
+                found.senders.extend(&candidates.senders);
+                found.contested_us = found.contested_us.max(candidates.contested_us);
+                let distances_us = [
+                    found.unknown_distance_us,
+                    candidates.unknown_distance_us.and(Some(distance_us)),
+                ];
+                found.unknown_distance_us = distances_us.into_iter().flatten().min();
+            }
+        }
+        found
+    }
+
+    /// Each candidate may have sent the refused request, so it counts as sending. The exceptions are
+    /// a run for which the request is far too late, and one that has been silent since a restart.
+    pub fn record_refusal(
+        &mut self,
+        query: &Query,
+        position: Option<Position>,
+        mut candidates: Predecessors,
+    ) {
+        let (wait_us, newest_opened_us) = (self.get_wait_us(), candidates.senders.last().copied());
+        let tracks = self
+            .runs
+            .iter_mut()
+            .filter_map(|run| run.tracks.get_mut(query.track));
+        for track in tracks.filter(|track| candidates.senders.contains(&track.opened_us)) {
+            let end_us = position.map_or(0, |(_, end_us)| end_us);
+            let delay_us = track.timeline.estimate_time_us(query.arrived_at_us) - end_us;
+            let may_have_sent = match Some(track.sent_us) < newest_opened_us && !query.is_contested
+            {
+                true => delay_us <= 2 * JITTER_US && !track.timeline.has_epoch_times(),
+                false => delay_us <= wait_us,
+            };
+            if may_have_sent {
+                track.sent_us = track.sent_us.max(query.arrived_us);
+            }
+        }
+        candidates.contested_us = query
+            .predecessors
+            .contested_us
+            .max(query.is_contested.then_some(query.arrived_us));
+        self.refusals.push(Refusal {
+            track: query.track.into(),
+            position,
+            segment_number: query.segment_number,
+            arrived_us: query.arrived_us,
+            candidates,
+        });
+    }
+
+    /// Whether the encoder of `section` may be sending requests that are refused.
+    pub fn is_section_in_doubt(&self, section: &Section) -> bool {
+        self.list_refusals(section).next().is_some()
+    }
+
+    pub fn list_refusals(&self, section: &Section) -> impl Iterator<Item = &Refusal> {
+        (self.refusals.iter()).filter(|refusal| {
+            refusal.track == section.track
+                && refusal.candidates.senders.contains(&section.opened_us)
+        })
+    }
+}
