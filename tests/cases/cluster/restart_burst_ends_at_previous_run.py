@@ -2,7 +2,8 @@
 
 Promise: docs/encoders.md, a restart is one discontinuity, with its own initialization section (G67).
 Trigger: the first run lasts 4 s. The second one has another width, and sends its first 4 to 5 s at once.
-Expected: both runs, complete. `--control` omits the burst.
+Expected: both runs, complete, each with its section. Without run names the second may get 409 instead.
+ `--control` omits the burst.
 """
 
 import asyncio
@@ -17,7 +18,8 @@ from gateway_support import (
     read_track,
     run_case,
 )
-from second_encoder_support import run_encoder
+from run_names import HAS_RUN_NAMES
+from second_encoder_support import check_sections, run_encoder
 
 SEGMENT_COUNT = 8
 
@@ -31,9 +33,12 @@ async def check_stream(cluster: GatewayCluster, index: int, burst_s: float) -> N
         run_encoder(second, start_time + 4.2, SEGMENT_COUNT, burst_s=0 if IS_CONTROL else burst_s),
     )
     await asyncio.sleep(3)
-    text = format_segments([segment for segment in await read_track(cluster, "video", stream) if not segment.is_gap])
+    segments = [segment for segment in await read_track(cluster, "video", stream) if not segment.is_gap]
+    text = format_segments(segments)
+    check_sections(cluster, segments, first, second)
     log_event(f"{stream}: {text}")
-    if text != "a0 a1 | " + " ".join(f"b{number}" for number in range(SEGMENT_COUNT)):
+    is_ambiguous = not HAS_RUN_NAMES and 409 in second.statuses.values()
+    if not is_ambiguous and text != "a0 a1 | " + " ".join(f"b{number}" for number in range(SEGMENT_COUNT)):
         cluster.add_violation("unrecognized restart", f"{stream}: {text}")
 
 

@@ -8,9 +8,11 @@ from gateway_support import (
     GatewayCluster,
     ScriptedEncoder,
     format_segments,
+    list_lost_segments,
     log_event,
     read_track,
 )
+from run_names import HAS_RUN_NAMES
 
 SEGMENT_COUNT = 10
 
@@ -41,10 +43,19 @@ async def check_stream(
     segments = await read_track(cluster, "video", stream)
     text = format_segments(segments)
     log_event(f"{stream}: {text}")
-    if text != " ".join(f"a{index}" for index in range(SEGMENT_COUNT)):
+    # Without run names, a request that either encoder can have sent is refused.
+    is_ambiguous = not HAS_RUN_NAMES and 409 in first.statuses.values()
+    if is_ambiguous:
+        tags = [tag for segment in segments for tag in segment.list_tags()]
+        if lost := list_lost_segments(first, "video", tags):
+            cluster.add_violation("lost", f"{stream}: segments {lost} got 200 and are not published: {text}")
+    elif text != " ".join(f"a{index}" for index in range(SEGMENT_COUNT)):
         cluster.add_violation("displaced encoder", f"{stream}: {text}")
-    own_segments = [segment for segment in segments if any(run == "a" for run, _, _ in segment.list_tags())]
-    if numbers := [segment.msn for segment in own_segments if segment.init != first.inits["video"]]:
-        cluster.add_violation(
-            "wrong section", f"{stream}: msn={numbers} of the first encoder have the second one's section"
-        )
+    check_sections(cluster, segments, first, second)
+
+
+def check_sections(cluster: GatewayCluster, segments: list, *encoders: ScriptedEncoder) -> None:
+    inits = {encoder.run: encoder.inits["video"] for encoder in encoders}
+    for segment in segments:
+        if any(segment.init != inits[run] for run, _, _ in segment.list_tags()):
+            cluster.add_violation("wrong section", f"{encoders[0].stream}: msn={segment.msn} has another run's section")

@@ -105,11 +105,20 @@ impl<'a> Fit<'a> {
         let fragment = (fragment.extend_wrapped_time(init, timeline.get_end_us())).ok()?;
         let relation = match timeline.classify_fragment(&fragment, state.get_expiry_us()) {
             Relation::Fills if Some(fragment.start_us) < track.init_start_us => Relation::Conflicts,
+            // Another encoder's timestamps can fit by chance, as they do in another timescale.
+            Relation::Skips
+                if query
+                    .segment_number
+                    .zip(track.segment_number)
+                    .is_some_and(|(number, latest)| number < latest) =>
+            {
+                Relation::Conflicts
+            }
             relation => relation,
         };
         let skip_us = fragment.start_us - timeline.get_end_us();
         let delay_us = timeline.estimate_time_us(query.arrived_at_us) - fragment.end_us;
-        // A refused request may have been the run's own, so its clock and its silence prove little.
+        // A refused request may have been the run's own, so its silence proves little.
         let is_in_doubt = query.predecessors.senders.contains(&track.opened_us);
         let is_early = match timeline.has_epoch_times() {
             true => delay_us < -MAX_SKIP_US,
@@ -131,7 +140,7 @@ impl<'a> Fit<'a> {
             delay_us,
             skip_us,
             // After a restart without the origins, the gateway does not know for how long it was down.
-            is_early: is_early && !is_in_doubt && (track.is_observed || query.is_synchronized),
+            is_early: is_early && (track.is_observed || query.is_synchronized),
             is_expired: (state.is_track_expired(query.track, index) && !is_revived)
                 || (relation == Relation::Fills && delay_us > state.get_expiry_us()),
         })

@@ -90,6 +90,9 @@ impl State {
                 true => delay_us <= 2 * JITTER_US && !track.timeline.has_epoch_times(),
                 false => delay_us <= wait_us,
             };
+            if position.is_some() {
+                track.timeline.advance_clock(end_us, query.arrived_at_us);
+            }
             if may_have_sent {
                 track.sent_us = track.sent_us.max(query.arrived_us);
             }

@@ -196,7 +196,8 @@ impl Timeline {
         .into_iter()
     }
 
-    fn advance_clock(&mut self, end_us: i64, arrived_at_us: i64) {
+    /// Records that media up to `end_us` has arrived, or may have.
+    pub fn advance_clock(&mut self, end_us: i64, arrived_at_us: i64) {
         let gain_us = end_us - self.estimate_time_us(arrived_at_us);
         if self.is_empty() || gain_us > 0 {
             (self.clock_at_us, self.clock_us) = (arrived_at_us, end_us);

@@ -129,6 +129,36 @@ fn encoders_at_different_times_are_separate_runs() {
 }
 
 #[test]
+fn late_request_beside_a_second_encoder_costs_only_one_segment_of_each() {
+    let mut uploads = list_uploads(&[Encoder::new('a', 0, 8), Encoder::new('b', 700, 8)]);
+    find_segment(&mut uploads, 'a', "video", 3).hold_until(7000);
+    check_tracks(
+        &deliver_uploads(uploads, 0..0).0,
+        ["111?1111 222?2222", "11111111 22222222"],
+    );
+}
+
+#[test]
+fn encoder_on_the_unix_epoch_continues_after_a_restart_with_another_section() {
+    let create_encoder = |name, start_ms, segment_count| Encoder {
+        first_time_ms: EPOCH_TIME_MS + start_ms,
+        ..Encoder::new(name, start_ms, segment_count)
+    };
+    let (outcomes, _) = deliver_uploads(
+        list_uploads(&[create_encoder('a', 0, 3), create_encoder('b', 8000, 6)]),
+        0..0,
+    );
+    assert_eq!(format_outcomes(&outcomes, "video"), "111 222222");
+}
+
+#[test]
+fn request_without_a_section_does_not_join_the_next_run() {
+    let mut uploads = list_uploads(&[Encoder::new('a', 0, 2), Encoder::new('b', 4100, 4)]);
+    uploads.retain(|upload| upload.encoder.name == 'b' || upload.segment.is_some());
+    check_uploads(uploads, "-- 1111");
+}
+
+#[test]
 fn encoders_in_step_are_refused_for_as_long_as_both_send() {
     let encoders = [Encoder::new('a', 0, 7), Encoder::new('b', 100, 7)];
     let (outcomes, _) = deliver_uploads(list_uploads(&encoders), 0..0);
