@@ -262,9 +262,9 @@ impl Sequencer {
         name: &str,
         records: &mut Vec<Record>,
     ) -> Result<Outcome, Rejection> {
-        let epoch = self.find_incarnation(name, None)?.epoch;
+        let &Stream { epoch, ended, .. } = self.find_incarnation(name, None)?;
         self.remove_stream(epoch, false, records);
-        self.sources.delete_recordings(name);
+        self.sources.delete_recordings(name, ended);
         Ok(Outcome::Applied)
     }
 

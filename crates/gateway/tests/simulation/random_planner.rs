@@ -41,6 +41,7 @@ fn create_random_action(sequencer: &Sequencer, random: &mut SmallRng) -> Option<
         min_marked_duration_us: random.random_range(0..3_000_000),
         splits_long_segments: random.random(),
         awaits_video: random.random(),
+        follows_scene_cuts: random.random(),
     };
     Some(match random.random_range(0..12) {
         0 | 1 => Action::Select {

@@ -129,4 +129,7 @@ pub struct SegmentRules {
     pub splits_long_segments: bool,
     /// Audio begins a segment only after the video has, because `duration_us` is uncertain.
     pub awaits_video: bool,
+    /// A key frame that all renditions have starts a segment if the next one might not fit.
+    #[serde(default)]
+    pub follows_scene_cuts: bool,
 }

@@ -72,7 +72,7 @@ pub(super) enum Step {
     StopAtLongPart,
     /// It has no key frame, and does not fit the open segment.
     StopAtFullSegment,
-    /// It is audio, and would begin a segment before the video.
+    /// Other tracks must first show whether it begins a segment.
     StopAtBoundary,
 }
 
@@ -164,12 +164,9 @@ impl<'a> Grid<'a> {
     }
 
     /// Returns the next part of the attached `track`, and what happens to it.
-    pub fn find_next_step(
-        &self,
-        track: TrackId,
-        recording: &Recording,
-    ) -> Option<(SourcePart, Step)> {
+    pub fn find_next_step(&self, track: TrackId, source: &Source) -> Option<(SourcePart, Step)> {
         let cursor = (self.publication.cursors.get(&track)).filter(|cursor| cursor.is_attached)?;
+        let recording = source.tracks.get(&cursor.source_track)?;
         let (part, is_continuous) = cursor.find_next_part(recording)?;
         let segment = self.stream.tracks[usize::from(track)].get_open_segment();
         let start_us = segment.and_then(get_start_us).unwrap_or(cursor.last.end_us);
@@ -183,6 +180,12 @@ impl<'a> Grid<'a> {
             Step::StopAtLongPart
         } else if segment.is_none_or(|open| self.is_boundary(track, open, start_us, part)) {
             Step::BeginSegment
+        } else if !is_full && self.is_last_fitting_key_frame(track, start_us, part) {
+            match self.is_common_key_frame(source, part) {
+                Some(true) => Step::BeginSegment,
+                None if recording.parts.back() == Some(part) => Step::StopAtBoundary,
+                _ => Step::Continue,
+            }
         } else if !is_full {
             Step::Continue
         } else if part.independent || self.publication.rules.splits_long_segments {
@@ -196,6 +199,60 @@ impl<'a> Grid<'a> {
         let is_early = step == Step::BeginSegment
             && self.awaits_video(track, get_next_msn(self.stream, track));
         Some((*part, if is_early { Step::StopAtBoundary } else { step }))
+    }
+
+    /// Whether the open segment, which starts at `start_us`, has no room for another key frame
+    /// interval after `part`. An encoder may restart that interval at a scene cut.
+    fn is_last_fitting_key_frame(&self, track: TrackId, start_us: i64, part: &SourcePart) -> bool {
+        if !self.publication.rules.follows_scene_cuts
+            || self.get_kind(track) != TrackKind::Video
+            || !part.independent
+        {
+            return false;
+        }
+        let segments = self.stream.tracks[usize::from(track)]
+            .segments()
+            .iter()
+            .rev()
+            .take(2);
+        let segments = segments.filter(|segment| segment.header.msn >= self.publication.first_msn);
+        let runs = segments.flat_map(|segment| segment.parts.chunk_by(|_, next| !next.independent));
+        let interval_us = runs
+            .map(|parts| {
+                parts
+                    .iter()
+                    .map(|part| u64::from(part.duration_us))
+                    .sum::<u64>()
+            })
+            .max();
+        let end_us = part.start_us
+            + interval_us
+                .unwrap_or(0)
+                .min(self.publication.rules.duration_us.into()) as i64;
+        end_us + ROUNDING_TOLERANCE_US - start_us
+            > self.stream.definition.max_segment_duration_us() as i64
+    }
+
+    /// Whether all attached renditions can begin a segment with `part`. `None` if that is not known yet.
+    fn is_common_key_frame(&self, source: &Source, part: &SourcePart) -> Option<bool> {
+        let mut result = Some(true);
+        for (_, cursor) in
+            (self.publication.cursors.iter()).filter(|(track, _)| self.is_attached_video(**track))
+        {
+            let recording = source.tracks.get(&cursor.source_track)?;
+            match recording
+                .parts
+                .get(recording.find_index_after(part.start_us - FRAME_TOLERANCE_US))
+            {
+                _ if cursor.last.end_us > part.start_us + FRAME_TOLERANCE_US => return Some(false),
+                Some(other)
+                    if other.independent
+                        && other.start_us <= part.start_us + FRAME_TOLERANCE_US => {}
+                Some(_) => return Some(false),
+                None => result = None,
+            }
+        }
+        result
     }
 
     /// Whether the next segment of `track` may begin without a key frame. A player resets its decoder
@@ -316,7 +373,7 @@ pub(super) fn get_start_us(segment: &Segment) -> Option<i64> {
     i64::try_from(segment.header.decode_time_us?).ok()
 }
 
-pub(super) fn starts_with_key_frame(segment: &Segment) -> bool {
+fn starts_with_key_frame(segment: &Segment) -> bool {
     segment.parts.first().is_some_and(|part| part.independent)
 }
 

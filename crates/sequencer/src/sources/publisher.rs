@@ -69,9 +69,8 @@ impl Publisher<'_, '_> {
     /// Audio waits for stored video of the same time, whose boundaries it follows.
     fn find_next_part(&self) -> Option<(TrackId, SourcePart, Step)> {
         let grid = self.get_grid();
-        let steps = (grid.publication.cursors.iter()).filter_map(|(&track, cursor)| {
-            let recording = self.source.tracks.get(&cursor.source_track)?;
-            let (part, step) = grid.find_next_step(track, recording)?;
+        let steps = grid.publication.cursors.keys().filter_map(|&track| {
+            let (part, step) = grid.find_next_step(track, self.source)?;
             (!matches!(step, Step::StopAtBreak | Step::StopAtBoundary))
                 .then_some((track, part, step))
         });

@@ -63,16 +63,20 @@ impl SourceTable {
         self.deleted_at_us.insert(name.into(), self.clock_us);
     }
 
-    /// Removes all parts of the name's sources. The sources remain, so that no gateway sends those
-    /// parts again.
-    pub(crate) fn delete_recordings(&mut self, name: &str) {
-        self.exclude_running_sources(name);
+    /// Removes all parts of the deleted stream's sources. The sources remain, so that no gateway
+    /// sends those parts again. A run that began after the stream's end was never one of them.
+    pub(crate) fn delete_recordings(&mut self, name: &str, has_ended: bool) {
+        if !has_ended || !self.deleted_at_us.contains_key(name) {
+            self.exclude_running_sources(name);
+        }
+        let deleted_at_us = self.deleted_at_us[name];
         let Some(entry) = self.streams.get_mut(name) else {
             return;
         };
         entry.version += 1;
         entry.gateways.clear();
-        let sources = entry.sources.values_mut();
+        let sources =
+            (entry.sources.values_mut()).filter(|source| source.started_at_us <= deleted_at_us);
         for recording in sources.flat_map(|source| source.tracks.values_mut()) {
             recording.remove_parts_before(u64::MAX);
         }

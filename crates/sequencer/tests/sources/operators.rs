@@ -216,3 +216,23 @@ fn run_continues_what_it_published_through_the_parts_api() {
         );
     }
 }
+
+#[test]
+fn run_that_began_after_the_end_opens_a_stream_when_the_ended_one_is_deleted() {
+    let mut fixture = run_encoders(
+        &[
+            create_encoder("A", "g1", 0..20_000),
+            create_encoder("B", "g2", 5000..11_000),
+        ],
+        4,
+    );
+    fixture.apply_request(Command::EndStream {
+        stream: STREAM.into(),
+    });
+    fixture.run_until(9 * SECOND);
+    fixture.apply_request(Command::DeleteStream {
+        stream: STREAM.into(),
+    });
+    fixture.run_until(20 * SECOND);
+    assert_eq!(fixture.describe_track("v0"), "B0-20 B20-40 B40-60");
+}

@@ -129,6 +129,7 @@ fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> 
         min_marked_duration_us: random.random_range(0..4_000_000),
         splits_long_segments: random.random(),
         awaits_video: random.random(),
+        follows_scene_cuts: random.random(),
     };
     let start = PeriodStart {
         start_us,

@@ -112,7 +112,7 @@ fn scene_cuts_that_restart_the_interval_start_segments() {
         description.contains("A172-184 A184-204 A204-224"),
         "{description}"
     );
-    assert!(description.matches('~').count() <= 1, "{description}");
+    assert!(!description.contains('~'), "{description}");
 }
 
 #[test]

@@ -4,11 +4,10 @@ use livetier_timeline::{StreamDefinition, TrackDefinition, TrackKind};
 
 use super::{
     Decision, Inputs, MAX_SEGMENT_US, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio,
-    repair::release_audio,
 };
 use crate::sources::{
     Action, Recording, SegmentRules, Source, SourcePart, StreamLimits,
-    publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn, starts_with_key_frame},
+    publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn},
 };
 
 const MIN_SEGMENT_US: i64 = 400_000;
@@ -246,32 +245,22 @@ impl Planner<'_> {
                 splits_long_segments,
                 ..create_rules(source, segment_us)
             }));
-        } else if rules.awaits_video && !create_rules(source, segment_us).awaits_video {
-            actions.push(release_audio(grid));
-        } else if self.has_split_segment(grid) {
-            // The encoder restarts its interval at a scene cut, so any key frame may be the last that fits.
-            let min_duration_us = (max_us - current_us).max(MIN_SEGMENT_US) as u32;
-            if min_duration_us < rules.min_duration_us {
-                actions.push(Action::SetRules(SegmentRules {
-                    min_duration_us,
-                    ..rules
-                }));
-            }
+        } else if (rules.awaits_video || !rules.follows_scene_cuts)
+            && self.inputs.is_running(source)
+        {
+            let awaits_video = rules.awaits_video && create_rules(source, segment_us).awaits_video;
+            let revised = SegmentRules {
+                awaits_video,
+                follows_scene_cuts: true,
+                ..rules
+            };
+            actions.extend((revised != rules).then_some(Action::SetRules(revised)));
         }
         Decision {
             actions,
             track_mask: 0,
         }
         .into_option()
-    }
-
-    /// Whether a segment lacks a key frame, although the one before it contains a second one.
-    fn has_split_segment(&self, grid: Grid) -> bool {
-        let msn = grid.publication.anchor.msn;
-        (grid.iter_video_segments(msn))
-            .any(|segment| !segment.is_gap() && !starts_with_key_frame(segment))
-            && (grid.iter_video_segments(msn.wrapping_sub(1)))
-                .any(|segment| segment.parts.iter().skip(1).any(|part| part.independent))
     }
 }
 
@@ -312,6 +301,7 @@ fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {
         },
         splits_long_segments: false,
         awaits_video: intervals_us.is_empty(),
+        follows_scene_cuts: true,
     }
 }
 

@@ -6,7 +6,7 @@ use livetier_timeline::{TrackId, TrackKind};
 
 use super::{Decision, Planner, TRACK_DISCOVERY_US};
 use crate::sources::{
-    Action, Recording, SegmentRules, Source, SourcePart,
+    Action, Recording, Source, SourcePart,
     publication::{Cursor, FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn, get_next_msn},
 };
 
@@ -32,8 +32,7 @@ impl Planner<'_> {
         ids.sort_by_key(|&track| grid.get_kind(track) != TrackKind::Video);
         for track in ids {
             let mapped = tracks.get(&track).copied();
-            let step = mapped.and_then(|(_, recording)| grid.find_next_step(track, recording));
-            match step {
+            match grid.find_next_step(track, source) {
                 Some((_, Step::Continue | Step::BeginSegment)) => {}
                 Some((part, Step::StopAtBreak)) if self.awaits_copy(source, &part) => {}
                 Some((part, Step::StopAtBreak)) => {
@@ -46,7 +45,7 @@ impl Planner<'_> {
                         .inputs
                         .has_waited(source, part.arrived_at_us, TRACK_DISCOVERY_US)
                     {
-                        return Some(release_audio(grid).into());
+                        return Some(release_track(grid, track).into());
                     }
                 }
                 Some((part, step)) => return Some(self.make_room(grid, &part, step).into()),
@@ -197,7 +196,10 @@ impl Planner<'_> {
         let continuing =
             (cursor.and_then(|cursor| cursor.find_next_part(recording))).filter(|_| can_chain);
         let parts = recording.parts.range(index..).take(MAX_SEARCHED_PARTS);
-        let mut parts = parts.filter(|part| part.arrived_at_us >= publication.min_arrival_us);
+        let mut parts = parts.filter(|part| {
+            part.arrived_at_us >= publication.min_arrival_us
+                && (earliest_us == 0 || part.start_us.midpoint(part.end_us) > publication.start_us)
+        });
         parts.find_map(|part| {
             let is_key_frame = is_video && part.independent;
             let time_us = match (is_key_frame, is_follower) {
@@ -334,12 +336,14 @@ impl Planner<'_> {
     }
 }
 
-/// Lets the audio continue on predicted boundaries.
-pub(super) fn release_audio(grid: Grid) -> Action {
-    Action::SetRules(SegmentRules {
-        awaits_video: false,
-        ..grid.publication.rules
-    })
+/// Lets `track` continue without the tracks for which it waits at a boundary.
+pub(super) fn release_track(grid: Grid, track: TrackId) -> Action {
+    let mut rules = grid.publication.rules;
+    match grid.get_kind(track) {
+        TrackKind::Video => rules.follows_scene_cuts = false,
+        TrackKind::Audio => rules.awaits_video = false,
+    }
+    Action::SetRules(rules)
 }
 
 fn get_tolerance_us(kind: TrackKind) -> i64 {

@@ -1,10 +1,12 @@
 //! Chooses the source that a stream publishes, and the key frame at which it starts.
 
+use std::cmp::Ordering;
+
 use livetier_timeline::{Stream, Track, TrackKind};
 
 use super::{
     Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks,
-    repair::{AUDIO_TOLERANCE_US, MIN_SILENCE_US, release_audio},
+    repair::{AUDIO_TOLERANCE_US, MIN_SILENCE_US, release_track},
     switching::continue_with,
     timing::STUCK_BACKLOG_US,
 };
@@ -15,12 +17,14 @@ use crate::{
         actions::format_writer,
         continuation::{MIN_EPOCH_TIME_US, inherit_publication},
         count_parts,
-        publication::{FRAME_TOLERANCE_US, Grid, Publication, get_next_common_msn},
+        publication::{FRAME_TOLERANCE_US, Grid, Publication, Step, get_next_common_msn},
     },
 };
 
 /// Decode times from the Unix epoch are used as DASH dates only this close to the leader's clock.
 const MAX_EPOCH_OFFSET_US: i64 = 10_000_000;
+
+const SIMULTANEOUS_US: i64 = 10_000;
 
 /// How a source relates to the published media.
 #[derive(Clone, Copy, PartialEq)]
@@ -98,14 +102,14 @@ impl<'a> Planner<'a> {
         let sources = self
             .list_recent_sources()
             .filter(|(_, source)| filter(source));
-        let start = (sources.filter_map(|(id, source)| self.find_source_start(id, source)))
+        let starts = (sources.filter_map(|(id, source)| self.find_source_start(id, source)))
             .filter(|start| {
                 let mut others = self.list_recent_sources();
                 !others.any(|(id, other)| {
                     id != start.id && filter(other) && self.has_more_tracks(other, start.source)
                 })
-            })
-            .min_by_key(|start| self.get_rank(start))?;
+            });
+        let start = starts.min_by(compare_starts)?;
         if let Some((grid, _)) = selected
             && grid.publication.source != start.id
             && start.relation == Relation::SameTimeline
@@ -116,21 +120,17 @@ impl<'a> Planner<'a> {
         if !self.is_ready(&start) {
             return None;
         }
-        Some(
-            match selected.filter(|(grid, _)| grid.publication.rules.awaits_video) {
-                Some((grid, _)) => release_audio(grid).into(),
-                None => self.select_source(&start),
-            },
-        )
-    }
-
-    /// Consecutive runs are ordered by their starts, because a burst or a delay distorts the others.
-    fn get_rank(&self, start: &Start) -> (i64, i64) {
-        match start.relation {
-            Relation::SameTimeline if start.start_us >= MIN_EPOCH_TIME_US => (0, start.start_us),
-            Relation::Restart => (1, start.source.started_at_us),
-            _ => (1, start.captured_at_us),
-        }
+        let release = selected.and_then(|(grid, source)| {
+            let mut tracks = grid.publication.cursors.keys();
+            let track = tracks.find(|&&track| {
+                matches!(
+                    grid.find_next_step(track, source),
+                    Some((_, Step::StopAtBoundary))
+                )
+            })?;
+            Some(release_track(grid, *track).into())
+        });
+        release.or_else(|| Some(self.select_source(&start)))
     }
 
     /// Whether the gateways have forwarded the earlier runs, and the source's tracks have all begun.
@@ -379,6 +379,24 @@ impl<'a> Planner<'a> {
 
     fn get_idle_us(&self) -> i64 {
         (self.inputs.sequencer.clock_ms - self.state.updated_at_ms) as i64 * 1000
+    }
+}
+
+/// Consecutive runs are ordered by their starts, because a burst or a delay distorts capture times.
+/// A gateway that was paused has seen several runs start at once, and the last of them continues.
+fn compare_starts(left: &Start, right: &Start) -> Ordering {
+    let get_rank = |start: &Start| match start.relation {
+        Relation::SameTimeline if start.start_us >= MIN_EPOCH_TIME_US => (0, start.start_us),
+        Relation::Restart => (1, start.source.started_at_us),
+        _ => (1, start.captured_at_us),
+    };
+    let [left_us, right_us] = [left, right].map(|start| start.source.get_last_arrival_us());
+    let is_simultaneous = [left.relation, right.relation] == [Relation::Restart; 2]
+        && (left.source.started_at_us - right.source.started_at_us).abs() <= SIMULTANEOUS_US
+        && !left.source.gateways.is_disjoint(&right.source.gateways);
+    match is_simultaneous {
+        true => left_us.cmp(&right_us),
+        false => get_rank(left).cmp(&get_rank(right)),
     }
 }
 

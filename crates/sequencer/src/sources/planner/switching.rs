@@ -41,7 +41,10 @@ impl<'a> Planner<'a> {
             };
             let timeout_us = self.inputs.get_track_interval_us(own) + CONTINUATION_DELAY_US;
             let is_late = self.inputs.clocks.now_us - cursor.last.arrived_at_us > timeout_us;
-            match (cursor.find_next_part(copy), grid.find_next_step(track, own)) {
+            match (
+                cursor.find_next_part(copy),
+                grid.find_next_step(track, selected),
+            ) {
                 (Some((_, true)), Some((_, Step::StopAtBreak))) => {
                     is_better |= cursor
                         .find_next_part(own)
@@ -134,11 +137,8 @@ impl<'a> Planner<'a> {
 
     /// Whether `other` runs beside `source`, and has every track that `source` still delivers, and more.
     pub(super) fn has_more_tracks(&self, other: &Source, source: &Source) -> bool {
-        let inputs = &self.inputs;
-        let is_running = other.get_last_arrival_us()
-            >= Some(inputs.clocks.now_us - inputs.get_timeout_us(other, other));
         let is_starting = source.get_first_arrival_us() > Some(self.get_live_since_us(source));
-        if !is_running || is_starting || other.is_restart_of(source) {
+        if !self.inputs.is_running(other) || is_starting || other.is_restart_of(source) {
             return false;
         }
         let [more, fewer] = [other, source].map(|source| self.list_live_tracks(source));

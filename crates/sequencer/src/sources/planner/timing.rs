@@ -102,6 +102,11 @@ impl Inputs<'_> {
             .max(steady_us.min(MAX_SEGMENT_US))
     }
 
+    pub(super) fn is_running(&self, source: &Source) -> bool {
+        source.get_last_arrival_us()
+            >= Some(self.clocks.now_us - self.get_timeout_us(source, source))
+    }
+
     /// Returns how long `source` may be silent before `successor` replaces it.
     pub(super) fn get_timeout_us(&self, source: &Source, successor: &Source) -> i64 {
         self.get_interval_us(source) + successor.get_takeover_delay_us()
@@ -140,7 +145,9 @@ impl Source {
         let is_later = started_at_us > previous.started_at_us
             || (started_at_us + MAX_START_DELAY_US > previous.started_at_us
                 && self.get_last_arrival_us() > previous.get_last_arrival_us());
-        is_later && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
+        is_later
+            && self.get_last_arrival_us() >= previous.get_first_arrival_us()
+            && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
     }
 }
 
