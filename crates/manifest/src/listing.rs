@@ -7,8 +7,8 @@ use std::{
 };
 
 use livetier_timeline::{
-    Epoch, Position, Segment, SegmentHeader, Stream, StreamDefinition, Substitute, SupersededTrack,
-    Track, TrackId, TrackKind, is_dead_at,
+    Epoch, Incarnations, Position, Segment, SegmentHeader, Stream, StreamDefinition, Substitute,
+    SupersededTrack, Track, TrackId, TrackKind, is_dead_at,
 };
 use parking_lot::Mutex;
 
@@ -52,6 +52,7 @@ pub struct TrackListing {
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].
     pub(crate) period_starts: Arc<[SegmentHeader]>,
+    pub incarnations: Incarnations,
 }
 
 /// Old segments. The rewind window starts within the first block.
@@ -241,6 +242,7 @@ impl TrackListing {
             };
         }
         self.part_end = part_end;
+        self.incarnations = track.incarnations().clone();
         let next_msn = self.next_position().map_or(0, |position| position.msn);
         let next_msn = next_msn.max(track.first_listed_msn().unwrap_or(0));
         let offset = track

@@ -20,6 +20,8 @@ const MAX_SOURCES: usize = 1024;
 const MAX_IDLE_SOURCES: usize = 32;
 /// An incomplete part is sent once the next fragment is overdue by this much.
 const FLUSH_DELAY_US: i64 = 700_000;
+/// A segment is shorter than the target duration and this.
+const TARGET_MARGIN_US: i64 = 500_000;
 
 #[derive(Default)]
 pub(crate) struct Sources {
@@ -27,6 +29,8 @@ pub(crate) struct Sources {
     pub sources: BTreeMap<String, Source>,
     /// Fragments that have left the spool without reaching the origins.
     pub losses: Vec<(FragmentId, Failure)>,
+    /// Faults of accepted media.
+    pub warnings: Vec<Failure>,
 }
 
 #[derive(Default)]
@@ -93,6 +97,16 @@ impl Sources {
             )));
         }
         track.sample_duration = media.fragment.samples.last().map(|sample| sample.duration);
+        let interval_us = track.measure_key_frame_interval(&media);
+        if context.limits.is_some()
+            && media.init.is_video()
+            && interval_us >= context.get_target_duration_us() + TARGET_MARGIN_US
+        {
+            self.warnings.push(FailureReason::MissingKeyFrame.with_message(format!(
+                "track {:?} has no key frame for {} ms, which exceeds the stream's target duration; shorten the key frame interval",
+                info.track, interval_us / 1000
+            )));
+        }
         info.has_marks |= track.has_marks;
         info.previous_end_us = (info.previous_end_us).or(track.find_numbered_predecessor(&info));
         let duration_us = info.end_us - info.start_us;

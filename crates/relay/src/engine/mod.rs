@@ -28,6 +28,7 @@ use std::{
 };
 
 use livetier_node::status::UpstreamStatus;
+use livetier_wire::ClusterId;
 
 pub use self::messages::{Action, AttemptId, Input, RelayRole, UpstreamId, UpstreamSpec};
 use self::{
@@ -74,6 +75,8 @@ struct Environment {
     shared: Arc<Shared>,
     actions: VecDeque<Action>,
     attempt_count: u64,
+    /// That of the timeline.
+    cluster: Option<ClusterId>,
     /// This process recently missed a timer.
     starved_until: Instant,
 }
@@ -87,6 +90,7 @@ impl Engine {
                 shared,
                 actions: VecDeque::new(),
                 attempt_count: 0,
+                cluster: None,
                 starved_until: now,
             },
             upstreams: Upstreams::new(now),
@@ -295,6 +299,7 @@ impl Engine {
                 cursor,
                 is_new_cluster,
             } => {
+                self.environment.cluster = Some(cursor.cluster);
                 if is_new_cluster {
                     self.transfers.abort_all_jobs(&mut self.environment);
                     self.prefetcher
