@@ -123,14 +123,17 @@ impl Cutter {
                 .filter(|boundary_us| fragment.end_us - boundary_us > MAX_BOUNDARY_DISTANCE_US)
                 .map_or(sample_count, |boundary_us| media.find_sample(boundary_us));
         }
-        if info.has_marks && fragment.duration_us() <= self.grid.get_part_limit_us() {
-            return sample_count;
-        }
+        let is_marked = info.has_marks && fragment.duration_us() <= self.grid.get_part_limit_us();
         let mut key_frame_us = self.open_part.as_ref().and_then(|part| part.key_frame_us);
         let mut key_frames = (index..sample_count).filter(|&index| media.is_key_frame(index));
         let separate = key_frames.find(|&candidate| {
             let time_us = media.get_time_us(candidate);
-            is_separate_key_frame(key_frame_us.replace(time_us), time_us) && candidate > index
+            is_separate_key_frame(key_frame_us.replace(time_us), time_us)
+                && candidate > index
+                && (!is_marked
+                    || self
+                        .grid
+                        .is_last_fitting_key_frame(time_us, info.key_frame_interval_us))
         });
         separate.unwrap_or(sample_count)
     }
@@ -240,6 +243,17 @@ impl Grid {
 
     fn get_part_limit_us(&self) -> i64 {
         (self.limits).map_or(i64::MAX, |limits| limits.part_target_us.into())
+    }
+
+    /// Whether the segment has no room for `interval_us` after a key frame at `time_us`. The origins
+    /// then start a segment there, because an encoder may restart its interval at a scene cut.
+    fn is_last_fitting_key_frame(&self, time_us: i64, interval_us: i64) -> bool {
+        (self.limits.zip(self.find_boundary(time_us))).is_some_and(|(limits, boundary_us)| {
+            let duration_us = i64::from(limits.segment_duration_us);
+            let end_us = time_us - (boundary_us - duration_us) + interval_us.min(duration_us);
+            end_us + ROUNDING_TOLERANCE_US / 2
+                >= i64::from(limits.target_duration_s) * 1_000_000 + 500_000
+        })
     }
 
     /// Returns the first expected segment boundary after `time_us`.

@@ -108,6 +108,7 @@ impl Sources {
             )));
         }
         info.has_marks |= track.has_marks;
+        info.key_frame_interval_us = track.key_frame_interval_us;
         info.previous_end_us = (info.previous_end_us).or(track.find_numbered_predecessor(&info));
         let duration_us = info.end_us - info.start_us;
         let grid = Grid {

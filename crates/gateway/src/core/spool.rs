@@ -82,6 +82,8 @@ pub(crate) struct FragmentInfo {
     pub previous_end_us: Option<i64>,
     /// The encoder starts the track's segments with `styp` boxes.
     pub has_marks: bool,
+    /// The longest time between two key frames of the track so far.
+    pub key_frame_interval_us: i64,
     /// The part in which an earlier release may have published the fragment ends at this time.
     pub part_end_us: Option<i64>,
 }

@@ -27,6 +27,8 @@ pub(crate) struct Track {
     pub sample_duration: Option<u32>,
     /// The decode time of the latest key frame, unless media is missing after it.
     key_frame_us: Option<i64>,
+    /// The longest time between two consecutive key frames so far.
+    pub key_frame_interval_us: i64,
     /// The running time of the latest fragment.
     pub received_at_us: Option<i64>,
 }
@@ -83,8 +85,10 @@ impl Track {
         let mut interval_us = 0;
         for sample in &fragment.samples {
             let time_us = init.convert_to_us(sample.decode_time);
-            if sample.is_independent {
-                self.key_frame_us = Some(time_us);
+            if sample.is_independent
+                && let Some(previous_us) = self.key_frame_us.replace(time_us)
+            {
+                self.key_frame_interval_us = self.key_frame_interval_us.max(time_us - previous_us);
             }
             interval_us = interval_us.max(time_us - self.key_frame_us.unwrap_or(time_us));
         }

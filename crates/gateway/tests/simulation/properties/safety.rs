@@ -89,6 +89,15 @@ impl Checker<'_> {
     /// origins had a part, and no sample that had reached a gateway.
     pub(super) fn check_deletions(&self) -> Verdict {
         for deleted_at_us in self.list_commit_times(OperationKind::Delete) {
+            // A run that began after a stream's end is no part of that stream.
+            let previous_us = self
+                .list_commit_times(OperationKind::Delete)
+                .filter(|&time_us| time_us < deleted_at_us)
+                .max();
+            let ends_us = self
+                .list_commit_times(OperationKind::End)
+                .filter(|&time_us| Some(time_us) > previous_us);
+            let deleted_at_us = ends_us.fold(deleted_at_us, i64::min);
             let is_before =
                 |time_us: Option<i64>| time_us.is_some_and(|time_us| time_us < deleted_at_us);
             let mut is_deleted_run = vec![false; self.scenario.runs.len()];
