@@ -76,7 +76,8 @@ impl Checker<'_> {
             }
             switch_count += 1;
             let (last, end_us) = self.find_newest_sample(first);
-            let delay_difference_us = self.get_delay_us(last) - self.get_delay_us(first.id);
+            let delay_difference_us =
+                self.find_largest_delay_us(first) - self.get_delay_us(first.id);
             let limit_us =
                 self.scenario.segment_us + delay_difference_us.max(0) + self.get_clock_error_us();
             let earlier = &self.scenario.get_track(first.id).samples[..first.id.index];
@@ -106,6 +107,18 @@ impl Checker<'_> {
             (*id, id.capture_time_us + duration_us)
         });
         ends.max_by_key(|(_, end_us)| *end_us).unwrap()
+    }
+
+    /// Returns the largest delay among the samples that end each track before the switch to `next`.
+    fn find_largest_delay_us(&self, next: &PublishedSample) -> i64 {
+        let last_samples = self.output.tracks.iter().filter_map(|samples| {
+            (samples.iter())
+                .rfind(|sample| sample.id.run != next.id.run && sample.time_us <= next.time_us)
+        });
+        last_samples
+            .map(|sample| self.get_delay_us(sample.id))
+            .max()
+            .unwrap()
     }
 
     /// Returns the run's input delay, plus the delay of the request with the sample `id`.

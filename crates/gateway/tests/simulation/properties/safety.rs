@@ -3,6 +3,9 @@
 use super::{Checker, Verdict, output::PublishedSample, require};
 use crate::{history::OperationKind, media::SampleId};
 
+/// The planner cannot know the error of a gateway's clock, and allows for this much.
+const CLOCK_TOLERANCE_US: i64 = 100_000;
+
 impl Checker<'_> {
     /// Property 1: every confirmed sample is retrievable, unless it expired, was deleted or lost its disks.
     pub(super) fn check_retrieval(&self) -> Verdict<u64> {
@@ -142,12 +145,29 @@ impl Checker<'_> {
             let earlier_us = self.input.get_receipts(previous.id)[0].time_us;
             let later_us = self.get_part_arrival_us(sample);
             require!(
-                later_us + self.get_clock_error_us() >= earlier_us,
+                later_us + CLOCK_TOLERANCE_US >= earlier_us
+                    || self.may_be_restart(previous.id, sample.id),
                 "3: runs out of order",
                 "{sample:?} arrived at {later_us}, and follows {previous:?}, which arrived at {earlier_us}"
             );
         }
         Ok(())
+    }
+
+    /// Whether the input equals that of one encoder that has restarted while the requests of its old run
+    /// were late. Property 4 then demands all of the new run. That needs a shared gateway, and an old
+    /// run without two separate and punctual uploads.
+    fn may_be_restart(&self, previous: SampleId, next: SampleId) -> bool {
+        let [old, new] = [previous, next].map(|id| &self.scenario.runs[id.run]);
+        let fragments = old.tracks[previous.track].fragments.iter();
+        let arrivals = fragments.zip(&self.input.tracks[previous.run][previous.track].fragments);
+        let times_us = arrivals.filter_map(|(fragment, receipts)| {
+            let time_us = receipts.first()?.time_us;
+            (time_us - fragment.due_time_us <= CLOCK_TOLERANCE_US).then_some(time_us)
+        });
+        let is_steady = (times_us.clone().min().zip(times_us.max()))
+            .is_some_and(|(first_us, last_us)| last_us - first_us > CLOCK_TOLERANCE_US);
+        old.settings.gateways == new.settings.gateways && !is_steady
     }
 
     /// Audio follows its run's video, so a part counts as arrived when the latest track's has.
