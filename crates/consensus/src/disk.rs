@@ -374,10 +374,12 @@ mod tests {
         let create_snapshot = |state: &'static str| Snapshot {
             last: LogId::default(),
             state: state.into(),
+            branches: Vec::new(),
         };
         let create_entry = |payload: &'static str| Entry {
             term: 1,
             payload: payload.into(),
+            branch: None,
         };
         let (mut log, mut snapshot) = (Vec::new(), Vec::new());
         for body in [&b"\x02\x01\x01\x00"[..], b"\x02\x02\x01\x05entry"] {
@@ -459,6 +461,7 @@ mod tests {
                 let entry = Entry {
                     term: 1,
                     payload: "entry".into(),
+                    branch: None,
                 };
                 encode_frame(&LogRecord::Entry { index, entry }, &mut encoded);
             }

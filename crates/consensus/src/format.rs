@@ -4,7 +4,7 @@ use bytes::Bytes;
 use livetier_encoding::{append_frame, decode_frame, encode_frame, take_frame};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, LogId, log::Log};
+use crate::{Branch, Entry, LogId, log::Log};
 
 /// The state machine after all entries up to `last`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -13,6 +13,9 @@ pub struct Snapshot {
     /// Has a frame of its own, because an encoded byte string ends at 4 GiB.
     #[serde(skip)]
     pub state: Bytes,
+    /// Those of all entries up to `last`.
+    #[serde(default)]
+    pub branches: Vec<Branch>,
 }
 
 impl Snapshot {
@@ -105,7 +108,7 @@ mod tests {
         ) {
             let entries: Vec<_> = payloads
                 .into_iter()
-                .map(|payload| Entry { term: 1, payload: payload.into() })
+                .map(|payload| Entry { term: 1, payload: payload.into(), branch: None })
                 .collect();
             let mut encoded = Vec::new();
             for (index, entry) in (1..).zip(entries.clone()) {
@@ -120,7 +123,7 @@ mod tests {
 
         #[test]
         fn corrupt_snapshot_is_rejected(state: Vec<u8>, offset: Index, mask in 1..=u8::MAX) {
-            let snapshot = Snapshot { last: LogId { term: 2, index: 9 }, state: state.into() };
+            let snapshot = Snapshot { last: LogId { term: 2, index: 9 }, state: state.into(), branches: Vec::new() };
             let mut encoded = snapshot.encode();
             prop_assert_eq!(Snapshot::decode(&encoded), Some(snapshot));
             *offset.get_mut(&mut encoded) ^= mask;

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use livetier_timeline::{InitId, StreamDefinition, TrackId};
 
 use crate::{
-    Date, Document, MediaFile, Span, StreamListing, TrackFile, TrackListing,
+    Date, Document, MediaFile, MediaName, Span, StreamListing, TrackFile, TrackListing,
     document::Fragment,
     extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
@@ -22,6 +22,7 @@ impl StreamListing {
         let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
         let (first_msn, mut next_msn) = (extent.first_msn, extent.first_written_msn);
         let writer = SegmentWriter {
+            tracks: &self.tracks,
             definition,
             listing,
             first_msn,
@@ -85,7 +86,7 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
     let listing = &stream.tracks[usize::from(track)];
     // Shaka would wait for the hinted part instead of loading the substitutes.
     if !listing.is_substituted() {
-        let hint = MediaFile::Part(listing.part_end());
+        let hint = MediaName::for_part(&listing.incarnations, listing.part_end());
         append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"");
         if let Some(duration_us) = predict_hint_duration_us(listing, &stream.definition) {
             append!(text, ",DURATION={}", Seconds(duration_us));
@@ -124,6 +125,8 @@ fn predict_hint_duration_us(listing: &TrackListing, definition: &StreamDefinitio
 struct SegmentWriter<'a> {
     definition: &'a StreamDefinition,
     listing: &'a TrackListing,
+    /// All tracks of the stream.
+    tracks: &'a [Arc<TrackListing>],
     /// The first segment of the full playlist.
     first_msn: u64,
     /// The first segment that is not skipped.
@@ -205,11 +208,13 @@ impl SegmentWriter<'_> {
         }
         if entry.closed {
             let duration = Seconds(entry.duration_us.into());
+            let substitute = entry.substitute.map(|substitute| substitute.track);
+            let owner = substitute.map_or(self.listing, |track| &self.tracks[usize::from(track)]);
             append!(
                 text,
                 "#EXTINF:{duration},\n{}{}\n",
-                self.format_directory(entry.substitute.map(|substitute| substitute.track)),
-                MediaFile::Segment(header.msn)
+                self.format_directory(substitute),
+                MediaName::for_segment(&owner.incarnations, header.msn)
             );
         }
     }
@@ -248,7 +253,7 @@ impl SegmentWriter<'_> {
                 text,
                 "#EXT-X-PART:DURATION={},URI=\"{}\"{}\n",
                 Seconds(part.duration_us.into()),
-                MediaFile::Part(index),
+                MediaName::for_part(&self.listing.incarnations, index),
                 if part.independent {
                     ",INDEPENDENT=YES"
                 } else {

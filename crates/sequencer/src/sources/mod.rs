@@ -19,7 +19,7 @@ mod retention;
 use std::collections::BTreeMap;
 
 pub use clock::ClusterClock;
-use livetier_timeline::{Record, Stream, StreamDefinition};
+use livetier_timeline::{InitId, Record, Stream, StreamDefinition};
 pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
 pub use planner::{Backlog, PlannerInput, plan_stream};
 pub use protocol::{
@@ -157,6 +157,7 @@ impl Sequencer {
             state: self.get_source_state(&request.stream, &request.source, request.started_at_us),
             limits: stream.map(|stream| StreamLimits::from(&*stream.definition)),
             boundary_us: boundary_us.or_else(|| source?.find_key_frame_us()),
+            published_sections: stream.map(list_published_sections).unwrap_or_default(),
             tracks: tracks.collect(),
         }
     }
@@ -295,6 +296,17 @@ impl From<&StreamDefinition> for StreamLimits {
                 .unwrap_or(definition.target_duration_us() as u32),
         }
     }
+}
+
+fn list_published_sections(stream: &Stream) -> BTreeMap<String, InitId> {
+    let tracks = stream.tracks.iter().zip(&stream.definition.tracks);
+    let sections = tracks.filter_map(|(track, definition)| {
+        Some((
+            definition.name.clone(),
+            track.segments().back()?.header.init?,
+        ))
+    });
+    sections.collect()
 }
 
 /// Counts the parts that the tracks in `track_mask` have had.
