@@ -27,7 +27,6 @@ const SEEDS_VARIABLE: &str = "LIVETIER_SIMULATION_SEEDS";
 const MAX_LISTED_SEEDS: usize = 8;
 
 #[test]
-#[ignore = "has open failures"]
 fn named_runs_keep_all_properties() {
     run_seeds(true);
 }
