@@ -14,6 +14,7 @@ pub enum Refusal {
     RangeNotSatisfiable,
     Stale,
     HoldTimeout,
+    CancelledName,
     DeadTrack,
     UpstreamUnavailable,
     Overloaded,
@@ -52,6 +53,10 @@ impl Refusal {
             Self::HoldTimeout => (
                 unavailable,
                 "the requested media did not arrive within three target durations\n",
+            ),
+            Self::CancelledName => (
+                unavailable,
+                "the origins have restarted, and this file has another name; reload the playlist\n",
             ),
             Self::DeadTrack => (unavailable, "the track has stopped; reload its playlist\n"),
             Self::UpstreamUnavailable => (

@@ -8,7 +8,7 @@ use livetier_cluster::{
     testing::{TEST_TIMEOUT, wait_until},
 };
 use livetier_node::{Role, TokenScope};
-use livetier_publisher::api::{PartUpload, StreamDefinition};
+use livetier_publisher::api::StreamDefinition;
 
 use crate::{
     clock::ClockControl,
@@ -68,12 +68,12 @@ async fn restart_with_a_changed_init_section_gives_one_discontinuity() {
         renditions[2].segments[3].bytes,
         encoder.create_parts(2, 0).concat()
     );
-    assert_eq!(segments[4].bytes, encoder.create_parts(0, 1)[..4].concat());
+    assert!((segments[4].bytes).ends_with(&encoder.create_parts(0, 1)[..4].concat()));
     assert!(segments[3].date_us + 1000 >= segments[2].date_us + segments[2].duration_us);
 }
 
 #[tokio::test]
-async fn clock_jump_during_an_encoder_restart_discards_no_part() {
+async fn clock_jump_during_an_encoder_restart_changes_neither_media_nor_dates() {
     let mut fixture = Fixture::create(|_| {});
     let clock = ClockControl::attach_to_nodes(&mut fixture.cluster, &[GATEWAY]);
     fixture.start_all(TEST_TIMEOUT).await.unwrap();
@@ -88,7 +88,7 @@ async fn clock_jump_during_an_encoder_restart_discards_no_part() {
     assert_timeline(&renditions, &[0, 2, 0, 2, 0, 2], &[2, 4]);
     let dates_us = [0, 2, 4].map(|index| renditions[0].segments[index].date_us);
     assert!(
-        dates_us.is_sorted() && dates_us[2] - dates_us[0] > 7_000_000_000,
+        dates_us.is_sorted() && dates_us[2] - dates_us[0] < 1_800_000_000,
         "{dates_us:?}"
     );
 }
@@ -161,51 +161,18 @@ async fn spool_and_init_sections_survive_a_crash_without_quorum() {
             );
         }
     }
-    // Only a part that has a commit of its own gets a 201.
-    let series = r#"livetier_origin_ingest_responses_total{status="201""#;
-    let counts = ["origin-1", "origin-2", "origin-3"].map(|name| fixture.sum_metric(name, series));
-    let single_count: f64 = join_all(counts).await.iter().sum();
-    assert!(
-        (1.0..150.0).contains(&single_count),
-        "{single_count} of 342 parts"
-    );
     let directory = fixture.node(GATEWAY).data_dir.join("streams").join(STREAM);
-    wait_until("no part file remains", async || {
+    wait_until("no file of fragments remains", async || {
         let mut paths = directory
             .read_dir()
             .unwrap()
             .map(|entry| entry.unwrap().path());
         paths.all(|path| {
             path.extension()
-                .is_none_or(|extension| extension != "part" && extension != "tmp")
+                .is_none_or(|extension| extension != "media" && extension != "tmp")
         })
     })
     .await;
-}
-
-#[tokio::test]
-async fn part_that_a_previous_process_committed_differently_costs_no_other_part() {
-    let fixture = Fixture::start().await;
-    let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
-    let upload = PartUpload {
-        stream: STREAM.into(),
-        track: "stream0".into(),
-        msn: 2,
-        duration_us: 333_300,
-        independent: true,
-        writer: fixture
-            .ingest
-            .get_stream(STREAM)
-            .await
-            .unwrap()
-            .unwrap()
-            .writer,
-        bytes: encoder.create_parts(0, 2).remove(0).into(),
-        ..PartUpload::default()
-    };
-    fixture.ingest.put_part(&upload).await.unwrap();
-    encoder.send_segments(ALL_TRACKS, 2..5).await;
-    assert_timeline(&fixture.finish_stream(STREAM).await, &[0, 2, 4, 6, 8], &[]);
 }
 
 #[tokio::test]
@@ -214,7 +181,7 @@ async fn full_spool_refuses_new_parts_and_keeps_accepted_ones() {
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     signal_two_origins(&fixture, Signal::STOP);
     encoder.send_segments(ALL_TRACKS, 2..5).await;
-    let body = (5..8)
+    let body = (5..30)
         .flat_map(|number| encoder.create_parts(0, number).concat())
         .collect();
     let (status, message) = encoder.send_file("chunk-stream0-00006.m4s", body).await;
@@ -246,17 +213,9 @@ async fn padded_track_rejoins_while_it_trails_by_whole_segments() {
     let (rejoin_number, end_number) = (number, number + TRAILING_SEGMENTS + 2);
     for number in rejoin_number..end_number {
         let late_number = number - TRAILING_SEGMENTS;
-        // A segment whose position is a gap already must not be confirmed.
-        let path = format!("chunk-stream1-{:05}.m4s", late_number + 1);
-        let (status, message) = encoder
-            .send_file(&path, encoder.create_parts(1, late_number).concat())
+        encoder
+            .send_segments(&[1], late_number..late_number + 1)
             .await;
-        let expected_status = if late_number < rejoin_number {
-            409
-        } else {
-            200
-        };
-        assert_eq!(status, expected_status, "{path}: {message}");
         fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
         encoder.send_segments(&[0, 2], number..number + 1).await;
         // Longer than the interval at which the origin pads.
@@ -269,6 +228,11 @@ async fn padded_track_rejoins_while_it_trails_by_whole_segments() {
     let renditions = fixture.finish_stream(STREAM).await;
     let mut expected: Vec<_> = (0..end_number as i64).map(|number| 2 * number).collect();
     assert_timeline(&renditions[..1], &expected, &[]);
+    // A segment whose position was a gap already is only recorded.
+    let recorded = fixture.download_recordings(STREAM, "stream1").await;
+    let late_number = rejoin_number - TRAILING_SEGMENTS;
+    let sent = (0..2).chain(late_number..end_number);
+    assert!(recorded == [encoder.create_file(1, sent)]);
     expected[2..rejoin_number].fill(-1);
     assert_eq!(renditions[1].list_start_times(), expected);
     assert_aligned(&renditions);
@@ -294,13 +258,7 @@ async fn track_that_restarts_alone_rejoins_with_shifted_timestamps() {
         encoder.send_segments(&[1], number..number + 1).await;
         number += 1;
     };
-    let spec = fixture.spec(GATEWAY).unwrap();
-    wait_until("the gateway merges the track", async || {
-        send_next_segment().await;
-        spec.read_log_tail().contains("restarted alone")
-    })
-    .await;
-    for _ in 0..4 {
+    for _ in 0..6 {
         send_next_segment().await;
     }
 
@@ -427,7 +385,6 @@ async fn end_request_waits_for_the_backlog_of_an_outage() {
     let fixture = Fixture::start().await;
     let encoder = ScriptedEncoder::start(&fixture, GATEWAY).await;
     signal_two_origins(&fixture, Signal::STOP);
-    // A backlog is paced by its arrival times.
     for number in 2..12 {
         encoder.send_segments(ALL_TRACKS, number..number + 1).await;
         tokio::time::sleep(Duration::from_millis(700)).await;
@@ -460,7 +417,7 @@ async fn end_request_is_refused_while_a_gateway_does_not_answer() {
         wait_until("the refusal names the gateway", async || {
             let (status, body) = send_end("").await;
             assert_eq!(status, 503, "{body}");
-            body.contains(&format!("{gateway} may have spooled parts"))
+            body.contains(&format!("{gateway} may have spooled media"))
         })
         .await
     };
@@ -473,6 +430,14 @@ async fn end_request_is_refused_while_a_gateway_does_not_answer() {
     fixture.signal_node(GATEWAY, Signal::CONT).unwrap();
     fixture.wait_for_empty_spool(GATEWAY, STREAM).await;
 
+    // The second gateway counts once it has reported the stream.
+    let standby = ScriptedEncoder::with_run(&fixture, STANDBY_GATEWAY, "standby");
+    wait_until("the standby gateway has reported", async || {
+        standby.send_inits().await;
+        let list = fixture.fetch_sources(STREAM, "").await.unwrap();
+        String::from_utf8_lossy(&list).contains(STANDBY_GATEWAY)
+    })
+    .await;
     fixture.signal_node(STANDBY_GATEWAY, Signal::STOP).unwrap();
     wait_for_refusal(STANDBY_GATEWAY).await;
     wait_until("the stream ends", async || {

@@ -18,6 +18,8 @@ pub(crate) const MIN_FRAGMENT_US: i64 = 150_000;
 const DEFAULT_PART_TARGET_US: i64 = 334_000;
 /// HLS requires this share of the part target, except of independent and last parts.
 const MIN_PART_PERCENT: i64 = 85;
+/// A frame spans dropped ones if it lasts over this many times as long as those before it.
+const MIN_LONG_FRAME_RATIO: i64 = 2;
 /// Audio is cut inside a fragment only if both of its ends are further than this from a boundary.
 const MAX_BOUNDARY_DISTANCE_US: i64 = 250_000;
 /// Covers timestamps that were rounded to milliseconds before the encoder.
@@ -121,14 +123,17 @@ impl Cutter {
                 .filter(|boundary_us| fragment.end_us - boundary_us > MAX_BOUNDARY_DISTANCE_US)
                 .map_or(sample_count, |boundary_us| media.find_sample(boundary_us));
         }
-        if info.has_marks && fragment.duration_us() <= self.grid.get_part_limit_us() {
-            return sample_count;
-        }
+        let is_marked = info.has_marks && fragment.duration_us() <= self.grid.get_part_limit_us();
         let mut key_frame_us = self.open_part.as_ref().and_then(|part| part.key_frame_us);
         let mut key_frames = (index..sample_count).filter(|&index| media.is_key_frame(index));
         let separate = key_frames.find(|&candidate| {
             let time_us = media.get_time_us(candidate);
-            is_separate_key_frame(key_frame_us.replace(time_us), time_us) && candidate > index
+            is_separate_key_frame(key_frame_us.replace(time_us), time_us)
+                && candidate > index
+                && (!is_marked
+                    || self
+                        .grid
+                        .is_last_fitting_key_frame(time_us, info.key_frame_interval_us))
         });
         separate.unwrap_or(sample_count)
     }
@@ -143,12 +148,24 @@ impl Cutter {
         if info.part_end_us.is_some() || fits(&end) {
             return end;
         }
-        let fitting_end = (index + 1..end).take_while(fits).last();
-        match &self.open_part {
-            None => fitting_end.unwrap_or(index + 1),
-            Some(part) if self.is_too_short(part) => fitting_end.unwrap_or(index),
-            Some(_) => index,
-        }
+        let fitting_end = (index + 1..end).take_while(fits).last().unwrap_or(index);
+        let is_independent = match &self.open_part {
+            Some(part) if !self.is_too_short(part) => return index,
+            Some(part) => part.pieces[0].independent,
+            None if fitting_end == index => return index + 1,
+            None => media.fragment.samples[index].is_independent,
+        };
+        // No cut beside a frame that spans dropped ones meets both limits. The origins list a part
+        // that ends with such a frame with the part target, and its excess in the next parts.
+        let duration_us = media.get_time_us(fitting_end) - start_us;
+        let sample_count = (self.open_part.iter().flat_map(|part| &part.pieces))
+            .map(|piece| piece.samples.len())
+            .sum::<usize>()
+            + (fitting_end - index);
+        let frame_us = media.get_time_us(fitting_end + 1) - media.get_time_us(fitting_end);
+        let is_long_frame = frame_us * sample_count as i64 > MIN_LONG_FRAME_RATIO * duration_us;
+        fitting_end
+            + usize::from(is_long_frame && self.grid.is_too_short(duration_us, is_independent))
     }
 
     /// Adds at least the samples `index..end` to the open part, and returns the end of those added.
@@ -200,11 +217,7 @@ impl Cutter {
     }
 
     fn is_too_short(&self, part: &Part) -> bool {
-        let duration_us = part.get_duration_us();
-        (!part.pieces[0].independent || duration_us < MIN_FRAGMENT_US)
-            && self.grid.limits.is_some_and(|limits| {
-                100 * duration_us < MIN_PART_PERCENT * i64::from(limits.part_target_us)
-            })
+        (self.grid).is_too_short(part.get_duration_us(), part.pieces[0].independent)
     }
 }
 
@@ -221,8 +234,26 @@ impl Grid {
         })
     }
 
+    fn is_too_short(&self, duration_us: i64, is_independent: bool) -> bool {
+        (!is_independent || duration_us < MIN_FRAGMENT_US)
+            && self.limits.is_some_and(|limits| {
+                100 * duration_us < MIN_PART_PERCENT * i64::from(limits.part_target_us)
+            })
+    }
+
     fn get_part_limit_us(&self) -> i64 {
         (self.limits).map_or(i64::MAX, |limits| limits.part_target_us.into())
+    }
+
+    /// Whether the segment has no room for `interval_us` after a key frame at `time_us`. The origins
+    /// then start a segment there, because an encoder may restart its interval at a scene cut.
+    fn is_last_fitting_key_frame(&self, time_us: i64, interval_us: i64) -> bool {
+        (self.limits.zip(self.find_boundary(time_us))).is_some_and(|(limits, boundary_us)| {
+            let duration_us = i64::from(limits.segment_duration_us);
+            let end_us = time_us - (boundary_us - duration_us) + interval_us.min(duration_us);
+            end_us + ROUNDING_TOLERANCE_US / 2
+                >= i64::from(limits.target_duration_s) * 1_000_000 + 500_000
+        })
     }
 
     /// Returns the first expected segment boundary after `time_us`.
@@ -249,14 +280,19 @@ impl Part {
         self.pieces.iter().map(|piece| piece.bytes.len()).sum()
     }
 
-    /// Returns the part's description for the origins, and its bytes.
-    pub fn encode(&self) -> (SourcePart, Bytes) {
+    /// Returns the part's description for the origins, and its bytes. With `has_section_copy`, they
+    /// start with the initialization section.
+    pub fn encode(&self, has_section_copy: bool) -> (SourcePart, Bytes) {
         let (first, last) = (&self.pieces[0], &self.pieces[self.pieces.len() - 1]);
-        let bytes = match &self.pieces[..] {
-            [piece] => piece.bytes.clone(),
-            pieces => Vec::from_iter(pieces.iter().map(|piece| &piece.bytes[..]))
-                .concat()
-                .into(),
+        let section = Some(&self.init.bytes[..]).filter(|_| has_section_copy);
+        let bytes = match (section, &self.pieces[..]) {
+            (None, [piece]) => piece.bytes.clone(),
+            (_, pieces) => {
+                let chunks = pieces.iter().map(|piece| &piece.bytes[..]);
+                Vec::from_iter(section.into_iter().chain(chunks))
+                    .concat()
+                    .into()
+            }
         };
         let sample = &last.samples[last.samples.len() - 1];
         let part = SourcePart {

@@ -3,7 +3,8 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use livetier_sequencer::sources::{AppendRequest, SourceStatus, StreamLimits};
+use livetier_sequencer::sources::{AppendRequest, SourceState, SourceStatus, StreamLimits};
+use livetier_timeline::InitId;
 
 use super::{
     cutter::Grid,
@@ -30,8 +31,10 @@ pub(crate) struct Forwarder {
     next_heartbeat_at_us: i64,
     /// The origins may count this gateway as one that receives the stream.
     pub is_registered: bool,
-    /// From the reply to the latest call that has one.
-    limits: (CallId, Option<StreamLimits>),
+    /// The following fields are from the reply to this call, which is the latest that has one.
+    status_call: CallId,
+    limits: Option<StreamLimits>,
+    published_sections: BTreeMap<String, InitId>,
 }
 
 /// A request in progress.
@@ -55,7 +58,7 @@ pub(crate) trait Inputs {
 
 impl Forwarder {
     pub fn get_limits(&self) -> Option<StreamLimits> {
-        self.limits.1
+        self.limits
     }
 
     /// Returns the uploads that are due.
@@ -88,6 +91,8 @@ impl Forwarder {
                         boundary_us: source.boundary_us,
                     },
                     declaration: (inputs.get_declarations(id)).and_then(|tracks| tracks.get(name)),
+                    published_section: self.published_sections.get(name).copied(),
+                    is_selected: source.state == SourceState::Selected,
                     max_arrival_us,
                     may_fill_hole: &|hole_us, next| inputs.may_fill_hole(hole_us, next),
                 };
@@ -157,8 +162,9 @@ impl Forwarder {
     ) -> Option<Call> {
         let call = self.calls.remove(&id)?;
         if let Ok(status) = result {
-            if id >= self.limits.0 {
-                self.limits = (id, status.limits);
+            if id >= self.status_call {
+                (self.status_call, self.limits) = (id, status.limits);
+                (self.published_sections).clone_from(&status.published_sections);
             }
             if matches!(call.kind, CallKind::Heartbeat { is_idle: true }) {
                 self.is_registered = id + 1 < self.next_call;

@@ -12,6 +12,7 @@ mod properties;
 mod random_planner;
 mod report;
 mod scenario;
+mod scripted;
 mod world;
 
 use std::{collections::BTreeMap, ops::Range, panic::catch_unwind};
@@ -26,7 +27,6 @@ const SEEDS_VARIABLE: &str = "LIVETIER_SIMULATION_SEEDS";
 const MAX_LISTED_SEEDS: usize = 8;
 
 #[test]
-#[ignore = "has open failures"]
 fn named_runs_keep_all_properties() {
     run_seeds(true);
 }

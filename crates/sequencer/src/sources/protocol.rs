@@ -127,6 +127,8 @@ pub struct SourceStatus {
     /// The decode time of a recent segment boundary. Later ones are expected at multiples of
     /// [`StreamLimits::segment_duration_us`] from it.
     pub boundary_us: Option<i64>,
+    /// The initialization section of the newest media in each track of the stream.
+    pub published_sections: BTreeMap<String, InitId>,
     /// Every track of the source that has had a part.
     pub tracks: BTreeMap<String, TrackStatus>,
 }
