@@ -196,6 +196,12 @@ RECOVERY_MUTATIONS = [
 
 BRANCH_MUTATIONS = [
     Mutation(
+        "keep the read indices of an earlier generation",
+        "replica/election.rs",
+        "self.reads.discard_answers();",
+        "",
+    ),
+    Mutation(
         "compare terms across histories",
         "replica/identity.rs",
         "self.verify_history(envelope)",

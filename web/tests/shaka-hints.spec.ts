@@ -23,7 +23,7 @@ test("Shaka gets an empty box for a cancelled part, but not for a segment", asyn
           ({ data }: { data: ArrayBuffer }) => data.byteLength,
           () => "error",
         );
-    return Promise.all(["/p7.m4s", "/s7.m4s"].map(fetchLength));
+    return Promise.all(["/p7.m4s", "/0123456789abcdef-p7.m4s", "/s7.m4s"].map(fetchLength));
   }, "/shaka-preload-hints.js");
-  expect(results).toEqual([8, "error"]);
+  expect(results).toEqual([8, 8, "error"]);
 });

@@ -56,7 +56,7 @@ impl Refusal {
             ),
             Self::CancelledName => (
                 unavailable,
-                "the origins have restarted, and this file has another name; reload the playlist\n",
+                "cancelled_name: the origins have restarted, and this file has another name; reload the playlist\n",
             ),
             Self::DeadTrack => (unavailable, "the track has stopped; reload its playlist\n"),
             Self::UpstreamUnavailable => (

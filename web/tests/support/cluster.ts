@@ -1,5 +1,5 @@
 import { existsSync } from "node:fs";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, readlink, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -92,6 +92,19 @@ export class Cluster {
     if (!pid) throw new Error(`cannot start ${name}`);
     node.pid = pid;
     await expect.poll(() => fetchStatus(`${node.admin_url}/readyz`)).toBe(200);
+  }
+
+  /** Restarts all origins without the position files that a reboot erases. */
+  async cutPowerOfOrigins() {
+    const origins = this.file.nodes.filter((node) => node.role === "origin");
+    for (const { pid } of origins) {
+      for (const descriptor of await readdir(`/proc/${pid}/fd`)) {
+        const path = await readlink(`/proc/${pid}/fd/${descriptor}`).catch(() => "");
+        if (/^\/dev\/shm\/livetier-\d+\//.test(path)) await rm(path);
+      }
+    }
+    await Promise.all(origins.map(({ name }) => this.killNode(name)));
+    await Promise.all(origins.map(({ name }) => this.startNode(name)));
   }
 
   /** Sets a key of the `[edge]` table, and restarts the edges. */

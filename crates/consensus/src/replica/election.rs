@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{HEARTBEAT_INTERVAL, Replica, Role};
-use crate::{LogId, ReplicaId, message::Message};
+use crate::{LogId, ReplicaId, generation::get_generation, message::Message};
 
 /// Five heartbeats. With an election and a commit after it, a failover fits into 250 ms.
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
@@ -18,7 +18,10 @@ impl Replica {
 
     pub(super) fn adopt_term(&mut self, term: u64) {
         if term > self.term {
-            self.exclude_absent_peer(term);
+            if get_generation(term) > get_generation(self.term) {
+                self.exclude_absent_peer(term);
+                self.reads.discard_answers();
+            }
             self.term = term;
             self.role = Role::Idle;
         }

@@ -24,6 +24,7 @@ impl Replica {
         }
         self.adopt_term(last.term);
         self.role = Role::Idle;
+        self.reads.discard_answers();
         (self.is_fenced, self.kept_peer) = (false, None);
         self.log = Log::from_snapshot(last, branches);
         self.persistence.invalidate_after(0);

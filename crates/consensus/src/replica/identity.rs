@@ -72,10 +72,9 @@ impl Replica {
 
     /// Notes the peer that the generation of `term` leaves out, unless it has been seen in that generation.
     pub(super) fn exclude_absent_peer(&mut self, term: u64) {
-        if get_generation(term) > get_generation(self.term)
-            && let Some(id) = RecoveryCause::from_term(term)
-                .excluded
-                .filter(|&id| id != self.id)
+        if let Some(id) = RecoveryCause::from_term(term)
+            .excluded
+            .filter(|&id| id != self.id)
         {
             let peer = &mut self.identities[id.index()];
             peer.is_excluded = peer.generation < get_generation(term);

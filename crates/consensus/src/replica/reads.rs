@@ -27,6 +27,12 @@ impl Reads {
         }
     }
 
+    /// Has the incomplete reads answered again. Their indices may be of entries that are now lost.
+    pub fn discard_answers(&mut self) {
+        self.unapplied.clear();
+        (self.sent_id, self.answered_id) = (self.completed_id, self.completed_id);
+    }
+
     pub fn schedule_retransmission(&mut self) {
         self.sent_id = self.answered_id;
     }

@@ -151,3 +151,21 @@ fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() 
     exchange_message(&mut replica, Third, 1, pong);
     assert_eq!(replica.get_status().snapshot_source, Some(Third));
 }
+
+#[test]
+fn read_does_not_wait_for_an_index_that_a_later_generation_has_lost() {
+    let mut replica = create_recovered_replica([1, 1]);
+    let read_id = replica.request_read();
+    for (term, commit_index) in [(1, 100), (1 << 40, 1)] {
+        exchange_message(&mut replica, Second, term, create_first_append(term));
+        let response = Message::ReadResponse {
+            process_id: PROCESS_ID,
+            read_id,
+            commit_index,
+        };
+        exchange_message(&mut replica, Second, term, response);
+    }
+    replica.restore_commit(replica.log.last());
+    replica.take_committed().unwrap();
+    assert_eq!(replica.poll_completed_read(), read_id);
+}

@@ -95,6 +95,7 @@ async fn inject_fault(
         finished,
     };
     match spec.kind {
+        Kill if spec.reboot => injection.reboot_targets().await,
         Kill | Stop | Restart => injection.restart_targets(|_| Ok(())).await,
         Pause | EncoderStall => injection.pause_targets().await,
         CpuLimit => injection.limit_cpu().await,

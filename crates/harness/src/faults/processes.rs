@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use livetier_checker::{run::FaultKind, selector::PUBLISHER};
 use livetier_cluster::Signal;
+use livetier_node::NodeContext;
+use livetier_origin::find_position_file;
 use tokio::{
     net::TcpStream,
     task::block_in_place,
@@ -58,6 +60,16 @@ impl Injection<'_> {
                 .update_fault(fault_id, |fault| fault.ready = Some(get_unix_time_s()));
         }
         Ok(())
+    }
+
+    /// Restarts origins without the positions that prove their disks. Unsynced writes survive.
+    pub(super) async fn reboot_targets(&self) -> Result<()> {
+        let remove_position = |name: &str| {
+            let context = NodeContext::load(&self.testbed.cluster.config_path(), name)?;
+            std::fs::remove_file(find_position_file(&context))
+                .with_context(|| format!("reboot needs an origin, and {name} has no position file"))
+        };
+        self.restart_targets(remove_position).await
     }
 
     /// Stops the targets, or the publisher, with SIGSTOP until the fault ends.

@@ -54,6 +54,9 @@ pub struct FaultSpec {
     pub cpu_cores: Option<f64>,
     /// How long before the fault the old disk's snapshot is taken.
     pub age_s: Option<f64>,
+    /// The killed origins lose their position files, as they do when their machines reboot.
+    #[serde(default)]
+    pub reboot: bool,
     /// The providers' new weights.
     pub weights: Option<BTreeMap<String, u32>>,
 }
@@ -109,6 +112,7 @@ impl FaultSpec {
             cpu_share: None,
             cpu_cores: None,
             age_s: None,
+            reboot: false,
             weights: None,
         }
     }
@@ -145,6 +149,7 @@ impl FaultSpec {
             self.cpu_share.map(|share| format!("{share} of the time")),
             self.cpu_cores.map(|count| format!("{count} cores")),
             self.age_s.map(|age| format!("{age} s old")),
+            self.reboot.then(|| "with a reboot".into()),
         ];
         descriptions.into_iter().flatten().chain(weights)
     }
@@ -297,6 +302,7 @@ impl FaultSpec {
                 false,
                 kind == FaultKind::CpuLimit,
             ),
+            ("reboot", self.reboot, false, kind == FaultKind::Kill),
             (
                 "age_s",
                 self.age_s.is_some(),
