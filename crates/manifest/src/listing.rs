@@ -28,6 +28,8 @@ pub struct StreamListing {
     pub(crate) superseded_tracks: Arc<[SupersededTrack]>,
     /// In the order of the definition.
     pub tracks: Vec<Arc<TrackListing>>,
+    /// For each track, also for one that lists nothing yet.
+    pub incarnations: Vec<Incarnations>,
     /// The stream has ended, and all its parts are listed.
     pub ended: bool,
     /// For each track: the stream has ended, and all parts of that track are listed.
@@ -52,7 +54,6 @@ pub struct TrackListing {
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].
     pub(crate) period_starts: Arc<[SegmentHeader]>,
-    pub incarnations: Incarnations,
 }
 
 /// Old segments. The rewind window starts within the first block.
@@ -94,6 +95,7 @@ impl StreamListing {
             superseded_tracks: stream.superseded_tracks.clone(),
             ended: !ended_tracks.contains(&false),
             ended_tracks,
+            incarnations: (stream.tracks.iter().map(Track::incarnations).cloned()).collect(),
             boundaries: tracks.iter().map(|_| OnceLock::new()).collect(),
             playlists: Mutex::default(),
             dash_periods: Default::default(),
@@ -242,7 +244,6 @@ impl TrackListing {
             };
         }
         self.part_end = part_end;
-        self.incarnations = track.incarnations().clone();
         let next_msn = self.next_position().map_or(0, |position| position.msn);
         let next_msn = next_msn.max(track.first_listed_msn().unwrap_or(0));
         let offset = track

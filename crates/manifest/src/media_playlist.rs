@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use livetier_timeline::{InitId, StreamDefinition, TrackId};
+use livetier_timeline::{Incarnations, InitId, StreamDefinition, TrackId};
 
 use crate::{
     Date, Document, MediaFile, MediaName, Span, StreamListing, TrackFile, TrackListing,
@@ -22,7 +22,8 @@ impl StreamListing {
         let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
         let (first_msn, mut next_msn) = (extent.first_msn, extent.first_written_msn);
         let writer = SegmentWriter {
-            tracks: &self.tracks,
+            track,
+            incarnations: &self.incarnations,
             definition,
             listing,
             first_msn,
@@ -86,7 +87,8 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
     let listing = &stream.tracks[usize::from(track)];
     // Shaka would wait for the hinted part instead of loading the substitutes.
     if !listing.is_substituted() {
-        let hint = MediaName::for_part(&listing.incarnations, listing.part_end());
+        let hint =
+            MediaName::for_part(&stream.incarnations[usize::from(track)], listing.part_end());
         append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"");
         if let Some(duration_us) = predict_hint_duration_us(listing, &stream.definition) {
             append!(text, ",DURATION={}", Seconds(duration_us));
@@ -125,8 +127,9 @@ fn predict_hint_duration_us(listing: &TrackListing, definition: &StreamDefinitio
 struct SegmentWriter<'a> {
     definition: &'a StreamDefinition,
     listing: &'a TrackListing,
-    /// All tracks of the stream.
-    tracks: &'a [Arc<TrackListing>],
+    track: TrackId,
+    /// For each track of the stream.
+    incarnations: &'a [Incarnations],
     /// The first segment of the full playlist.
     first_msn: u64,
     /// The first segment that is not skipped.
@@ -209,12 +212,12 @@ impl SegmentWriter<'_> {
         if entry.closed {
             let duration = Seconds(entry.duration_us.into());
             let substitute = entry.substitute.map(|substitute| substitute.track);
-            let owner = substitute.map_or(self.listing, |track| &self.tracks[usize::from(track)]);
+            let incarnations = &self.incarnations[usize::from(substitute.unwrap_or(self.track))];
             append!(
                 text,
                 "#EXTINF:{duration},\n{}{}\n",
                 self.format_directory(substitute),
-                MediaName::for_segment(&owner.incarnations, header.msn)
+                MediaName::for_segment(incarnations, header.msn)
             );
         }
     }
@@ -253,7 +256,7 @@ impl SegmentWriter<'_> {
                 text,
                 "#EXT-X-PART:DURATION={},URI=\"{}\"{}\n",
                 Seconds(part.duration_us.into()),
-                MediaName::for_part(&self.listing.incarnations, index),
+                MediaName::for_part(&self.incarnations[usize::from(self.track)], index),
                 if part.independent {
                     ",INDEPENDENT=YES"
                 } else {

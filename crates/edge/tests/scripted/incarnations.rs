@@ -11,6 +11,7 @@ use crate::fixture::{STREAM, TestEdge, create_part, join_parts};
 test_both_versions!(
     later_files_have_new_names_and_cancelled_names_get_503,
     cached_files_are_not_served_under_the_names_of_a_later_incarnation,
+    hint_is_held_while_the_edge_refills_its_live_tail,
 );
 
 const INCARNATION: Incarnation = Incarnation(0xabc);
@@ -84,4 +85,21 @@ async fn cached_files_are_not_served_under_the_names_of_a_later_incarnation(vers
         assert_eq!(fetch_bytes(&edge, &name).await, expected, "{name}");
     }
     assert_names_are_cancelled(&edge).await;
+}
+
+async fn hint_is_held_while_the_edge_refills_its_live_tail(version: Version) {
+    let edge = TestEdge::start(version, 8).await;
+    let (upstream, last_key) = (&edge.upstream, edge.get_part_key(7));
+    assert_eq!(fetch_bytes(&edge, "p7.m4s").await, create_part(7));
+    let fetch_count = upstream.count_fetches(last_key);
+    let stalled_bodies = [(); 4].map(|()| upstream.script_fetch(last_key));
+    upstream.begin_incarnation(upstream.copy_state(), INCARNATION);
+    wait_until("the edge refills its cache", async || {
+        upstream.count_fetches(last_key) > fetch_count
+    })
+    .await;
+    let hint = edge.hold_request(&format!("{INCARNATION}-p8.m4s")).await;
+    drop(stalled_bodies);
+    edge.publish_parts(8..9);
+    assert_eq!(hint.await.unwrap().bytes().await.unwrap(), create_part(8));
 }

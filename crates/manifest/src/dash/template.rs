@@ -22,7 +22,8 @@ pub(super) fn write_segment_template(
         ""
     };
     // The incarnation of the run's next segment names all earlier ones too.
-    let prefix = NamePrefix(run.listing.incarnations.find_for_segment(run.msns.end));
+    let prefix =
+        NamePrefix(stream.incarnations[usize::from(run.id)].find_for_segment(run.msns.end));
     let directory = format!("{}/{}", stream.epoch, run.definition.name);
     append!(
         text,
