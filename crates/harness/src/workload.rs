@@ -65,10 +65,14 @@ impl Client {
         options: &RunOptions,
         start: f64,
     ) -> Result<Self> {
+        let select_url = match scenario.topology.edge_tls {
+            true => NodeConfig::https_url,
+            false => NodeConfig::http_url,
+        };
         let to_endpoint = |edge: &NodeConfig| Endpoint {
             url: format!(
                 "{}/live/{STREAM_NAME}/master.m3u8",
-                edge.https_url().unwrap_or_default()
+                select_url(edge).unwrap_or_default()
             ),
             name: edge.name.clone(),
             provider: edge.provider.clone().unwrap_or_default(),

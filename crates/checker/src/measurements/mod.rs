@@ -86,6 +86,15 @@ pub fn measure_run(context: &Context, usage: &[ProcessUsage]) -> MetricValues {
     values
 }
 
+/// Returns the metrics of the audience group `name`, whose judged viewers are `cohort`.
+pub fn measure_group(context: &Context, name: &str, cohort: &Cohort) -> MetricValues {
+    let all_viewers = (context.evidence.history).merge_cohorts(|key| key.group == name);
+    let percent = compute_all_stall_free_percent(&all_viewers);
+    let mut values = measure_cohort(context, cohort);
+    values.extend(percent.map(|percent| (Metric::AllStallFreePercent, percent)));
+    values
+}
+
 /// Returns the metrics that describe one set of viewers.
 pub fn measure_cohort(context: &Context, cohort: &Cohort) -> MetricValues {
     let to_counts =

@@ -19,7 +19,7 @@ pub use crate::measurements::ProcessUsage;
 use crate::{
     Evidence,
     gates::{Bound, Metric, MetricValues},
-    measurements::{measure_cohort, measure_run, measure_usage},
+    measurements::{measure_group, measure_run, measure_usage},
     predicates::{Context, Findings, check_predicates},
     run::{Fault, FaultKind, Role, Run},
     time::convert_to_seconds,
@@ -321,6 +321,6 @@ fn measure_groups(context: &Context) -> BTreeMap<String, MetricValues> {
     }
     cohorts
         .iter()
-        .map(|(&name, cohort)| (name.to_owned(), measure_cohort(context, cohort)))
+        .map(|(&name, cohort)| (name.to_owned(), measure_group(context, name, cohort)))
         .collect()
 }

@@ -24,6 +24,8 @@ pub struct Topology {
     pub origin_round_trip_ms: f64,
     /// The playback threads of each edge.
     pub edge_threads: NonZeroUsize,
+    /// Whether players use the edges' `https` listener. The `http` listener has no link faults.
+    pub edge_tls: bool,
     /// How many edges, spread evenly, have proxies on their links. Each proxied link costs seven
     /// file descriptors. The other edges have no delay, tap or link fault.
     pub proxied_edges: usize,
@@ -176,6 +178,7 @@ impl Default for Topology {
             }],
             origin_round_trip_ms: 0.0,
             edge_threads: NonZeroUsize::MIN,
+            edge_tls: true,
             proxied_edges: 128,
         }
     }
