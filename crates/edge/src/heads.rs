@@ -129,10 +129,6 @@ impl Response {
         )
     }
 
-    pub fn count_body_bytes(&self) -> u64 {
-        self.body.iter().map(|chunk| chunk.len() as u64).sum()
-    }
-
     pub fn send(&self, id: RequestId, responder: &mut dyn Responder) -> bool {
         responder.respond(id, &self.head, &self.body)
     }

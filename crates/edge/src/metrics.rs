@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use livetier_http::{Rejection, Statistics};
+use livetier_http::{Load, Rejection, Statistics};
 use livetier_node::{NodeContext, status::NodeStatus};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 
@@ -10,7 +10,7 @@ use crate::refusal::Refusal;
 
 type ReadTotal = fn(&Statistics) -> u64;
 
-const SERVER_TOTALS: [(&str, &str, ReadTotal); 8] = [
+const SERVER_TOTALS: [(&str, &str, ReadTotal); 9] = [
     ("edge_requests", "Playback requests", |thread| {
         thread.requests
     }),
@@ -23,6 +23,11 @@ const SERVER_TOTALS: [(&str, &str, ReadTotal); 8] = [
         "edge_refused_connections",
         "Connections closed before any request because of overload",
         |thread| thread.refused_connections,
+    ),
+    (
+        "edge_shed_viewers",
+        "Admitted connections that waited too long and lost their admission",
+        |thread| thread.shed_connections,
     ),
     (
         "edge_accepted_connections",
@@ -54,6 +59,7 @@ pub struct Metrics {
     refusals: Family<[(&'static str, &'static str); 1], Counter>,
     server_totals: [Counter; SERVER_TOTALS.len()],
     viewers: Gauge,
+    viewer_limit: Gauge<f64, AtomicU64>,
     connections: Gauge,
     utilization: Gauge<f64, AtomicU64>,
     queue_delay: Gauge<f64, AtomicU64>,
@@ -75,6 +81,11 @@ impl Metrics {
                 "Viewers that recently requested a playlist or media",
                 Gauge::default(),
             ),
+            viewer_limit: context.register_metric(
+                "edge_viewer_limit",
+                "Viewers at which new ones are refused; infinite while the edge is too idle to tell",
+                Gauge::default(),
+            ),
             connections: context.register_metric(
                 "edge_connections",
                 "Open playback connections",
@@ -82,7 +93,7 @@ impl Metrics {
             ),
             utilization: context.register_metric(
                 "edge_utilization_ratio",
-                "Busy fraction of the busiest worker thread",
+                "Busy fraction of the busiest worker thread, with its waits for the link",
                 Gauge::default(),
             ),
             queue_delay: context.register_metric(
@@ -92,7 +103,7 @@ impl Metrics {
             ),
             link_load: context.register_metric(
                 "edge_link_load_ratio",
-                "Measured load of the path to the viewers; at 1, new viewers are refused",
+                "Fraction of time in which responses wait for the link to the viewers",
                 Gauge::default(),
             ),
         };
@@ -131,26 +142,27 @@ impl Metrics {
         self.viewers.set(viewer_count.into());
         self.connections
             .set(loads.clone().map(|load| load.connection_count as i64).sum());
-        self.utilization.set(
-            loads
-                .clone()
-                .map(|load| load.utilization)
-                .fold(0.0, f64::max),
-        );
-        self.queue_delay.set(
-            loads
-                .map(|load| load.queue_delay.as_secs_f64())
-                .fold(0.0, f64::max),
-        );
-    }
-
-    pub fn record_link_load(&self, load: f64) {
-        self.link_load.set(load);
+        let find_max = |select: fn(Load) -> f64| loads.clone().map(select).fold(0.0, f64::max);
+        self.utilization.set(find_max(|load| load.utilization));
+        self.queue_delay
+            .set(find_max(|load| load.queue_delay.as_secs_f64()));
+        self.link_load.set(find_max(|load| load.link_utilization));
+        // The threads count connections, of which a viewer may have several.
+        let admitted_count: usize = loads.clone().map(|load| load.admitted_count).sum();
+        let limit: Option<usize> = loads.map(|load| load.admission_limit).sum();
+        let viewers_per_connection = f64::from(viewer_count.max(1)) / admitted_count.max(1) as f64;
+        self.viewer_limit.set(limit.map_or(f64::INFINITY, |limit| {
+            (limit as f64 * viewers_per_connection).round()
+        }));
     }
 
     fn fill_status(&self, status: &mut NodeStatus) {
-        let [requests, sent_bytes, refused_connections, ..] = &self.server_totals;
+        let [requests, sent_bytes, refused_connections, shed_viewers, ..] = &self.server_totals;
         status.viewers = Some(self.viewers.get().unsigned_abs());
+        status.utilization_percent = Some((100.0 * self.utilization.get()).round() as u32);
+        let viewer_limit = self.viewer_limit.get();
+        status.viewer_limit = viewer_limit.is_normal().then_some(viewer_limit as u64);
+        status.shed_viewers = Some(shed_viewers.get());
         status.requests = requests.get();
         status.sent_bytes = sent_bytes.get();
         status.shed_requests =

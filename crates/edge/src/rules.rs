@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use livetier_http::Round;
 use livetier_manifest::{MediaFile, SKIP_BOUNDARY};
 use livetier_timeline::{Position, StreamDefinition};
 
@@ -22,6 +23,8 @@ pub const MEDIA_START_TIMEOUT: Duration = Duration::from_millis(850);
 const MAX_PLAYLIST_LAG: Duration = Duration::from_secs(3);
 /// A part this many indices beyond the preload hint is still held.
 const MAX_PARTS_BEYOND_HINT: u64 = 3;
+/// In part targets. A key frame overruns its interval by 0.6 on a saturated thread, and by 1 on a link.
+const MAX_ROUND_DELAY: f64 = 0.75;
 
 /// What a blocking reload waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,11 +178,27 @@ impl From<&StreamDefinition> for StreamLimits {
 }
 
 impl StreamLimits {
-    /// Returns how often a player that requests `file` needs the next one.
-    pub fn get_media_interval(&self, file: MediaFile) -> Duration {
-        match file {
-            MediaFile::Part(_) => self.part_target,
-            MediaFile::Segment(_) | MediaFile::Init(_) => self.target_duration,
+    /// Describes the responses that the publication of the part at `position` releases.
+    ///
+    /// A segment's first part has a key frame and about twice the mean size, so on a busy thread its
+    /// responses overrun the next publication. The later parts wait for that backlog, each for a shorter
+    /// time, so that none is left at the next key frame.
+    pub fn describe_round(&self, position: Position) -> Round {
+        let part_count = self
+            .target_duration
+            .div_duration_f64(self.part_target)
+            .round();
+        let compute_delay = |part: f64| {
+            let remaining_share = (part_count - part).max(0.0) / (part_count - 1.0).max(1.0);
+            self.part_target.mul_f64(MAX_ROUND_DELAY * remaining_share)
+        };
+        Round {
+            interval: self.part_target,
+            max_delay: match position.part {
+                0 => Duration::ZERO,
+                part => compute_delay(part.into()),
+            },
+            max_duration: self.part_target + compute_delay(f64::from(position.part) + 1.0),
         }
     }
 }
@@ -347,6 +366,24 @@ mod tests {
             now,
         };
         situation.decide_playlist(Some(Directive::Part(Position::default())), needs_barrier)
+    }
+
+    #[test]
+    fn key_frame_preempts_at_once_and_later_parts_wait_ever_less() {
+        let limits = StreamLimits {
+            part_target: Duration::from_millis(400),
+            target_duration: Duration::from_millis(1600),
+            max_confirmation_age: Duration::ZERO,
+            hold_timeout: Duration::ZERO,
+            advance_part_limit: 0,
+            max_delta_base_age: Duration::ZERO,
+        };
+        let rounds = [0, 1, 2, 3, 9].map(|part| limits.describe_round(Position { msn: 7, part }));
+        let to_ms = |duration: Duration| (duration.as_secs_f64() * 1e3).round();
+        let delays_ms = rounds.map(|round| to_ms(round.max_delay));
+        assert_eq!(delays_ms, [0.0, 300.0, 200.0, 100.0, 0.0]);
+        let durations_ms = rounds.map(|round| to_ms(round.max_duration));
+        assert_eq!(durations_ms, [700.0, 600.0, 500.0, 400.0, 400.0]);
     }
 
     #[test]

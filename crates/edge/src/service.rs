@@ -95,7 +95,9 @@ impl Edge {
         let mut monitor_until = async |is_done: &(dyn Fn(&Monitor) -> bool + Sync)| {
             loop {
                 ensure!(!server.has_failed(), "a playback worker thread has failed");
-                monitor.update(&shared, &server.get_statistics());
+                let threads = server.get_statistics();
+                (shared.metrics).record_statistics(&threads, shared.audience.count_viewers());
+                monitor.update(&shared, &threads);
                 if is_done(&monitor) {
                     return Ok(());
                 }

@@ -1,7 +1,7 @@
 //! Recognizes the further connections of an admitted viewer.
 //!
 //! An HTTP/1.1 player opens another connection whenever its others are busy or it has cancelled a
-//! request. A full edge must not refuse that connection as a new viewer.
+//! request. That connection gets the viewer's seniority, and a full edge must not refuse it.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use livetier_http::Request;
+use livetier_http::{Request, Seniority};
 use parking_lot::Mutex;
 
 use crate::route::{Route, decode_cmcd};
@@ -26,7 +26,7 @@ const MAX_LINGERING_SESSIONS: usize = 16_384;
 #[derive(Default)]
 pub struct Sessions {
     hasher: RandomState,
-    sessions: Mutex<HashMap<SessionKey, Weak<SessionKey>>>,
+    sessions: Mutex<HashMap<SessionKey, Weak<Session>>>,
 }
 
 /// A hash of the client's address, and of its token and CMCD session if it sends them.
@@ -37,8 +37,13 @@ pub struct SessionKey {
     pub has_session_id: bool,
 }
 
+struct Session {
+    key: SessionKey,
+    seniority: Seniority,
+}
+
 /// One connection's share of a session.
-pub struct Membership(Arc<SessionKey>);
+pub struct Membership(Arc<Session>);
 
 /// The sessions whose last connection has just closed on one thread, oldest first.
 #[derive(Default)]
@@ -76,18 +81,21 @@ impl Sessions {
         }
     }
 
-    /// Whether a new connection with `key` belongs to an admitted viewer.
-    pub fn expects_connection(&self, key: SessionKey) -> bool {
+    /// Returns the seniority of the admitted viewer to which a new connection with `key` belongs.
+    pub fn find_seniority(&self, key: SessionKey) -> Option<Seniority> {
         let sessions = self.sessions.lock();
-        sessions
-            .get(&key)
-            .is_some_and(|session| session.strong_count() < MAX_CONNECTIONS)
+        let session =
+            (sessions.get(&key)).filter(|session| session.strong_count() < MAX_CONNECTIONS)?;
+        Some(session.upgrade()?.seniority)
     }
 
-    pub fn add_connection(&self, key: SessionKey) -> Membership {
+    /// `seniority` applies if the connection is the first of its session.
+    pub fn add_connection(&self, key: SessionKey, seniority: Seniority) -> Membership {
         let mut sessions = self.sessions.lock();
         let entry = sessions.entry(key).or_default();
-        let session = entry.upgrade().unwrap_or_else(|| Arc::new(key));
+        let session = entry
+            .upgrade()
+            .unwrap_or_else(|| Arc::new(Session { key, seniority }));
         *entry = Arc::downgrade(&session);
         Membership(session)
     }
@@ -95,7 +103,7 @@ impl Sessions {
     /// The session ends with its last connection, or at once if `is_shed`.
     pub fn remove_connection(&self, Membership(session): Membership, is_shed: bool) {
         let mut sessions = self.sessions.lock();
-        let key = *session;
+        let key = session.key;
         drop(session);
         if is_shed
             || sessions
@@ -123,13 +131,16 @@ mod tests {
         let sessions = Sessions::default();
         let mut members = Vec::new();
         for count in 0..8 {
-            assert_eq!(sessions.expects_connection(KEY), (1..6).contains(&count));
-            members.push(sessions.add_connection(KEY));
+            assert_eq!(
+                sessions.find_seniority(KEY).is_some(),
+                (1..6).contains(&count)
+            );
+            members.push(sessions.add_connection(KEY, Seniority(Instant::now())));
         }
         while let Some(member) = members.pop() {
             sessions.remove_connection(member, false);
             assert_eq!(
-                sessions.expects_connection(KEY),
+                sessions.find_seniority(KEY).is_some(),
                 (1..6).contains(&members.len())
             );
         }
@@ -143,20 +154,32 @@ mod tests {
             LingeringSessions::default(),
             Instant::now(),
         );
-        for member in [KEY; 2].map(|key| sessions.add_connection(key)) {
+        for member in [KEY; 2].map(|key| sessions.add_connection(key, Seniority(now))) {
             lingering.close_connection(&sessions, member, now);
         }
-        assert!(sessions.expects_connection(KEY));
+        assert!(sessions.find_seniority(KEY).is_some());
         lingering.remove_expired(&sessions, now + LINGER_TIME);
         assert!(sessions.sessions.lock().is_empty());
     }
 
     #[test]
+    fn further_connections_get_the_seniority_of_the_first() {
+        let (sessions, now) = (Sessions::default(), Instant::now());
+        let first = sessions.add_connection(KEY, Seniority(now));
+        let _second = sessions.add_connection(KEY, Seniority(now + LINGER_TIME));
+        sessions.remove_connection(first, false);
+        assert_eq!(sessions.find_seniority(KEY), Some(Seniority(now)));
+    }
+
+    #[test]
     fn shed_viewer_does_not_return_through_its_other_connection() {
         let sessions = Sessions::default();
-        let _other = sessions.add_connection(KEY);
-        sessions.remove_connection(sessions.add_connection(KEY), true);
-        assert!(!sessions.expects_connection(KEY));
+        let _other = sessions.add_connection(KEY, Seniority(Instant::now()));
+        sessions.remove_connection(
+            sessions.add_connection(KEY, Seniority(Instant::now())),
+            true,
+        );
+        assert!(sessions.find_seniority(KEY).is_none());
     }
 
     #[test]

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 
-use crate::delivery::SocketProgress;
 use crate::exchange::MIN_PROGRESS_BYTES;
 use crate::session::{MAX_HEAD_BYTES, Session, SessionContext, SlowReader};
+use crate::socket_progress::SocketProgress;
 use crate::tls::{Alert, Handshake, HandshakeConfigs, KeyState, PeerState, RecordLayer, TlsError};
 use crate::writer::{WriteBuffers, Writer};
 use crate::{Limits, http1, http2};

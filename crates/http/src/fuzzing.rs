@@ -13,6 +13,7 @@ use crate::exchange::Exchange;
 use crate::http2::fields::{Field, Name};
 use crate::http2::frame::{self, Header, kind};
 use crate::http2::{self, hpack};
+use crate::scheduler::TurnKind;
 use crate::session::{Session, SessionContext};
 use crate::tls::{Handshake, HandshakeConfigs};
 use crate::{Chunk, Limits, ResponseHead, StatusCode, TlsConfig};
@@ -52,7 +53,15 @@ pub fn run_session_script(mut script: &[u8]) {
             ),
             5 => run.receive_frame(kind::RST_STREAM, 0, stream | 1, &[0; 4]),
             6 | 7 => {
-                run.context.is_bulk_turn = operation % 16 == 7;
+                let kinds = [
+                    TurnKind::Minimal,
+                    TurnKind::Normal,
+                    TurnKind::DueBulk,
+                    TurnKind::Bulk,
+                ];
+                let kind = kinds[usize::from(second) % kinds.len()];
+                run.session
+                    .visit_exchanges(|exchange| exchange.start_turn(kind));
                 run.write_output(usize::from(first) * 256 + 1)
             }
             8 if second == 0 => run.session.start_drain(),
@@ -184,7 +193,7 @@ impl SessionRun {
         match operation % 16 {
             9 | 10 => {
                 if variant % 2 == 1 {
-                    exchange.set_bulk_sequence(std::num::NonZeroU64::MIN);
+                    exchange.defer_body();
                 }
                 _ = exchange.start(&ResponseHead::new(
                     StatusCode::OK,

@@ -9,13 +9,16 @@ pub enum Rejection {
     HeadTooLarge,
     /// The handler reset a response that an HTTP/1.0 client had not begun to receive.
     InterruptedResponse,
+    /// The connection was shed before a document had been sent on it.
+    Shed,
 }
 
 impl Rejection {
-    pub const ALL: [Self; 3] = [
+    pub const ALL: [Self; 4] = [
         Self::MalformedRequest,
         Self::HeadTooLarge,
         Self::InterruptedResponse,
+        Self::Shed,
     ];
 
     /// Returns a label for metrics.
@@ -24,6 +27,7 @@ impl Rejection {
             Self::MalformedRequest => "malformed_request",
             Self::HeadTooLarge => "head_too_large",
             Self::InterruptedResponse => "interrupted_response",
+            Self::Shed => "shed",
         }
     }
 
@@ -41,6 +45,10 @@ impl Rejection {
             Self::InterruptedResponse => (
                 StatusCode::SERVICE_UNAVAILABLE,
                 "the response was interrupted before its length was known\n",
+            ),
+            Self::Shed => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "the server is overloaded, and has shed this connection\n",
             ),
         }
     }

@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 
 use crate::acceptor::Acceptor;
+use crate::scheduler::LinkClock;
 use crate::table::MAX_SLOT_COUNT;
 use crate::tls::HandshakeConfigs;
 use crate::worker::{self, Command, WorkerSetup};
@@ -62,6 +63,8 @@ pub struct Statistics {
     /// [`Responder::set_accepting`](crate::Responder::set_accepting), at
     /// [`Limits::max_connections`], or after too long in the handshake queue.
     pub refused_connections: u64,
+    /// Connections that lost their admission.
+    pub shed_connections: u64,
     pub full_handshakes: u64,
     pub resumed_handshakes: u64,
     /// Connections closed for a TLS or HTTP error, or for a flood.
@@ -152,6 +155,7 @@ impl<M: Send + 'static> Server<M> {
             threads: Vec::new(),
         };
         let create_handler = Arc::new(create_handler);
+        let link_clock = LinkClock::new(Instant::now());
         for index in 0..config.thread_count {
             let (sender, commands) = mpsc::channel();
             let setup = WorkerSetup {
@@ -160,6 +164,7 @@ impl<M: Send + 'static> Server<M> {
                 status: Arc::default(),
                 handshake_configs: handshake_configs.clone(),
                 limits: config.limits,
+                link_clock: link_clock.clone(),
             };
             let mailbox = Mailbox {
                 sender,

@@ -30,6 +30,12 @@ pub struct NodeStatus {
     pub live_streams: Vec<LiveStreamStatus>,
     /// The viewers that an edge is serving now.
     pub viewers: Option<u64>,
+    /// The viewers at which an edge refuses new ones. It is absent while the edge is too idle to tell.
+    pub viewer_limit: Option<u64>,
+    /// The connections that an edge has admitted and then shed, since it started.
+    pub shed_viewers: Option<u64>,
+    /// The share of time in which an edge's busiest thread works or waits for the link.
+    pub utilization_percent: Option<u32>,
     /// Requests from viewers, downstream nodes or publishers.
     pub requests: u64,
     /// Requests and connections refused because of overload.

@@ -127,6 +127,14 @@ impl Directory {
         Self::from_providers(providers.collect(), has_remote_provider)
     }
 
+    /// Whether a host other than `edge` accepts viewers.
+    pub fn has_spare_host(&self, edge: &NodeConfig) -> bool {
+        let mut hosts = self.providers.iter().flat_map(|provider| &provider.hosts);
+        hosts.any(|host| {
+            host.name != edge.name && host.health.availability == Availability::Accepting
+        })
+    }
+
     /// Returns the polls per second that the region directs to `edge` or to its provider's address.
     pub fn get_probe_rate(&self, edge: &NodeConfig) -> f64 {
         let provider = self

@@ -7,7 +7,10 @@ use std::{
 };
 
 use foldhash::HashMap;
-use livetier_manifest::{Encoding, Extent, MAX_CACHED_PLAYLISTS, PlaylistRequest, StreamListing};
+use livetier_http::Round;
+use livetier_manifest::{
+    Encoding, Extent, MAX_CACHED_PLAYLISTS, MediaFile, PlaylistRequest, StreamListing,
+};
 use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
 
@@ -171,13 +174,20 @@ impl StreamView {
         Some(TrackId(index as u8))
     }
 
-    /// Returns the age of the last part in the playlists of `track`, in part targets.
-    ///
-    /// A player starts at a fixed distance from the end of its first playlist. It therefore tolerates
-    /// that much more delay than one that joined at the moment of the publication.
-    pub fn get_listing_age(&self, track: TrackId, now: Instant) -> f64 {
-        let age = now - self.tracks[usize::from(track)].listed_at.unwrap_or(now);
-        age.as_micros() as f64 / self.listing.definition.part_target_us() as f64
+    /// Describes the responses that the newest part of any track releases.
+    pub fn describe_round(&self) -> Round {
+        let positions = self.tracks.iter().map(|track| track.progress.last_listed);
+        (self.limits).describe_round(positions.max().flatten().unwrap_or_default())
+    }
+
+    /// Whether `file` is complete, so that a playlist may have named it.
+    pub fn has_published(&self, track: TrackId, file: MediaFile) -> bool {
+        let progress = &self.tracks[usize::from(track)].progress;
+        match file {
+            MediaFile::Part(index) => index < progress.committed_part_end,
+            MediaFile::Segment(msn) => msn < progress.incomplete_msn,
+            MediaFile::Init(_) => true,
+        }
     }
 
     pub fn get_situation(

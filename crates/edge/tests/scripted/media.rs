@@ -96,7 +96,7 @@ async fn head_options_and_other_methods_are_answered(version: Version) {
     assert!(
         edge.fetch_text("/live/final/manifest.mpd")
             .await
-            .contains(r#"value="/live/final/time""#)
+            .contains(r#"value="../final/time""#)
     );
     for path in [
         "i0000000000000000.mp4",

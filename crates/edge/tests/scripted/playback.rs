@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use livetier_edge::testing::{Load, ManualEdge, ManualResponse, RequestId};
+use livetier_edge::testing::{ManualEdge, ManualResponse, RequestId};
 use livetier_relay::{
     Event, Relay, RelayRole, read_clock,
     testing::{ScriptedUpstream, build_definition, build_relay_options},
@@ -58,12 +58,8 @@ impl Playback {
         for connection in 100..200 {
             self.fetch_file(connection, "s0.m4s").await;
         }
-        self.edge.set_load(Load {
-            are_joins_starved: true,
-            ..Load::default()
-        });
-        self.advance_time(100).await;
-        assert_eq!(self.fetch_file(200, "s0.m4s").await.status, Some(503));
+        self.edge.set_full(true);
+        assert_eq!(self.fetch_file(200, "live.m3u8").await.status, Some(503));
     }
 
     /// Publishes in real time.

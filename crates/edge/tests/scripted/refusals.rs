@@ -1,6 +1,10 @@
 //! Whom an edge refuses, and when. Time is virtual.
 
-use livetier_relay::{read_clock, testing::ProbeMode};
+use livetier_relay::{
+    read_clock,
+    testing::{ProbeMode, build_definition},
+};
+use livetier_timeline::StreamDefinition;
 use livetier_wire::ProbeError;
 
 use crate::playback::Playback;
@@ -25,8 +29,60 @@ async fn reload_is_held_longer_during_an_election_than_without_a_path() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shed_viewer_loses_playlists_and_hints_but_no_published_media() {
+    let mut playback = Playback::start(false).await;
+    playback.fill_edge().await;
+    playback.edge.shed_connection(100);
+    for (file, expected_status) in [
+        ("live.m3u8", 503),
+        ("p120.m4s", 503),
+        ("s20.m4s", 503),
+        ("/master.m3u8", 503),
+        ("/manifest.mpd", 503),
+        ("p119.m4s", 200),
+        ("s19.m4s", 200),
+        ("/master.m3u8?steering=true", 200),
+        ("/steering.json", 200),
+    ] {
+        let response = playback.fetch_file(100, file).await;
+        assert_eq!(response.status, Some(expected_status), "{file}");
+    }
+    assert_eq!(
+        playback.fetch_file(101, "live.m3u8").await.status,
+        Some(200)
+    );
+    playback.edge.set_full(false);
+    assert_eq!(
+        playback.fetch_file(100, "live.m3u8").await.status,
+        Some(200)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_edge_takes_a_further_connection_of_an_http1_viewer_until_it_is_shed() {
+    let mut playback = Playback::start(false).await;
+    playback.edge.uses_http1 = true;
+    playback.fetch_file(0, "/master.m3u8?token=a").await;
+    playback.edge.set_full(true);
+    let fetch_status = async |playback: &mut Playback, connection, token| {
+        let file = format!("live.m3u8?token={token}");
+        playback.fetch_file(connection, &file).await.status.unwrap()
+    };
+    assert_eq!(fetch_status(&mut playback, 1, "a").await, 200);
+    assert_eq!(fetch_status(&mut playback, 2, "b").await, 503);
+    playback.edge.shed_connection(1);
+    assert_eq!(fetch_status(&mut playback, 1, "a").await, 503);
+    assert_eq!(fetch_status(&mut playback, 3, "a").await, 503);
+}
+
+#[tokio::test(start_paused = true)]
 async fn full_edge_limits_the_players_that_start_on_an_admitted_connection() {
     assert_eq!(count_started_players("/master.m3u8").await, 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_edge_limits_the_dash_players_that_start_on_an_admitted_connection() {
+    assert_eq!(count_started_players("/manifest.mpd").await, 16);
 }
 
 /// An open bug: nothing in this request differs from a present viewer's reload.
@@ -59,7 +115,12 @@ async fn connection_with_a_large_backlog_starts_no_rewind_fetch() {
 
 /// Starts 40 players with `first_file`, on one admitted connection of a full edge.
 async fn count_started_players(first_file: &str) -> u32 {
-    let (mut playback, mut player_count) = (Playback::start(false).await, 0);
+    let definition = StreamDefinition {
+        segment_duration_us: Some(2_000_000),
+        ..build_definition(1)
+    };
+    let (mut playback, mut player_count) =
+        (Playback::start_with_definition(false, definition).await, 0);
     playback.fill_edge().await;
     for _ in 0..40 {
         player_count += u32::from(playback.fetch_file(100, first_file).await.status == Some(200));

@@ -61,12 +61,7 @@ impl Session {
             earned_credit = CREDIT_PER_RESPONSE;
         }
         let window_before = self.send_window;
-        stream.write_data(
-            &mut self.send_window,
-            batch,
-            target_length,
-            context.is_bulk_turn,
-        );
+        stream.write_data(&mut self.send_window, batch, target_length);
         if stream.exchange.phase() == Phase::Reset {
             stream.write_reset(ErrorCode::Internal, batch);
         } else if stream.is_response_sent && !stream.is_request_complete {
@@ -96,18 +91,12 @@ impl Stream {
         }
     }
 
-    fn write_data(
-        &mut self,
-        connection_window: &mut i32,
-        batch: &mut Batch,
-        target_length: usize,
-        is_bulk_turn: bool,
-    ) {
+    fn write_data(&mut self, connection_window: &mut i32, batch: &mut Batch, target_length: usize) {
         while !self.is_response_sent && batch.len() < target_length {
             let window = self.send_window.min(*connection_window).max(0) as usize;
             let count = self
                 .exchange
-                .count_writable_bytes(is_bulk_turn)
+                .count_writable_bytes()
                 .min(window)
                 .min(MAX_DATA_BYTES);
             self.is_response_sent = self.exchange.ends_after(count);

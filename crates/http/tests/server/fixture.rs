@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use livetier_http::{
-    Chunk, ConnectionInfo, Handler, HeaderValue, Request, RequestId, Responder, ResponseHead,
-    SendState, Server, ServerConfig, Statistics, StatusCode, TlsConfig, header,
+    Applicant, Chunk, ConnectionInfo, Handler, HeaderValue, Request, RequestId, Responder,
+    ResponseHead, SendState, Server, ServerConfig, Statistics, StatusCode, TlsConfig, header,
 };
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
@@ -197,8 +197,8 @@ impl Handler for TestHandler {
                 self.held_requests.push(id);
                 self.counters.held_requests.fetch_add(1, Ordering::SeqCst);
             }
-            "/refused" => {
-                responder.defer_retry(id);
+            "/admitted" => {
+                responder.admit_connection(id, Applicant::Resuming).unwrap();
                 responder.respond(id, &build_head(Some(length)), &body);
             }
             "/block-until-counter-reset" => {

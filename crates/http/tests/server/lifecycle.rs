@@ -51,12 +51,12 @@ async fn idle_connection_times_out_and_a_held_request_does_not() {
 }
 
 #[tokio::test]
-async fn refused_client_is_served_when_it_retries() {
+async fn connection_is_served_before_and_after_its_admission() {
     let server = TestServer::start();
     for protocol in PROTOCOLS {
         let mut client = Client::connect(&server, protocol).await;
-        for path in ["/refused", "/refused", "/whole", "/whole"] {
-            client.assert_pattern(path, 100_000).await;
+        for path in ["/whole", "/deferred", "/admitted", "/whole", "/deferred"] {
+            client.assert_pattern(path, 3_000_000).await;
         }
     }
 }

@@ -13,8 +13,7 @@ async fn bodies_arrive_intact_at_every_boundary_length() {
     let server = TestServer::start();
     for protocol in PROTOCOLS {
         let mut client = Client::connect(&server, protocol).await;
-        // No body is deferred before that.
-        tokio::time::sleep(livetier_http::JOIN_DURATION).await;
+        client.assert_pattern("/admitted", 1).await;
         for length in [
             0, 1, 4095, 4096, 16_368, 16_369, 16_384, 16_385, 65_536, 65_537, 262_144, 6_000_000,
         ] {

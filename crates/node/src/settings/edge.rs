@@ -18,12 +18,10 @@ pub struct EdgeSettings {
     pub threads: Option<NonZeroUsize>,
     /// The size of the part cache.
     pub cache_mib: u32,
-    /// The rate of an edge's link to its viewers. Without it, admission and steering consider only CPU time.
+    /// The rate of an edge's link to its viewers. Without it, the edge probes the link.
     pub link_mbit_per_s: Option<NonZeroU32>,
-    /// Without `link_mbit_per_s`, infers a saturated link from delivery delays, which prevents a
-    /// collapse behind a link of unknown rate. Off, because many viewers on slow links of their own
-    /// look the same and are refused. Turn it on where clients have fast paths, such as a CDN's
-    /// proxies. See journal/edge-link.md.
+    /// Has no effect. It is accepted because configuration files of version 0.2 may set it.
+    #[serde(skip_serializing)]
     pub measure_link: bool,
     /// The longest time for which an edge keeps serving after SIGTERM while its viewers move away.
     pub drain_timeout_s: u32,
@@ -55,11 +53,6 @@ impl Default for EdgeSettings {
 }
 
 impl EdgeSettings {
-    /// Whether `measure_link` is in effect.
-    pub fn is_link_measured(&self) -> bool {
-        self.measure_link && self.link_mbit_per_s.is_none()
-    }
-
     /// Whether playback of the stream `name` needs a token.
     pub fn is_protected(&self, name: &str) -> bool {
         self.protected_streams

@@ -1,4 +1,5 @@
 use super::*;
+use crate::scheduler::TurnKind;
 use crate::{HeaderValue, header};
 
 #[test]
@@ -210,21 +211,36 @@ fn deferred_body_starts_at_once_and_ends_in_a_bulk_turn() {
     let mut peer = Peer::connect();
     peer.set_initial_window(1 << 20);
     peer.send_window_update(0, 1 << 20);
-    let sequence = std::num::NonZeroU64::MIN;
     peer.send_request(1);
     peer.send_request(3);
-    peer.session
-        .get_exchange_mut(1)
-        .unwrap()
-        .set_bulk_sequence(sequence);
+    peer.session.get_exchange_mut(1).unwrap().defer_body();
     peer.answer_request(1, 300_000);
     peer.answer_request(3, 200_000);
     assert_eq!(peer.read_data_length(), 65_536 + 200_000);
     assert_eq!(peer.read_data_length(), 0);
-    assert_eq!(peer.session.get_bulk_sequence(), Some(sequence));
-    peer.context.is_bulk_turn = true;
-    assert_eq!(peer.read_data_length(), 300_000 - 65_536);
+    let exchange = peer.session.get_exchange_mut(1).unwrap();
+    assert!(exchange.has_bulk_output() && !exchange.is_limited());
+    exchange.start_turn(TurnKind::DueBulk);
+    assert_eq!(peer.read_data_length(), 150_000);
+    (peer.session).visit_exchanges(|exchange| exchange.start_turn(TurnKind::Bulk));
+    assert_eq!(peer.read_data_length(), 150_000 - 65_536);
     assert!(peer.session.is_idle());
+}
+
+#[test]
+fn minimal_turn_completes_small_bodies_and_only_advances_large_ones() {
+    let mut peer = Peer::connect();
+    peer.send_request(1);
+    peer.send_request(3);
+    peer.answer_request(1, 50_000);
+    peer.answer_request(3, 8000);
+    for expected_length in [8000 + 4096, 4096] {
+        (peer.session).visit_exchanges(|exchange| exchange.start_turn(TurnKind::Minimal));
+        assert_eq!(peer.read_data_length(), expected_length);
+        assert!(peer.session.get_exchange(1).unwrap().is_limited());
+    }
+    (peer.session).visit_exchanges(|exchange| exchange.start_turn(TurnKind::Normal));
+    assert_eq!(peer.read_data_length(), 50_000 - 2 * 4096);
 }
 
 #[test]

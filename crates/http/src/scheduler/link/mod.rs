@@ -1,0 +1,191 @@
+//! Stops large writes while the link is busy, so that clients wait in the scheduler, where the order of
+//! service applies, and not in a router's queue.
+//!
+//! A known rate needs only a token bucket. Otherwise writes stop while [`delay`] finds a shared queue.
+//! At the processor's rate they overflow a short queue before that, so they are then also paced, at a
+//! rate that falls with each overflow that [`loss`] finds.
+
+mod delay;
+mod loss;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use self::delay::DelayProbes;
+use self::loss::LossProbes;
+use super::SAMPLE_INTERVAL;
+use crate::socket_progress::SocketProgress;
+
+/// The link may be idle for this long without a loss of rate. A poll's timeout has a resolution of 1 ms.
+const BURST_TIME: Duration = Duration::from_millis(2);
+/// At most one write in this time is probed. Each probe costs about 2 µs.
+const PROBE_INTERVAL: Duration = Duration::from_micros(400);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The factors of the estimated rate at each overflow, and at each sample in which it delayed a write.
+const RATE_DECREASE: f64 = 0.8;
+const RATE_INCREASE: f64 = 1.05;
+/// While two overflows are this recent, the estimate rises slowly enough for a queue to show before the
+/// next. A single one may have had another cause.
+const SLOW_INCREASE_TIME: Duration = Duration::from_secs(30);
+const SLOW_RATE_INCREASE: f64 = 1.005;
+/// While a queue stops the writes for more than this share of a sample, the estimate is at most
+/// [`MAX_RATE_GAIN`] times the rate that they achieve.
+const MIN_CONGESTED_SHARE: f64 = 0.1;
+const MAX_RATE_GAIN: f64 = 1.25;
+/// The link has carried the recent mean rate, so a queue cannot overflow at this share of it. Losses
+/// that would lower the estimate further have another cause, and are ignored for [`LOSS_HOLD_TIME`].
+const MIN_RATE_SHARE: f64 = 0.7;
+const LOSS_HOLD_TIME: Duration = Duration::from_secs(60);
+
+/// When the link will have carried everything that was written. The threads of a server share it.
+#[derive(Clone)]
+pub struct LinkClock(Arc<Mutex<Instant>>);
+
+/// What a thread has recently written, in bytes per second.
+#[derive(Clone, Copy, Default)]
+pub struct WriteRates {
+    pub mean_rate: f64,
+    /// Without the idle time. Waits for the link are not idle.
+    pub busy_rate: f64,
+}
+
+/// One thread's view of the link.
+pub struct LinkPacer {
+    clock: LinkClock,
+    configured_bytes_per_s: Option<f64>,
+    /// This thread's share of a link whose rate is not configured.
+    pub(super) estimated_bytes_per_s: Option<f64>,
+    write_rates: WriteRates,
+    /// When the link will have carried this thread's last write.
+    free_time: Instant,
+    delay_probes: DelayProbes,
+    loss_probes: LossProbes,
+    ignores_loss_until: Instant,
+    probe_time: Instant,
+    poll_time: Instant,
+    /// The times of the last two overflows, newest first.
+    overflow_times: [Option<Instant>; 2],
+    /// The estimate has delayed a write in the current sample.
+    has_paced: bool,
+}
+
+impl LinkClock {
+    pub fn new(now: Instant) -> Self {
+        Self(Arc::new(Mutex::new(now)))
+    }
+}
+
+impl LinkPacer {
+    pub fn new(clock: LinkClock, now: Instant) -> Self {
+        Self {
+            clock,
+            configured_bytes_per_s: None,
+            estimated_bytes_per_s: None,
+            write_rates: WriteRates::default(),
+            free_time: now,
+            delay_probes: DelayProbes::default(),
+            loss_probes: LossProbes::new(now),
+            ignores_loss_until: now,
+            probe_time: now,
+            poll_time: now,
+            overflow_times: [None; 2],
+            has_paced: false,
+        }
+    }
+
+    pub fn set_rate(&mut self, bytes_per_s: Option<f64>) {
+        self.configured_bytes_per_s = bytes_per_s;
+    }
+
+    /// Starts the probes of a large write that has just ended, if any are due.
+    pub fn probe_write(
+        &mut self,
+        connection_id: u64,
+        byte_count: u64,
+        now: Instant,
+        read_progress: impl FnOnce() -> Option<SocketProgress>,
+    ) {
+        if self.configured_bytes_per_s.is_none()
+            && now >= self.probe_time + PROBE_INTERVAL
+            && let Some(progress) = read_progress()
+        {
+            self.probe_time = now;
+            (self.delay_probes).start_probe(connection_id, byte_count, progress, now);
+            (self.loss_probes).start_probe(connection_id, byte_count, progress, now);
+        }
+    }
+
+    /// `read_progress` takes a connection's identifier, and returns `None` if it has closed.
+    pub fn poll_probes(
+        &mut self,
+        now: Instant,
+        read_progress: impl Fn(u64) -> Option<SocketProgress>,
+    ) {
+        if now < self.poll_time + POLL_INTERVAL {
+            return;
+        }
+        self.poll_time = now;
+        self.delay_probes.poll_probes(now, &read_progress);
+        if self.loss_probes.detect_overflow(now, &read_progress) && now >= self.ignores_loss_until {
+            let WriteRates {
+                mean_rate,
+                busy_rate,
+            } = self.write_rates;
+            self.overflow_times = [Some(now), self.overflow_times[0]];
+            let rate = RATE_DECREASE * self.limit_estimate(busy_rate);
+            self.estimated_bytes_per_s =
+                Some(rate).filter(|&rate| rate > MIN_RATE_SHARE * mean_rate);
+            if self.estimated_bytes_per_s.is_none() && mean_rate > 0.0 {
+                self.ignores_loss_until = now + LOSS_HOLD_TIME;
+            }
+        }
+    }
+
+    pub(super) fn record_write(&mut self, byte_count: u64, now: Instant) {
+        let reserve = |free_time: &mut Instant, bytes_per_s: f64| {
+            *free_time = (*free_time).max(now - BURST_TIME)
+                + Duration::from_secs_f64(byte_count as f64 / bytes_per_s);
+            *free_time
+        };
+        match (self.configured_bytes_per_s, self.estimated_bytes_per_s) {
+            _ if byte_count == 0 => {}
+            (Some(rate), _) => self.free_time = reserve(&mut self.clock.0.lock(), rate),
+            (None, Some(rate)) => self.has_paced |= reserve(&mut self.free_time, rate) > now,
+            (None, None) => {}
+        }
+    }
+
+    pub(super) fn finish_sample(&mut self, write_rates: WriteRates, now: Instant) {
+        self.write_rates = write_rates;
+        let congested_time = std::mem::take(&mut self.delay_probes.congested_time);
+        let has_paced = std::mem::take(&mut self.has_paced);
+        if congested_time > SAMPLE_INTERVAL.mul_f64(MIN_CONGESTED_SHARE)
+            && write_rates.busy_rate > 0.0
+        {
+            let rate = self.limit_estimate(MAX_RATE_GAIN * write_rates.busy_rate);
+            self.estimated_bytes_per_s = Some(rate);
+        } else if has_paced {
+            let factor = match self.overflow_times[1] {
+                Some(time) if now < time + SLOW_INCREASE_TIME => SLOW_RATE_INCREASE,
+                _ => RATE_INCREASE,
+            };
+            self.estimated_bytes_per_s = self.estimated_bytes_per_s.map(|rate| factor * rate);
+        }
+    }
+
+    /// Returns when to ask again, if large writes must wait at `now`.
+    pub(super) fn get_resume_time(&self, now: Instant) -> Option<Instant> {
+        match self.delay_probes.congested_since.is_some() {
+            true => Some(self.poll_time + POLL_INTERVAL),
+            false => Some(self.free_time).filter(|&time| time > now),
+        }
+    }
+
+    fn limit_estimate(&self, max_rate: f64) -> f64 {
+        max_rate.min(self.estimated_bytes_per_s.unwrap_or(max_rate))
+    }
+}

@@ -1,0 +1,419 @@
+//! Decides which connection a thread serves next. It performs no I/O and reads no clock.
+//!
+//! Admitted connections are served by seniority, so a thread that is short of CPU time or link makes
+//! the newest wait, without having to notice the shortage. One that waits past its deadline gets a
+//! minimal turn. If that repeats it is shed, and the handler may refuse it. `journal/seniority.md` has the
+//! measured gain of each rule.
+//!
+//! Report events with the `schedule_*` methods, and pass each turn of [`Scheduler::poll_turn`] to
+//! [`Scheduler::finish_turn`]. Without a turn, sleep and then call [`Scheduler::record_sleep`].
+
+mod admission;
+mod link;
+mod meter;
+mod queues;
+#[cfg(test)]
+mod simulation;
+#[cfg(test)]
+mod tests;
+mod turns;
+
+use std::time::{Duration, Instant};
+
+use slab::Slab;
+
+use self::admission::Admission;
+pub use self::link::{LinkClock, LinkPacer};
+pub use self::meter::SAMPLE_INTERVAL;
+use self::meter::{Activity, LoadMeter};
+use self::queues::{Class, KeyedQueue, RunQueues};
+pub use self::turns::{LARGE_WRITE_BYTES, Turn, TurnKind, TurnReport};
+use crate::{JOIN_DURATION, Round, Seniority};
+
+/// The interval of a connection that no round has released.
+const DEFAULT_INTERVAL: Duration = Duration::from_millis(333);
+/// With shorter intervals, the ordinary delays of a host would shed connections.
+const MIN_INTERVAL: Duration = Duration::from_millis(200);
+/// A connection is late after waiting for this many intervals. Its client holds three in reserve, and
+/// the third is for the minimal turns of all late connections.
+const DEADLINE_INTERVAL_COUNT: u32 = 2;
+/// With a spare server it is late sooner, but not before this, which leaves time for ordinary delays.
+const MIN_DEADLINE_INTERVAL_COUNT: f64 = 1.35;
+/// Input gets at least a minimal turn after this time, so that every response starts within 1 s.
+const MAX_INPUT_WAIT: Duration = Duration::from_millis(800);
+/// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
+const MAX_RETRY_WAIT: Duration = Duration::from_millis(850);
+/// A longer step of the event loop is a pause of the host, which no connection caused. It is left out of
+/// the waits and of the load, at most once per [`MIN_PAUSE_SPACING`]. More are a slower processor.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
+const MIN_PAUSE_SPACING: Duration = Duration::from_secs(2);
+
+pub struct Scheduler {
+    pub link: LinkPacer,
+    /// See [`crate::Responder::set_spare_server`].
+    pub has_spare_server: bool,
+    clients: Slab<Client>,
+    queues: RunQueues,
+    /// When each member of `queues` stops waiting in its class, by [`Lane`].
+    deadlines: [KeyedQueue; 2],
+    /// The connections with output that waits for idle time: established ones by seniority, and then the
+    /// others in arrival order.
+    bulk_queue: KeyedQueue,
+    /// When each member of `bulk_queue` stops waiting for idle time.
+    bulk_deadlines: KeyedQueue,
+    admission: Admission,
+    meter: LoadMeter,
+    latest_round: Option<StartedRound>,
+    /// Output belongs to `latest_round` until the next turn.
+    is_round_open: bool,
+    /// The connection whose turn it is. That turn sends its output.
+    serving_index: Option<usize>,
+    /// The time that the late turns of each [`Lane`] have taken beyond their share.
+    late_excess_s: [f64; 2],
+    /// A wait for the link counts for the activity that wrote last.
+    link_activity: Activity,
+    /// The end of the time that `meter` has recorded.
+    clock: Instant,
+    pause_time: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Status {
+    AwaitingHello,
+    /// Neither admitted nor refused.
+    Undecided,
+    Admitted(Seniority),
+    /// It has lost its admission, and its client has not been refused yet.
+    Shed,
+    /// Refused as [`crate::Applicant::Resuming`], so its client may still need responses in time.
+    Interrupted,
+    /// Refused as [`crate::Applicant::New`].
+    Refused,
+}
+
+/// Late turns of each kind have their own share of the thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lane {
+    /// Clients that are or were being served, and so have been promised responses.
+    Served,
+    /// Clients that have not started. They must not displace established ones.
+    Arriving,
+}
+
+struct Client {
+    status: Status,
+    /// Its class in `queues`.
+    class: Option<Class>,
+    /// Since when its pending work counts as waiting.
+    ready_time: Instant,
+    /// When its pending input must be read.
+    input_deadline: Option<Instant>,
+    /// The part of its last wait beyond one interval, by which its client is already behind.
+    lateness: Duration,
+    /// Its last turn was late.
+    was_late: bool,
+    /// The wait for the last turn that read a request.
+    request_wait: Duration,
+    /// The start and the interval of the last round that included it.
+    round_time: Instant,
+    interval: Duration,
+    /// The wait after which its pending work is late.
+    max_wait: Duration,
+    turn_time: Instant,
+    /// From this time on, it counts as [`Activity::Established`].
+    established_time: Instant,
+    /// The end of its last large body, unless another is in progress.
+    body_end_time: Option<Instant>,
+    /// Its last turn completed a large body that was not bulk.
+    defers_input: bool,
+    /// Its current large body is bulk.
+    is_sending_bulk: bool,
+    /// Its bulk bodies have waited too long for idle time.
+    is_bulk_due: bool,
+    /// What it has used in the current period, in bytes.
+    usage: u64,
+}
+
+#[derive(Clone, Copy)]
+struct StartedRound {
+    start_time: Instant,
+    preemption_time: Instant,
+    interval: Duration,
+    max_wait: Duration,
+}
+
+impl Scheduler {
+    pub fn new(link_clock: LinkClock, now: Instant) -> Self {
+        Self {
+            link: LinkPacer::new(link_clock, now),
+            has_spare_server: false,
+            clients: Slab::new(),
+            queues: RunQueues::default(),
+            deadlines: Default::default(),
+            bulk_queue: KeyedQueue::default(),
+            bulk_deadlines: KeyedQueue::default(),
+            admission: Admission::new(now),
+            meter: LoadMeter::default(),
+            latest_round: None,
+            is_round_open: false,
+            serving_index: None,
+            late_excess_s: [0.0; 2],
+            link_activity: Activity::Transient,
+            clock: now,
+            pause_time: None,
+        }
+    }
+
+    /// Returns the index of the new connection. It is the key that a [`Slab`] with the same insertions
+    /// and removals would return.
+    pub fn add_client(&mut self, is_tls: bool, now: Instant) -> usize {
+        self.clients.insert(Client {
+            status: match is_tls {
+                true => Status::AwaitingHello,
+                false => Status::Undecided,
+            },
+            class: None,
+            ready_time: now,
+            input_deadline: None,
+            lateness: Duration::ZERO,
+            was_late: false,
+            request_wait: Duration::ZERO,
+            round_time: now,
+            interval: DEFAULT_INTERVAL,
+            max_wait: DEADLINE_INTERVAL_COUNT * DEFAULT_INTERVAL,
+            turn_time: now,
+            established_time: now,
+            body_end_time: None,
+            defers_input: false,
+            is_sending_bulk: false,
+            is_bulk_due: false,
+            usage: 0,
+        })
+    }
+
+    pub fn remove_client(&mut self, index: usize) {
+        self.dequeue_client(index);
+        self.dequeue_bulk(index);
+        self.clients.remove(index);
+    }
+
+    /// Whether the client at `index` was admitted as a new one less than [`JOIN_DURATION`] ago.
+    pub fn is_joining(&self, index: usize, now: Instant) -> bool {
+        self.clients[index].is_joining(now)
+    }
+
+    /// See [`crate::Responder::start_round`].
+    pub fn start_round(&mut self, round: Round, now: Instant) {
+        let interval = round.interval.max(MIN_INTERVAL);
+        let max_wait = DEADLINE_INTERVAL_COUNT * interval;
+        let min_wait = interval.mul_f64(MIN_DEADLINE_INTERVAL_COUNT);
+        let round = StartedRound {
+            start_time: now,
+            preemption_time: now + round.max_delay,
+            interval,
+            max_wait: match self.has_spare_server {
+                true => round.max_duration.clamp(min_wait, max_wait),
+                false => max_wait,
+            },
+        };
+        (self.latest_round, self.is_round_open) = (Some(round), true);
+        while let Some((time, index)) = self.queues.peek_first(Class::Deferred)
+            && time <= now
+        {
+            self.join_round(index, round, now);
+        }
+    }
+
+    /// The socket at `index` has become readable or writable.
+    pub fn schedule_input(&mut self, index: usize, now: Instant) {
+        let is_joining = self.is_joining(index, now);
+        let client = &mut self.clients[index];
+        client.input_deadline.get_or_insert(now + MAX_INPUT_WAIT);
+        if !client.is_admitted() || !client.defers_input || is_joining {
+            return self.schedule_work(index, now);
+        }
+        // Its next requests must not overtake clients that still wait for the current round. Reading
+        // them in the next round also saves a turn.
+        let next_round_time = client.round_time + client.interval * 3 / 4;
+        match self.latest_round {
+            _ if client.class.is_some() => self.update_deadline(index),
+            Some(round) if round.start_time >= next_round_time => {
+                self.join_round(index, round, now)
+            }
+            _ => self.enqueue_client(index, Class::Deferred, next_round_time, now),
+        }
+    }
+
+    /// The handler has produced output for the connection at `index`.
+    pub fn schedule_output(&mut self, index: usize, now: Instant) {
+        let client = &self.clients[index];
+        match self.latest_round {
+            _ if self.serving_index == Some(index) => {}
+            Some(round) if self.is_round_open && client.is_admitted() => {
+                if client.class.is_none_or(|class| class > Class::Released) {
+                    self.join_round(index, round, now);
+                }
+            }
+            _ if client.class.is_some_and(|class| class <= Class::Released) => {}
+            _ => self.schedule_work(index, now),
+        }
+    }
+
+    /// See [`crate::Responder::expedite_response`].
+    pub fn expedite_output(&mut self, index: usize, now: Instant) {
+        if self.serving_index != Some(index) {
+            let client = &mut self.clients[index];
+            let deadline = now + MAX_INPUT_WAIT.saturating_sub(client.request_wait);
+            client.input_deadline = Some(deadline.min(client.input_deadline.unwrap_or(deadline)));
+            self.schedule_work(index, now);
+        }
+    }
+
+    /// Returns when [`Self::poll_turn`] may have a turn again after it had none, without a new event.
+    pub fn get_wake_time(&self, now: Instant) -> Option<Instant> {
+        let deadlines = self.deadlines.iter().chain([&self.bulk_deadlines]);
+        let (deadline, _) = deadlines.filter_map(KeyedQueue::peek_first).min()?;
+        Some(deadline.min(self.link.get_resume_time(now).unwrap_or(now)))
+    }
+
+    /// Records that the thread slept from `start_time` until `now`. Call it before reporting the events.
+    pub fn record_sleep(&mut self, start_time: Instant, now: Instant) {
+        let loop_time = self.advance_clock(start_time);
+        self.meter.record_loop_time(loop_time);
+        if self.queues.is_empty() && self.bulk_queue.peek_first().is_none() {
+            self.meter.record_idle_time(now - self.clock);
+            self.clock = now;
+        } else {
+            let link_time = self.advance_clock(now);
+            self.meter.record_link_wait(self.link_activity, link_time);
+        }
+    }
+
+    /// Queues the connection at `index` in the highest class that its status allows.
+    fn schedule_work(&mut self, index: usize, now: Instant) {
+        let client = &self.clients[index];
+        let status = client.status;
+        let (class, key) = match status {
+            Status::Admitted(_) => (Class::Due, self.get_rank(index, now)),
+            Status::AwaitingHello => (Class::Handshake, now),
+            Status::Undecided | Status::Shed => (Class::Arrival, now),
+            Status::Interrupted | Status::Refused => (Class::Retry, now),
+        };
+        let ready_time = match client.class {
+            Some(old_class) if old_class <= class => return self.update_deadline(index),
+            None | Some(Class::Deferred) => now - client.lateness,
+            Some(_) => client.ready_time,
+        };
+        self.enqueue_client(index, class, key, ready_time);
+        if matches!(
+            (class, status),
+            (Class::Handshake, _) | (Class::Arrival, Status::Undecided)
+        ) {
+            self.detect_surge(now);
+        }
+    }
+
+    fn join_round(&mut self, index: usize, round: StartedRound, now: Instant) {
+        let client = &mut self.clients[index];
+        (client.round_time, client.interval) = (round.start_time, round.interval);
+        let ready_time = round.start_time.max(now - round.interval);
+        client.max_wait = round.max_wait;
+        self.enqueue_client(index, Class::Released, round.preemption_time, ready_time);
+    }
+
+    /// Returns the key of the connection at `index` among others, of which the lowest is served first.
+    fn get_rank(&self, index: usize, now: Instant) -> Instant {
+        let client = &self.clients[index];
+        match client.status {
+            Status::Admitted(Seniority(time)) if client.usage <= self.admission.usage_allowance => {
+                time
+            }
+            _ => now,
+        }
+    }
+
+    fn enqueue_client(&mut self, index: usize, class: Class, key: Instant, ready_time: Instant) {
+        let client = &mut self.clients[index];
+        (client.class, client.ready_time) = (Some(class), ready_time);
+        self.queues.insert(class, key, index);
+        self.update_deadline(index);
+    }
+
+    fn update_deadline(&mut self, index: usize) {
+        let client = &self.clients[index];
+        let deadline = client.compute_deadline();
+        let deadlines = &mut self.deadlines[client.get_lane() as usize];
+        if deadlines.find_key(index) != Some(deadline) {
+            deadlines.insert(deadline, index);
+        }
+    }
+
+    fn dequeue_client(&mut self, index: usize) {
+        let client = &mut self.clients[index];
+        (client.class, client.input_deadline) = (None, None);
+        self.queues.remove(index);
+        (self.deadlines.iter_mut()).for_each(|deadlines| deadlines.remove(index));
+    }
+
+    fn dequeue_bulk(&mut self, index: usize) {
+        self.bulk_queue.remove(index);
+        self.bulk_deadlines.remove(index);
+    }
+
+    /// Returns the busy time since the last call, unless it was a pause.
+    fn advance_clock(&mut self, now: Instant) -> Duration {
+        let elapsed = now - self.clock;
+        self.clock = self.clock.max(now);
+        let is_repeated = |time: Instant| now < time + MIN_PAUSE_SPACING;
+        if elapsed < PAUSE_THRESHOLD || self.pause_time.is_some_and(is_repeated) {
+            return elapsed;
+        }
+        self.pause_time = Some(now);
+        for (index, client) in &mut self.clients {
+            if client.class.is_some() {
+                client.ready_time = now.min(client.ready_time + elapsed);
+                self.deadlines[client.get_lane() as usize].insert(client.compute_deadline(), index);
+            }
+        }
+        Duration::ZERO
+    }
+}
+
+impl Client {
+    fn is_admitted(&self) -> bool {
+        matches!(self.status, Status::Admitted(_))
+    }
+
+    fn is_established(&self, now: Instant) -> bool {
+        self.is_admitted() && now >= self.established_time
+    }
+
+    fn get_lane(&self) -> Lane {
+        match self.status {
+            Status::Admitted(_) | Status::Shed | Status::Interrupted => Lane::Served,
+            Status::AwaitingHello | Status::Undecided | Status::Refused => Lane::Arriving,
+        }
+    }
+
+    fn is_joining(&self, now: Instant) -> bool {
+        matches!(self.status, Status::Admitted(Seniority(time)) if now < time + JOIN_DURATION)
+    }
+
+    /// Returns when its pending work is late.
+    fn get_late_time(&self) -> Instant {
+        self.ready_time + self.max_wait
+    }
+
+    /// Returns when it stops waiting in its class.
+    fn compute_deadline(&self) -> Instant {
+        let deadline = match (self.status, self.class) {
+            (Status::AwaitingHello, _) => return self.ready_time + turns::HANDSHAKE_TIMEOUT,
+            // Its client learns of the refusal at once, and can move while it still has a reserve.
+            (Status::Shed, _) => self.ready_time,
+            (Status::Refused, _) => return self.ready_time + MAX_RETRY_WAIT,
+            (_, Some(Class::Deferred)) => self.ready_time + self.interval * 5 / 4,
+            _ => self.get_late_time(),
+        };
+        deadline.min(self.input_deadline.unwrap_or(deadline))
+    }
+}

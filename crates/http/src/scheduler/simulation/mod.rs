@@ -1,0 +1,202 @@
+//! Runs the scheduler against seeded audiences in virtual time.
+
+mod client;
+mod world;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use self::client::{Player, Profile};
+use self::world::{CAPACITY, CLIENT_BYTES_PER_S, Group, Outcome, Setup, simulate};
+
+const SEEDS: Range<u64> = 0..3;
+const MIXED_PROFILES: &[Profile] = {
+    use Profile::{Hints as H, NoHints as N, WholeSegments as W};
+    &[H, H, H, H, H, N, N, N, N, W]
+};
+
+fn create_group(capacity_share: f64, arrival_s: Range<f64>) -> Group {
+    Group {
+        count: (capacity_share * CAPACITY as f64) as usize,
+        arrival_s,
+        profiles: MIXED_PROFILES,
+        is_moved: false,
+        jitter_share: 0.0,
+    }
+}
+
+/// The oldest and the newest half of an audience that has arrived after 12 s, and then `later_groups`.
+fn create_setup(capacity_share: f64, later_groups: &[Group]) -> Setup {
+    let halves = [0.0..5.0, 5.0..12.0].map(|times| create_group(capacity_share / 2.0, times));
+    Setup {
+        groups: [&halves, later_groups].concat(),
+        duration_s: 36.0,
+        ..Setup::default()
+    }
+}
+
+fn use_whole_segments(mut setup: Setup) -> Setup {
+    (setup.groups.iter_mut()).for_each(|group| group.profiles = &[Profile::WholeSegments]);
+    setup
+}
+
+/// Simulates `setup` with every seed, and checks the promises and then `check_outcome`.
+fn check_setup(setup: &Setup, check_outcome: impl Fn(&Outcome)) {
+    for seed in SEEDS {
+        let outcome = simulate(setup, seed);
+        let counts = outcome.groups.iter().map(|players| {
+            let count = |predicate: fn(&&Player) -> bool| players.iter().filter(predicate).count();
+            (
+                count(|player| player.has_stalled),
+                count(|player| player.was_refused),
+            )
+        });
+        println!(
+            "seed={seed}: (stalled, refused)={:?}, shed_count={}, admitted_counts={:?}",
+            Vec::from_iter(counts),
+            outcome.shed_count,
+            outcome.admitted_counts
+        );
+        assert!(outcome.max_start_delay < Duration::from_secs(1));
+        assert!(outcome.max_body_pause < Duration::from_millis(1500));
+        assert!(outcome.max_trail_count <= 3);
+        check_outcome(&outcome);
+    }
+}
+
+fn compute_percent(players: &[Player], predicate: fn(&Player) -> bool) -> usize {
+    100 * players.iter().filter(|player| predicate(player)).count() / players.len()
+}
+
+#[track_caller]
+fn assert_undisturbed(groups: &[Vec<Player>]) {
+    let is_undisturbed =
+        |player: &Player| player.has_joined() && !player.has_stalled && !player.was_refused;
+    for players in groups {
+        assert_eq!(compute_percent(players, is_undisturbed), 100);
+    }
+}
+
+#[track_caller]
+fn assert_admitted_share(outcome: &Outcome, seconds: Range<usize>, min_capacity_share: f64) {
+    let min_count = *outcome.admitted_counts[seconds].iter().min().unwrap();
+    assert!(
+        min_count as f64 >= min_capacity_share * CAPACITY as f64,
+        "min_count={min_count}"
+    );
+}
+
+#[test]
+fn load_that_just_fits_disturbs_nobody() {
+    for has_spare_server in [false, true] {
+        let setup = Setup {
+            has_spare_server,
+            ..create_setup(0.9, &[])
+        };
+        check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+    }
+}
+
+#[test]
+fn pause_or_short_slowdown_of_the_host_sheds_nobody() {
+    let speeds = vec![(20.0..21.0, 0.8), (25.0..25.15, 0.0), (30.0..30.3, 0.5)];
+    let setup = Setup {
+        speeds,
+        ..create_setup(0.8, &[])
+    };
+    check_setup(&setup, |outcome| assert_eq!(outcome.shed_count, 0));
+}
+
+#[test]
+fn loss_of_half_the_processor_sheds_only_the_newest_until_it_returns() {
+    let setup = Setup {
+        speeds: vec![(16.0..30.0, 0.5)],
+        ..create_setup(0.8, &[])
+    };
+    let spare_setup = Setup {
+        has_spare_server: true,
+        ..setup.clone()
+    };
+    for setup in [setup.clone(), spare_setup, use_whole_segments(setup)] {
+        check_setup(&setup, |outcome| {
+            assert_undisturbed(&outcome.groups[..1]);
+            assert!(outcome.shed_count > 0);
+            assert_admitted_share(outcome, 18..30, 0.85 * 0.5);
+            assert_admitted_share(outcome, 35..36, 0.8);
+        });
+    }
+}
+
+#[test]
+fn surge_to_three_times_the_capacity_disturbs_no_established_client() {
+    let fast_setup = create_setup(0.8, &[create_group(2.2, 16.0..18.0)]);
+    let slow_setup = create_setup(0.8, &[create_group(2.2, 16.0..36.0)]);
+    for setup in [
+        fast_setup.clone(),
+        slow_setup,
+        use_whole_segments(fast_setup),
+    ] {
+        check_setup(&setup, |outcome| {
+            assert_undisturbed(&outcome.groups[..2]);
+            assert_admitted_share(outcome, 32..36, 0.85);
+        });
+    }
+}
+
+#[test]
+fn burst_of_joins_that_fit_is_not_refused() {
+    let setup = create_setup(0.6, &[create_group(0.25, 16.0..19.0)]);
+    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+}
+
+#[test]
+fn clients_of_a_failed_server_are_admitted_at_once() {
+    let moved = Group {
+        is_moved: true,
+        ..create_group(0.3, 16.0..16.01)
+    };
+    check_setup(&create_setup(0.4, &[moved]), |outcome| {
+        assert_undisturbed(&outcome.groups[..2]);
+        assert!(compute_percent(&outcome.groups[2], |player| !player.has_stalled) >= 99);
+        assert!(outcome.groups[2].iter().all(|player| !player.was_refused));
+    });
+}
+
+#[test]
+fn client_of_a_failed_server_precedes_waiting_new_ones() {
+    let moved = Group {
+        is_moved: true,
+        ..create_group(0.02, 30.0..31.0)
+    };
+    let setup = create_setup(0.8, &[create_group(0.4, 12.0..22.0), moved]);
+    check_setup(&setup, |outcome| {
+        assert!(compute_percent(&outcome.groups[2], Player::has_joined) < 60);
+        assert_eq!(
+            compute_percent(&outcome.groups[3], |player| !player.was_refused),
+            100
+        );
+    });
+}
+
+#[test]
+fn full_link_disturbs_no_established_client_and_keeps_its_queue_short() {
+    for (is_link_rate_known, max_delay_ms) in [(true, 25), (false, 100)] {
+        let setup = Setup {
+            link_bytes_per_s: Some(0.25 * CAPACITY as f64 * CLIENT_BYTES_PER_S),
+            is_link_rate_known,
+            ..create_setup(0.2, &[create_group(0.5, 16.0..26.0)])
+        };
+        check_setup(&setup, |outcome| {
+            assert_undisturbed(&outcome.groups[..2]);
+            assert_admitted_share(outcome, 26..36, 0.85 * 0.25);
+            assert!(outcome.max_link_delay < Duration::from_millis(max_delay_ms));
+        });
+    }
+}
+
+#[test]
+fn jitter_of_the_clients_own_paths_is_no_full_link() {
+    let mut setup = create_setup(0.8, &[]);
+    (setup.groups.iter_mut()).for_each(|group| group.jitter_share = 1.0);
+    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+}

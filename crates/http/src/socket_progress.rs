@@ -1,0 +1,70 @@
+//! How much of a socket's output its peer has acknowledged.
+
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+/// The value of `tcpi_state` after a reset.
+const TCP_CLOSE: u8 = 7;
+
+/// The kernel's counters of one socket.
+#[derive(Clone, Copy, Default)]
+pub struct SocketProgress {
+    pub written_bytes: u64,
+    pub acknowledged_bytes: u64,
+    pub retransmitted_bytes: u64,
+    pub min_round_trip: Duration,
+    /// The mean deviation of the round trip.
+    pub jitter: Duration,
+    pub max_segment_bytes: u64,
+}
+
+impl SocketProgress {
+    /// Returns `None` after a reset, and before Linux 4.19.
+    #[allow(unsafe_code)]
+    pub fn read_from(socket: &impl AsFd) -> Option<Self> {
+        let descriptor = socket.as_fd().as_raw_fd();
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        let mut queued_bytes: libc::c_uint = 0;
+        // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of
+        // it. TIOCOUTQ writes one `int`.
+        let (statuses, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (level, pointer) = (libc::IPPROTO_TCP, (&raw mut info).cast());
+            let statuses = [
+                libc::getsockopt(descriptor, level, libc::TCP_INFO, pointer, &raw mut length),
+                libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut queued_bytes),
+            ];
+            (statuses, info)
+        };
+        let is_complete =
+            length as usize > std::mem::offset_of!(libc::tcp_info, tcpi_bytes_retrans);
+        (statuses == [0, 0] && is_complete && info.tcpi_state != TCP_CLOSE).then(|| Self {
+            written_bytes: info.tcpi_bytes_acked + u64::from(queued_bytes),
+            acknowledged_bytes: info.tcpi_bytes_acked,
+            retransmitted_bytes: info.tcpi_bytes_retrans,
+            min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            jitter: Duration::from_micros(info.tcpi_rttvar.into()),
+            max_segment_bytes: info.tcpi_snd_mss.into(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn socket_reports_the_bytes_that_its_peer_has_not_taken() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut socket, _) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let written_bytes: usize = std::iter::from_fn(|| socket.write(&[0; 65_536]).ok()).sum();
+        let progress = SocketProgress::read_from(&socket).unwrap();
+        assert!(progress.acknowledged_bytes < progress.written_bytes);
+        assert!(progress.written_bytes <= written_bytes as u64);
+    }
+}
