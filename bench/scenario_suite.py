@@ -24,7 +24,18 @@ REFERENCE_CAPACITY = 4000
 SCALED_SCENARIOS = {
     "cold-edge",
     "cold-start-storm",
+    "edge-failover",
+    "edge-failover-cold",
+    "edge-half-cpu",
+    "edge-half-cpu-spare",
+    "edge-join-burst",
     "edge-overload",
+    "edge-slow-links",
+    "edge-surge-120s",
+    "edge-surge-25s",
+    "edge-surge-2s",
+    "edge-surge-cleartext",
+    "edge-surge-whole-segments",
     "goal",
     "misbehaving-viewers",
     "miss-storm",
@@ -38,9 +49,11 @@ POLL_INTERVAL_S = 0.2
 # The label of each metric in the table.
 METRICS = {
     "ack": "ack_max_ms",
+    "all": "all_stall_free_percent",
     "answer": "shield_response_max_ms",
     "first503": "first_refusal_p99_ms",
     "503": "refusal_p99_ms",
+    "gbit": "edge_gbit_per_s",
     "join": "join_p50_ms",
     "join99": "join_p99_ms",
     "lag": "lag_p99_ms",
@@ -71,8 +84,19 @@ PLACEMENTS = {
     "calibration": Placement((1,), 0, 2, 2),
     "cold-edge": Placement((2,), 2, 4, 3, "ready join"),
     "cold-start-storm": Placement((1, 2, 3, 75, 107), 12, 3, 12, "rise@healthy"),
+    "edge-failover": Placement((1, 2), 0, 4, 2, "all resume"),
+    "edge-failover-cold": Placement((1, 2), 0, 4, 2, "all@moved resume"),
+    "edge-half-cpu": Placement((1,), 0, 4, 2, "all@oldest-half gbit"),
+    "edge-half-cpu-spare": Placement((1, 2), 0, 4, 2, "all@oldest-half all"),
+    "edge-join-burst": Placement((1,), 0, 4, 2, "join@burst"),
+    "edge-link-configured": Placement((1,), 0, 2, 2, "all@established gbit"),
     "edge-link-overload": Placement((1, 2), 0, 2, 5, "503@displaced"),
     "edge-overload": Placement((1, 2), 0, 6, 2, "first503@surge"),
+    "edge-slow-links": Placement((1,), 0, 4, 2, "all@others"),
+    **{
+        f"edge-surge-{name}": Placement((1,), 0, 5, 2, "all@established gbit")
+        for name in ("2s", "25s", "120s", "cleartext", "whole-segments")
+    },
     "goal": Placement((5,), 3, 3, 9, "seek"),
     "match": Placement((1,), 0, 3, 3),
     "misbehaving-viewers": Placement((1,), 1, 4, 3, "join"),
@@ -199,7 +223,7 @@ def format_figure(report: dict[str, Any], figure: str) -> str:
     value = (report["groups"].get(group, {}) if group else report["measurements"]).get(
         METRICS[label]
     )
-    return f"{label}=-" if value is None else f"{label}={value:.0f}"
+    return f"{label}=-" if value is None else f"{label}={value:.4g}"
 
 
 def list_misses(report: dict[str, Any]) -> list[str]:

@@ -37,7 +37,7 @@ def run_behind_link(directory, text, mbit_per_s, queue_ms, viewer_count):
     path, output_directory = directory / "scenario.toml", directory / "output"
     path.write_text(text)
     arguments = [mbit_per_s, 125 * mbit_per_s * queue_ms, output_directory, BINARY, path, "--viewers", viewer_count]
-    command = ["experiments/edge-variants/packet-link", *map(str, arguments)]
+    command = ["bench/packet-link", *map(str, arguments)]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     return Result(0, json.loads((output_directory / "report.json").read_text()), "")
 

@@ -95,7 +95,7 @@ export class Cluster {
   }
 
   /** Sets a key of the `[edge]` table, and restarts the edges. */
-  async configureEdges(key: string, value: string | string[]) {
+  async configureEdges(key: string, value: number | string | string[]) {
     const path = join(this.directory, "livetier.toml");
     const text = (await readFile(path, "utf8")).replace(new RegExp(`^${key} = .*\n`, "m"), "");
     const [head, tail = ""] = text.split("\n[edge]\n");
