@@ -1,12 +1,8 @@
 //! Drives the real playback logic of one edge, whose CPU is a model.
 
-use std::{
-    collections::BTreeSet,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, sync::Arc, time::Instant};
 
-use livetier_edge::testing::{Load, ManualEdge, RequestId};
+use livetier_edge::testing::{ManualEdge, RequestId};
 use livetier_relay::{
     Confirmation, Event, Relay, Shared,
     engine::{Engine, Input},
@@ -14,7 +10,6 @@ use livetier_relay::{
 
 use crate::{
     network::Message,
-    schedule::PART_INTERVAL_MS,
     world::{Defect, Environment},
 };
 
@@ -55,14 +50,7 @@ impl EdgeNode {
             );
         }
         if environment.defect != Some(Defect::HiddenLoad) {
-            let load = environment.viewers.compute_load(self.node);
-            let queue_delay = Duration::from_millis(PART_INTERVAL_MS).mul_f64(load);
-            self.edge.set_load(Load {
-                utilization: load.min(1.0),
-                established_utilization: load.min(1.0),
-                queue_delay,
-                ..Load::default()
-            });
+            (self.edge).set_full(environment.viewers.compute_load(self.node) >= 1.0);
         }
         let deadline_ms = network
             .convert_to_ms(self.edge.advance_to(now).unwrap())
