@@ -1,6 +1,5 @@
 """What a conformance case works with: expectations, and a stream that it publishes step by step."""
 
-import asyncio
 import itertools
 import json
 import math
@@ -18,7 +17,6 @@ from .playlist import MediaPlaylist, decode_text, find_syntax_errors, parse_medi
 Key = tuple[str, int, int]
 
 MAX_STALE_ATTEMPTS = 5
-STALE_RETRY_DELAY_S = 0.3
 
 _stream_numbers = itertools.count()
 
@@ -83,6 +81,8 @@ class Stream:
         self.edges = [case.cluster.connect(node, case.protocol) for node in case.cluster.edges]
         self.bodies: dict[Key, bytes] = {}
         self.locations: dict[Key, str] = {}
+        # The revision of the latest reply, once an origin has asked for a precondition.
+        self._precondition: Headers = {}
         self._playlist_paths: dict[tuple[str, str], str] = {}
 
     def select_edge(self) -> Client:
@@ -95,11 +95,13 @@ class Stream:
         headers = {"authorization": f"Bearer {self.case.cluster.ingest_token}"} | (headers or {})
         origin = self.case.generator.choice(self.origins)
         for _ in range(MAX_STALE_ATTEMPTS):
-            response = await origin.send_request(method, f"/v1/streams/{self.name}{suffix}", headers, body)
-            is_stale = response.status == 503 and b'"stale_request"' in response.body
+            path = f"/v1/streams/{self.name}{suffix}"
+            response = await origin.send_request(method, path, self._precondition | headers, body)
+            is_stale = response.status == 428 or (response.status == 503 and b'"stale_request"' in response.body)
+            if (is_stale or self._precondition) and (revision := response.headers.get("livetier-revision")):
+                self._precondition = {"livetier-revision": revision}
             if not is_stale or isinstance(body, AsyncIterator):
                 break
-            await asyncio.sleep(STALE_RETRY_DELAY_S)
         return response
 
     async def put_definition(self, **changes: object) -> Response:

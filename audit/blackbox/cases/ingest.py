@@ -3,7 +3,7 @@
 import asyncio
 import json
 
-from ..client import iterate_chunks
+from ..client import Headers, Response, iterate_chunks
 from ..fixture import Case, Stream, build_definition
 
 
@@ -21,6 +21,33 @@ async def check_definition(case: Case) -> None:
     await stream.publish_part(("v0", 5, 0))
     case.expect_status(await stream.put_definition(), 200)
     case.expect_equal(await stream.get_positions(), [(5, 1), (5, 0), (5, 0)])
+
+
+async def check_preconditions(case: Case) -> None:
+    """A request that could be meant for an earlier section, writer or stream needs a precondition."""
+    stream = await case.create_stream()
+    path, definition = f"/v1/streams/{stream.name}", json.dumps(stream.definition).encode()
+
+    async def send_once(method: str, suffix: str, body: bytes = b"", headers: Headers | None = None) -> Response:
+        token = case.cluster.admin_token if method == "DELETE" else case.cluster.ingest_token
+        headers = {"authorization": f"Bearer {token}"} | (headers or {})
+        return await case.generator.choice(stream.origins).send_request(method, path + suffix, headers, body)
+
+    async def expect_precondition(name: str, method: str, suffix: str, body: bytes = b"") -> None:
+        case.expect_error(await send_once(method, suffix, body), 428)
+        state = await send_once("GET", "")
+        value = json.loads(state.body)["epoch"] if name == "livetier-epoch" else state.headers[name]
+        case.expect_status(await send_once(method, suffix, body, {name: value}), 200, 201)
+
+    case.expect_status(await send_once("PUT", "/tracks/v0/parts/0/0?duration_us=1000", b"first"), 201)
+    await expect_precondition("livetier-epoch", "PUT", "/tracks/v0/init", b"second section")
+    for _ in range(2):
+        case.expect_status(await send_once("POST", "/discontinuity"), 200)
+    await expect_precondition("livetier-revision", "PUT", "/tracks/v0/parts/1/0?duration_us=1000", b"second")
+    await expect_precondition("livetier-epoch", "POST", "/end")
+    case.expect_status(await send_once("DELETE", ""), 200)
+    await expect_precondition("livetier-revision", "PUT", "", definition)
+    await expect_precondition("livetier-epoch", "DELETE", "")
 
 
 async def check_invalid_definitions(case: Case) -> None:

@@ -2,11 +2,14 @@
 
 mod client;
 mod dashboard;
+mod origins;
 mod outages;
 mod providers;
 mod report;
 mod spools;
+mod streams;
 
 pub use client::ControlClient;
 pub use dashboard::add_dashboard;
 pub use report::{ClusterReport, Health, NodeReport};
+pub use streams::StreamSummary;

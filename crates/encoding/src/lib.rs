@@ -6,6 +6,7 @@
 //! timeline than its peers.
 
 mod frame;
+pub mod protocol;
 
 pub use frame::{append_frame, decode_frame, encode_frame, take_frame};
 pub use rmp_serde::decode::Error as DecodeError;

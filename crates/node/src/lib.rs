@@ -34,5 +34,5 @@ pub use process::{
     initialize_process, raise_open_file_limit, run_process, watch_hangup_signal,
     watch_termination_signals,
 };
-pub use server::{CloseConnection, HttpServer, ServerLimits, build_error_response};
+pub use server::{HttpServer, ServerLimits, build_error_response};
 pub use tokens::{InvalidToken, Permission, TokenEntry, TokenScope, extract_token};

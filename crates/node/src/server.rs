@@ -9,18 +9,17 @@ use axum::{
     extract::ConnectInfo,
     response::{IntoResponse, Response},
 };
-use http::{Extensions, Request, StatusCode};
+use http::{Request, StatusCode};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
 };
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
     task::JoinSet,
-    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, sync::CancellationToken};
@@ -32,10 +31,6 @@ use crate::{socket::DrainingSocket, tls::HANDSHAKE_TIMEOUT};
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time that requests in progress have to finish once their connection starts to close.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Some HTTP/2 clients read nothing after GOAWAY, so the response that causes it must precede it.
-const RESPONSE_FLUSH_DELAY: Duration = Duration::from_millis(20);
-/// How often a listener with extensions checks that no connection is waiting to be accepted.
-const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
@@ -46,10 +41,6 @@ pub struct HttpServer {
     pub tls: Option<Arc<rustls::ServerConfig>>,
     pub limits: ServerLimits,
 }
-
-/// As an extension of a response, it closes the connection once its open requests have finished.
-#[derive(Clone)]
-pub struct CloseConnection;
 
 /// The limits of one listener. Handlers limit the size of request bodies.
 #[derive(Clone, Copy, Debug)]
@@ -93,33 +84,6 @@ pub fn build_error_response(status: StatusCode, message: impl Display) -> Respon
 impl HttpServer {
     /// Serves `router` until `shutdown` is cancelled, then gives open requests 3 s to finish.
     pub async fn serve(self, router: Router, shutdown: CancellationToken) {
-        self.accept_connections(router, None::<fn() -> fn() -> Extensions>, shutdown)
-            .await;
-    }
-
-    /// Like [`Self::serve`], with extensions that each request of one connection gets.
-    ///
-    /// They come from the result of a call of `prepare` that preceded the connection's opening. The
-    /// time of the accept would not do, because the kernel opens connections for a paused process.
-    pub async fn serve_with_extensions<F: Fn() -> Extensions>(
-        self,
-        router: Router,
-        prepare: impl Fn() -> F,
-        shutdown: CancellationToken,
-    ) {
-        self.accept_connections(router, Some(prepare), shutdown)
-            .await;
-    }
-
-    async fn accept_connections<F: Fn() -> Extensions>(
-        self,
-        router: Router,
-        prepare: Option<impl Fn() -> F>,
-        shutdown: CancellationToken,
-    ) {
-        let mut create_extensions = prepare.as_ref().map(|prepare| prepare());
-        let mut backlog_checks = interval(BACKLOG_CHECK_INTERVAL);
-        backlog_checks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut tasks = JoinSet::new();
         let mut connections = HashMap::new();
         loop {
@@ -127,13 +91,6 @@ impl HttpServer {
                 () = shutdown.cancelled() => break,
                 Some(finished) = tasks.join_next_with_id() => {
                     connections.remove(&finished.map_or_else(|error| error.id(), |(id, _)| id));
-                    continue;
-                }
-                _ = backlog_checks.tick(), if prepare.is_some() => {
-                    let prepared = prepare.as_ref().map(|prepare| prepare());
-                    if is_backlog_empty(&self.listener) {
-                        create_extensions = prepared;
-                    }
                     continue;
                 }
                 accepted = self.listener.accept() => accepted,
@@ -148,7 +105,6 @@ impl HttpServer {
                 evict_connection(&mut connections);
             }
             let activity = watch::Sender::new(Activity {
-                is_closing: false,
                 has_succeeded: false,
                 idle_timeout: self.limits.first_request_timeout,
                 idle_since: Instant::now(),
@@ -156,10 +112,6 @@ impl HttpServer {
             });
             let connection = Connection {
                 peer,
-                extensions: create_extensions
-                    .as_ref()
-                    .map(|create| create())
-                    .unwrap_or_default(),
                 router: router.clone(),
                 limits: self.limits,
                 activity: activity.clone(),
@@ -174,7 +126,6 @@ impl HttpServer {
 
 #[derive(Clone, Copy)]
 struct Activity {
-    is_closing: bool,
     has_succeeded: bool,
     /// The time of the accept or of the latest response.
     idle_since: Instant,
@@ -185,7 +136,6 @@ struct Activity {
 
 struct Connection {
     peer: SocketAddr,
-    extensions: Extensions,
     router: Router,
     limits: ServerLimits,
     activity: watch::Sender<Activity>,
@@ -235,7 +185,6 @@ impl Connection {
         &self,
         mut request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response, BoxError>> + use<> {
-        request.extensions_mut().extend(self.extensions.clone());
         request.extensions_mut().insert(ConnectInfo(self.peer));
         let request = request.map(|body| TimeoutBody::new(self.limits.body_idle_timeout, body));
         let response = self.router.clone().oneshot(request);
@@ -254,9 +203,6 @@ impl Connection {
                     .0
                     .send_modify(|activity| activity.has_succeeded = true);
             }
-            if response.extensions().get::<CloseConnection>().is_some() {
-                guard.0.send_modify(|activity| activity.is_closing = true);
-            }
             Ok(response)
         }
     }
@@ -265,9 +211,6 @@ impl Connection {
         let mut changes = self.activity.subscribe();
         loop {
             let activity = *changes.borrow_and_update();
-            if activity.is_closing {
-                return sleep(RESPONSE_FLUSH_DELAY).await;
-            }
             let deadline = activity.idle_since + activity.idle_timeout;
             tokio::select! {
                 _ = changes.changed() => {}
@@ -296,14 +239,6 @@ impl Drop for RequestGuard {
             activity.idle_since = Instant::now();
         });
     }
-}
-
-/// Asks the kernel, because the runtime's view of the listener is out of date after a pause.
-fn is_backlog_empty(listener: &TcpListener) -> bool {
-    poll(
-        &mut [PollFd::new(listener, PollFlags::IN)],
-        Some(&Timespec::default()),
-    ) == Ok(0)
 }
 
 fn evict_connection(

@@ -56,11 +56,6 @@ pub async fn run(context: NodeContext) -> Result<()> {
             driver.mark_possible_backup(BackupEvidence::CopiedFiles);
         }
     }
-    // With a copy of its earlier log, release 0.1.0 would give new parts the URIs of this one's.
-    let write_marker = |origin: &Origin| origin.parts.store.write_upgrade_marker();
-    if let Err(error) = origin.run_blocking(write_marker).await {
-        tracing::warn!(%error, "cannot mark data_dir as upgraded");
-    }
     status::register_reports(&origin);
 
     let mut tasks = JoinSet::new();
@@ -203,9 +198,7 @@ fn start_servers(origin: &Arc<Origin>) -> Result<JoinSet<()>> {
                     ..ServerLimits::default()
                 },
             };
-            let origin = origin.clone();
-            let prepare = move || ingest::prepare_connections(&origin);
-            servers.spawn(server.serve_with_extensions(router.clone(), prepare, shutdown.clone()));
+            servers.spawn(server.serve(router.clone(), shutdown.clone()));
         }
     }
     Ok(servers)

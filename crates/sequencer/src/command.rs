@@ -171,13 +171,30 @@ pub enum Rejection {
     #[error("stream {0:?} has been deleted and created again, with epoch {1}")]
     OtherEpoch(String, Epoch),
     #[error(
-        "the request may be a delayed copy, because its target has changed since its sender's \
-         last reply; send it again to apply it"
+        "the request may be a delayed copy, because its target has changed since the revision in \
+         Livetier-Revision; to apply it, send it again with that header of this reply"
     )]
     StaleRequest,
+    #[error(
+        "the request could be a delayed copy that was meant for an earlier {1} of {0:?}; to apply \
+         it, send the header Livetier-Revision with its value in this or any later reply, or, if \
+         the stream exists, Livetier-Epoch with the field epoch of GET /v1/streams/{0}"
+    )]
+    PreconditionRequired(String, Predecessor),
     /// `next` is the track's lowest free position.
     #[error("{conflict}; the next position is {next}")]
     Conflict { conflict: Conflict, next: Position },
+}
+
+/// What a request without a precondition could have been meant for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Predecessor {
+    #[error("stream")]
+    Stream,
+    #[error("writer")]
+    Writer,
+    #[error("initialization section")]
+    Section,
 }
 
 /// What remains of a stream after its deletion or expiry.

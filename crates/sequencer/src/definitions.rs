@@ -38,7 +38,8 @@ impl StreamEditor<'_> {
         Ok(Outcome::Applied)
     }
 
-    /// The last track of `definition` gets a gap for each completed segment before `from_msn`.
+    /// The last track of `definition` gets a gap for each completed segment before `from_msn`, and
+    /// before the latest discontinuity.
     fn add_track(
         &mut self,
         definition: StreamDefinition,
@@ -58,7 +59,10 @@ impl StreamEditor<'_> {
         let track = TrackId(self.state.tracks.len() as u8);
         self.emit_definition(definition, self.list_superseded_tracks());
         self.state.tracks.push(Default::default());
-        self.pad_track(track, self.get_live_msn().min(from_msn.unwrap_or(u64::MAX)));
+        let from_msn = from_msn.map_or(u64::MAX, |msn| {
+            msn.max(self.state.lease.first_msn.unwrap_or(0))
+        });
+        self.pad_track(track, self.get_live_msn().min(from_msn));
         Ok(())
     }
 

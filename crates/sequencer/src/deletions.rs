@@ -26,7 +26,7 @@ impl Sequencer {
     /// Returns the original epochs of the latest streams called `name` that were deleted.
     pub fn list_deleted_epochs(&self, name: &str) -> BTreeSet<Epoch> {
         let deletions = self.deletion_times.0.get(name).into_iter().flatten();
-        // A stale request leaves a time, but deletes nothing.
+        // A stale request of format version 2 left a time, but deleted nothing.
         deletions
             .map(|(epoch, _)| *epoch)
             .filter(|epoch| self.find_incarnation(name, Some(*epoch)).is_err())
@@ -42,9 +42,7 @@ impl Sequencer {
     ) -> Result<Outcome, Rejection> {
         let stream = self.timeline.find_stream(name);
         if let Some(progress) = stream.and_then(|stream| self.get_progress(stream.epoch)) {
-            let times = &mut self.deletion_times.0;
-            times.retain(|other, _| self.names.contains_name(other));
-            let deletions = times.entry(name.into()).or_default();
+            let deletions = self.deletion_times.0.entry(name.into()).or_default();
             deletions.retain(|(epoch, _)| *epoch != progress.original_epoch);
             deletions.insert(0, (progress.original_epoch, time_us));
             deletions.truncate(MAX_DELETIONS_PER_NAME);

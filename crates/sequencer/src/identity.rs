@@ -1,64 +1,40 @@
-//! Keeps a delayed copy of a request from taking effect again, or on a later stream of its name.
+//! Keeps a delayed copy of a request from reaching a later stream, writer or section.
 //!
-//! The *revision* counts the requests that the sequencer has applied. Each request comes with a
-//! revision that had been reached before it was sent. If its target has changed since then, it may
-//! be older than that change, and is rejected.
+//! The *revision* counts the requests that the sequencer has applied. A request that states one is
+//! stale if its target has changed since. A request that states neither a revision nor an epoch
+//! could have been sent at any time, so it is refused if its target has had a predecessor.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use livetier_timeline::{Checksum, Epoch, Record, Stream};
+use livetier_timeline::{Epoch, Record, Stream, validate_name};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Outcome, Rejection, Sequencer, Tombstone};
-
-/// The names of all streams, and of the most recently deleted ones.
-const MAX_NAMES: usize = crate::MAX_STREAMS + 4096;
-const MAX_SETTINGS_PER_STREAM: usize = 2048;
-const DISCONTINUITY_TARGET: [&str; 3] = ["discontinuity", "", ""];
-/// More than the requests that a forced recovery can lose.
-const GENERATION_REVISION_STEP: u64 = 1 << 40;
+use crate::{
+    Command, Outcome, Predecessor, Rejection, Sequencer, Tombstone,
+    editor::StreamState,
+    get_next_position,
+    names::{Target, Write},
+};
 
 /// What the sender of a request knew.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Precondition {
-    pub revision: u64,
-    /// The only incarnation of the stream on which the request may take effect.
+    /// A revision that had been reached before the request was sent.
+    pub revision: Option<u64>,
+    /// The only stream of its name on which the request may take effect.
     pub epoch: Option<Epoch>,
-    /// `revision` comes from an origin that may lag behind the sender's previous request. One later
-    /// change is harmless, because a harmful copy follows both its repetition and another change.
-    pub tolerates_one_change: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct NameTable {
-    revision: u64,
-    /// The revision of the latest forced recovery.
-    generation_start: u64,
-    /// The revision of the latest creation, end or deletion that left its name unchanged.
-    ineffective_at: u64,
-    /// The steering policy has the empty name.
-    entries: BTreeMap<String, NameEntry>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct NameEntry {
-    /// The revision of the latest creation or deletion.
-    changed_at: u64,
-    /// At least the revision of the creation, end or deletion before that, even one without effect.
-    previously_requested_at: u64,
-    /// The latest deleted incarnation.
-    deletion: Option<Tombstone>,
-    /// Least recently written first.
-    settings: VecDeque<Setting>,
-}
-
-/// The latest write to something that a command overwrites.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Setting {
-    target: Checksum,
-    command: Checksum,
-    written_at: u64,
-    previously_written_at: u64,
+/// What one command depends on, and what it overwrites.
+#[derive(Default)]
+struct Access {
+    /// It would change nothing, or be rejected for another reason.
+    is_harmless: bool,
+    /// It is meant for the writer between two discontinuities.
+    needs_writer: bool,
+    /// The section with which it would begin a segment.
+    section: Option<Target>,
+    overwrites: Option<Target>,
+    /// It would replace a writer or a section with another.
+    is_replacement: bool,
 }
 
 impl Sequencer {
@@ -69,7 +45,7 @@ impl Sequencer {
 
     /// Returns the latest deleted stream called `name`.
     pub fn get_tombstone(&self, name: &str) -> Option<Tombstone> {
-        self.names.entries.get(name)?.deletion
+        self.names.get_entry(name).deletion
     }
 
     /// Returns the stream called `name`, unless `epoch` names another incarnation.
@@ -101,172 +77,200 @@ impl Sequencer {
     ) -> Result<Outcome, Rejection> {
         commands.iter().try_fold(Outcome::Unchanged, |_, command| {
             let name = command.get_stream_name().unwrap_or_default();
-            if precondition.epoch.is_some() && !name.is_empty() {
-                self.find_incarnation(name, precondition.epoch)?;
-            }
-            let setting = create_setting(command, self.names.revision + 1);
-            if self.has_name_changed(name, command, precondition) {
-                return Err(Rejection::StaleRequest);
-            }
-            let newer_write = setting
-                .and_then(|setting| self.names.find_setting(name, setting.target))
-                .filter(|latest| latest.written_at > precondition.revision);
-            let is_repeated = newer_write.is_some_and(|latest| {
-                setting.is_some_and(|setting| setting.command == latest.command)
-            });
-            if let Some(latest) = newer_write {
-                match command {
-                    Command::Discontinuity {
-                        request_id: Some(_),
-                        ..
-                    } => {}
-                    Command::Discontinuity { .. } if self.has_started_period(name) => {
-                        return Err(Rejection::StaleRequest);
-                    }
-                    Command::Steer { .. } if is_repeated => return Ok(Outcome::Unchanged),
-                    _ if is_repeated => {}
-                    _ if precondition.tolerates_one_change
-                        && latest.previously_written_at <= precondition.revision => {}
-                    _ => return Err(Rejection::StaleRequest),
-                }
+            self.check_name(name, command, precondition)?;
+            let access = self.describe_access(name, command);
+            if !access.is_harmless {
+                self.check_access(name, &access, precondition)?;
             }
             self.names.revision += 1;
             let result = self.apply_command(command, records);
-            let is_name_unchanged = match command {
-                Command::CreateStream { .. } | Command::DeleteStream { .. } => {
-                    result != Ok(Outcome::Applied)
+            match (&result, access.overwrites) {
+                (Ok(_), Some(target)) => {
+                    self.names.record_write(name, target, access.is_replacement)
                 }
-                Command::EndStream { .. } => true,
-                _ => false,
-            };
-            if is_name_unchanged {
-                self.names.ineffective_at = self.names.revision;
+                (Err(Rejection::UnknownStream(_)), _)
+                    if is_removal(command) && validate_name("", name).is_ok() =>
+                {
+                    self.names.record_early_removal(name);
+                }
+                _ => {}
             }
-            let outcome = result?;
-            // A request that confirms the current value also overrides the older ones in flight.
-            if let Some(setting) = setting
-                && !is_repeated
-            {
-                self.names.record_setting(name, setting);
-            }
-            Ok(outcome)
+            result
         })
     }
 
-    fn has_name_changed(&self, name: &str, command: &Command, precondition: Precondition) -> bool {
-        let Precondition {
-            revision,
-            epoch,
-            tolerates_one_change,
-        } = precondition;
-        let has_changed = |entry: &NameEntry| match tolerates_one_change {
-            true => entry.previously_requested_at > revision,
-            false => entry.changed_at > revision,
-        };
-        let is_ambiguous = |entry: &NameEntry| match command {
-            Command::CreateStream { .. } => self.timeline.find_stream(name).is_none(),
-            _ if self.timeline.find_stream(name).is_none() => false,
-            // A client may delete or end a name without knowing of a stream, before it creates one.
-            Command::DeleteStream { .. } | Command::EndStream { .. } => true,
-            _ => entry.deletion.is_some(),
-        };
-        let entry = self.names.entries.get(name).filter(|_| epoch.is_none());
-        revision < self.names.generation_start
-            || entry.is_some_and(|entry| has_changed(entry) && is_ambiguous(entry))
-    }
-
-    pub(crate) fn has_discontinuity_after(&self, name: &str, revision: u64) -> bool {
-        let latest = self
-            .names
-            .find_setting(name, compute_checksum(&DISCONTINUITY_TARGET));
-        latest.is_some_and(|latest| latest.written_at > revision)
-    }
-
-    /// Whether a part has followed the latest discontinuity.
-    fn has_started_period(&self, name: &str) -> bool {
-        let stream = self.timeline.find_stream(name);
-        stream.is_some_and(|stream| !self.streams[&stream.epoch].discontinuity_pending)
-    }
-}
-
-impl NameTable {
-    /// Makes all requests stale that were sent before a forced recovery.
-    pub fn begin_generation(&mut self) {
-        self.revision += GENERATION_REVISION_STEP;
-        self.generation_start = self.revision;
-    }
-
-    pub fn contains_name(&self, name: &str) -> bool {
-        self.entries.contains_key(name)
-    }
-
-    pub fn record_creation(&mut self, name: &str, is_in_use: impl Fn(&str) -> bool) {
-        if self.entries.len() > MAX_NAMES {
-            let deleted = self.entries.iter().filter(|(other, entry)| {
-                entry.deletion.is_some() && *other != name && !is_in_use(other)
-            });
-            if let Some((oldest, _)) = deleted.min_by_key(|(_, entry)| entry.changed_at) {
-                self.entries.remove(&oldest.clone());
-            }
+    /// Refuses a command that could be meant for an earlier stream called `name`.
+    fn check_name(
+        &self,
+        name: &str,
+        command: &Command,
+        precondition: Precondition,
+    ) -> Result<(), Rejection> {
+        let Precondition { revision, epoch } = precondition;
+        if epoch.is_some() && !name.is_empty() {
+            self.find_incarnation(name, epoch)?;
         }
-        self.record_change(name);
+        let (entry, exists) = (
+            self.names.get_entry(name),
+            self.timeline.find_stream(name).is_some(),
+        );
+        let can_apply = exists != matches!(command, Command::CreateStream { .. });
+        let has_predecessor =
+            entry.deletion.is_some() || entry.has_early_removal && is_removal(command);
+        let is_unbound = can_apply && epoch.is_none();
+        match revision {
+            None if is_unbound && has_predecessor => Err(Rejection::PreconditionRequired(
+                name.into(),
+                Predecessor::Stream,
+            )),
+            Some(revision)
+                if revision < self.names.generation_start
+                    || is_unbound
+                        && (has_predecessor || is_removal(command))
+                        && revision < entry.changed_at =>
+            {
+                Err(Rejection::StaleRequest)
+            }
+            _ => Ok(()),
+        }
     }
 
-    pub fn record_deletion(&mut self, name: &str, tombstone: Tombstone) {
-        let entry = self.record_change(name);
-        entry.deletion = Some(tombstone);
-        entry.settings = VecDeque::new();
+    /// Refuses a command that could be meant for an earlier writer or section, or undo a later write.
+    fn check_access(
+        &self,
+        name: &str,
+        access: &Access,
+        precondition: Precondition,
+    ) -> Result<(), Rejection> {
+        let entry = self.names.get_entry(name);
+        let writer = entry.get_write(&Target::Writer);
+        let section =
+            (access.section.as_ref()).map_or(Write::default(), |target| entry.get_write(target));
+        if let Some(revision) = precondition.revision {
+            let overwritten = access
+                .overwrites
+                .as_ref()
+                .map(|target| entry.get_write(target));
+            let is_stale = access.needs_writer && writer.written_at > revision
+                || section.replaced_at > revision
+                || overwritten.is_some_and(|write| write.written_at > revision);
+            return if is_stale {
+                Err(Rejection::StaleRequest)
+            } else {
+                Ok(())
+            };
+        }
+        let has_earlier_writer = || {
+            let stream = self.timeline.find_stream(name);
+            writer.replaced_at > 0
+                || stream.is_some_and(|stream| self.streams[&stream.epoch].has_restarted())
+        };
+        let replaces_section = access.is_replacement && access.overwrites != Some(Target::Writer);
+        let predecessor = match precondition.epoch {
+            None if access.needs_writer && has_earlier_writer() => Predecessor::Writer,
+            None if replaces_section || section.replaced_at > 0 => Predecessor::Section,
+            _ => return Ok(()),
+        };
+        Err(Rejection::PreconditionRequired(name.into(), predecessor))
     }
 
-    fn record_change(&mut self, name: &str) -> &mut NameEntry {
-        let entry = self.entries.entry(name.into()).or_default();
-        entry.previously_requested_at = entry.changed_at.max(self.ineffective_at);
-        entry.changed_at = self.revision;
-        entry
-    }
-
-    fn find_setting(&self, name: &str, target: Checksum) -> Option<&Setting> {
-        let mut settings = self.entries.get(name)?.settings.iter();
-        settings.find(|setting| setting.target == target)
-    }
-
-    fn record_setting(&mut self, name: &str, mut setting: Setting) {
-        let previous = self.find_setting(name, setting.target);
-        setting.previously_written_at = previous.map_or(0, |previous| previous.written_at);
-        let settings = &mut self.entries.entry(name.into()).or_default().settings;
-        settings.retain(|other| other.target != setting.target);
-        settings.push_back(setting);
-        settings.drain(..settings.len().saturating_sub(MAX_SETTINGS_PER_STREAM));
+    fn describe_access(&self, name: &str, command: &Command) -> Access {
+        match self.timeline.find_stream(name) {
+            Some(stream) if !stream.ended => {
+                describe_stream_access(stream, &self.streams[&stream.epoch], command)
+            }
+            _ => Access {
+                overwrites: matches!(command, Command::Steer { .. }).then_some(Target::Steering),
+                ..Access::default()
+            },
+        }
     }
 }
 
-/// Returns `None` for the commands whose repetition has no effect within one incarnation.
-fn create_setting(command: &Command, written_at: u64) -> Option<Setting> {
-    let target = match command {
-        Command::PutInit { track, writer, .. } => ["init", track, writer],
-        Command::PutTrack { description, .. } => ["track", &description.name, ""],
-        Command::Steer { .. } => ["settings", "", ""],
-        Command::Discontinuity { .. } => DISCONTINUITY_TARGET,
-        Command::CreateStream { .. }
-        | Command::PutPart { .. }
-        | Command::EndStream { .. }
-        | Command::DeleteStream { .. }
-        | Command::Tick { .. }
-        | Command::ReportFullDisks
-        | Command::Source(_)
-        | Command::ResumeTrack { .. }
-        | Command::CheckEndDate { .. }
-        | Command::RecordDeletionTime { .. }
-        | Command::InsertGaps { .. } => return None,
+impl StreamState {
+    /// Whether a discontinuity has followed a part.
+    fn has_restarted(&self) -> bool {
+        (self.period)
+            .is_some_and(|period| period.discontinuity_sequence > 0 || self.discontinuity_pending)
+    }
+}
+
+fn describe_stream_access(stream: &Stream, state: &StreamState, command: &Command) -> Access {
+    let lease = &state.lease;
+    let lacks_lease = |writer| lease.writer.as_ref().is_some_and(|holder| holder != writer);
+    let find_section = |track, writer| {
+        let inits = &state.tracks[usize::from(stream.definition.find_track(track)?)].inits;
+        Some(&inits.iter().find(|(name, _)| name == writer)?.1)
     };
-    Some(Setting {
-        target: compute_checksum(&target),
-        command: compute_checksum(command),
-        written_at,
-        previously_written_at: 0,
-    })
+    let create_target = |track: &str, writer: &str| Target::Section {
+        track: track.into(),
+        writer: writer.into(),
+    };
+    let mut access = Access {
+        needs_writer: true,
+        ..Access::default()
+    };
+    match command {
+        Command::PutInit {
+            track,
+            writer,
+            bytes,
+            ..
+        } => {
+            let current = find_section(track, writer);
+            access.is_harmless = current == Some(bytes);
+            access.is_replacement = current.is_some_and(|current| current != bytes);
+            access.overwrites = Some(create_target(track, writer));
+        }
+        Command::PutPart { track, upload, .. } => {
+            let next = stream
+                .definition
+                .find_track(track)
+                .and_then(|id| get_next_position(stream, id));
+            access.is_harmless = lacks_lease(&upload.writer) || Some(upload.position) < next;
+            let writer = find_section(track, &upload.writer).map_or("", |_| &upload.writer);
+            access.section = (upload.position.part == 0).then(|| create_target(track, writer));
+        }
+        Command::Discontinuity {
+            request_id,
+            writer,
+            explicit_gaps,
+            ..
+        } => {
+            if (state.discontinuity_requests.iter()).any(|(id, _)| Some(*id) == *request_id) {
+                return Access::default();
+            }
+            let mut sections = state.tracks.iter().flat_map(|track| &track.inits);
+            access.is_harmless = request_id.is_none()
+                && state.discontinuity_pending
+                && (writer, *explicit_gaps) == (&lease.writer, lease.explicit_gaps);
+            access.is_replacement = !access.is_harmless
+                && (sections.any(|(sender, _)| Some(sender) != writer.as_ref())
+                    || lease.writer.is_some() && lease.writer != *writer);
+            access.overwrites = Some(Target::Writer);
+        }
+        Command::PutTrack {
+            description,
+            writer,
+            ..
+        } => {
+            access.is_harmless =
+                lacks_lease(writer) || stream.definition.tracks.contains(description);
+            access.overwrites = Some(Target::Description(description.name.clone()));
+        }
+        Command::InsertGaps { writer, .. } => access.is_harmless = lacks_lease(writer),
+        Command::EndStream { .. } => {}
+        _ => access.needs_writer = false,
+    }
+    access
 }
 
-fn compute_checksum(value: &impl Serialize) -> Checksum {
-    Checksum::compute(&postcard::to_vec(value).expect("commands can be serialized"))
+/// A client may end or delete a name without knowing of a stream, before it creates one.
+fn is_removal(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::EndStream { .. }
+            | Command::RecordDeletionTime { .. }
+            | Command::DeleteStream { .. }
+    )
 }

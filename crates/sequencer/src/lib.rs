@@ -12,23 +12,23 @@ mod expiry;
 mod gaps;
 mod identity;
 mod inits;
+mod names;
 mod parts;
-mod periods;
 mod recovery;
 pub mod sources;
 mod steering;
 
 use std::collections::BTreeMap;
 
-pub use command::{Command, Conflict, Outcome, PartUpload, Rejection, Tombstone};
+pub use command::{Command, Conflict, Outcome, PartUpload, Predecessor, Rejection, Tombstone};
 pub use deletions::DeletionTimes;
 use editor::{Recorder, StreamEditor, StreamState};
 pub use gaps::is_in_final_gap;
-use identity::NameTable;
 pub use identity::Precondition;
 use livetier_timeline::{
     Epoch, Record, Stream, StreamDefinition, Timeline, TrackId, validate_name,
 };
+use names::NameTable;
 pub use parts::{MAX_MSN, get_next_position};
 pub use recovery::derive_identifier;
 use serde::{Deserialize, Serialize};
@@ -233,8 +233,7 @@ impl Sequencer {
         // A command can commit twice. Mixing in the sequence keeps a repetition that follows a
         // deletion from reusing the deleted stream's URIs.
         let epoch = self.find_unused_epoch(epoch.0.wrapping_add(self.timeline.sequence()));
-        self.names
-            .record_creation(name, |other| self.timeline.find_stream(other).is_some());
+        self.names.record_creation(name);
         let state = StreamState {
             updated_at_ms: self.clock_ms,
             ..StreamState::new(definition.tracks.len())

@@ -42,12 +42,6 @@ impl Store {
         Ok(())
     }
 
-    /// Makes release 0.1.0 refuse this directory. It needs no free block.
-    pub fn write_upgrade_marker(&self) -> io::Result<()> {
-        File::create(self.directory.join(format::UPGRADE_MARKER_NAME))?;
-        File::open(&self.directory)?.sync_all()
-    }
-
     /// Whether a file could not be read to its end. It may hold parts that are not indexed.
     pub fn has_unloaded_files(&self) -> bool {
         self.index.lock().files.has_unloaded_files()

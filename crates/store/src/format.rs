@@ -15,10 +15,8 @@ use livetier_timeline::{Checksum, MAX_PART_BYTES};
 pub(crate) const HEADER_BYTES: usize = 20;
 
 /// The format version is in the file name, where no corrupt block can change it.
-const DATA_SUFFIX: &str = ".v1.parts";
-const INDEX_SUFFIX: &str = ".v1.index";
-/// An empty file. Release 0.1.0 takes it for a data file of an unknown version, and does not start.
-pub(crate) const UPGRADE_MARKER_NAME: &str = "upgraded-to-0.2.0.parts";
+const DATA_SUFFIX: &str = ".v3.parts";
+const INDEX_SUFFIX: &str = ".v3.index";
 const INDEX_ENTRY_BYTES: usize = HEADER_BYTES + 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,8 +61,8 @@ pub(crate) fn list_files(directory: &Path) -> io::Result<Vec<FileId>> {
         let name = entry?.file_name().to_string_lossy().into_owned();
         if let Some(number) = name.strip_suffix(DATA_SUFFIX) {
             files.extend(number.parse().map(FileId));
-        } else if name.ends_with(".parts") && name != UPGRADE_MARKER_NAME {
-            let message = format!("part file {name} does not have format version 1");
+        } else if name.ends_with(".parts") {
+            let message = format!("part file {name} does not have format version 1 or 3");
             return Err(io::Error::new(ErrorKind::Unsupported, message));
         }
     }

@@ -10,6 +10,7 @@ mod format;
 mod garbage;
 mod index;
 mod space;
+mod upgrade;
 mod writer;
 
 use std::{
@@ -97,6 +98,7 @@ impl Store {
     /// with an I/O error is kept for [`Self::reconcile_files`].
     pub fn open(directory: &Path, options: Options) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
+        upgrade::convert_directory(directory)?;
         let store = Self {
             directory: directory.into(),
             options,

@@ -14,7 +14,6 @@ pub const MAX_TRACKS: usize = 64;
 /// The properties of a stream: the body of `PUT /v1/streams/{stream}`. Only `tracks` can change,
 /// and no track is ever removed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct StreamDefinition {
     /// No segment's duration, rounded to the nearest second, exceeds this.
     #[serde(deserialize_with = "deserialize_integer")]
@@ -34,7 +33,6 @@ pub struct StreamDefinition {
 
 /// One rendition of a stream.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct TrackDefinition {
     pub name: String,
     pub kind: TrackKind,

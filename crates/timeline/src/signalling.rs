@@ -32,7 +32,6 @@ pub enum VideoRange {
 
 /// A CEA-608 channel or a CEA-708 service.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct CaptionService {
     /// `CC1` to `CC4`, or `SERVICE1` to `SERVICE63`.
     pub instream_id: String,

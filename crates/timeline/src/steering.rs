@@ -21,7 +21,7 @@ pub struct SteeringPolicy {
 
 /// A change to the policy: the body of `PUT /v1/steering`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default)]
 pub struct SteeringUpdate {
     /// Replaces all weights.
     pub weights: Option<BTreeMap<String, u32>>,

@@ -9,6 +9,7 @@ use h2::{
     client::{ResponseFuture, SendRequest},
 };
 use http::{Method, Request, Response, StatusCode};
+use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
 use livetier_timeline::{MAX_PART_BYTES, Segment};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -18,8 +19,8 @@ use tokio::{
 use tokio_util::io::InspectReader;
 
 use crate::{
-    CHECKSUM_HEADER, Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest,
-    PROTOCOL_VERSION, PartHeader, Probe, ProbeAnswer, VERSION_HEADER, WireError,
+    CHECKSUM_HEADER, Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, PartHeader,
+    Probe, ProbeAnswer, WireError,
     callers::MAX_REQUESTS,
     framing::{MAX_RESPONSE_BYTES, encode_message, read_chunks},
     progress::ProgressMonitor,
@@ -182,7 +183,7 @@ impl Connection {
         let request = Request::builder()
             .method(method)
             .uri(format!("https://livetier{path}"))
-            .header(VERSION_HEADER, PROTOCOL_VERSION)
+            .header(PROTOCOL_HEADER, SUPPORTED_VERSIONS.to_string())
             .body(())?;
         self.monitor.record_request();
         Ok(self
@@ -213,6 +214,7 @@ async fn check_status(
 ) -> Result<Response<RecvStream>, WireError> {
     let status = response.status();
     if status == StatusCode::OK {
+        SUPPORTED_VERSIONS.select_version(response.headers().get(PROTOCOL_HEADER))?;
         return Ok(response);
     }
     let text = response

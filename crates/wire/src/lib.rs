@@ -29,10 +29,6 @@ pub use message::{
 pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
 
-/// The protocol version. Nodes with different versions refuse each other's requests.
-pub const PROTOCOL_VERSION: &str = "3";
-
-const VERSION_HEADER: &str = "livetier-protocol";
 const CHECKSUM_HEADER: &str = "livetier-checksum";
 
 /// The reason for which a request or a connection failed.
@@ -44,6 +40,8 @@ pub enum WireError {
     Http2(#[from] h2::Error),
     #[error(transparent)]
     Http(#[from] http::Error),
+    #[error(transparent)]
+    Version(#[from] livetier_encoding::protocol::VersionError),
     #[error("invalid message: {0}")]
     Encoding(String),
     #[error("status {status}: {message}")]

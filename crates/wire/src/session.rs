@@ -6,13 +6,13 @@ use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream::FuturesUnordered};
 use h2::{Reason, RecvStream, SendStream, server::SendResponse};
 use http::{Request, Response, StatusCode, header};
+use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
 use livetier_timeline::Segment;
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     CHECKSUM_HEADER, Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest,
-    MAX_LOAD_REPORT_BYTES, PROTOCOL_VERSION, PartBody, Priority, Probe, ProbeAnswer, Server,
-    Source, Tier, VERSION_HEADER, WireError,
+    MAX_LOAD_REPORT_BYTES, PartBody, Priority, Probe, ProbeAnswer, Server, Source, Tier, WireError,
     flush::FlushMonitor,
     framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
 };
@@ -42,19 +42,18 @@ impl<S: Source> Session<S> {
         mut responder: Responder,
     ) -> Result<(), WireError> {
         let (head, body) = request.into_parts();
-        let version = head
-            .headers
-            .get(VERSION_HEADER)
-            .and_then(|version| version.to_str().ok())
-            .unwrap_or_default();
-        if version != PROTOCOL_VERSION {
-            let message = format!(
-                "expected protocol version {PROTOCOL_VERSION}, but the request has {version:?}"
-            );
-            self.server
-                .log_refusal(&format!("{}: {message}", self.caller.name));
-            return send_refusal(&mut responder, StatusCode::UPGRADE_REQUIRED, message);
-        }
+        let version = match SUPPORTED_VERSIONS.select_version(head.headers.get(PROTOCOL_HEADER)) {
+            Ok(version) => version,
+            Err(error) => {
+                self.server
+                    .log_refusal(&format!("{}: {error}", self.caller.name));
+                return send_refusal(
+                    &mut responder,
+                    StatusCode::UPGRADE_REQUIRED,
+                    error.to_string(),
+                );
+            }
+        };
         if S::TIER == Tier::Origin && self.caller.role != CallerRole::Shield {
             let message = format!(
                 "{} is not a shield, so it may not read from an origin",
@@ -68,16 +67,16 @@ impl<S: Source> Session<S> {
         let shutdown = &self.server.shutdown;
         match head.uri.path() {
             "/v1/feed" => shutdown
-                .run_until_cancelled(self.serve_feed(body, responder))
+                .run_until_cancelled(self.serve_feed(body, responder, version))
                 .await
                 .unwrap_or(Ok(())),
             "/v1/probes" => shutdown
-                .run_until_cancelled(self.serve_probes(body, responder))
+                .run_until_cancelled(self.serve_probes(body, responder, version))
                 .await
                 .unwrap_or(Ok(())),
-            "/v1/history" => self.serve_history(body, responder).await,
+            "/v1/history" => self.serve_history(body, responder, version).await,
             _ => match fetch {
-                Some(request) => self.serve_fetch(request, responder).await,
+                Some(request) => self.serve_fetch(request, responder, version).await,
                 None => send_refusal(
                     &mut responder,
                     StatusCode::BAD_REQUEST,
@@ -91,11 +90,12 @@ impl<S: Source> Session<S> {
         &self,
         body: RecvStream,
         mut responder: Responder,
+        version: u16,
     ) -> Result<(), WireError> {
         let mut cursor: Option<Cursor> = MessageReader::new(body, MAX_REQUEST_BYTES)
             .read_message()
             .await?;
-        let mut stream = responder.send_response(Response::new(()), false)?;
+        let mut stream = responder.send_response(begin_response(version).body(())?, false)?;
         let source = &self.server.source;
         let mut changes = source.backlog().watch_records();
         loop {
@@ -117,9 +117,10 @@ impl<S: Source> Session<S> {
         &self,
         body: RecvStream,
         mut responder: Responder,
+        version: u16,
     ) -> Result<(), WireError> {
         let mut probes = MessageReader::new(body, MAX_REQUEST_BYTES);
-        let mut stream = responder.send_response(Response::new(()), false)?;
+        let mut stream = responder.send_response(begin_response(version).body(())?, false)?;
         let mut answers = FuturesUnordered::new();
         loop {
             tokio::select! {
@@ -174,6 +175,7 @@ impl<S: Source> Session<S> {
         &self,
         body: RecvStream,
         mut responder: Responder,
+        version: u16,
     ) -> Result<(), WireError> {
         let request: HistoryRequest = MessageReader::new(body, MAX_REQUEST_BYTES)
             .read_message()
@@ -190,7 +192,7 @@ impl<S: Source> Session<S> {
             .await
             .map_err(|_| WireError::Closed)?
             .unwrap_or_default();
-        let mut stream = responder.send_response(Response::new(()), false)?;
+        let mut stream = responder.send_response(begin_response(version).body(())?, false)?;
         send_bytes(&mut stream, encode_message(&page)?, true).await
     }
 
@@ -198,6 +200,7 @@ impl<S: Source> Session<S> {
         &self,
         request: FetchRequest,
         mut responder: Responder,
+        version: u16,
     ) -> Result<(), WireError> {
         let result = tokio::select! {
             biased;
@@ -214,7 +217,7 @@ impl<S: Source> Session<S> {
             let message = format!("offset {offset} is not below the part's length {length}");
             return send_refusal(&mut responder, StatusCode::RANGE_NOT_SATISFIABLE, message);
         }
-        let response = Response::builder()
+        let response = begin_response(version)
             .header(header::CONTENT_LENGTH, length - offset)
             .header(CHECKSUM_HEADER, body.header.checksum.to_string())
             .body(())?;
@@ -228,6 +231,10 @@ impl<S: Source> Session<S> {
         });
         result.inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))
     }
+}
+
+fn begin_response(version: u16) -> http::response::Builder {
+    Response::builder().header(PROTOCOL_HEADER, version)
 }
 
 async fn send_part(

@@ -28,6 +28,8 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from preconditions import REVISION_HEADER, add_precondition
+
 try:
     import h2.config
     import h2.connection
@@ -431,7 +433,10 @@ class Cluster:
     async def send_once(self, port: int, path: str, **options) -> Response:
         client = Client(self, port)
         try:
-            return await client.send_request(path, **options)
+            response = await client.send_request(path, **options)
+            if headers := add_precondition(options.get("headers"), response.status, response.headers):
+                return await client.send_request(path, **options | {"headers": headers})
+            return response
         finally:
             client.close()
 
@@ -493,13 +498,18 @@ class Publisher:
         self.is_stopping = False
         self.hedge_delay_s = 0.1
         self.catch_up_speed = 4.0
+        # The highest revision of any reply. It is stated once an origin has asked for a precondition.
+        self.revision: int | None = None
         self.create_body = lambda track, position: random.randbytes(self.part_bytes + position % 97)
 
     async def send_attempt(self, origin, suffix, method="PUT", body=b"", timeout_s=5.0) -> Response:
         clients = self.idle_clients[origin]
         client = clients.pop() if clients else Client(self.cluster, self.cluster.get_ingest_port(origin))
         headers = {"Authorization": f"Bearer {self.cluster.tokens['admin' if method == 'DELETE' else 'ingest']}"}
+        headers |= {} if self.revision is None else {REVISION_HEADER: str(self.revision)}
         response = await client.send_request(f"/v1/streams/{self.stream}{suffix}", method, body, headers, timeout_s)
+        if response.status == 428 or self.revision is not None:
+            self.revision = max(self.revision or 0, int(response.headers.get(REVISION_HEADER, 0)))
         clients.append(client)
         return response
 
@@ -515,7 +525,7 @@ class Publisher:
                 done, _ = await asyncio.wait(attempts, timeout=self.hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     origin, response = attempts.pop(task), task.result()
-                    if response.is_complete and response.status != 503:
+                    if response.is_complete and response.status not in (428, 503):
                         self.origin_order.sort(key=lambda name: name != origin)
                         return response
                     await asyncio.sleep(0.02)

@@ -21,7 +21,10 @@ async def run_scenario(cluster) -> None:
         await asyncio.sleep(1)
         cluster.pause_node(follower)
         paused_at = get_time()
-        attempt = asyncio.create_task(send_ingest(cluster, follower, "DELETE", f"/v1/streams/{stream.name}"))
+        # Unlike `send_ingest`, this client does not repeat its request after a 428.
+        client = Client(cluster, cluster.ports[follower] + 1)
+        headers = {"Authorization": f"Bearer {cluster.tokens['admin']}"}
+        attempt = asyncio.create_task(client.send_request(f"/v1/streams/{stream.name}", "DELETE", b"", headers, 20))
         await asyncio.sleep(HEDGE_DELAY_S)
         require_success(await stream.send_request("DELETE", ""), "the hedged DELETE")
         await stream.create()

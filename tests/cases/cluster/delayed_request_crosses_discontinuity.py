@@ -5,13 +5,14 @@ Promise: docs/ingest-api.md, "Repeated and delayed requests" (a request whose ta
 Trigger: the link to origin-2 is cut while it carries a request with both Livetier-Epoch and Livetier-Revision.
 `part`: the request is part 0 of segment 1. The restarted encoder sends a discontinuity and a new section to origin-1.
 `lease`: the request is a discontinuity with `writer` and `request_id`. Another writer takes over at origin-1.
-`no-headers`: the part has neither header. `no-headers own-part`: the origins get the same requests, but that part is
-the restarted encoder's own, on an idle connection of its pool, and must get 201.
+`no-headers`: the part has neither header. `no-headers own-part`: that part is the restarted encoder's own, and must
+get 201 when the encoder repeats it with the revision of its 428.
 Then the link returns. `--control` resets the connection instead.
 Expected: the successor's uploads succeed, and segment 1 has its bytes.
 """
 
 from added_track_support import *
+from preconditions import add_precondition
 
 
 async def run_scenario(cluster, is_control):
@@ -47,7 +48,9 @@ async def run_scenario(cluster, is_control):
     cluster.set_link(link, "is_silent", [False, False])
     log_event(f"the delayed request: {(await delayed).describe()}")
     if "own-part" in sys.argv:
-        return [f"the encoder's part: {delayed.result().describe()}"] * (delayed.result().status != 201)
+        refusal = delayed.result()
+        response = await client.send_request(*request, add_precondition(headers, refusal.status, refusal.headers))
+        return [f"the encoder's part: {response.describe()}"] * (response.status != 201)
     await asyncio.sleep(0.3)
     response = await send_part(6 + is_lease)
     violations = [f"the successor's upload: {response.describe()}"] * (not response.is_success)

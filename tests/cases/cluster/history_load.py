@@ -131,14 +131,17 @@ class Publisher:
         self.order, self.tasks = rng.sample(list(self.clients), 3), set()
         self.tracks = [f"v{index}" for index in range(spec.track_count)]
         self.incarnation, self.writer, self.is_live = 0, "", False
+        self.revision = 0
 
     async def send_attempt(self, origin, method, suffix, body, fields) -> Response:
         headers = {"Authorization": f"Bearer {self.context['tokens']['admin' if method == 'DELETE' else 'ingest']}"}
+        headers["Livetier-Revision"] = str(self.revision)
         response = Response(get_time(), finished_at=get_time() + 1, error="cancelled")
         try:
             response = await self.clients[origin].send_request(
                 f"/v1/streams/{self.spec.name}{suffix}", method, body, headers, 17
             )
+            self.revision = max(self.revision, int(response.headers.get("livetier-revision", 0)))
         finally:
             is_json = response.is_complete and "json" in response.headers.get("content-type", "")
             self.recorder.write_record(

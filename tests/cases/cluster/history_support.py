@@ -24,6 +24,8 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 
+from preconditions import add_precondition
+
 try:
     import uvloop
 
@@ -398,7 +400,10 @@ class Http2Client:
 async def send_once(port: int, path: str, **options) -> Response:
     client = Http1Client(port)
     try:
-        return await client.send_request(path, **options)
+        response = await client.send_request(path, **options)
+        if headers := add_precondition(options.get("headers"), response.status, response.headers):
+            return await client.send_request(path, **options | {"headers": headers})
+        return response
     finally:
         client.close()
 

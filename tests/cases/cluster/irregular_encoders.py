@@ -31,6 +31,8 @@ from pathlib import Path
 from urllib.parse import urljoin, urlsplit
 from xml.etree import ElementTree
 
+from preconditions import add_precondition
+
 X264 = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p"
 FIXED_GOP = f"{X264} -g 60 -sc_threshold 0"
 # The two output forms of docs/encoders.md.
@@ -84,6 +86,8 @@ def send_request(url: str, method: str = "GET", body: object = None, headers: di
     try:
         connection.request(method, target, body, headers or {})
         reply = connection.getresponse()
+        if headers := add_precondition(headers, reply.status, reply.headers):
+            return send_request(url, method, body, headers)
         return Response(reply.status, {name.lower(): value for name, value in reply.getheaders()}, reply.read())
     except (OSError, http.client.HTTPException):
         return Response(0)

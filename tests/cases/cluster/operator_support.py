@@ -25,6 +25,8 @@ import traceback
 from dataclasses import dataclass
 from pathlib import Path
 
+from preconditions import add_precondition
+
 BINARY = os.path.abspath(os.environ.get("LIVETIER", "target/release/livetier"))
 BASE_PORT = int(os.environ.get("AUDIT_BASE_PORT", "11000"))
 IS_CONTROL = "--control" in sys.argv
@@ -66,11 +68,15 @@ class Response:
     body: bytes
 
 
-def send_request(host, port, path, method="GET", body=None, token=None, timeout_s=3.0) -> Response:
+def send_request(host, port, path, method="GET", body=None, token=None, timeout_s=3.0, headers=None) -> Response:
     connection = http.client.HTTPConnection(host, port, timeout=timeout_s)
     try:
-        connection.request(method, path, body, {"Authorization": f"Bearer {token}"} if token else {})
+        connection.request(
+            method, path, body, (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})
+        )
         reply = connection.getresponse()
+        if headers := add_precondition(headers, reply.status, reply.headers):
+            return send_request(host, port, path, method, body, token, timeout_s, headers)
         return Response(reply.status, {name.lower(): value for name, value in reply.getheaders()}, reply.read())
     except (OSError, http.client.HTTPException) as error:
         return Response(0, {}, repr(error).encode())

@@ -22,6 +22,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from preconditions import add_precondition
+
 BINARY = os.path.abspath(os.environ.get("LIVETIER", "target/release/livetier"))
 BASE_PORT = int(os.environ.get("AUDIT_BASE_PORT", "11000"))
 HOST = "127.0.0.1"
@@ -57,6 +59,8 @@ def send_request(port: int, path: str, method="GET", body=None, headers=None, ti
     try:
         connection.request(method, path, body, headers or {})
         response = connection.getresponse()
+        if headers := add_precondition(headers, response.status, response.headers):
+            return send_request(port, path, method, body, headers, timeout_s)
         return response.status, response.headers, response.read()
     except (OSError, http.client.HTTPException):
         return 0, {}, b""

@@ -5,8 +5,7 @@ Trigger: a client without Livetier-Epoch or Livetier-Revision sends DELETE throu
 connection open, repeats the request at another origin, and creates the stream again.
 Expected: the new stream exists afterwards.
 --control: the proxy connects at once, and holds only the request.
---second-deletion: the origins get the same requests at the same times, but the last one is an operator's, and must
-delete the stream. No origin can pass both with and without this option.
+--second-deletion: the last request is an operator's, with the Livetier-Epoch of the new stream, and must delete it.
 """
 
 from audit_support import *
@@ -25,6 +24,9 @@ async def run_scenario(cluster) -> None:
     await stream.create()
     require_success(await stream.put_part(1000), "the upload")
     await asyncio.sleep(1)
+    if "--second-deletion" in sys.argv:
+        epoch = json.loads((await stream.send_request("GET", "")).body)["epoch"]
+        request = request.removesuffix("\r\n") + f"Livetier-Epoch: {epoch}\r\n\r\n"
     reader, writer = connection or await asyncio.open_connection(HOST, port)
     writer.write(request.encode())
     log_event(f"the held DELETE got {await reader.readline()}")

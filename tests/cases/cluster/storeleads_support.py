@@ -56,7 +56,7 @@ def inject_one_disk_error(cluster: Cluster, origins, call: str, call_index: int)
 
 
 def list_part_files(cluster: Cluster, origin: str) -> list[Path]:
-    return sorted((cluster.get_data_directory(origin) / "parts").glob("*.v1.parts"))
+    return sorted((cluster.get_data_directory(origin) / "parts").glob("*.v3.parts"))
 
 
 def count_stored_bodies(cluster: Cluster, origin: str, bodies) -> int:

@@ -145,8 +145,13 @@ export class Cluster {
 
   async endStream(stream: string) {
     const url = `${this.getNode("origin-1").http_url}/v1/streams/${stream}/end`;
-    const headers = { authorization: `Bearer ${this.file.ingest_token}` };
-    await expect.poll(async () => (await fetch(url, { method: "POST", headers })).ok).toBe(true);
+    const headers = new Headers({ authorization: `Bearer ${this.file.ingest_token}` });
+    const sendRequest = async () => {
+      const response = await fetch(url, { method: "POST", headers });
+      headers.set("livetier-revision", response.headers.get("livetier-revision") ?? "0");
+      return response.ok;
+    };
+    await expect.poll(sendRequest).toBe(true);
   }
 
   buildPlaybackUrl(stream: string, file: string) {

@@ -13,6 +13,7 @@ mod replace_origin;
 mod scenario;
 mod status;
 mod steer;
+mod stream;
 mod tap;
 mod token;
 mod up;
@@ -44,6 +45,7 @@ pub enum Command {
     Tap(tap::Arguments),
     Audit(audit::Arguments),
     Status(status::Arguments),
+    Stream(stream::Arguments),
     Steer(steer::Arguments),
     Drain(drain::Arguments),
     ReplaceOrigin(replace_origin::Arguments),
@@ -66,6 +68,7 @@ impl Command {
             Self::Tap(arguments) => block_on(tap::run(arguments)),
             Self::Audit(arguments) => block_on(audit::run(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
+            Self::Stream(arguments) => block_on(stream::run(arguments)),
             Self::Steer(arguments) => block_on(steer::run(arguments)),
             Self::Drain(arguments) => block_on(drain::run(arguments)),
             Self::ReplaceOrigin(arguments) => block_on(replace_origin::run(arguments)),

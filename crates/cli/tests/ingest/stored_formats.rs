@@ -84,10 +84,10 @@ async fn assert_replayed_timeline(release: &str, complete_origins: &[&str]) {
     for name in complete_origins {
         let series = "livetier_origin_repaired_parts_total";
         assert_eq!(fixture.sum_metric(name, series).await, 0.0, "{name}");
-        // Release 0.1.0 does not start beside a part file of another version, whatever its log.
+        // No older release starts beside a part file of another version, whatever its log.
         let entries = fs::read_dir(fixture.node(name).data_dir.join("parts")).unwrap();
         let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
-        assert!(names.any(|name| name.ends_with(".parts") && !name.ends_with(".v1.parts")));
+        assert!(names.any(|name| name.ends_with(".v3.parts")));
     }
 }
 

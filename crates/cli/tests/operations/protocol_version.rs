@@ -1,6 +1,8 @@
 //! Running nodes whose peer has another version of the protocol between tiers.
 
-use axum::http::{Request, Response};
+use axum::http::{Request, Response, request::Builder};
+use bytes::Bytes;
+use h2::client::SendRequest;
 use livetier_cluster::{
     Topology,
     testing::{TestCluster, wait_until},
@@ -10,10 +12,11 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::PROGRAM;
 
-const NEWER_SHIELD_REFUSAL: &str = "expected protocol version 4, but the request has \"3\"";
+const HEADER: &str = "livetier-protocol";
+const NEWER_SHIELD_REFUSAL: &str = "protocol version 4-5 is supported, but the peer states \"3\"";
 
 #[tokio::test]
-async fn origin_and_shield_refuse_another_version_and_log_both_versions() {
+async fn origin_and_shield_select_a_common_version_or_log_both_ranges() {
     let cluster = TestCluster::start(PROGRAM, Topology::new(1, 1)).await;
     for (caller, server) in [("shield-1", "origin-1"), ("edge-1", "shield-1")] {
         let (context, node) = (cluster.load_context(caller), cluster.node(server));
@@ -22,14 +25,13 @@ async fn origin_and_shield_refuse_another_version_and_log_both_versions() {
         let transport = context.tls().connect_peer(socket, &node.identity()).await;
         let (mut client, driver) = h2::client::handshake(transport.unwrap()).await.unwrap();
         tokio::spawn(driver);
-        let request = Request::post("https://livetier/v1/feed").header("livetier-protocol", "1");
-        let (response, _) = client
-            .send_request(request.body(()).unwrap(), true)
-            .unwrap();
-        assert_eq!(response.await.unwrap().status(), 426);
+        for (versions, expected) in [("2-9", (200, Some("3"))), ("1-2", (426, None))] {
+            let request = Request::post("https://livetier/v1/probes");
+            assert_response(&mut client, request.header(HEADER, versions), expected).await;
+        }
 
         let expected =
-            format!(r#"{caller}: expected protocol version 3, but the request has \"1\""#);
+            format!(r#"{caller}: protocol version 3 is supported, but the peer states \"1-2\""#);
         wait_until(&format!("{server} logs {expected}"), async || {
             cluster
                 .spec(server)
@@ -43,7 +45,7 @@ async fn origin_and_shield_refuse_another_version_and_log_both_versions() {
 
 /// An origin exits at a log entry that it cannot decode, so another version must not get any.
 #[tokio::test]
-async fn origin_refuses_the_replication_requests_of_version_1() {
+async fn origin_selects_a_common_version_and_refuses_older_peers() {
     let cluster = TestCluster::start(PROGRAM, Topology::new(1, 1)).await;
     let (context, node) = (cluster.load_context("origin-2"), cluster.node("origin-1"));
     let address = node.replication.as_ref().unwrap().bind;
@@ -51,15 +53,34 @@ async fn origin_refuses_the_replication_requests_of_version_1() {
     let transport = context.tls().connect_peer(socket, &node.identity()).await;
     let (mut client, driver) = h2::client::handshake(transport.unwrap()).await.unwrap();
     tokio::spawn(driver);
-    for request in [
-        Request::post("https://origin/v1/messages"),
-        Request::get("https://origin/v1/snapshot"),
+    let offer_versions = |versions| Request::get("https://origin/version").header(HEADER, versions);
+    for (request, expected) in [
+        (offer_versions("3-9"), (200, Some("3"))),
+        (offer_versions("4-9"), (426, Some("3"))),
+        (Request::post("https://origin/v1/messages"), (426, None)),
+        (Request::get("https://origin/v1/snapshot"), (426, None)),
+        (Request::get("https://origin/v2"), (426, None)),
+        (Request::post("https://origin/v2/messages"), (426, None)),
     ] {
-        let (response, _) = client
-            .send_request(request.body(()).unwrap(), true)
-            .unwrap();
-        assert_eq!(response.await.unwrap().status(), 426);
+        assert_response(&mut client, request, expected).await;
     }
+}
+
+/// `expected` is the status and the value of [`HEADER`].
+async fn assert_response(
+    client: &mut SendRequest<Bytes>,
+    request: Builder,
+    expected: (u16, Option<&str>),
+) {
+    let (response, _body) = client
+        .send_request(request.body(()).unwrap(), false)
+        .unwrap();
+    let response = response.await.unwrap();
+    let version = response
+        .headers()
+        .get(HEADER)
+        .map(|value| value.to_str().unwrap());
+    assert_eq!((response.status().as_u16(), version), expected);
 }
 
 #[tokio::test]

@@ -18,12 +18,13 @@ use livetier_harness::{
 use livetier_node::{Config, TokenScope, settings::OriginSettings, status::NodeStatus};
 use livetier_timeline::{Epoch, MAX_PART_BYTES, PartKey, TrackId};
 use livetier_wire::{FetchError, FetchRequest, Priority, client::Connection};
-use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, header::HeaderMap};
 use serde_json::{Value, json};
 use tokio::{net::TcpStream, task::JoinSet};
 
 pub const NAMES: [&str; 3] = ["origin-1", "origin-2", "origin-3"];
 pub const STREAM_PATH: &str = "/v1/streams/test";
+pub const REVISION_HEADER: &str = "livetier-revision";
 pub const PART_BYTES: u64 = 80_000;
 
 pub struct Origins {
@@ -71,14 +72,20 @@ pub fn create_part_bytes(index: u64) -> Vec<u8> {
     index.to_le_bytes().repeat(PART_BYTES as usize / 8)
 }
 
-/// Repeats `request` while its outcome is unknown, as the API requires of every client.
+/// Repeats `request` while its outcome is unknown, as the API requires of every client. Once an
+/// origin has asked for a precondition, it states the revision of the latest reply.
 pub async fn send_with_retries(request: RequestBuilder) -> Response {
-    let mut response = None;
+    let (mut response, mut headers) = (None, HeaderMap::new());
     wait_until("a request has a definite outcome", async || {
-        response = request.try_clone().unwrap().send().await.ok();
-        response
-            .as_ref()
-            .is_some_and(|response| response.status() != StatusCode::SERVICE_UNAVAILABLE)
+        let attempt = request.try_clone().unwrap().headers(headers.clone());
+        let Ok(reply) = attempt.send().await else {
+            return false;
+        };
+        let needs_precondition = reply.status() == StatusCode::PRECONDITION_REQUIRED;
+        if needs_precondition || !headers.is_empty() {
+            headers.insert(REVISION_HEADER, reply.headers()[REVISION_HEADER].clone());
+        }
+        !needs_precondition && response.insert(reply).status() != StatusCode::SERVICE_UNAVAILABLE
     })
     .await;
     response.unwrap()

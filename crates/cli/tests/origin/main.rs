@@ -10,3 +10,4 @@ mod ingest_api;
 mod operator_commands;
 mod resources;
 mod restarts;
+mod stream_command;

@@ -1,6 +1,6 @@
 //! Injects the faults of encoders and gateways.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use livetier_checker::{
     run::{Fault, FaultKind},
@@ -8,7 +8,8 @@ use livetier_checker::{
     time::Interval,
 };
 use livetier_cluster::Signal;
-use livetier_node::{NodeConfig, Role, TokenScope};
+use livetier_control::ControlClient;
+use livetier_node::TokenScope;
 use livetier_synthetic::{UploadEvent, get_unix_time_us};
 use tokio_util::sync::CancellationToken;
 
@@ -109,19 +110,8 @@ impl Ingest {
 
     async fn end_stream(&self, testbed: &Testbed) -> Result<()> {
         let (config, sent_us) = (testbed.cluster.config(), get_unix_time_us());
-        let origin_url = config
-            .nodes_with_role(Role::Origin)
-            .find_map(NodeConfig::https_url);
-        let url = format!(
-            "{}/v1/streams/{STREAM_NAME}/end",
-            origin_url.context("no origin has an https listener")?
-        );
-        let request = testbed
-            .cluster
-            .client()
-            .post(url)
-            .bearer_auth(config.read_token(TokenScope::Ingest)?);
-        request.send().await?.error_for_status()?;
+        let token = config.read_token(TokenScope::Ingest)?;
+        (ControlClient::new(config.clone().into())?.end_stream(STREAM_NAME, false, &token)).await?;
         Ok(self.recorder.append_event(&UploadEvent::End {
             stream: STREAM_NAME.into(),
             sent_us,

@@ -39,10 +39,6 @@ pub(super) enum IngestError {
 #[derive(Clone)]
 pub(super) struct ErrorMessage(pub String);
 
-/// The extension of a response to a request that may be a delayed copy.
-#[derive(Clone)]
-pub(super) struct StaleRequest;
-
 impl IngestError {
     pub fn from_invalid_input(cause: impl ToString) -> Self {
         Rejection::Invalid(cause.to_string()).into()
@@ -62,6 +58,9 @@ impl IngestError {
                 | Rejection::Conflict { .. }
                 | Rejection::OtherEpoch(..),
             ) => StatusCode::CONFLICT,
+            Self::Rejected(Rejection::PreconditionRequired(..)) => {
+                StatusCode::PRECONDITION_REQUIRED
+            }
             Self::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
             Self::BodyTimeout { .. } | Self::BodyIdleTimeout { .. } => StatusCode::REQUEST_TIMEOUT,
             Self::NotStored(error) if is_disk_full(error) => StatusCode::INSUFFICIENT_STORAGE,
@@ -99,12 +98,12 @@ impl IntoResponse for IngestError {
             }
             Self::Rejected(Rejection::OtherEpoch(..)) => body["reason"] = json!("other_epoch"),
             Self::Rejected(Rejection::StaleRequest) => body["reason"] = json!("stale_request"),
+            Self::Rejected(Rejection::PreconditionRequired(..)) => {
+                body["reason"] = json!("precondition_required")
+            }
             _ => {}
         }
         let mut response = (self.get_status(), message, Json(body)).into_response();
-        if let Self::Rejected(Rejection::StaleRequest) = self {
-            response.extensions_mut().insert(StaleRequest);
-        }
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             response
                 .headers_mut()

@@ -6,7 +6,6 @@ mod error;
 mod parts;
 mod recovery;
 mod request;
-mod revisions;
 mod spools;
 mod streams;
 
@@ -20,13 +19,11 @@ use axum::{
     routing::{get, post, put},
 };
 use body::UploadBudget;
-use error::{ErrorMessage, StaleRequest};
-use http::{Method, StatusCode, Uri, Version};
-use livetier_node::{CloseConnection, build_error_response};
+use error::ErrorMessage;
+use http::{Method, StatusCode, Uri};
+use livetier_node::build_error_response;
 pub use recovery::FORCE_RECOVERY_PATH;
 use request::REVISION_HEADER;
-pub(crate) use revisions::prepare_connections;
-use revisions::{ConnectionHistory, Observation};
 
 use crate::Origin;
 
@@ -101,33 +98,19 @@ async fn reject_method(method: Method, uri: Uri) -> Response {
 
 async fn record_response(
     State(origin): State<Arc<Origin>>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Response {
-    let (uri, version) = (request.uri().clone(), request.version());
+    let uri = request.uri().clone();
     let is_from_encoder = [Method::PUT, Method::POST].contains(request.method());
-    let states_revision = request.headers().contains_key(REVISION_HEADER);
-    // A request that has not come through a listener counts as a connection of its own.
-    let create_history = || ConnectionHistory::new(Observation::from_origin(&origin));
-    let history = request
-        .extensions_mut()
-        .get_or_insert_with(create_history)
-        .clone();
     let mut response = next.run(request).await;
-    let observation = Observation::from_origin(&origin);
+    let revision = origin.log.read_state().sequencer.revision();
     response
         .headers_mut()
-        .insert(REVISION_HEADER, observation.revision.into());
-    history.record_reply(version, observation);
-    let is_stale = response.extensions().get::<StaleRequest>().is_some();
-    // Only a new connection tells the repetition from the requests that are still on their way.
-    if version >= Version::HTTP_2 && !states_revision && is_stale {
-        response.extensions_mut().insert(CloseConnection);
-    }
+        .insert(REVISION_HEADER, revision.into());
     origin.metrics.record_response(response.status());
     if let Some(ErrorMessage(message)) = response.extensions_mut().remove()
         && is_from_encoder
-        && !is_stale
         && response.status() != StatusCode::SERVICE_UNAVAILABLE
         && let Some(name) = uri.path().split('/').nth(3)
         && let Some(stream) = origin

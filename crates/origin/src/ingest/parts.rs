@@ -197,11 +197,7 @@ async fn require_track(proposer: &Proposer, path: &PartPath) -> IngestResult<()>
     if read_track(proposer, path, |_| ()).is_err() {
         proposer.origin.require_current_state().await?;
     }
-    // A track without a part accepts the position of a delayed copy that was meant for its predecessor.
-    if read_track(proposer, path, Track::first_msn)?.is_none() {
-        proposer.wait_for_close().await;
-    }
-    Ok(())
+    Ok(read_track(proposer, path, |_| ())?)
 }
 
 /// The local state may be stale.

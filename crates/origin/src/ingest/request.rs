@@ -1,6 +1,6 @@
 //! The steps that ingest handlers share: authorize, parse, and reach the quorum.
 
-use std::{convert::Infallible, str::FromStr, sync::Arc, time::Duration};
+use std::{convert::Infallible, str::FromStr, sync::Arc};
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use bytes::Bytes;
@@ -10,12 +10,7 @@ use livetier_sequencer::{Command, Outcome, Precondition, Rejection};
 use livetier_timeline::Epoch;
 use serde::{Deserialize, de::DeserializeOwned};
 
-use super::{
-    IngestState,
-    body::UploadBody,
-    error::IngestError,
-    revisions::{ConnectionHistory, Observation},
-};
+use super::{IngestState, body::UploadBody, error::IngestError};
 use crate::{
     Origin,
     log::{Operation, Proposal, ProposalId},
@@ -23,10 +18,6 @@ use crate::{
 
 pub(super) const REVISION_HEADER: HeaderName = HeaderName::from_static("livetier-revision");
 const EPOCH_HEADER: HeaderName = HeaderName::from_static("livetier-epoch");
-/// A request this young has not been abandoned: see [`Precondition::tolerates_one_change`].
-const MAX_FRESH_AGE: Duration = Duration::from_millis(100);
-/// A proxy that has held a connection delivers its end within this time of its request.
-const CLOSE_DETECTION_DELAY: Duration = Duration::from_millis(10);
 const MAX_JSON_BYTES: usize = 64 << 10;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -37,9 +28,6 @@ pub(super) struct IngestRequest {
     pub origin: Arc<Origin>,
     head: http::request::Parts,
     body: UploadBody,
-    sent_after: Observation,
-    is_connection_used: bool,
-    history: Arc<ConnectionHistory>,
 }
 
 impl FromRequest<IngestState> for IngestRequest {
@@ -49,14 +37,7 @@ impl FromRequest<IngestState> for IngestRequest {
         let (head, body) = request.into_parts();
         let length = head.headers.get(http::header::CONTENT_LENGTH);
         let declared_bytes = length.and_then(|value| value.to_str().ok()?.parse().ok());
-        let history = head.extensions.get::<Arc<ConnectionHistory>>();
-        let history = history.expect("each connection has a history").clone();
-        let (sent_after, is_connection_used) =
-            history.observe_request(&head.method, head.uri.path());
         Ok(Self {
-            sent_after,
-            is_connection_used,
-            history,
             origin: state.origin.clone(),
             head,
             body: UploadBody::new(body, declared_bytes.unwrap_or(0), state.budget.clone()),
@@ -150,10 +131,8 @@ impl IngestRequest {
 
     pub async fn read_json<T: DeserializeOwned>(&mut self) -> IngestResult<T> {
         let bytes = self.read_body(MAX_JSON_BYTES).await?;
-        let json = axum::Json::from_bytes(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes));
-        Ok(json
-            .map_err(|error| IngestError::from_invalid_input(error.body_text()))?
-            .0)
+        parse_json(bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes))
+            .map_err(|cause| IngestError::from_invalid_input(format!("invalid JSON body: {cause}")))
     }
 
     /// Returns the only incarnation of the stream that the request may read or change.
@@ -178,20 +157,13 @@ impl IngestRequest {
     }
 
     pub fn create_proposer(&self) -> IngestResult<Proposer> {
-        let revision = self.parse_header(REVISION_HEADER, "its value in an earlier reply, or 0")?;
         let precondition = Precondition {
-            revision: revision.unwrap_or(self.sent_after.revision),
+            revision: self.parse_header(REVISION_HEADER, "its value in an earlier reply, or 0")?,
             epoch: self.parse_epoch()?,
-            tolerates_one_change: false,
         };
         Ok(Proposer {
-            history: self.history.clone(),
-            method: self.head.method.clone(),
-            uri: self.head.uri.clone(),
             origin: self.origin.clone(),
             precondition,
-            sent_after: revision.is_none().then_some(self.sent_after),
-            may_be_held: revision.is_none() && !self.is_connection_used,
         })
     }
 
@@ -202,71 +174,54 @@ impl IngestRequest {
     /// Applies `commands` in order, up to the first rejection.
     pub async fn commit_request(mut self, commands: Vec<Command>) -> IngestResult<Outcome> {
         self.discard_body();
-        let proposer = self.create_proposer()?;
-        proposer.wait_for_close().await;
-        proposer.commit_request(commands).await
+        self.create_proposer()?.commit_request(commands).await
     }
+}
+
+/// The types ignore unknown fields, as the stored format must. In a request, a misspelt field would
+/// be committed for good, so it is an error.
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    let (mut parser, mut unknown_field) = (serde_json::Deserializer::from_slice(bytes), None);
+    let mut record_field =
+        |path: serde_ignored::Path| _ = unknown_field.get_or_insert(path.to_string());
+    let result = serde_path_to_error::deserialize(serde_ignored::Deserializer::new(
+        &mut parser,
+        &mut record_field,
+    ));
+    if let Some(path) = unknown_field {
+        anyhow::bail!("unknown field `{path}`");
+    }
+    let value = result?;
+    parser.end()?;
+    Ok(value)
 }
 
 /// Commits commands under the precondition of one request.
 pub(super) struct Proposer {
     pub origin: Arc<Origin>,
     pub precondition: Precondition,
-    /// `None` if the client has stated its revision.
-    sent_after: Option<Observation>,
-    /// Nothing shows that a proxy has not held the whole connection.
-    may_be_held: bool,
-    history: Arc<ConnectionHistory>,
-    method: http::Method,
-    uri: http::Uri,
 }
 
 impl Proposer {
-    /// Gives the server time to cancel this request, if its client has already closed the connection.
-    pub async fn wait_for_close(&self) {
-        if self.may_be_held {
-            tokio::time::sleep(CLOSE_DETECTION_DELAY).await;
-        }
-    }
-
     pub async fn commit_request(&self, commands: Vec<Command>) -> IngestResult<Outcome> {
         let id = self
             .origin
             .require_quorum(self.origin.log.create_proposal_id())
             .await?;
-        let outcome = self.commit_commands(id, commands).await??;
-        if outcome == Outcome::Applied {
-            let revision = Observation::from_origin(&self.origin).revision;
-            self.history
-                .record_write(&self.method, self.uri.path(), revision);
-        }
-        Ok(outcome)
+        Ok(self.commit_commands(id, commands).await??)
     }
 
     pub async fn commit_commands(
         &self,
-        mut id: ProposalId,
+        id: ProposalId,
         commands: Vec<Command>,
     ) -> IngestResult<Result<Outcome, Rejection>> {
-        let (log, mut precondition) = (&self.origin.log, self.precondition);
-        loop {
-            let operation = Operation::Request {
-                precondition,
-                is_revision_stated: self.sent_after.is_none(),
-                commands: commands.clone(),
-            };
-            let commit = log.commit_proposal(Proposal { id, operation });
-            let result = self.origin.require_quorum(commit).await?;
-            let is_fresh = |sent_after: Observation| sent_after.time.elapsed() < MAX_FRESH_AGE;
-            if result != Err(Rejection::StaleRequest)
-                || precondition.tolerates_one_change
-                || !self.sent_after.is_some_and(is_fresh)
-            {
-                return Ok(result);
-            }
-            precondition.tolerates_one_change = true;
-            id.nonce = log.generate_proposal_id().nonce;
-        }
+        let operation = Operation::Request {
+            precondition: self.precondition,
+            commands,
+        };
+        let commit = self.origin.log.commit_proposal(Proposal { id, operation });
+        self.origin.require_quorum(commit).await
     }
 }
 

@@ -41,7 +41,6 @@ pub(crate) enum Operation {
     /// Applies commands in order, up to the first rejection. The result is that of the last one.
     Request {
         precondition: Precondition,
-        is_revision_stated: bool,
         commands: Vec<Command>,
     },
 }
@@ -148,14 +147,10 @@ impl ReplicatedState {
             Operation::Command(command) => self.apply_command(command, records),
             Operation::Request {
                 precondition,
-                is_revision_stated,
                 commands,
-            } => self.sequencer.apply_request_in_period(
-                *precondition,
-                *is_revision_stated,
-                commands.clone(),
-                records,
-            ),
+            } => self
+                .sequencer
+                .apply_request(*precondition, commands, records),
             Operation::RenewTimeline(cluster) if self.cluster == Some(*cluster) => {
                 self.renew_timeline(proposal.id.nonce);
                 Ok(Outcome::Applied)

@@ -54,3 +54,66 @@ impl ReplicatedState {
         state
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use rmpv::Value;
+
+    use super::*;
+
+    /// The fields of version 2 that the live state does without.
+    const DROPPED_FIELDS: [&str; 3] = ["ineffective_at", "previously_requested_at", "settings"];
+
+    /// Asserts that `live` has each value of `old`. It may omit default values, and have more fields.
+    fn assert_includes(live: &Value, old: &Value, path: &str) {
+        match (live, old) {
+            (Value::Map(live), Value::Map(old)) => {
+                let is_kept = |key: &Value| !DROPPED_FIELDS.contains(&key.as_str().unwrap_or(""));
+                for (key, old) in old.iter().filter(|(key, _)| is_kept(key)) {
+                    let live = live.iter().find(|(other, _)| other == key);
+                    let live = live.map_or(&Value::Nil, |(_, value)| value);
+                    assert_includes(live, old, &format!("{path}.{key}"));
+                }
+            }
+            (Value::Array(live), Value::Array(old)) if live.len() == old.len() => {
+                (live.iter().zip(old)).for_each(|(live, old)| assert_includes(live, old, path))
+            }
+            (Value::Binary(live), Value::Array(old)) => {
+                assert_eq!(&Vec::from_iter(live.iter().copied().map(Value::from)), old)
+            }
+            (Value::Nil, Value::Boolean(false)) => {}
+            (Value::Nil, _) if old.as_u64() == Some(0) => {}
+            _ => assert_eq!(live, old, "{path}"),
+        }
+    }
+
+    /// A live field whose tag differs from its old one would silently get its default value.
+    #[test]
+    fn conversion_keeps_every_value_whichever_snapshot_the_replay_starts_from() {
+        let steps: Vec<(u64, Bytes, u8)> =
+            postcard::from_bytes(include_bytes!("../../../upgrade/src/tests/version_2.bin"))
+                .unwrap();
+        let mut states = [ReplicatedState::default(), ReplicatedState::default()];
+        for (index, (term, payload, _)) in (1..).zip(steps) {
+            let id = LogId { term, index };
+            for state in &mut states {
+                assert!(state.replay_old_entry(id, &payload).unwrap());
+            }
+            if index % 70 == 0 {
+                states[1] = ReplicatedState::from_snapshot(&states[1].to_snapshot()).unwrap();
+            }
+            if index % 100 == 0 {
+                let [live, restarted] = states.clone().map(|mut state| {
+                    assert!(!state.replay_old_entry(id, &[3]).unwrap());
+                    livetier_encoding::encode(&state)
+                });
+                assert!(live == restarted, "entry {index}");
+                let old = states[0].old.clone().unwrap().convert();
+                let [live, old] =
+                    [live, old].map(|encoded| livetier_encoding::decode(&encoded).unwrap());
+                assert_includes(&live, &old, "state");
+            }
+        }
+    }
+}

@@ -7,13 +7,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use axum::body::Body;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use http::{Method, Request, Response, StatusCode};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
 use livetier_node::{Config, NodeContext};
 use socket2::SockRef;
 use tokio::{
@@ -24,8 +25,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, VERSION_ERROR, VERSION_PATH,
-    limit_unsent_bytes,
+    CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, VERSION_PATH, limit_unsent_bytes,
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
@@ -166,9 +166,11 @@ async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) ->
         .handshake(TokioIo::new(stream))
         .await?;
     let connection = AbortOnDropHandle::new(tokio::spawn(connection));
-    let request = Request::get(format!("https://origin{VERSION_PATH}")).body(Body::empty())?;
+    let request = Request::get(format!("https://origin{VERSION_PATH}"))
+        .header(PROTOCOL_HEADER, SUPPORTED_VERSIONS.to_string())
+        .body(Body::empty())?;
     let response = sender.send_request(request).await?;
-    ensure!(response.status() == StatusCode::OK, VERSION_ERROR);
+    SUPPORTED_VERSIONS.select_version(response.headers().get(PROTOCOL_HEADER))?;
     _ = slot.send_replace(Ok(sender));
     let has_moved = |config: &Arc<Config>| {
         let current = config.find_node(name);

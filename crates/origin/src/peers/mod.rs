@@ -16,14 +16,12 @@ use tokio::net::TcpStream;
 
 use crate::{Origin, host::Host};
 
-/// The first request on each connection. Only an origin of the same protocol version knows it.
-const VERSION_PATH: &str = "/v3";
+/// The first request on each connection, which selects the protocol version.
+const VERSION_PATH: &str = "/version";
 const MESSAGES_PATH: &str = "/v3/messages";
 const SNAPSHOT_PATH: &str = "/v3/snapshot";
 const PARTS_PATH: &str = "/v3/parts";
 const CACHED_PARTS_PATH: &str = "/v3/cached-parts";
-const VERSION_ERROR: &str = "one origin has replication protocol version 3 and the other does not; \
-                             upgrade all origins to one release";
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_UNSENT_BYTES: u32 = 128 << 10;

@@ -6,15 +6,17 @@ use axum::{
     Router,
     body::Body,
     extract::{DefaultBodyLimit, Path, Query, State},
+    response::IntoResponse,
     routing::{get, post, put},
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
 use livetier_node::Role;
 use livetier_timeline::{Checksum, MAX_PART_BYTES};
 use serde::Deserialize;
@@ -26,7 +28,7 @@ use tokio_util::{
 
 use super::{
     CACHED_PARTS_PATH, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH,
-    SNAPSHOT_PATH, STREAM_WINDOW_BYTES, Urgency, VERSION_ERROR, VERSION_PATH, limit_unsent_bytes,
+    SNAPSHOT_PATH, STREAM_WINDOW_BYTES, Urgency, VERSION_PATH, limit_unsent_bytes,
 };
 use crate::{
     Origin,
@@ -53,13 +55,16 @@ struct ReadQuery {
 
 pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
     Router::new()
-        .route(VERSION_PATH, get(()))
+        .route(VERSION_PATH, get(select_version))
         .route(MESSAGES_PATH, post(receive_messages))
         .route(SNAPSHOT_PATH, get(get_snapshot))
         .route(&format!("{PARTS_PATH}/{{checksum}}"), get(get_part))
         .route(PARTS_PATH, put(put_parts))
         .route(CACHED_PARTS_PATH, put(put_cached_parts))
-        .fallback((StatusCode::UPGRADE_REQUIRED, VERSION_ERROR))
+        .fallback((
+            StatusCode::UPGRADE_REQUIRED,
+            "no supported protocol version has this path",
+        ))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(origin)
 }
@@ -107,6 +112,15 @@ async fn serve_connection(
         .max_frame_size(MAX_FRAME_BYTES)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
     Ok(connection.await?)
+}
+
+/// A refusal has the supported versions in place of the selected one.
+async fn select_version(headers: HeaderMap) -> impl IntoResponse {
+    let (status, versions) = match SUPPORTED_VERSIONS.select_version(headers.get(PROTOCOL_HEADER)) {
+        Ok(version) => (StatusCode::OK, version.to_string()),
+        Err(_) => (StatusCode::UPGRADE_REQUIRED, SUPPORTED_VERSIONS.to_string()),
+    };
+    (status, [(PROTOCOL_HEADER, versions)])
 }
 
 async fn receive_messages(State(origin): State<Arc<Origin>>, body: Body) {

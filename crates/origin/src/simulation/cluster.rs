@@ -97,7 +97,6 @@ impl Cluster {
         let log = &cluster.machines[0].origin.as_ref().unwrap().log;
         log.commit_operation(Operation::Request {
             precondition: Default::default(),
-            is_revision_stated: false,
             commands: list_setup_commands(),
         })
         .await?;

@@ -52,13 +52,13 @@ fn error_at_each_call_site_loses_no_part() {
         (Call::Write, "log/log.v3"),
         (Call::Rename, "log/new-snapshot.v3"),
         (Call::ReadDirectory, "parts"),
-        (Call::Read, "parts/N.v1.index"),
-        (Call::Open, "parts/N.v1.parts"),
-        (Call::Read, "parts/N.v1.parts"),
-        (Call::Write, "parts/N.v1.parts"),
-        (Call::Sync, "parts/N.v1.parts"),
-        (Call::Stat, "parts/N.v1.parts"),
-        (Call::Unlink, "parts/N.v1.parts"),
+        (Call::Read, "parts/N.v3.index"),
+        (Call::Open, "parts/N.v3.parts"),
+        (Call::Read, "parts/N.v3.parts"),
+        (Call::Write, "parts/N.v3.parts"),
+        (Call::Sync, "parts/N.v3.parts"),
+        (Call::Stat, "parts/N.v3.parts"),
+        (Call::Unlink, "parts/N.v3.parts"),
     ] {
         assert!(calls.contains(&expected), "no site has {expected:?}");
     }

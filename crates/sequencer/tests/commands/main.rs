@@ -3,6 +3,7 @@
 mod definitions;
 mod expiry;
 mod limits;
+mod preconditions;
 mod requests;
 mod times;
 

@@ -1,4 +1,4 @@
-//! Preconditions of requests, and epochs after a forced recovery.
+//! Epochs after a forced recovery, and the period of an added track.
 
 use livetier_sequencer::Precondition;
 
@@ -12,30 +12,12 @@ fn apply_request(
 ) -> Result<Outcome, Rejection> {
     sequencer.apply_request(
         Precondition {
-            revision,
+            revision: Some(revision),
             epoch,
-            tolerates_one_change: false,
         },
         &[command],
         &mut Vec::new(),
     )
-}
-
-#[test]
-fn request_without_an_effect_overrides_an_older_one_in_flight() {
-    let mut sequencer = Fixture::new().sequencer;
-    for (bytes, expected) in [
-        ("a", Ok(Outcome::Unchanged)),
-        ("delayed", Err(Rejection::StaleRequest)),
-    ] {
-        let command = Command::PutInit {
-            stream: STREAM.into(),
-            track: "v0".into(),
-            writer: "a".into(),
-            bytes: bytes.into(),
-        };
-        assert_eq!(apply_request(&mut sequencer, 0, None, command), expected);
-    }
 }
 
 #[test]
@@ -95,72 +77,6 @@ fn superseded_epoch_expires_without_its_successor() {
 }
 
 #[test]
-fn lagging_origin_may_miss_a_creation_but_not_the_repetition_before_it() {
-    let fixture = Fixture::new();
-    let creation = Command::CreateStream {
-        stream: STREAM.into(),
-        definition: (*fixture.stream().definition).clone(),
-        epoch: Epoch(7),
-    };
-    let deletion = [Command::DeleteStream {
-        stream: STREAM.into(),
-    }];
-    for (mut sequencer, is_repeated, expected) in [
-        (Sequencer::default(), false, Ok(Outcome::Applied)),
-        (Sequencer::default(), true, Err(Rejection::StaleRequest)),
-        (fixture.sequencer, true, Err(Rejection::StaleRequest)),
-    ] {
-        if is_repeated {
-            let _ = apply_request(&mut sequencer, 0, None, deletion[0].clone());
-        }
-        apply_request(&mut sequencer, 1, None, creation.clone()).unwrap();
-        let precondition = Precondition {
-            tolerates_one_change: true,
-            ..Precondition::default()
-        };
-        assert_eq!(
-            sequencer.apply_request(precondition, &deletion, &mut Vec::new()),
-            expected
-        );
-    }
-}
-
-#[test]
-fn request_of_the_previous_encoder_does_not_cross_a_discontinuity() {
-    let mut sequencer = Fixture::new().sequencer;
-    let create_discontinuity = |request_id| Command::Discontinuity {
-        stream: STREAM.into(),
-        request_id: Some(request_id),
-        writer: None,
-        explicit_gaps: false,
-    };
-    let part = Command::PutPart {
-        stream: STREAM.into(),
-        track: "v0".into(),
-        upload: create_upload(0, 0),
-    };
-    let end = Command::EndStream {
-        stream: STREAM.into(),
-    };
-    for (revision, command, expected) in [
-        (0, create_discontinuity(2), None),
-        (0, create_discontinuity(2), None),
-        (0, create_discontinuity(1), Some(Rejection::StaleRequest)),
-        (0, part.clone(), Some(Rejection::StaleRequest)),
-        (0, end, Some(Rejection::StaleRequest)),
-        (1, part, None),
-    ] {
-        let precondition = Precondition {
-            revision,
-            ..Precondition::default()
-        };
-        let result =
-            sequencer.apply_request_in_period(precondition, true, vec![command], &mut Vec::new());
-        assert_eq!(result.err(), expected);
-    }
-}
-
-#[test]
 fn history_of_an_added_track_starts_in_the_current_period() {
     let mut fixture = Fixture::new();
     fixture.publish_segments(&[0, 1], 0..2);
@@ -176,7 +92,7 @@ fn history_of_an_added_track_starts_in_the_current_period() {
     }];
     let mut sequencer = fixture.sequencer;
     sequencer
-        .apply_request_in_period(Precondition::default(), false, commands, &mut Vec::new())
+        .apply_request(Precondition::default(), &commands, &mut Vec::new())
         .unwrap();
     let stream = sequencer.timeline().find_stream(STREAM).unwrap();
     assert_eq!(stream.tracks[2].next_segment_msn(), Some(2));

@@ -32,7 +32,7 @@ unsafe extern "C" fn pread64(
 }
 
 fn get_data_path(directory: &Path, file_index: u32) -> PathBuf {
-    directory.join(format!("{file_index:012}.v1.parts"))
+    directory.join(format!("{file_index:012}.v3.parts"))
 }
 
 /// Makes `open` fail with ELOOP, also for root.

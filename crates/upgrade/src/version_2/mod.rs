@@ -89,6 +89,7 @@ impl OldState {
     /// Returns the state in the encoding of version 3, without a version byte.
     pub fn convert(mut self) -> Vec<u8> {
         self.convert_version_1();
+        self.sequencer.names.invalidate_revisions();
         livetier_encoding::encode(&self)
     }
 

@@ -179,6 +179,11 @@ impl Sequencer {
 }
 
 impl NameTable {
+    /// Version 3 does not read `settings`, so it takes every earlier revision for stale.
+    pub fn invalidate_revisions(&mut self) {
+        self.generation_start = self.revision;
+    }
+
     pub fn begin_generation(&mut self) {
         self.revision += 1 << 40;
         self.generation_start = self.revision;
