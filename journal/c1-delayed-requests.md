@@ -15,7 +15,7 @@ the stream.
 | Refuse a doubtful request with 409 | A client with an idle connection would fail for good |
 | Refuse it with 503 (chosen) | Clients already repeat after 503, and a copy has nobody to repeat it |
 
-**Fix.** The sequencer counts requests, and calls that the revision. Each request gets a revision that was reached
+**First fix, since deleted.** The sequencer counts requests, and calls that the revision. Each request gets a revision that was reached
 before it was sent: from a header, from the last reply on its HTTP/1.1 connection, or from the connection's opening. It
 is refused if its target has changed since. On HTTP/2 a reply proves nothing about the requests behind it, so only the
 connection's own effective writes count. A request that confirms the current value also overrides older ones in flight.
@@ -32,8 +32,6 @@ unless it has closed that connection. The origin cannot tell such a copy from a 
 **Cost.** One 503 on each idle connection of a client that reuses a name. Without the revision header, a connection's
 first command waits 10 ms for a close. Each ingest listener polls its accept queue every 5 ms. Log entries have [format
 version 2](format-versions.md).
-
-**Tests.** `crates/cli/tests/origin/identity.rs` and `crates/sequencer/tests/commands/requests.rs`.
 
 ## Why the remainder has no fix
 
@@ -73,3 +71,29 @@ without `Livetier-Revision` with the latest discontinuity, by their connection's
 The attempt was not kept. Its first half takes the deletion of a reused name away from every client without the headers. Its second half is
 only a trade: a client that repeats after 503 would be safe from a delay on an open connection, though not from one in a proxy.
 In exchange, each idle connection of a client without the headers gets a 503 after every discontinuity, with no fault at all.
+
+## The ending: the client must say
+
+The proof leaves one exact option, and the interface now takes it. A request with neither header gets 428 if its target has had a
+predecessor: an earlier stream of the name, an earlier writer or an earlier section. The state machine decides that from the log
+alone, so all origins agree and no clock is involved. The dating of connections, the polling of the accept queue every 5 ms, the
+wait of 10 ms for a close, the tolerance for young requests and the closing of HTTP/2 connections are deleted.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which parts need a header after a discontinuity? | Only the first of each track, which is all that a sequential encoder can have in flight; or all | All. An encoder that gives up on a part and sends the next has more in flight, and one rule is easier to follow. |
+| Does a request without an effect get 428? | Always; or never | Within one stream never, so a repeated part still gets 200 and a discontinuity stays idempotent. |
+| Does a discontinuity at the start of a stream count? | Always; or only if another writer has sent something | The latter. An encoder that names itself before its first section is the only writer. |
+| Does a deletion that got 404 use the name? | No, by the letter; or yes | Only for later ends and deletions. A script that deletes a name and then creates it would otherwise lose its stream to a copy of that deletion. |
+| How long does a tombstone last? | The latest 4,096; or for good | For good, because a delay has no bound. |
+| How is a repeated write recognized? | By a hash of the command; or by comparing it with the state | By the state. A hash of an encoding would change with each added field, and differ between releases. |
+
+**Remaining.** The interface accepts `Livetier-Epoch` alone, and an epoch does not tell two writers or sections of one stream apart.
+So a client that sends only that header can still have a copy cross a discontinuity or restore a section. Neither header is
+required of a description or a steering update on a first stream with one writer, so a copy of one without `Livetier-Revision` can undo a later one. The dating of
+connections caught some of these copies. Our own clients send the revision.
+
+**Cost.** A client that reuses a name, restarts or changes its section must send a header. `livetier stream end` and `delete` do it for the operator.
+
+**Tests.** `crates/sequencer/tests/commands/preconditions.rs` has each variant, on a state that has been through a snapshot.
+The two scripts that asserted the opposite of their twins, `--second-deletion` and `own-part`, now state a precondition, and so differ from them.

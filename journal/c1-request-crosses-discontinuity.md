@@ -10,7 +10,6 @@ took the lease back, although both had `Livetier-Revision`.
 **Fix.** A request that states a revision before the latest discontinuity is stale. The rule has its own kind of log
 entry, so stored entries replay unchanged.
 
-**Cost.** One repetition for a client that missed the discontinuity's reply. Requests without the header are not compared,
-because each idle connection of an encoder would get a 503 after that encoder's own discontinuity.
+Requests without the header [now get 428](c1-delayed-requests.md#the-ending-the-client-must-say).
 
-**Test.** `requests::request_of_the_previous_encoder_does_not_cross_a_discontinuity`.
+**Test.** `preconditions::request_of_the_previous_writer_does_not_cross_a_discontinuity`.

@@ -181,8 +181,15 @@ impl LinkTask {
                     self.channels.send_input(Input::Disconnected(self.id));
                     tokio::spawn(sleep(LINGER_DURATION).map(|()| drop(connections)));
                     let mut delay = REDIAL_DELAY;
-                    if matches!(error, WireError::Status { .. }) {
-                        let warning = format!("{} refuses this node with {error}.", self.name);
+                    let failure = match error {
+                        WireError::Status { .. } => Some("refuses this node with"),
+                        WireError::Encoding(_) | WireError::Version(_) => {
+                            Some("may be of a later release:")
+                        }
+                        _ => None,
+                    };
+                    if let Some(failure) = failure {
+                        let warning = format!("{} {failure} {error}.", self.name);
                         *self.channels.refusal.lock() = Some((warning, Instant::now().into()));
                         delay = REFUSAL_DELAY;
                     }

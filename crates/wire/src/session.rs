@@ -17,7 +17,7 @@ use crate::{
     framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
 };
 
-/// About 160 kB for the reference stream.
+/// About 290 kB for the reference stream.
 const HISTORY_PAGE_SEGMENTS: usize = 1024;
 /// Responses take turns by frame. With a short first one, a burst of rewinds starts within a few
 /// round trips even while TCP is in slow start.

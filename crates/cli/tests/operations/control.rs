@@ -130,7 +130,7 @@ async fn mistakes_are_usage_errors_that_name_the_cause() {
         ("steer --weights=a=0,b=0", "at least one weight above 0"),
         ("steer --weights=a=1,a=2", "names a provider twice"),
         ("steer --weights=a=-1", "must be an integer"),
-        ("steer --weights=a=1", "no origin confirmed the update"),
+        ("steer --weights=a=1", "no origin confirmed the request"),
         ("drain shield-1", "only an edge can be drained"),
         ("drain edge-9", "no node named \"edge-9\""),
         ("node --name=edge-9", "no node named \"edge-9\""),

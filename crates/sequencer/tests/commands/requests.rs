@@ -92,7 +92,14 @@ fn history_of_an_added_track_starts_in_the_current_period() {
     }];
     let mut sequencer = fixture.sequencer;
     sequencer
-        .apply_request(Precondition::default(), &commands, &mut Vec::new())
+        .apply_request(
+            Precondition {
+                revision: Some(0),
+                epoch: None,
+            },
+            &commands,
+            &mut Vec::new(),
+        )
         .unwrap();
     let stream = sequencer.timeline().find_stream(STREAM).unwrap();
     assert_eq!(stream.tracks[2].next_segment_msn(), Some(2));
