@@ -32,18 +32,8 @@ pub fn signal_two_origins(fixture: &Fixture, signal: Signal) {
 }
 
 async fn delete_stream(fixture: &Fixture) {
-    let url = format!(
-        "{}/v1/streams/{STREAM}",
-        fixture.node("origin-1").http_url().unwrap()
-    );
-    wait_until("the stream is deleted", async || {
-        let request = fixture
-            .client()
-            .delete(&url)
-            .bearer_auth(fixture.read_token(TokenScope::Admin));
-        request.send().await.unwrap().status() != 503
-    })
-    .await;
+    let output = fixture.run_command(&["stream", "delete", STREAM]).await;
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[tokio::test]
