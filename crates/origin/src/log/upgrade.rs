@@ -98,15 +98,28 @@ mod tests {
         let mut states = [ReplicatedState::default(), ReplicatedState::default()];
         for (index, (term, payload, _)) in (1..).zip(steps) {
             let id = LogId { term, index };
+            let create_entry = |payload| Entry {
+                term,
+                payload,
+                branch: None,
+            };
             for state in &mut states {
-                assert!(state.replay_old_entry(id, &payload).unwrap());
+                assert!(
+                    state
+                        .replay_old_entry(id, &create_entry(payload.clone()))
+                        .unwrap()
+                );
             }
             if index % 70 == 0 {
                 states[1] = ReplicatedState::from_snapshot(&states[1].to_snapshot()).unwrap();
             }
             if index % 100 == 0 {
                 let [live, restarted] = states.clone().map(|mut state| {
-                    assert!(!state.replay_old_entry(id, &[3]).unwrap());
+                    assert!(
+                        !state
+                            .replay_old_entry(id, &create_entry(vec![3].into()))
+                            .unwrap()
+                    );
                     livetier_encoding::encode(&state)
                 });
                 assert!(live == restarted, "entry {index}");
