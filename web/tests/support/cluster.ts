@@ -108,7 +108,7 @@ export class Cluster {
   }
 
   /** Sets a key of the `[edge]` table, and restarts the edges. */
-  async configureEdges(key: string, value: string | string[]) {
+  async configureEdges(key: string, value: number | string | string[]) {
     const path = join(this.directory, "livetier.toml");
     const text = (await readFile(path, "utf8")).replace(new RegExp(`^${key} = .*\n`, "m"), "");
     const [head, tail = ""] = text.split("\n[edge]\n");
@@ -158,8 +158,13 @@ export class Cluster {
 
   async endStream(stream: string) {
     const url = `${this.getNode("origin-1").http_url}/v1/streams/${stream}/end`;
-    const headers = { authorization: `Bearer ${this.file.ingest_token}` };
-    await expect.poll(async () => (await fetch(url, { method: "POST", headers })).ok).toBe(true);
+    const headers = new Headers({ authorization: `Bearer ${this.file.ingest_token}` });
+    const sendRequest = async () => {
+      const response = await fetch(url, { method: "POST", headers });
+      headers.set("livetier-revision", response.headers.get("livetier-revision") ?? "0");
+      return response.ok;
+    };
+    await expect.poll(sendRequest).toBe(true);
   }
 
   buildPlaybackUrl(stream: string, file: string) {
