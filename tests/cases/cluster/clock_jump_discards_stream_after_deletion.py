@@ -6,10 +6,12 @@ Trigger: a stream is deleted while the gateway is stopped. The gateway and the n
 outage of the origins, in which the gateway's clock jumps 20 s ahead and the gateway restarts.
 With `--origin` no clock jumps, but that of the
 origin that receives the DELETE is 20 s ahead. `--control` has correct clocks.
-Expected: each confirmed segment of the next encoder is published.
+Expected: each confirmed segment of the next encoder is published. If a wrong clock leaves open whether it began after the
+deletion, it gets 409 `stream_deleted` and its confirmed segments are recorded.
 """
 
 from operator_procedure_support import *
+from recordings import fetch_recordings, list_recorded_tags
 
 CLOCK_OFFSET_S = 0 if IS_CONTROL else 20
 
@@ -54,7 +56,14 @@ def find_violations(deployment: Deployment) -> list[str]:
     time.sleep(7)
     new_encoder.stop()
     time.sleep(3)
-    return check_encoders(deployment, [new_encoder])
+    if IS_CONTROL or not any("stream_deleted" in error for error in new_encoder.errors):
+        return check_encoders(deployment, [new_encoder])
+    port, token, violations = deployment.nodes["origin-1"].base_port + 1, deployment.read_token("admin"), []
+    for (track, segment), status in new_encoder.statuses.items():
+        tags = list_recorded_tags(fetch_recordings(port, token, track))
+        if status == 200 and any(("new", segment, index) not in tags for index in range(6)):
+            violations.append(f"{track}: segment {segment} got 200 and is not recorded")
+    return violations
 
 
 run_case(find_violations, has_gateway=True)

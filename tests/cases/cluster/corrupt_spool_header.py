@@ -1,16 +1,14 @@
 """One spool file with a corrupt header leaves an unmarked hole, loses intact segments, or stops the stream.
 
 Promise: EN-4 (a loss in one track gives a gap or a discontinuity), EN-8, EN-9, EN-12 (each failure is counted).
-Trigger: in an outage of the origins the gateway is restarted. One bit of the first byte of one video part's file is flipped.
-It is the last part of segment 4, or `part=N`. `field=segment part=0` flips a bit of that header field's value, which stays valid JSON.
-`fragments=1 tracks=video` sends one track with one fragment per segment.
+Trigger: in an outage of the origins the gateway is restarted. One bit of the first byte of the file with the last video
+fragment of segment 4 is flipped. `fragments=1 tracks=video` sends one track with one fragment per segment.
 Expected: at most segments 4 and 5 are lost, a discontinuity or gap marks the missing media, and a failure is counted.
 --control: the bit is flipped in the payload of the same file.
 """
 
 import asyncio
 import itertools
-import json
 
 from audit_support import LINK_SILENT
 from gateway_support import *
@@ -19,14 +17,11 @@ from spoolleads_support import *
 FRAGMENT_COUNT = get_option("fragments", 6)
 
 
-def corrupt_part_file(cluster) -> None:
-    for path in (cluster.get_data_directory("gateway-1") / "streams/final").glob("*.part"):
+def corrupt_spool_file(cluster) -> None:
+    for path in (cluster.get_data_directory("gateway-1") / "streams/final").glob("*.media"):
         content = bytearray(path.read_bytes())
-        info = json.loads(content.partition(b"\n")[0])["value"]["info"]
-        if (info["track"], info["segment"], info["part"]) == ("video", 4, get_option("part", FRAGMENT_COUNT - 1)):
-            field = get_option("field", "").encode()
-            offset = content.index(b'"%s":' % field) + len(field) + 3 if field else 0
-            content[-1 if IS_CONTROL else offset] ^= 1
+        if b"<a:video:4:%d>" % (FRAGMENT_COUNT - 1) in content:
+            content[-1 if IS_CONTROL else 0] ^= 1
             path.write_bytes(content)
             return
     raise RuntimeError("segment 4 is not in the spool")
@@ -42,7 +37,7 @@ async def run_scenario(cluster) -> None:
     cluster.set_links(cluster.origins, cluster.origins, LINK_SILENT)
     await encoder.send_segments(range(3, 8))
     cluster.kill_node("gateway-1")
-    corrupt_part_file(cluster)
+    corrupt_spool_file(cluster)
     await restart_gateway(cluster)
     cluster.set_links(cluster.origins, cluster.origins)
     await encoder.send_segments(range(8, 16))

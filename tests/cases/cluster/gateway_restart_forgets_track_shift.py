@@ -10,7 +10,8 @@ from gateway_support import *
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
-    encoder = ScriptedEncoder(cluster, offsets_s={"video": 600, "audio": 600})
+    # The tracks of a named run restart together.
+    encoder = ScriptedEncoder(cluster, offsets_s={"video": 600, "audio": 600}, run_path="final")
     await encoder.send_inits()
     await encoder.send_segments(range(4))
     if not IS_CONTROL:

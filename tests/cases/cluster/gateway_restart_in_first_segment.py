@@ -1,7 +1,7 @@
 """A gateway restart during a new stream's first segment defines the stream from that truncated segment (a variant of M1).
 
 Promise: EN-9; a gateway restart costs the interrupted segment and one discontinuity.
-Trigger: the gateway is killed and started once part_count=2 parts of the first segment are spooled.
+Trigger: the gateway is killed and started once part_count=2 parts of the first segment are stored.
 Expected: the stream has both tracks and 2 s segments that start with key frames.
 --control: the restart is 4 s later.
 """
@@ -16,8 +16,11 @@ from spoolleads_support import get_option, restart_gateway
 
 
 async def run_scenario(cluster: GatewayCluster) -> None:
-    encoder, directory = start_dash_encoder(cluster, 20), cluster.get_data_directory("gateway-1")
-    assert await wait_until(lambda: len(list(directory.rglob("*.part"))) >= get_option("part_count", 2), 15)
+    async def has_enough_parts() -> bool:
+        return (await cluster.get_gateway_counters()).get("acknowledged_parts_total", 0) >= get_option("part_count", 2)
+
+    encoder = start_dash_encoder(cluster, 20)
+    assert await wait_until(has_enough_parts, 15)
     await asyncio.sleep(4 * IS_CONTROL)
     await restart_gateway(cluster)
     await wait_for_exit(encoder)

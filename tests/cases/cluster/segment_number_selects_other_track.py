@@ -16,7 +16,7 @@ SEGMENTS = range(716, 728)
 
 async def run_scenario(cluster) -> None:
     first = ScriptedEncoder(cluster, "hd", tracks=("video",), width=1920)
-    second = ScriptedEncoder(cluster, "sd", tracks=(SECOND_TRACK,), width=1280)
+    second = ScriptedEncoder(cluster, "sd", tracks=(SECOND_TRACK,), width=1280, run_path=first.run_path)
     await first.send_inits()
     await second.send_inits()
     task = asyncio.create_task(first.send_segments(SEGMENTS))

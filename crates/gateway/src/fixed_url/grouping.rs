@@ -40,10 +40,15 @@ pub(super) fn decide_group(
                 .any(|(_, track)| track.sent_us + wait_us >= section.opened_us)
             && !state.is_run_replaced(run, section)
     }));
+    let has_waited = state.now_us - query.arrived_us >= wait_us;
+    // An encoder that sends one request at a time cannot continue the other tracks during the wait.
+    let is_lone = has_waited
+        && query.previous_run.is_none()
+        && !state.has_new_manifest_after(section.opened_us - JITTER_US);
+    let since_us = section.opened_us - if is_lone { JITTER_US } else { 0 };
     let mut running = candidates
         .iter()
-        .filter(|(_, run)| run.has_continued_after(name, section.opened_us));
-    let has_waited = state.now_us - query.arrived_us >= wait_us;
+        .filter(|(_, run)| run.has_continued_after(name, since_us));
     match (running.next(), running.next()) {
         (Some(&(index, run)), None) => {
             let shift_us = compute_shift(state, query, run, fragment);
