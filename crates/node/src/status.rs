@@ -30,6 +30,12 @@ pub struct NodeStatus {
     pub live_streams: Vec<LiveStreamStatus>,
     /// The viewers that an edge is serving now.
     pub viewers: Option<u64>,
+    /// The viewers at which an edge refuses new ones. It is absent while the edge is too idle to tell.
+    pub viewer_limit: Option<u64>,
+    /// The connections that an edge has admitted and then shed, since it started.
+    pub shed_viewers: Option<u64>,
+    /// The share of time in which an edge's busiest thread works or waits for the link.
+    pub utilization_percent: Option<u32>,
     /// Requests from viewers, downstream nodes or publishers.
     pub requests: u64,
     /// Requests and connections refused because of overload.
@@ -132,7 +138,4 @@ pub struct EncoderStatus {
     /// `last_error` only reports that the origins were unavailable. The gateway has spooled the media.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_outage: bool,
-    /// For how long the gateway held the newest published media. Only the stream's writer reports it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub publish_delay_ms: Option<u32>,
 }

@@ -1,5 +1,5 @@
 import { existsSync } from "node:fs";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, readlink, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -94,8 +94,21 @@ export class Cluster {
     await expect.poll(() => fetchStatus(`${node.admin_url}/readyz`)).toBe(200);
   }
 
+  /** Restarts all origins without the position files that a reboot erases. */
+  async cutPowerOfOrigins() {
+    const origins = this.file.nodes.filter((node) => node.role === "origin");
+    for (const { pid } of origins) {
+      for (const descriptor of await readdir(`/proc/${pid}/fd`)) {
+        const path = await readlink(`/proc/${pid}/fd/${descriptor}`).catch(() => "");
+        if (/^\/dev\/shm\/livetier-\d+\//.test(path)) await rm(path);
+      }
+    }
+    await Promise.all(origins.map(({ name }) => this.killNode(name)));
+    await Promise.all(origins.map(({ name }) => this.startNode(name)));
+  }
+
   /** Sets a key of the `[edge]` table, and restarts the edges. */
-  async configureEdges(key: string, value: string | string[]) {
+  async configureEdges(key: string, value: number | string | string[]) {
     const path = join(this.directory, "livetier.toml");
     const text = (await readFile(path, "utf8")).replace(new RegExp(`^${key} = .*\n`, "m"), "");
     const [head, tail = ""] = text.split("\n[edge]\n");
@@ -145,8 +158,13 @@ export class Cluster {
 
   async endStream(stream: string) {
     const url = `${this.getNode("origin-1").http_url}/v1/streams/${stream}/end`;
-    const headers = { authorization: `Bearer ${this.file.ingest_token}` };
-    await expect.poll(async () => (await fetch(url, { method: "POST", headers })).ok).toBe(true);
+    const headers = new Headers({ authorization: `Bearer ${this.file.ingest_token}` });
+    const sendRequest = async () => {
+      const response = await fetch(url, { method: "POST", headers });
+      headers.set("livetier-revision", response.headers.get("livetier-revision") ?? "0");
+      return response.ok;
+    };
+    await expect.poll(sendRequest).toBe(true);
   }
 
   buildPlaybackUrl(stream: string, file: string) {
