@@ -11,20 +11,29 @@ One stream of 7 tracks with 6 parts in each 2 s segment, and a window of 2 hours
 times, alternately, in a release build on one core of a 32 vCPU AMD EPYC VM that was busy with builds. The sizes are exact,
 and the times are the range of the runs.
 
-TABLE
+| Codec | Snapshot | Encoding it | Loading it | Record | Decoding it |
+|---|---|---|---|---|---|
+| postcard (version 2) | 4.67 MB | 7 to 10 ms | 6 to 10 ms | 45 B | 49 to 66 ns |
+| `rmp-serde`, full names | 17.36 MB | 66 to 88 ms | 72 to 86 ms | 180 B | 661 to 766 ns |
+| `rmp-serde`, short tags (version 3) | 7.06 MB | 16 to 25 ms | 18 to 27 ms | 73 B | 218 to 252 ns |
+| `ciborium`, short tags | 6.91 MB | 16 to 23 ms | 63 to 68 ms | 72 B | 1,008 to 1,041 ns |
+| `cbor4ii`, short tags | 6.91 MB | 9 to 11 ms | 21 to 35 ms | 72 B | 339 to 373 ns |
+
+Three earlier runs, on a core that other processes shared, took about four times as long: 22 to 39 ms to load postcard, and 70 to 93 ms
+for version 3. The program is `experiments/encodings`, with the types of commit 6d867a8. Only the timeline was measured, which is most of a snapshot.
 
 | Option | Verdict |
 |---|---|
-| MessagePack (`rmp-serde`) with one-letter tags on the types of parts and segments | Chosen. It is as small and as fast to load as the best CBOR crate, and far more widely used. |
+| MessagePack (`rmp-serde`) with one-letter tags on the types of parts and segments | Chosen. It is within 2% of the size of CBOR, and the fastest tagged codec to load. |
 | The same with full field names | A snapshot is 3.7 times that of postcard. |
 | CBOR (`ciborium`) | The slowest to load. |
 | CBOR (`cbor4ii`) | The fastest tagged encoder. Snapshots are encoded outside the driver's task, so that gains little. |
 | Protocol Buffers, on paper | Probably the smallest, but each type would exist twice, with a conversion between them. |
 
-**Cost.** A snapshot is 51% larger, and so are a cold node's tail and its history. A record has 28 bytes more: 0.6 kB/s for each
+**Cost.** A snapshot takes about three times as long to load. It is 51% larger, and so are a cold node's tail and its history. A record has 28 bytes more: 0.6 kB/s for each
 such stream and link, beside about 1.7 MB/s of media.
 
-**A trap.** `rmp-serde` writes the length of a byte string in 32 bits. The state of 600 such streams exceeds that, so a
+**A trap.** `rmp-serde` writes the length of a byte string in 32 bits. The state of about 600 such streams exceeds that, so a
 snapshot's state has a frame of its own, with a 64-bit length.
 
 **Unknown input.** An unknown field is ignored. An unknown variant is an error, not skipped: an origin that skipped a command,
@@ -50,7 +59,7 @@ Conversion at load alone is impossible. An origin cannot know at load whether th
 old state until the first entry of version 3, and all three convert there. `origin/src/log/upgrade.rs` is the only live code that knows.
 
 **Tests.** A program linked against 0.2.0 recorded a hash of the whole snapshot after each of 8,000 random entries, and the
-frozen rules give the same bytes after each. FUZZ Encoding by name has one silent failure: a live field with a
+frozen rules give the same bytes after each. So did 200 further seeds, run once. Encoding by name has one silent failure: a live field with a
 default and another tag. So a second test checks, at every hundredth entry, that the live state has each converted value.
 `stored_formats.rs` opens directories that each release wrote. In those of 0.2.0 one origin stopped early, and the leader
 has an uncommitted tail.

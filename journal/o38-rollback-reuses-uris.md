@@ -24,4 +24,6 @@ is that 0.2.0 never issues those URIs, which means new epochs at every upgrade; 
 
 **Cost.** Going back also gives up the streams that had ended before the upgrade. One more file.
 
-**Tests.** `origins_replay_the_same_timeline_and_hold_every_part`; `rollback_reuses_uris.py`, also with `--restore-logs`. It needs a binary of 0.1.0.
+In [format version 3](format-version-3.md#keeping-older-releases-off-converted-data), the names of the part files replace that file.
+
+**Tests.** `origins_replay_the_timeline_of_0_1_0`; `rollback_reuses_uris.py`, also with `--restore-logs`. It needs a binary of 0.1.0.

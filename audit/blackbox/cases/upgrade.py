@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import signal
 
 from ..cluster import Node
@@ -44,7 +45,9 @@ async def check_stored_state(case: Case) -> None:
 
     for (stream, track), expected in zip(tracks, playlists, strict=True):
         playlist = await stream.get_playlist(track, entry="dvr")
-        case.expect_equal((playlist.ended, playlist.hint_path), (expected.ended, expected.hint_path))
+        # The names of parts after an upgrade begin with an incarnation.
+        hint_path = playlist.hint_path and re.sub(r"/[0-9a-f]{16}-", "/", playlist.hint_path)
+        case.expect_equal((playlist.ended, hint_path), (expected.ended, expected.hint_path))
         for segment, expected_segment in zip(playlist.segments, expected.segments, strict=True):
             case.expect_equal(segment, expected_segment)
     case.expect_status(await deleted.send_ingest("GET"), 404)
