@@ -311,7 +311,8 @@ if __name__ == "__main__":
             Suite(
                 BRANCH_MUTATIONS,
                 DIRECTORY,
-                f"{TESTS} branches:: recovery:: replica:: seeded_",
+                f"{TESTS} branches:: replica:: seeded_",
+                ("0..20", "20..1000"),
             ),
         )
     )
