@@ -127,6 +127,12 @@ FAILOVER_MUTATIONS = [
 
 RECOVERY_MUTATIONS = [
     Mutation(
+        "serve an unproven disk without a peer",
+        "replica/recovery.rs",
+        "self.is_disk_proven() || is_confirmed",
+        "true || is_confirmed",
+    ),
+    Mutation(
         "recover within the old generation",
         "generation.rs",
         "highest_term.max(u64::from(generation) << GENERATION_SHIFT)",

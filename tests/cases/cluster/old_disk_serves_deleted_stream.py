@@ -3,7 +3,7 @@
 Promise: "A node that comes back with an old or empty disk catches up before it votes or answers"; P2d.
 Trigger: after a backup of origin-1, the ended stream `final` is deleted and created again, and `next` is created.
 origin-1 is restored and cannot reach its peers. A restarted shield reaches only origin-1. The edge restarts.
-`--control` restarts origin-1 with its current disk.
+`--control` restarts origin-1 with its current disk, and `--reboot` removes its position file.
 Expected: no 200 for the deleted stream, and no 404 for an acknowledged part.
 """
 
@@ -22,7 +22,10 @@ async def run_scenario(cluster) -> None:
     for stream in streams:
         require_success(await stream.post_batch(12, 1000), "the batch")
     await asyncio.sleep(1)
+    position_files = list_position_files(cluster, "origin-1") if "--reboot" in sys.argv else []
     cluster.kill_node("origin-1")
+    for path in position_files:
+        os.remove(path)
     if not IS_CONTROL:
         cluster.wipe_disk("origin-1")
         shutil.copytree(cluster.directory / "backup", cluster.get_data_directory("origin-1"))

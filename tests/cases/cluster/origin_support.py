@@ -147,3 +147,8 @@ def enter_network_namespace() -> None:
     except (OSError, subprocess.CalledProcessError) as error:
         print(f"cannot create the network namespace: {error}")
         sys.exit(2)
+
+
+def list_position_files(cluster, origin: str) -> list[str]:
+    links = map(os.path.realpath, Path(f"/proc/{cluster.processes[origin].pid}/fd").iterdir())
+    return [link for link in links if link.startswith("/dev/shm/livetier-")]

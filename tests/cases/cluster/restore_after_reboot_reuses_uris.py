@@ -15,11 +15,6 @@ from origin_support import *
 PART_COUNT = next((int(argument) for argument in sys.argv[1:] if argument.isdigit()), 18)
 
 
-def list_position_files(cluster, origin: str) -> list[str]:
-    links = map(os.path.realpath, Path(f"/proc/{cluster.processes[origin].pid}/fd").iterdir())
-    return [link for link in links if link.startswith("/dev/shm/livetier-")]
-
-
 async def run_scenario(cluster) -> None:
     stream = await Stream(cluster, "final").create()
     require_success(await stream.post_batch(12, 1000), "the first batch")

@@ -349,6 +349,50 @@ async fn fetch_from_edge(origins: &Origins, path: &str) -> (StatusCode, Vec<u8>)
     (response.status(), response.bytes().await.unwrap().into())
 }
 
+#[tokio::test]
+async fn cold_edge_serves_committed_media_while_a_rebooted_origin_waits() {
+    let [rebooted, running, lost] = NAMES;
+    let origins = Origins::create_with_topology(Topology::new(1, 1), |_| {})
+        .start_nodes()
+        .await;
+    sync_all_logs(&origins).await;
+    origins.kill_node(lost).await.unwrap();
+    origins.publish_parts(&[rebooted, running], 0..6).await;
+    origins.get_stream(running).await;
+    stop_machine(&origins, rebooted).await;
+    // A power cut can lose the latest writes of this file.
+    fs::remove_file(origins.node(rebooted).data_dir.join("log/commit.v3")).unwrap();
+    start_waiting_origin(&origins, rebooted).await;
+    for name in ["shield-1", "edge-1"] {
+        origins.start_node(name).unwrap();
+        wait_until("the node runs", async || {
+            origins.fetch_status(name).await.is_some()
+        })
+        .await;
+    }
+
+    let directory = format!("{}/v0", origins.epoch);
+    for index in 0..6 {
+        let (status, body) = fetch_from_edge(&origins, &format!("{directory}/p{index}.m4s")).await;
+        assert!(body == create_part_bytes(index), "part {index}: {status}");
+    }
+    let edge_url = origins.node("edge-1").http_url().unwrap();
+    for path in [
+        "test/master.m3u8".into(),
+        format!("test/{directory}/live.m3u8"),
+        format!("test/{directory}/p100.m4s"),
+        "unknown/master.m3u8".into(),
+    ] {
+        let response = origins.client().get(format!("{edge_url}/live/{path}"));
+        assert_eq!(response.send().await.unwrap().status(), 503, "{path}");
+    }
+    let connection = origins.connect_as_shield(rebooted).await;
+    wait_until("the rebooted origin serves the last part", async || {
+        origins.fetch_part(&connection, 5).await == Ok(create_part_bytes(5))
+    })
+    .await;
+}
+
 /// Part 2 is the first of its segment. The parts after it are served, and then lost.
 async fn assert_no_uri_is_reused(rollback: Rollback) {
     let mut origins = Origins::create_with_topology(Topology::new(1, 1), |_| {})

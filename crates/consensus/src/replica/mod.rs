@@ -111,8 +111,9 @@ pub struct ReplicaStatus {
     /// All three disks are old, as after a restore from backups. No newer one is left to wait for,
     /// so the driver calls [`Replica::force_recovery`].
     pub are_all_disks_old: bool,
-    /// The disk lacked a confirmed entry at the start, and the replica has not caught up since.
-    pub is_disk_old: bool,
+    /// The replica has not caught up since its start, and its disk may be a backup: it lacks a
+    /// confirmed entry, or neither a position nor a peer shows that it has the committed ones.
+    pub may_be_outdated: bool,
     pub election_timeout: Duration,
     /// How long a proposal can take to commit when no message is lost.
     pub proposal_timeout: Duration,
@@ -300,6 +301,7 @@ impl Replica {
                 log,
             } if process_id == self.process_id => {
                 self.merge_lineages(from, lineages, is_complete);
+                self.adopt_peer_commit(from);
                 self.handle_report(from, log);
             }
             _ if !is_latest => {}
@@ -441,7 +443,7 @@ impl Replica {
             snapshot_source: self.kept_peer.or(snapshot_source),
             is_fenced: self.is_fenced || self.kept_peer.is_some(),
             is_discarding_history: self.kept_peer.is_some(),
-            is_disk_old: self.summarize_log().lost.is_some(),
+            may_be_outdated: self.may_be_outdated(),
             are_all_disks_old: self.are_all_disks_old(),
             election_timeout: self.get_election_timeout(),
             proposal_timeout: 2 * (HEARTBEAT_INTERVAL + self.get_round_trip() + sync_time),

@@ -15,6 +15,7 @@ use super::{Phase, Replica, lineage::DiskProof};
 use crate::{
     LogId, RecoveryCause, ReplicaId,
     generation::{begin_generation, get_generation},
+    history::History,
     message::{LogSummary, Message, ProofState},
 };
 
@@ -89,6 +90,34 @@ impl Replica {
             false if self.is_majority_lost() => Phase::MajorityLost,
             false => Phase::AwaitingPeers,
         })
+    }
+
+    pub(super) fn may_be_outdated(&self) -> bool {
+        let Some(recovery) = &self.recovery else {
+            return false;
+        };
+        let newest_commit = self
+            .iter_reported_histories()
+            .map(|peer| peer.committed)
+            .max();
+        // An empty peer shows nothing.
+        let is_confirmed = newest_commit
+            .is_some_and(|commit| commit.index > 0 && commit <= self.get_committed_id());
+        recovery.proof.lost_entry.is_some() || !(self.is_disk_proven() || is_confirmed)
+    }
+
+    /// Commits the entries that `peer` knows to be committed. The stored commit lags after a power cut.
+    pub(super) fn adopt_peer_commit(&mut self, peer: ReplicaId) {
+        let Some(history) = &self.identities[peer.index()].history else {
+            return;
+        };
+        let committed = history.committed;
+        let mut branches = history.branches.iter();
+        if branches.rfind(|branch| branch.first_index() <= committed.index)
+            == self.log.find_branch(committed.index)
+        {
+            self.restore_commit(committed);
+        }
     }
 
     pub(super) fn are_all_disks_old(&self) -> bool {
@@ -208,8 +237,7 @@ impl Replica {
     /// are replaced and one of them is a copy.
     fn has_evidence_of_loss(&self) -> bool {
         // The reports of a validated replica are older than the peers' latest messages.
-        let histories = self.identities.iter().flat_map(|peer| &peer.history);
-        let newest = (histories.filter(|peer| self.has_report(peer.replica)))
+        let newest = (self.iter_reported_histories())
             .fold(self.get_newest_entry(), |newest, peer| {
                 newest.max(peer.last)
             });
@@ -241,6 +269,12 @@ impl Replica {
     /// Iterates over the peers' reports and this replica's own log.
     fn iter_logs(&self) -> impl Iterator<Item = LogSummary> {
         self.iter_reports().chain([self.summarize_log()])
+    }
+
+    /// Iterates over the latest histories of the peers that have reported.
+    fn iter_reported_histories(&self) -> impl Iterator<Item = &History> {
+        let histories = self.identities.iter().flat_map(|peer| &peer.history);
+        histories.filter(|peer| self.has_report(peer.replica))
     }
 
     fn iter_reports(&self) -> impl Iterator<Item = LogSummary> {

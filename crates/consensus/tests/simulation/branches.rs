@@ -132,12 +132,14 @@ fn two_backups_of_an_abandoned_branch_do_not_overwrite_the_current_replica() {
 
 #[test]
 fn reboot_of_two_or_three_replicas_begins_one_branch_without_a_loss() {
-    for reboot_count in 0..=3 {
+    for (reboot_count, restarts_others) in (0..=3).flat_map(|count| [(count, false), (count, true)])
+    {
         let mut cluster = Cluster::start_healthy();
         for (index, machine) in cluster.machines.iter_mut().enumerate() {
             match index < reboot_count {
                 true => machine.cut_power(&mut cluster.random),
-                false => machine.kill_process(&mut cluster.random),
+                false if restarts_others => machine.kill_process(&mut cluster.random),
+                false => {}
             }
         }
         cluster.start_processes();

@@ -91,6 +91,31 @@ fn waiting_replica_applies_what_it_had_committed() {
     );
 }
 
+#[test]
+fn rebooted_replica_is_outdated_until_it_has_the_commits_of_a_peer() {
+    for is_disk_old in [false, true] {
+        let mut cluster = Cluster::start_healthy();
+        let backup = cluster.machines[0].files.clone();
+        cluster.machines[2].cut_power(&mut cluster.random);
+        cluster.measure_requests(&ReplicaId::Third.peers()).unwrap();
+        cluster.run_for(100).unwrap();
+        cluster.network.cut_replica(ReplicaId::First, true, true);
+        cluster.machines[0].cut_power(&mut cluster.random);
+        match is_disk_old {
+            true => cluster.machines[0].files = backup,
+            false => cluster.machines[0].files.commit = backup.commit,
+        }
+        restart_replica(&mut cluster, 0, false);
+        assert_phase_persists(&mut cluster, 0, Phase::AwaitingPeers);
+        assert!(cluster.get_status(0).may_be_outdated);
+        cluster.network.is_cut = Default::default();
+        assert_phase_persists(&mut cluster, 0, Phase::AwaitingPeers);
+        let [rebooted, running] = [0, 1].map(|index| cluster.get_status(index));
+        assert_eq!(rebooted.may_be_outdated, is_disk_old);
+        assert_eq!(rebooted.applied == running.applied, !is_disk_old);
+    }
+}
+
 /// Commits between 1 and about 200 entries, so that the logs are compacted in some runs.
 fn commit_entries(cluster: &mut Cluster, ids: &[ReplicaId]) -> Result<(), Violation> {
     let max_count = [1, 4, 100][cluster.random.random_range(0..3)];

@@ -316,8 +316,8 @@ impl Driver {
         }
         let log = &origin.log;
         let has_waited = log.is_readable() || self.now - self.leader_seen_at > LEADER_TIMEOUT;
-        let is_readable =
-            log.is_synchronized() || (has_waited && !status.has_diverged() && !status.is_disk_old);
+        let is_readable = log.is_synchronized()
+            || (has_waited && !status.has_diverged() && !status.may_be_outdated);
         if log.is_readable.swap(is_readable, Ordering::AcqRel) != is_readable {
             log.backlog.reset_to(log.get_sequence());
         }
