@@ -64,8 +64,8 @@ impl Response {
             if caching != Caching::Never {
                 headers.push((header::VARY, HeaderValue::from_static("accept-encoding")));
             }
-            if encoding == Encoding::Gzip {
-                headers.push((header::CONTENT_ENCODING, HeaderValue::from_static("gzip")));
+            if let Some(name) = encoding.get_name() {
+                headers.push((header::CONTENT_ENCODING, HeaderValue::from_static(name)));
             }
             ResponseHead::new(StatusCode::OK, headers, None)
         });

@@ -174,6 +174,7 @@ mod tests {
                 authority: "",
                 range: None,
                 accepts_gzip: false,
+                accepts_brotli: false,
                 is_gstreamer: false,
                 cmcd_headers: "",
             };

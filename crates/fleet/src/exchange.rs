@@ -302,7 +302,8 @@ impl ExchangeHandler for Exchanges {
         RequestHead {
             target: &self.target,
             range: exchange.request.resource.range,
-            accepts_gzip: !exchange.request.is_media() && exchange.request.viewer.plan.config.gzip,
+            accepts_compression: !exchange.request.is_media()
+                && exchange.request.viewer.plan.config.gzip,
         }
     }
 

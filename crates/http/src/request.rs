@@ -38,6 +38,8 @@ pub struct Request<'a> {
     pub range: Option<&'a str>,
     /// Whether `Accept-Encoding` allows gzip.
     pub accepts_gzip: bool,
+    /// `Accept-Encoding` allows Brotli.
+    pub accepts_brotli: bool,
     /// Whether `User-Agent` names GStreamer.
     pub is_gstreamer: bool,
     /// The values of the `CMCD-*` headers (CTA-5004), joined by commas. Empty if there are none, or
@@ -67,6 +69,7 @@ pub struct RawRequest<'a> {
     pub range: Option<&'a [u8]>,
     pub cmcd_headers: &'a [u8],
     pub accepts_gzip: bool,
+    pub accepts_brotli: bool,
     pub is_gstreamer: bool,
 }
 
@@ -87,6 +90,7 @@ struct QueuedRequest {
     range: Option<Range<usize>>,
     cmcd_headers: Range<usize>,
     accepts_gzip: bool,
+    accepts_brotli: bool,
     is_gstreamer: bool,
 }
 
@@ -101,6 +105,7 @@ impl RequestQueue {
             range,
             cmcd_headers,
             accepts_gzip,
+            accepts_brotli,
             is_gstreamer,
         } = *request;
         if !(target.starts_with(b"/") || (target == b"*" && method == Method::Options)) {
@@ -119,6 +124,7 @@ impl RequestQueue {
                 .push_text(cmcd_headers, is_printable)
                 .unwrap_or_default(),
             accepts_gzip,
+            accepts_brotli,
             is_gstreamer,
         };
         self.requests.push(request);
@@ -141,6 +147,7 @@ impl RequestQueue {
                 authority: &self.text[request.authority.clone()],
                 range: request.range.clone().map(|range| &self.text[range]),
                 accepts_gzip: request.accepts_gzip,
+                accepts_brotli: request.accepts_brotli,
                 is_gstreamer: request.is_gstreamer,
                 cmcd_headers: &self.text[request.cmcd_headers.clone()],
             }
@@ -190,14 +197,14 @@ pub fn is_gstreamer(value: &[u8]) -> bool {
     value.starts_with(b"GStreamer")
 }
 
-/// Whether an `Accept-Encoding` value lists gzip with a weight above zero.
-pub fn accepts_gzip(value: &[u8]) -> bool {
+/// Whether an `Accept-Encoding` value lists the coding `name` with a weight above zero.
+pub fn accepts_coding(value: &[u8], name: &[u8]) -> bool {
     value.split(|&byte| byte == b',').any(|element| {
         let mut fields = element.split(|&byte| byte == b';').map(<[u8]>::trim_ascii);
-        let is_gzip = fields
+        let is_named = fields
             .next()
-            .is_some_and(|coding| coding.eq_ignore_ascii_case(b"gzip"));
-        is_gzip && !fields.any(is_zero_weight)
+            .is_some_and(|coding| coding.eq_ignore_ascii_case(name));
+        is_named && !fields.any(is_zero_weight)
     })
 }
 

@@ -11,24 +11,26 @@ use std::time::{Duration, Instant};
 use livetier_manifest::{Document, Encoding, Span};
 use livetier_timeline::TrackId;
 
-const UPDATE_COUNT: u32 = 1000;
+const UPDATE_COUNT: u32 = 300;
 
 fn main() {
-    println!("window_s delta  update_us gzip_bytes | compressed whole: gzip_us gzip_bytes");
+    println!("window_s delta coding  update_us      bytes | compressed whole: time_us      bytes");
     for window_s in [60, 7200, 86_400] {
         for is_delta in [true, false] {
-            measure_updates(window_s, is_delta);
+            for encoding in [Encoding::Gzip, Encoding::Brotli] {
+                measure_updates(window_s, is_delta, encoding);
+            }
         }
     }
 }
 
-fn measure_updates(window_s: u32, is_delta: bool) {
+fn measure_updates(window_s: u32, is_delta: bool, encoding: Encoding) {
     let mut fixture = fixture::Fixture::new(&["v0"], window_s);
     fixture.publish_parts("v0", window_s as usize);
     let (mut durations, mut lengths) = ([Duration::ZERO; 2], [0; 2]);
     let compress = |document: &Document| {
         document
-            .to_chunks(Encoding::Gzip)
+            .to_chunks(encoding)
             .iter()
             .map(|chunk| chunk.len())
             .sum::<usize>()
@@ -49,7 +51,9 @@ fn measure_updates(window_s: u32, is_delta: bool) {
     }
     let [update_us, whole_us] = durations.map(|duration| (duration / UPDATE_COUNT).as_micros());
     println!(
-        "{window_s:8} {is_delta:5} {update_us:10} {:10} | {whole_us:25} {:10}",
-        lengths[0], lengths[1]
+        "{window_s:8} {is_delta:5} {:6} {update_us:10} {:10} | {whole_us:25} {:10}",
+        encoding.get_name().unwrap_or_default(),
+        lengths[0],
+        lengths[1]
     );
 }

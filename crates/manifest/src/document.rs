@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use brotli::enc::BrotliEncoderParams;
 use bytes::Bytes;
 use flate2::{Compress, Compression, FlushCompress};
 
@@ -12,12 +13,18 @@ use flate2::{Compress, Compression, FlushCompress};
 const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 /// RFC 1951: an empty final block with fixed codes.
 const FINAL_BLOCK: [u8; 2] = [0x03, 0x00];
+/// RFC 7932: a window of 2^16 bytes, and an empty metadata block that ends on a byte boundary.
+const BROTLI_HEADER: &[u8] = &[0x0c];
+const BROTLI_WINDOW_BITS: i32 = 16;
+/// RFC 7932: an empty last meta-block.
+const BROTLI_TRAILER: &[u8] = &[0x03];
 
 /// An HTTP content coding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Encoding {
     Identity,
     Gzip,
+    Brotli,
 }
 
 /// A rendered document. Its gzip form is one member, built on first use.
@@ -32,12 +39,24 @@ pub struct Document {
 pub(crate) struct Fragment {
     text: Bytes,
     compressed: OnceLock<CompressedText>,
+    meta_blocks: OnceLock<Bytes>,
 }
 
 #[derive(Debug)]
 struct CompressedText {
     blocks: Bytes,
     checksum: crc32fast::Hasher,
+}
+
+impl Encoding {
+    /// Returns the value of `Content-Encoding`.
+    pub fn get_name(self) -> Option<&'static str> {
+        match self {
+            Self::Identity => None,
+            Self::Gzip => Some("gzip"),
+            Self::Brotli => Some("br"),
+        }
+    }
 }
 
 impl Document {
@@ -50,6 +69,19 @@ impl Document {
                 .map(|fragment| fragment.text.clone())
                 .collect(),
             Encoding::Gzip => self.gzip_chunks.get_or_init(|| self.encode_gzip()).clone(),
+            Encoding::Brotli => {
+                let chunks = self.fragments.iter().map(|fragment| {
+                    (fragment
+                        .meta_blocks
+                        .get_or_init(|| compress_brotli(&fragment.text)))
+                    .clone()
+                });
+                let header = std::iter::once(BROTLI_HEADER.into());
+                header
+                    .chain(chunks)
+                    .chain([BROTLI_TRAILER.into()])
+                    .collect()
+            }
         }
     }
 
@@ -91,6 +123,7 @@ impl Fragment {
         Arc::new(Self {
             text: text.into(),
             compressed: OnceLock::new(),
+            meta_blocks: OnceLock::new(),
         })
     }
 
@@ -108,23 +141,7 @@ impl Fragment {
         Arc::new(Self {
             text: text.into(),
             compressed,
-        })
-    }
-
-    /// Concatenates `fragments`, and reuses their compressed forms.
-    pub fn join(fragments: &[Arc<Self>]) -> Arc<Self> {
-        let texts: Vec<&[u8]> = fragments
-            .iter()
-            .map(|fragment| &fragment.text[..])
-            .collect();
-        let (blocks, checksum) = collect_blocks(fragments);
-        let compressed = CompressedText {
-            blocks: blocks.concat().into(),
-            checksum,
-        };
-        Arc::new(Self {
-            text: texts.concat().into(),
-            compressed: compressed.into(),
+            meta_blocks: OnceLock::new(),
         })
     }
 }
@@ -167,4 +184,20 @@ fn compress_text(text: &[u8]) -> CompressedText {
     });
     blocks.shrink_to_fit();
     CompressedText::new(blocks, text)
+}
+
+/// Returns Brotli meta-blocks that refer to nothing outside `text` and end on a byte boundary.
+fn compress_brotli(mut text: &[u8]) -> Bytes {
+    let parameters = BrotliEncoderParams {
+        quality: 5,
+        lgwin: BROTLI_WINDOW_BITS,
+        catable: true,
+        bare_stream: true,
+        ..Default::default()
+    };
+    let mut meta_blocks = Vec::new();
+    brotli::BrotliCompress(&mut text, &mut meta_blocks, &parameters)
+        .expect("neither a slice nor a vector fails");
+    meta_blocks.shrink_to_fit();
+    meta_blocks.into()
 }

@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use livetier_timeline::{Position, TrackId};
 
-use crate::StreamListing;
+use crate::{
+    StreamListing,
+    listing::{BLOCK_LENGTH, GROUP_LENGTH},
+};
 
 /// The skip boundary in target durations: the minimum of section 4.4.3.8.
 pub const SKIP_BOUNDARY: u64 = 6;
@@ -109,6 +112,13 @@ impl StreamListing {
             first_written_msn: skip_end_msn.min(boundaries.unskippable_msn).max(first_msn),
             first_msn_with_parts,
         })
+    }
+
+    /// Whether most of the playlist is text that is compressed only once.
+    #[inline]
+    pub fn is_long_playlist(&self, extent: Extent) -> bool {
+        let written_count = self.get_boundaries(extent.track).window.end - extent.first_written_msn;
+        written_count >= (GROUP_LENGTH * BLOCK_LENGTH) as u64
     }
 
     pub(crate) fn compute_boundaries(&self, track: TrackId) -> Boundaries {

@@ -16,6 +16,8 @@ use crate::{Document, Extent, dash::RenderedPeriods, document::Fragment, extent:
 
 /// The number of old segments that are rendered and compressed together.
 pub(crate) const BLOCK_LENGTH: usize = 64;
+/// The number of blocks that are compressed together once a playlist has all of them.
+pub(crate) const GROUP_LENGTH: usize = 8;
 /// Bounds the memory of one listing's playlists, because a request can name any start.
 pub const MAX_CACHED_PLAYLISTS: usize = 2048;
 
@@ -47,7 +49,8 @@ pub struct TrackListing {
     pub(crate) is_missing_history: bool,
     /// The end of the history that was missing when this listing was built.
     missing_end_msn: Option<u64>,
-    pub(crate) history: Arc<History>,
+    /// Old segments. The rewind window starts within the first block.
+    pub(crate) history: Arc<[Arc<Block>]>,
     /// The segments after `history`; they cover at least the live window.
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].
@@ -55,19 +58,13 @@ pub struct TrackListing {
     pub incarnations: Incarnations,
 }
 
-/// Old segments. The rewind window starts within the first block.
-#[derive(Debug, Default)]
-pub(crate) struct History {
-    pub blocks: Vec<Arc<Block>>,
-    /// The text of all blocks but the first.
-    pub fragment: OnceLock<Arc<Fragment>>,
-}
-
 /// Exactly [`BLOCK_LENGTH`] closed segments.
 #[derive(Debug)]
 pub(crate) struct Block {
     entries: Vec<Entry>,
     pub fragment: OnceLock<Arc<Fragment>>,
+    /// The text of the group that this block begins, if any.
+    pub group_fragment: OnceLock<Arc<Fragment>>,
 }
 
 /// A segment without its parts.
@@ -315,7 +312,7 @@ impl TrackListing {
 
     pub(crate) fn get_entry(&self, msn: u64) -> Option<Entry> {
         let offset = usize::try_from(msn.checked_sub(self.msns.as_ref()?.start)?).ok()?;
-        match self.history.blocks.get(offset / BLOCK_LENGTH) {
+        match self.history.get(offset / BLOCK_LENGTH) {
             Some(block) => Some(block.entries[offset % BLOCK_LENGTH]),
             None => self.get_recent_segment(msn).map(Entry::from),
         }
@@ -356,29 +353,32 @@ impl TrackListing {
         let live_msn = self.find_window(definition.live_window_us()).start;
         let new_block_count = live_msn.saturating_sub(tail_msn) as usize / BLOCK_LENGTH;
         let is_expired = |block: &Arc<Block>| block.msns().end <= window.start;
-        if new_block_count == 0 && !self.history.blocks.first().is_some_and(is_expired) {
+        if new_block_count == 0 && !self.history.first().is_some_and(is_expired) {
             return;
         }
-        let mut blocks = self.history.blocks.clone();
+        let mut blocks = self.history.to_vec();
         for _ in 0..new_block_count {
             let segments = self.tail.drain(..BLOCK_LENGTH);
             let entries = segments.map(|segment| Entry::from(&*segment)).collect();
             blocks.push(Arc::new(Block {
                 entries,
                 fragment: OnceLock::new(),
+                group_fragment: OnceLock::new(),
             }));
         }
         blocks.retain(|block| !is_expired(block));
         let segment_count = blocks.len() * BLOCK_LENGTH + self.tail.len();
         self.msns = Some(window.end - segment_count as u64..window.end);
-        self.history = Arc::new(History {
-            blocks,
-            fragment: OnceLock::new(),
-        });
+        self.history = blocks.into();
     }
 }
 
 impl Block {
+    /// Returns a number that [`GROUP_LENGTH`] consecutive blocks share.
+    pub fn get_group_number(&self) -> u64 {
+        self.msns().start / (GROUP_LENGTH * BLOCK_LENGTH) as u64
+    }
+
     pub fn msns(&self) -> Range<u64> {
         let first_msn = self.entries[0].header.msn;
         first_msn..first_msn + BLOCK_LENGTH as u64

@@ -1,6 +1,9 @@
 //! LL-HLS media playlists. Section numbers refer to draft-pantos-hls-rfc8216bis.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use livetier_timeline::{InitId, StreamDefinition, TrackId};
 
@@ -9,7 +12,7 @@ use crate::{
     document::Fragment,
     extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
-    listing::{Block, Entry},
+    listing::{Block, Entry, GROUP_LENGTH},
 };
 
 /// Shaka takes parts for the same if their times differ by at most 2 ms, of which dates use 1 ms.
@@ -40,17 +43,12 @@ impl StreamListing {
         }
 
         let mut fragments = Vec::new();
-        let blocks = &listing.history.blocks;
+        let blocks = &listing.history;
         let block_index = blocks.partition_point(|block| block.msns().end <= next_msn);
         if let [first, .., last] = &blocks[block_index..] {
             writer.write_segments(&mut text, next_msn..first.msns().end);
             fragments.push(Fragment::new(std::mem::take(&mut text)));
-            if block_index == 0 {
-                fragments.push(writer.render_history());
-            } else {
-                let later_blocks = blocks[block_index + 1..].iter();
-                fragments.extend(later_blocks.map(|block| writer.render_block(block)));
-            }
+            writer.render_blocks(&mut fragments, &blocks[block_index + 1..]);
             next_msn = last.msns().end;
         }
         writer.write_segments(&mut text, next_msn..self.get_boundaries(track).window.end);
@@ -135,29 +133,30 @@ struct SegmentWriter<'a> {
 }
 
 impl SegmentWriter<'_> {
-    /// Returns the text of all blocks but the first. None of their segments is the first of the
-    /// playlist or has parts, so the text is the same in every version of the playlist.
-    fn render_history(&self) -> Arc<Fragment> {
-        let history = &self.listing.history;
-        let join_blocks = || {
-            let blocks = history.blocks.iter().skip(1);
-            Fragment::join(
-                &blocks
-                    .map(|block| self.render_block(block))
-                    .collect::<Vec<_>>(),
-            )
+    /// Appends the text of `blocks`. None of their segments is the first of the playlist or has parts,
+    /// so the text is the same in every playlist.
+    fn render_blocks(&self, fragments: &mut Vec<Arc<Fragment>>, blocks: &[Arc<Block>]) {
+        let mut append_text = |fragment: &OnceLock<Arc<Fragment>>, msns| {
+            let render_text = || {
+                let mut text = String::new();
+                self.write_segments(&mut text, msns);
+                text.shrink_to_fit();
+                Fragment::new(text)
+            };
+            fragments.push(fragment.get_or_init(render_text).clone());
         };
-        history.fragment.get_or_init(join_blocks).clone()
-    }
-
-    fn render_block(&self, block: &Block) -> Arc<Fragment> {
-        let render_text = || {
-            let mut text = String::new();
-            self.write_segments(&mut text, block.msns());
-            text.shrink_to_fit();
-            Fragment::new(text)
-        };
-        block.fragment.get_or_init(render_text).clone()
+        for group in
+            blocks.chunk_by(|first, second| first.get_group_number() == second.get_group_number())
+        {
+            match group {
+                [first, .., last] if group.len() == GROUP_LENGTH => {
+                    append_text(&first.group_fragment, first.msns().start..last.msns().end);
+                }
+                _ => group
+                    .iter()
+                    .for_each(|block| append_text(&block.fragment, block.msns())),
+            }
+        }
     }
 
     /// Replaces the segments before `next_msn`. The `EXT-X-MAP` that still applies is repeated:

@@ -633,6 +633,9 @@ class Player:
                 return await self.change_edge(response)
             period = response.text.rpartition("<Period ")[2]
             query = re.search(r"manifest.mpd([^<]*)</Location>", response.text)[1].replace("&amp;", "&")
+            # An idle stream's manifest has no segments once they have all expired.
+            if "<SegmentTimeline>" not in period:
+                continue
             media, first_number, timeline = self.rng.choice(
                 re.findall(r' media="([^"]+)" startNumber="(\d+)"(.*?)</SegmentTimeline>', period)
             )

@@ -238,6 +238,11 @@ impl StreamView {
         is_blocking: bool,
     ) -> Option<&Response> {
         let extent = self.listing.find_extent(track, request)?;
+        // Brotli gains nothing on a short playlist, and costs more time than gzip.
+        let encoding = match encoding {
+            Encoding::Brotli if !self.listing.is_long_playlist(extent) => Encoding::Gzip,
+            _ => encoding,
+        };
         let caching = match is_blocking && !self.is_protected {
             true => Caching::Briefly,
             false => Caching::Never,

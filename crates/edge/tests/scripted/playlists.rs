@@ -18,6 +18,7 @@ test_both_versions!(
     edge_without_a_path_refuses_playlists_and_serves_held_media,
     idle_stream_stays_fresh_and_holds_for_three_target_durations,
     cold_edge_lists_the_whole_rewind_window,
+    only_a_long_playlist_has_brotli,
     gap_releases_a_blocking_reload_and_keeps_the_hint_valid,
 );
 
@@ -243,4 +244,17 @@ async fn last_hint_of_a_dead_audio_track_is_not_held() {
     let response = playback.fetch_file(0, &format!("{path}p1.m4s")).await;
     assert_eq!(response.status, Some(503));
     assert!(response.body.starts_with(b"the track has stopped"));
+}
+
+async fn only_a_long_playlist_has_brotli(version: Version) {
+    let edge = TestEdge::start(version, 3600).await;
+    for (path, codings, expected) in [
+        ("dvr.m3u8", "gzip, deflate, br, zstd", "br"),
+        ("dvr.m3u8", "gzip, br;q=0", "gzip"),
+        ("live-512.m3u8", "gzip, br", "gzip"),
+    ] {
+        let response =
+            send_request(edge.build_request(path).header("accept-encoding", codings)).await;
+        assert_eq!(response.headers()["content-encoding"], expected, "{path}");
+    }
 }

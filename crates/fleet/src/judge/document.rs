@@ -20,6 +20,13 @@ pub fn decode_document(exchange: &Exchange) -> anyhow::Result<String> {
     let mut bytes = exchange.get_document().to_vec();
     if exchange.get_head().is_some_and(|head| head.is_gzip) {
         bytes = decompress_members(bytes.into()).context("cannot decode the body")?;
+    } else if exchange.get_head().is_some_and(|head| head.is_brotli) {
+        bytes.clear();
+        let decoder = brotli::Decompressor::new(exchange.get_document(), 4096);
+        (decoder
+            .take(MAX_DOCUMENT_BYTES as u64 + 1)
+            .read_to_end(&mut bytes))
+        .context("cannot decode the body")?;
     }
     ensure!(
         bytes.len() <= MAX_DOCUMENT_BYTES,

@@ -51,7 +51,7 @@ impl Encoder {
         const METHOD_GET: u8 = 2;
         const PATH: u8 = 4;
         const SCHEME_HTTP: u8 = 6;
-        const ACCEPT_GZIP: u8 = 16;
+        const ACCEPT_ENCODING: u8 = 16;
         const RANGE: u8 = 50;
         const AGENT: u8 = 58;
 
@@ -75,8 +75,8 @@ impl Encoder {
             encode_literal(AUTHORITY, flag, &site.authority, output);
             encode_literal(AGENT, flag, USER_AGENT, output);
         }
-        if request.accepts_gzip {
-            output.push(INDEXED | ACCEPT_GZIP);
+        if request.accepts_compression {
+            encode_literal(ACCEPT_ENCODING, 0, "gzip, br", output);
         }
         if let Some(range) = request.range {
             encode_literal(RANGE, 0, &range.to_string(), output);

@@ -67,8 +67,9 @@ impl Http1Client {
         ] {
             self.output.extend_from_slice(text.as_bytes());
         }
-        if request.accepts_gzip {
-            self.output.extend_from_slice(b"\r\nAccept-Encoding: gzip");
+        if request.accepts_compression {
+            self.output
+                .extend_from_slice(b"\r\nAccept-Encoding: gzip, br");
         }
         if let Some(range) = request.range {
             write!(self.output, "\r\nRange: {range}").expect("writing to a vector cannot fail");

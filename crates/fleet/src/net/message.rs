@@ -26,7 +26,8 @@ pub struct RequestHead<'a> {
     /// The path and query.
     pub target: &'a str,
     pub range: Option<ByteRange>,
-    pub accepts_gzip: bool,
+    /// The response may have gzip or Brotli.
+    pub accepts_compression: bool,
 }
 
 /// The response headers that a player reads.
@@ -38,6 +39,7 @@ pub struct ResponseHead {
     pub range_start: Option<u64>,
     pub retry_after_s: Option<u32>,
     pub is_gzip: bool,
+    pub is_brotli: bool,
     pub location: Option<Rc<str>>,
 }
 
@@ -94,7 +96,10 @@ impl ResponseHead {
         let value = str::from_utf8(value.trim_ascii()).unwrap_or_default();
         match name {
             HeaderName::Status => self.status = value.parse().unwrap_or(0),
-            HeaderName::ContentEncoding => self.is_gzip = value.eq_ignore_ascii_case("gzip"),
+            HeaderName::ContentEncoding => {
+                self.is_gzip = value.eq_ignore_ascii_case("gzip");
+                self.is_brotli = value.eq_ignore_ascii_case("br");
+            }
             HeaderName::ContentLength => self.content_length = value.parse().ok(),
             HeaderName::ContentRange => {
                 self.range_start = value

@@ -21,7 +21,7 @@ impl ExchangeHandler for Responses {
         RequestHead {
             target: "/",
             range: None,
-            accepts_gzip: false,
+            accepts_compression: false,
         }
     }
 

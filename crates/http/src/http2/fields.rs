@@ -2,7 +2,7 @@
 
 use super::hpack::{CompressionError, Decoder};
 use crate::Method;
-use crate::request::{RawRequest, accepts_gzip, all_bytes, append_to_list, is_gstreamer};
+use crate::request::{RawRequest, accepts_coding, all_bytes, append_to_list, is_gstreamer};
 use crate::session::MAX_HEAD_BYTES;
 
 /// Buffers that all HTTP/2 sessions of a thread share.
@@ -69,6 +69,7 @@ struct Summary {
     list_size: usize,
     method: Option<Method>,
     accepts_gzip: bool,
+    accepts_brotli: bool,
     is_gstreamer: bool,
     content_length: Option<u64>,
     is_malformed: bool,
@@ -126,6 +127,7 @@ impl FieldBuffers {
             range: (summary.seen_names & Name::Range.to_bit() != 0).then_some(range),
             cmcd_headers,
             accepts_gzip: summary.accepts_gzip,
+            accepts_brotli: summary.accepts_brotli,
             is_gstreamer: summary.is_gstreamer,
         }
     }
@@ -159,7 +161,10 @@ impl RequestFields {
             }
             Name::Cmcd => append_to_list(&mut self.cmcd_headers, value),
             Name::Range => value.clone_into(&mut self.range),
-            Name::AcceptEncoding => summary.accepts_gzip |= accepts_gzip(value),
+            Name::AcceptEncoding => {
+                summary.accepts_gzip |= accepts_coding(value, b"gzip");
+                summary.accepts_brotli |= accepts_coding(value, b"br");
+            }
             Name::UserAgent => summary.is_gstreamer = is_gstreamer(value),
             Name::ContentLength => {
                 let digits = str::from_utf8(value)

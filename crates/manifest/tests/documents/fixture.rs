@@ -224,7 +224,7 @@ pub fn create_request(span: Span, is_delta: bool) -> PlaylistRequest {
     }
 }
 
-/// Returns a playlist of the first track, and checks that its gzip form has the same text.
+/// Returns a playlist of the first track, and checks that its compressed forms have the same text.
 pub fn render_playlist(listing: &StreamListing, span: Span, is_delta: bool) -> Option<String> {
     let extent = listing.find_extent(TrackId(0), create_request(span, is_delta))?;
     let document = listing.get_playlist(extent);
@@ -236,5 +236,9 @@ pub fn render_playlist(listing: &StreamListing, span: Span, is_delta: bool) -> O
         text.as_bytes(),
         document.to_chunks(Encoding::Identity).concat()
     );
+    let mut decoded = Vec::new();
+    let chunks = document.to_chunks(Encoding::Brotli);
+    brotli::BrotliDecompress(&mut &chunks.concat()[..], &mut decoded).unwrap();
+    assert_eq!(decoded, text.as_bytes());
     Some(text)
 }

@@ -246,15 +246,21 @@ fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
         [50, 3600]
     );
     fixture.publish_parts("v0", 2);
-    let [before, after] = [listing, fixture.extend_listing(0)].map(|listing| {
-        let extent = listing.find_extent(TrackId(0), create_request(Span::Dvr, false));
-        listing
-            .get_playlist(extent.unwrap())
-            .to_chunks(Encoding::Gzip)
-    });
-    assert_eq!(before[1].as_ptr(), after[1].as_ptr());
-    assert!(after[0].len() + after[2].len() < after[1].len() / 10);
-    assert!(after.concat().len() < 11_000);
+    let listings = [listing, fixture.extend_listing(0)];
+    for (encoding, max_length) in [(Encoding::Gzip, 11_000), (Encoding::Brotli, 7000)] {
+        let [before, after] = listings.each_ref().map(|listing| {
+            let extent = listing.find_extent(TrackId(0), create_request(Span::Dvr, false));
+            listing.get_playlist(extent.unwrap()).to_chunks(encoding)
+        });
+        let new_chunks =
+            (after.iter()).filter(|chunk| before.iter().all(|old| old.as_ptr() != chunk.as_ptr()));
+        let new_length: usize = new_chunks.map(|chunk| chunk.len()).sum();
+        let length = after.concat().len();
+        assert!(
+            new_length < 1000 && length < max_length,
+            "{encoding:?}: {new_length} of {length}"
+        );
+    }
 }
 
 /// Removes each date that equals the previous one plus the durations since, without a discontinuity.
