@@ -21,6 +21,13 @@ from audit_support import BASE_PORT, BINARY, HOST, Cluster, get_time, log_event,
 
 WEB_DIRECTORY = os.path.abspath(os.environ.get("LIVETIER_WEB", "web"))
 IS_CONTROL = "--control" in sys.argv
+# With --helpers, each player has the integration of docs/players.md.
+HELPER_KINDS = {
+    "hls.js": "hls.js+loader",
+    "shaka": "shaka+helpers",
+    "shaka+config": "shaka+helpers",
+    "dash.js": "dash.js+helpers",
+}
 FRAME_RATE = 30
 EDGE_SETTINGS = f'[edge]\nthreads = 1\nhls_js_path = "{WEB_DIRECTORY}/node_modules/hls.js/dist/hls.min.js"\n'
 EPOCH_OFFSET_S = time.time() - get_time()
@@ -135,7 +142,8 @@ class Browser:
 
     async def open_player(self, kind: str, url: str) -> Player:
         """`kind` is hls.js, hls.js+loader, shaka, shaka+config, dash.js, or page for the edge's player page."""
-        return Player(self, kind, await self.send_command("open", kind=kind, url=url))
+        started_kind = HELPER_KINDS.get(kind, kind) if "--helpers" in sys.argv else kind
+        return Player(self, kind, await self.send_command("open", kind=started_kind, url=url))
 
 
 class Player:

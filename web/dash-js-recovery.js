@@ -1,0 +1,70 @@
+// Lets dash.js continue without a skip or a needless wait after an outage, and end with its stream:
+//
+//   const player = dashjs.MediaPlayer().create();
+//   player.initialize(video, url, true);
+//   const stop = addRecovery(player, video);
+//
+// An encoder's outage is a hole between two periods. In a live stream, dash.js waits through a hole in
+// real time. Its other remedy, a seek to the end of the period, keeps the last period from ending.
+
+const CHECK_INTERVAL_MS = 250;
+/** A shorter stall can be a late part. */
+const STALL_DURATION_MS = 1000;
+/** A stall this close to the end of a period, in seconds, is caused by the hole after it. */
+const MAX_HOLE_DISTANCE_S = 3;
+/** A target that has not played after this long may be left again. */
+const SEEK_TIMEOUT_MS = 4000;
+
+/**
+ * Seeks across the holes between periods, and restarts the decoder after a stall. Returns a function
+ * that stops this.
+ * @param {any} player
+ * @param {HTMLVideoElement} video
+ */
+export function addRecovery(player, video) {
+  player.updateSettings({ streaming: { gaps: { smallGapLimit: 0 } } });
+  let position = video.currentTime;
+  let dueTime = Number.POSITIVE_INFINITY;
+  const timer = setInterval(() => {
+    const now = performance.now();
+    if (video.currentTime !== position || video.paused || video.ended) {
+      position = video.currentTime;
+      dueTime = now + STALL_DURATION_MS;
+    }
+    if (now < dueTime) return;
+    const target = findNextPeriodStart(player.getDashAdapter().getStreamsInfo(), position);
+    if (target === undefined) return;
+    player.seekToPresentationTime(target);
+    position = video.currentTime;
+    dueTime = now + SEEK_TIMEOUT_MS;
+  }, CHECK_INTERVAL_MS);
+  // After a cut response, dash.js appends the whole segment over the frames that are playing. Chromium
+  // then shows none before the next key frame, unless a seek restarts its decoder.
+  let waitingTime = Number.POSITIVE_INFINITY;
+  const controller = new AbortController();
+  const recordWait = () => {
+    waitingTime = video.seeking ? Number.POSITIVE_INFINITY : performance.now();
+  };
+  const restartDecoder = () => {
+    if (performance.now() > waitingTime + STALL_DURATION_MS) video.currentTime += 0;
+    waitingTime = Number.POSITIVE_INFINITY;
+  };
+  video.addEventListener("waiting", recordWait, controller);
+  video.addEventListener("playing", restartDecoder, controller);
+  return () => {
+    clearInterval(timer);
+    controller.abort();
+  };
+}
+
+/**
+ * Returns the start of the next period, if `position` is at or after the end of the one before it.
+ * @param {{ start: number, duration: number }[]} periods
+ * @param {number} position
+ */
+export function findNextPeriodStart(periods, position) {
+  const index = periods.findIndex(({ start }) => start > position);
+  const previous = periods[index - 1];
+  const isAtHole = previous && position > previous.start + previous.duration - MAX_HOLE_DISTANCE_S;
+  return isAtHole ? periods[index]?.start : undefined;
+}

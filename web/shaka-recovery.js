@@ -1,0 +1,94 @@
+// Lets Shaka cross an encoder's restart and a long absence of the only audio track, and follow steering
+// after its steering host has failed:
+//
+//   const player = new shaka.Player();
+//   const stop = addRecovery(player);
+
+/** The absolute URL of a stream's directory. */
+const STREAM_URL = /https?:\/\/[^\s"<>]*\/live\/[^/\s"<>]+\/(?=[0-9a-f]{16}\/|<)/g;
+/** `shaka.net.NetworkingEngine.RequestType.MANIFEST`. */
+const MANIFEST_REQUEST = 0;
+const CHECK_INTERVAL_MS = 1000;
+/** `shaka.util.Error.Code.SEGMENT_MISSING`. */
+const SEGMENT_MISSING = 1011;
+
+/**
+ * Returns a function that stops the checks of the playback position.
+ * @param {any} player
+ */
+export function addRecovery(player) {
+  removePreloadHints(player);
+  addSteeringFallbacks(player);
+  return crossAudioGaps(player);
+}
+
+/**
+ * Shaka gives a hinted part a time and an initialization section before any playlist has. Both are
+ * wrong after a restart or a gap. Without hints, it waits for each part with a blocking reload.
+ * @param {any} player
+ */
+function removePreloadHints(player) {
+  player
+    .getNetworkingEngine()
+    .registerResponseFilter(
+      (/** @type {number} */ type, /** @type {{ data: ArrayBuffer }} */ response) => {
+        if (type !== MANIFEST_REQUEST) return;
+        const text = new TextDecoder().decode(response.data);
+        response.data = new TextEncoder().encode(
+          text.replace(/^#EXT-X-PRELOAD-HINT:.*\n/m, ""),
+        ).buffer;
+      },
+    );
+}
+
+/**
+ * Shaka repeats a failed steering request at one URL for ever. Any pathway can answer it.
+ * @param {any} player
+ */
+function addSteeringFallbacks(player) {
+  /** @type {string[]} */
+  let streamUrls = [];
+  const engine = player.getNetworkingEngine();
+  engine.registerResponseFilter(
+    (/** @type {number} */ type, /** @type {{ data: ArrayBuffer }} */ { data }) => {
+      const urls = type === MANIFEST_REQUEST && new TextDecoder().decode(data).match(STREAM_URL);
+      if (urls) streamUrls = [...new Set(urls)];
+    },
+  );
+  engine.registerRequestFilter(
+    (/** @type {number} */ _type, /** @type {{ uris: string[] }} */ request) => {
+      const file = /\/(steering\.json\?.*)/.exec(request.uris[0] ?? "")?.[1];
+      if (file)
+        request.uris = [...new Set([...request.uris, ...streamUrls.map((url) => url + file)])];
+    },
+  );
+}
+
+/**
+ * Shaka jumps only to a range that has both tracks, and loads no more video than `bufferingGoal`. So
+ * after it has reported a gap, this resumes loading and steps through the video until it plays.
+ * Returns a function that stops the checks.
+ * @param {any} player
+ */
+function crossAudioGaps(player) {
+  let isInGap = false;
+  let position = Number.NaN;
+  player.addEventListener("error", (/** @type {any} */ { detail }) => {
+    isInGap ||= detail.code === SEGMENT_MISSING;
+  });
+  const timer = setInterval(() => {
+    /** @type {HTMLMediaElement | null} */
+    const element = player.getMediaElement();
+    if (!element || element.paused) return;
+    /** @type {Record<"audio" | "video", { start: number, end: number }[]>} */
+    const { audio, video } = player.getBufferedInfo();
+    const nextAudio = audio.find(({ end }) => end > element.currentTime + 1);
+    if (nextAudio && nextAudio.start <= element.currentTime) isInGap = false;
+    const target = nextAudio?.start ?? video.at(-1)?.end ?? 0;
+    if (isInGap) player.retryStreaming();
+    if (isInGap && element.currentTime === position && target > position)
+      element.currentTime = target;
+    position = element.currentTime;
+  }, CHECK_INTERVAL_MS);
+  return () => clearInterval(timer);
+}
