@@ -30,6 +30,8 @@ pub struct StreamListing {
     pub(crate) superseded_tracks: Arc<[SupersededTrack]>,
     /// In the order of the definition.
     pub tracks: Vec<Arc<TrackListing>>,
+    /// For each track, also for one that lists nothing yet.
+    pub incarnations: Vec<Incarnations>,
     /// The stream has ended, and all its parts are listed.
     pub ended: bool,
     /// For each track: the stream has ended, and all parts of that track are listed.
@@ -55,7 +57,6 @@ pub struct TrackListing {
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].
     pub(crate) period_starts: Arc<[SegmentHeader]>,
-    pub incarnations: Incarnations,
 }
 
 /// Exactly [`BLOCK_LENGTH`] closed segments.
@@ -91,6 +92,7 @@ impl StreamListing {
             superseded_tracks: stream.superseded_tracks.clone(),
             ended: !ended_tracks.contains(&false),
             ended_tracks,
+            incarnations: (stream.tracks.iter().map(Track::incarnations).cloned()).collect(),
             boundaries: tracks.iter().map(|_| OnceLock::new()).collect(),
             playlists: Mutex::default(),
             dash_periods: Default::default(),
@@ -239,7 +241,6 @@ impl TrackListing {
             };
         }
         self.part_end = part_end;
-        self.incarnations = track.incarnations().clone();
         let next_msn = self.next_position().map_or(0, |position| position.msn);
         let next_msn = next_msn.max(track.first_listed_msn().unwrap_or(0));
         let offset = track
