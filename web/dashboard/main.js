@@ -82,12 +82,13 @@ function computeRates(status, previous) {
   if (!status || !earlier || status.pid !== earlier.pid) return undefined;
   const elapsedSeconds = (status.uptime_ms - earlier.uptime_ms) / 1000;
   if (elapsedSeconds <= 0) return previous.rates;
-  /** @param {(status: NodeStatus) => number | undefined} getCounter */
+  /** @param {(status: NodeStatus) => number | null | undefined} getCounter */
   const computeRate = (getCounter) =>
     ((getCounter(status) ?? 0) - (getCounter(earlier) ?? 0)) / elapsedSeconds;
   return {
     requests: computeRate(({ requests }) => requests),
     shed: computeRate(({ shed_requests }) => shed_requests),
+    shedViewers: computeRate(({ shed_viewers }) => shed_viewers),
     sentBytes: computeRate(({ sent_bytes }) => sent_bytes),
     hits: computeRate(({ cache }) => cache?.hits),
     collapsed: computeRate(({ cache }) => cache?.collapsed),

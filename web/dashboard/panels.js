@@ -72,6 +72,12 @@ export function renderIndicators(report) {
       Math.max(...edges.flatMap((edge) => edge.status?.lag_ms ?? [])),
       formatDuration,
     ),
+    createIndicator(
+      "Busiest edge",
+      Math.max(...edges.flatMap((edge) => edge.status?.utilization_percent ?? [])) / 100,
+      formatPercent,
+    ),
+    createIndicator("Viewers shed/s", sumRates(edges, "shedViewers"), formatQuantity),
     createIndicator("Edge hit ratio", computeHitRatio(edges), formatPercent),
     createIndicator("Shield collapse ratio", computeCollapseRatio(shields), formatPercent),
     createIndicator("Edges shed/s", sumRates(edges, "shed"), formatQuantity),
@@ -164,6 +170,9 @@ export function renderNodeDetails(node, isStale) {
     Location: node.provider ? `${node.region}, provider ${node.provider}` : node.region,
     Process: status && `version ${status.version}, up ${formatDuration(status.uptime_ms)}`,
     Viewers: status?.viewers?.toLocaleString(),
+    Utilization: status?.utilization_percent != null && `${status.utilization_percent}%`,
+    "Viewer limit": status?.viewer_limit?.toLocaleString(),
+    "Viewers shed": status?.shed_viewers?.toLocaleString(),
     Lag: status?.lag_ms != null && formatDuration(status.lag_ms),
     Load:
       rates && `${formatQuantity(rates.requests)} requests/s, ${formatQuantity(rates.shed)} shed/s`,

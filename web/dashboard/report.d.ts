@@ -35,6 +35,9 @@ export interface NodeStatus {
   sequence: number | null;
   lag_ms: number | null;
   viewers: number | null;
+  viewer_limit: number | null;
+  shed_viewers: number | null;
+  utilization_percent: number | null;
   requests: number;
   shed_requests: number;
   sent_bytes: number;
@@ -57,6 +60,6 @@ export interface NodeStatus {
 
 /** Increases per second. */
 export type Rates = Record<
-  "requests" | "shed" | "sentBytes" | "hits" | "collapsed" | "fills",
+  "requests" | "shed" | "shedViewers" | "sentBytes" | "hits" | "collapsed" | "fills",
   number
 >;

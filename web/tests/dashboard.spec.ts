@@ -27,6 +27,8 @@ test("the dashboard plays a stream, and shows a dead node and a rejected encoder
   await expect(page.frameLocator("#player").locator("#latency")).toHaveText(/^\d+\.\d\d s$/);
   await expect(page.locator("#topology")).toContainText(/Provider a: [1-9]\d* viewers/);
 
+  await expect(page.locator("#node-details")).toContainText(/Utilization\d+%.*Viewers shed\d/);
+
   await cluster.killNode("edge-2");
   await expect(page.getByLabel("Problems")).toContainText("edge-2 unreachable");
   await cluster.startNode("edge-2");

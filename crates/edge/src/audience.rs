@@ -14,12 +14,14 @@ use crate::sessions::SessionKey;
 
 /// A connection counts for at least this long after its last recorded request.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a player that blocks on parts, and so always has a request open. After a move, it
+/// counts at both edges for this long.
+const LOW_LATENCY_TIMEOUT: Duration = Duration::from_millis(1500);
+const SCAN_INTERVAL: Duration = Duration::from_millis(250);
 /// A connection records at most one request in this time.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A low-latency HTTP/1.1 player holds a playlist and a part of both video and audio.
 const CONNECTIONS_PER_VIEWER: u32 = 4;
-/// A connection with a request in progress is renewed when it has less than this time left.
-const RENEWAL_MARGIN: Duration = Duration::from_secs(3);
 const MAX_CLOSED_CONNECTIONS: usize = 16_384;
 
 /// The viewers of all threads.
@@ -55,6 +57,8 @@ pub struct Activity {
     connection_id: u64,
     request_count: u64,
     next_renewal_at: Option<Instant>,
+    /// It has sent a reload with `_HLS_part`.
+    pub is_low_latency: bool,
 }
 
 impl Audience {
@@ -102,7 +106,10 @@ impl ActiveConnections {
         }
         activity.connection_id = connection_id;
         activity.next_renewal_at = Some(now + RENEWAL_INTERVAL);
-        let timeout = ACTIVITY_TIMEOUT.max(2 * get_target_duration() + RENEWAL_INTERVAL);
+        let timeout = match activity.is_low_latency {
+            true => LOW_LATENCY_TIMEOUT,
+            false => ACTIVITY_TIMEOUT.max(2 * get_target_duration() + RENEWAL_INTERVAL),
+        };
         let expires_at = now + timeout;
         match self.open.entry(connection_id) {
             Entry::Occupied(entry) => {
@@ -148,7 +155,7 @@ impl ActiveConnections {
         if Some(now) < self.next_scan_at {
             return;
         }
-        self.next_scan_at = Some(now + RENEWAL_INTERVAL);
+        self.next_scan_at = Some(now + SCAN_INTERVAL);
         let retain_active = |connection: &ActiveConnection| {
             let is_active = now < connection.expires_at;
             if !is_active {
@@ -157,7 +164,8 @@ impl ActiveConnections {
             is_active
         };
         self.open.retain(|&connection_id, connection| {
-            if connection.expires_at < now + RENEWAL_MARGIN && has_request(connection_id) {
+            // A request in progress renews a connection that has used half of its timeout.
+            if connection.expires_at < now + connection.timeout / 2 && has_request(connection_id) {
                 connection.expires_at = now + connection.timeout;
             }
             retain_active(connection)
@@ -191,6 +199,35 @@ mod tests {
             [1, 2, 10].map(|duration_s| measure_activity_s(duration_s, 0)),
             [5, 5, 21]
         );
+    }
+
+    #[test]
+    fn low_latency_viewer_that_has_moved_counts_for_under_2_s() {
+        let (audience, start) = (Audience::default(), Instant::now());
+        let mut connections = ActiveConnections::default();
+        let activity = &mut Activity {
+            is_low_latency: true,
+            ..Activity::default()
+        };
+        let moved_at_ms = 10_000;
+        for elapsed_ms in (0..moved_at_ms + 2000).step_by(50) {
+            let now = start + Duration::from_millis(elapsed_ms);
+            let is_playing = elapsed_ms < moved_at_ms;
+            if is_playing && elapsed_ms % 350 == 0 {
+                let get_target_duration = || Duration::from_secs(2);
+                connections.record_request(
+                    &audience,
+                    activity,
+                    1,
+                    || None,
+                    get_target_duration,
+                    now,
+                );
+            }
+            connections.remove_expired(&audience, |_| is_playing, now);
+            assert!(!is_playing || audience.count_viewers() == 1);
+        }
+        assert_eq!(audience.count_viewers(), 0);
     }
 
     #[test]

@@ -74,6 +74,11 @@ impl Response {
 
     pub fn from_refusal(refusal: Refusal) -> Self {
         let (status, message) = refusal.describe();
+        Self::from_message(status, message)
+    }
+
+    /// Creates an uncacheable response with the plain text `message`.
+    pub fn from_message(status: StatusCode, message: &'static str) -> Self {
         let mut headers = create_headers("text/plain", Caching::Never);
         if status == StatusCode::SERVICE_UNAVAILABLE {
             headers.push((header::RETRY_AFTER, HeaderValue::from_static("1")));

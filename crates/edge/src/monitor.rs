@@ -71,6 +71,7 @@ impl Monitor {
             keys: self.key_loader.get_keys(),
             has_spare_edge: directory.has_spare_host(self.context.node()),
             directory,
+            readiness: self.context.get_readiness_reply(),
         })
     }
 }

@@ -106,12 +106,15 @@ async fn stopped_stream_is_an_outage_also_after_a_restart_of_the_origins() {
 #[tokio::test]
 async fn drained_edge_fails_its_readiness_check_and_still_starts() {
     let cluster = TestCluster::start(PROGRAM, Topology::new(1, 2)).await;
-    let url = cluster.node("edge-1").admin_url() + "/readyz";
+    let edge = cluster.node("edge-1");
     let wait_for_status = async |expected| {
-        wait_until("/readyz follows the drain", async || {
-            crate::fetch_status_code(cluster.client().get(&url)).await == expected
-        })
-        .await
+        for base_url in [edge.admin_url(), edge.https_url().unwrap()] {
+            wait_until("/readyz follows the drain", async || {
+                let request = cluster.client().get(format!("{base_url}/readyz"));
+                crate::fetch_status_code(request).await == expected
+            })
+            .await
+        }
     };
     parse_output(cluster.run_command(&["drain", "edge-1", "--json"]).await);
     wait_for_status(503).await;

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     refusal::Refusal,
-    route::{DocumentKind, Resource, Route},
+    route::{DocumentKind, Resource, Route, find_parameter},
 };
 
 /// One viewer can start this many sessions on a connection, by reloading its page or changing streams.
@@ -93,6 +93,9 @@ impl Worker {
         let (audience, activity) = (&self.shared.audience, &mut connection.activity);
         if !is_admitted {
             return (self.active_connections).remove_connection(audience, std::mem::take(activity));
+        }
+        if !activity.is_low_latency && route.is_media_playlist() {
+            activity.is_low_latency = find_parameter(request.query, "_HLS_part").is_some();
         }
         let compute_key = || (self.shared.sessions).compute_key(connection.client, request, route);
         self.active_connections.record_request(
