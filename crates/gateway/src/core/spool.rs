@@ -71,6 +71,9 @@ pub(crate) struct FragmentInfo {
     /// That of the source.
     pub started_at_us: i64,
     pub arrived_at_us: i64,
+    /// The time for which this process had reached the origins when the fragment arrived.
+    #[serde(skip)]
+    pub reachable_at_us: i64,
     pub start_us: i64,
     pub last_sample_us: i64,
     pub end_us: i64,

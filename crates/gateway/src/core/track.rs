@@ -34,9 +34,10 @@ pub(crate) struct Track {
 }
 
 #[derive(Clone, Copy)]
-struct KnownFragment {
+pub(crate) struct KnownFragment {
     id: FragmentId,
-    arrived_at_us: i64,
+    pub arrived_at_us: i64,
+    pub reachable_at_us: i64,
     last_sample_us: i64,
     end_us: i64,
     hash: u64,
@@ -103,6 +104,7 @@ impl Track {
         let known = KnownFragment {
             id,
             arrived_at_us: info.arrived_at_us,
+            reachable_at_us: info.reachable_at_us,
             last_sample_us: info.last_sample_us,
             end_us: info.end_us,
             hash: info.hash,
@@ -159,8 +161,8 @@ impl Track {
         Some(self.history.values().next_back()?.end_us)
     }
 
-    /// Returns the arrival time of the last fragment that starts before `time_us`.
-    pub fn find_arrival_before(&self, time_us: i64) -> Option<i64> {
-        Some(self.history.range(..time_us).next_back()?.1.arrived_at_us)
+    /// Returns the last fragment that starts before `time_us`.
+    pub fn find_predecessor(&self, time_us: i64) -> Option<&KnownFragment> {
+        Some(self.history.range(..time_us).next_back()?.1)
     }
 }

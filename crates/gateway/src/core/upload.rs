@@ -48,8 +48,6 @@ pub(crate) struct Uploader {
     attempt: Option<(i64, Option<i64>)>,
     /// How often the same append was sent and rejected before.
     rejection_count: u32,
-    /// The start of the hole before the head, and the reachable time at which the recording got there.
-    hole: Option<(i64, i64)>,
     describer: Describer,
 }
 
@@ -197,10 +195,7 @@ impl Uploader {
         };
         let hole_us = previous_end_us.unwrap_or(0)..start_us;
         // Later media has been stored already if the head only fills a part of a hole.
-        if follows_hole
-            && until_us == i64::MAX
-            && !self.is_hole_final(hole_us, head, track, context)
-        {
+        if follows_hole && until_us == i64::MAX && !is_hole_final(hole_us, head, track, context) {
             return None;
         }
         let parts = cut_parts(track, spool, until_us, context);
@@ -238,28 +233,26 @@ impl Uploader {
         };
         Some(())
     }
+}
 
-    /// Whether the wait for the samples of `hole_us`, which `head` follows, is over. Another gateway
-    /// can deliver them only while the origins are reachable.
-    fn is_hole_final(
-        &mut self,
-        hole_us: Range<i64>,
-        head: &SpooledFragment,
-        track: &Track,
-        upload_context: &UploadContext,
-    ) -> bool {
-        let context = &upload_context.context;
-        self.hole
-            .take_if(|(start_us, _)| *start_us != hole_us.start);
-        let (_, since_us) = (self.hole).get_or_insert((hole_us.start, context.reachable_us));
-        let waited_us = context.reachable_us - *since_us;
-        // A request that has overtaken another arrives before the missing media was due.
-        let is_early = (track.find_arrival_before(hole_us.end))
-            .is_some_and(|arrival_us| context.now_us - arrival_us < hole_us.end - hole_us.start);
-        waited_us >= context.settings.reorder_timeout_us
-            && (waited_us >= MAX_HOLE_WAIT_US
-                || !(is_early || (upload_context.may_fill_hole)(hole_us, &head.info)))
-    }
+/// Whether the wait for the samples of `hole_us`, which `head` follows, is over. It counts from the
+/// later arrival at either end of the hole, and only while another gateway could deliver them.
+fn is_hole_final(
+    hole_us: Range<i64>,
+    head: &SpooledFragment,
+    track: &Track,
+    upload_context: &UploadContext,
+) -> bool {
+    let (context, previous) = (&upload_context.context, track.find_predecessor(hole_us.end));
+    let since_us = previous.map_or(0, |previous| previous.reachable_at_us);
+    let waited_us = context.reachable_us - since_us.max(head.info.reachable_at_us);
+    // A request that has overtaken another arrives before the missing media was due.
+    let is_early = previous.is_some_and(|previous| {
+        context.now_us - previous.arrived_at_us < hole_us.end - hole_us.start
+    });
+    waited_us >= context.settings.reorder_timeout_us
+        && (waited_us >= MAX_HOLE_WAIT_US
+            || !(is_early || (upload_context.may_fill_hole)(hole_us, &head.info)))
 }
 
 /// A player that follows preload hints gets the first part of a new section before any playlist has

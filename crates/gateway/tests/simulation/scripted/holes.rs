@@ -45,6 +45,19 @@ fn time_without_the_origins_does_not_count_towards_the_reorder_timeout() {
 }
 
 #[test]
+fn all_holes_of_a_backlog_share_one_reorder_timeout() {
+    let mut fixture = start_with_one_part();
+    fixture.is_reachable = false;
+    for start in (30..630).step_by(30) {
+        fixture.send_video(start..start + 10).unwrap();
+        fixture.advance_time(900_000);
+    }
+    fixture.is_reachable = true;
+    fixture.advance_time(1_000_000);
+    assert_eq!(list_hole_flags(&fixture), [true; 20]);
+}
+
+#[test]
 fn hole_waits_for_an_open_request_that_can_fill_it() {
     let mut fixture = Fixture::start();
     let stalled = fixture.open_request("run=a/video/1.m4s", build_video(0, 0..10, 10));
