@@ -66,7 +66,7 @@ pub fn get_dash_version(stream: &StreamListing) -> u128 {
     let is_trailing = |track: &TrackListing| {
         track
             .find_newest_position()
-            .is_some_and(|last| last.msn < newest.msn && has_media(track, last.msn))
+            .is_some_and(|last| last.msn < newest.msn && !track.is_dead())
     };
     let progress = match tracks().any(is_trailing) {
         // A track that trails by over two parts delays the others no further.
@@ -113,11 +113,11 @@ pub(super) fn find_periods(stream: &StreamListing, presentation: Presentation) -
             continue;
         };
         period.duration_us = duration_us;
-        if end_msn != u64::MAX
-            || stream.ended
-            || periods.is_empty()
-            || has_all_tracks(stream, first.msn)
-        {
+        let is_complete = || {
+            !awaits_kind(stream, &period)
+                && (periods.is_empty() || has_all_tracks(stream, first.msn))
+        };
+        if end_msn != u64::MAX || stream.ended || is_complete() {
             periods.push(period);
         }
     }
@@ -152,6 +152,17 @@ fn has_all_tracks(stream: &StreamListing, first_msn: u64) -> bool {
     };
     newest_msns().all(|msn| msn >= Some(first_msn))
         || newest_msns().any(|msn| msn > Some(first_msn))
+}
+
+/// Whether `period` has only audio or only video, while a track of the other kind has had too few gaps
+/// to be dead. dash.js would never load that kind. See `journal/v20-dash-js-freezes-on-predicted-gap.md`.
+fn awaits_kind(stream: &StreamListing, period: &Period) -> bool {
+    let has_kind = |kind| period.tracks.iter().any(|run| run.definition.kind == kind);
+    let is_young =
+        (period.tracks.iter()).all(|run| run.msns.end - period.first.msn <= DEAD_TRACK_GAP_COUNT);
+    is_young
+        && (stream.definition.tracks.iter().zip(&stream.tracks))
+            .any(|(definition, track)| !has_kind(definition.kind) && !track.is_dead())
 }
 
 /// Whether a video track can still supply the first video of segment `msn`, whose date would move the

@@ -271,6 +271,23 @@ fn period_does_not_move_when_its_video_follows_its_audio() {
 }
 
 #[test]
+fn period_whose_video_begins_with_a_gap_is_listed_only_with_its_video() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 2);
+    fixture.insert_discontinuity();
+    fixture.publish_parts("a0", 3);
+    fixture.insert_gaps("v0", 103);
+    assert_eq!(list_periods(&mut fixture, true).len(), 1);
+    let version = livetier_manifest::get_dash_version(&fixture.extend_listing(0));
+    fixture.publish_parts("v0", 1);
+    assert_eq!(
+        summarize_periods(&list_periods(&mut fixture, true))[1],
+        "1-102@4 v0:103+1 a0:102+2"
+    );
+    assert!(livetier_manifest::get_dash_version(&fixture.extend_listing(0)) > version);
+}
+
+#[test]
 fn audio_is_listed_once_the_video_has_gaps() {
     let mut fixture = Fixture::new(&["v0", "a0"], 7200);
     fixture.publish_segments(&["a0"], 6);
