@@ -1,5 +1,7 @@
 # C3: a viewer who returned after 30 s skipped media
 
+[Stateless playlists](stateless-playlists.md) have replaced this design, and those of the other entries on C3, R41 and R48.
+
 Found by a model auditor of the whole cluster. An edge was cut off for 33 s. Its viewers followed `Retry-After`, and
 then got a playlist that began 6 segments after their next part: 18 of 18 skipped media that was still in the window. A
 backlog of 40 s in one batch did the same without any fault.

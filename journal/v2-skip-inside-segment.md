@@ -27,6 +27,8 @@ The skip is the player's own. On a healthy edge, a wrapper of `fetch` in the pag
 failed after 3 s, when playback had reached that part, dash.js got the whole segment at its retry and skipped 1.7 s (3 of 3).
 If it failed after 50 ms, nothing was skipped (2 of 2). The retry has no `Range`, so no server can leave the first part out.
 
+A seek to the same position restarts the decoder at the key frame. With that in `web/dash-js-recovery.js`, the script showed no skip.
+
 ## Limits
 
 Parts are listed only for the last 30 s, which

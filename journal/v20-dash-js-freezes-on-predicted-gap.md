@@ -18,9 +18,10 @@ with a declared gap gets no predictions.
 200 a violation. Status 204 and a redirect to the next segment are other content too, and were not built. The predictions
 must stay, because dash.js needs them after a failed reload.
 
-**Still open.** On a busy machine, `dash_players_cross_encoder_outages.py` left dash.js frozen after a restart with late video in 3 of 5 runs:
-2 of 3 with the fixes of V23 to V26, and 1 of 2 without them. One steered player was still frozen 5 minutes later. The cause is unknown, and no
-fix was tried.
+**A second cause.** dash.js still froze in some runs. In 1 of 6 short ones, both players loaded only audio in the new period. The video began with a gap,
+which counted as having reached the period. So one manifest had the period without video, and dash.js never adds a kind to a period. A period now waits until it has
+both kinds, or the missing one is dead (`period_whose_video_begins_with_a_gap_is_listed_only_with_its_video`). Video that starts over three segments
+late still joins a period that was listed without it.
 
 **Cost.** One line in the manifest. dash.js still sends 16 requests for the gap, and can raise error 27 while it plays on.
 

@@ -1,6 +1,6 @@
 # V21: Shaka loses lip sync after a restart with a late track
 
-**Found by** a model tester of the clients. It is open.
+**Found by** a model tester of the clients. It is a limit of Shaka on HLS.
 
 **Symptom.** If one track starts 0.8 s late, the `timestampOffset` of the source buffers differs by 0.8 to 1.8 s from
 then on.

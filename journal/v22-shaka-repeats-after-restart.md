@@ -1,6 +1,6 @@
 # V22: Shaka repeats or skips media after an encoder restart
 
-**Found by** a model tester of the clients. It is open for the first segment of each run.
+**Found by** a model tester of the clients. In unmodified Shaka it remains for the first segment of each run.
 
 **Symptom.** In 7 of 11 restarts, Shaka showed 0.3 s twice or skipped 1.7 s, in up to three segments.
 
@@ -20,6 +20,8 @@ A response filter in the page then removed the hint, so that Shaka requests only
 had 0, 0 and 4 skips, against 4 in one run without it. The cause of the remaining skips is unknown, and so is the effect on a change of
 provider, so the filter was not added to `shaka-preload-hints.js`. Shaka also ignores a hint in the playlist's header, by its source. That
 was not built, because it would change the playlist of every client, and put the hint before the tags that apply to it.
+
+With segments that the log cuts, that filter left no skip or repetition in 6 restarts, against 5 without it. It is now in `web/shaka-recovery.js`.
 
 **Cost.** An attribute that the standard does not define, and that other clients must ignore.
 

@@ -1,6 +1,6 @@
 # V26: Shaka froze when the only audio track rejoined
 
-**Found by** a model fixer of V23. It is open for an absence of over 10 s.
+**Found by** a model fixer of V23. Unmodified Shaka still freezes after an absence of over 10 s.
 
 **Symptom.** After 8 s without audio, Shaka on HLS played one more part and froze (3 of 3). After 11 or 12 s it did not play again,
 on HLS or DASH.
@@ -20,6 +20,9 @@ after 6 and 8 s (3 of 3).
   requires a hint.
 - `bufferingGoal` of 30 s in `shaka-config.json`. Shaka crossed 11 s on DASH, and 12 s on HLS in a run where the audio rejoined exactly
   at the hint's time. Beyond the skip boundary the first cause remains, so the setting was not kept.
+
+**In the page.** `web/shaka-recovery.js` crossed 14 s. Seeks alone left Shaka on the old hint. Without hints it raises error 1011 at the newest gap, which
+its default handler does not retry, so the module also calls `retryStreaming`.
 
 **Cost.** One segment's parts stay for up to 6 target durations instead of 3, only before gaps.
 

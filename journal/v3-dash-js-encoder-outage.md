@@ -40,6 +40,11 @@ After an outage of 8 s, dash.js froze for 7.9 s instead of 11.7 s.
 - One reload with a short `timeShiftBufferDepth` would make a stalled dash.js seek. It was not built, because it would
   also move rewound viewers to the live edge.
 
+## In the page
+
+`web/dash-js-recovery.js` seeks to the next period after a stall of 1 s. After an outage of 45 s, dash.js then resumed together with hls.js. It also
+turns off the seek to a period's end, so a stalled dash.js ends (`v12-dash-js-end.md`).
+
 ## Cost
 
 That of the timeline.

@@ -16,6 +16,7 @@ for (const fault of FAULTS) {
     const players = await Promise.all([
       openPlayer("hls.js with loader", url),
       openPlayer("Shaka with config", url),
+      openPlayer("Shaka with recovery", url),
     ]);
     await runWithFault(fault, cluster, stream, async () => {
       await Promise.all(players.map((player) => player.waitForPathway("edge-2")));

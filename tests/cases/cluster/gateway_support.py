@@ -336,9 +336,9 @@ async def read_track(cluster: GatewayCluster, track: str, stream="final") -> lis
     if open_uris:
         uris[playlist.first_msn + len(playlist.segments)] = open_uris
     for msn, names in uris.items():
-        segment = PublishedSegment(
-            msn, playlist.discontinuities.get(msn, text.count("#EXT-X-DISCONTINUITY\n")), msn in playlist.gaps
-        )
+        # The gaps of a dead audio track name the segments of another track.
+        is_gap = msn in playlist.gaps or names[0].startswith("../")
+        segment = PublishedSegment(msn, playlist.discontinuities.get(msn, text.count("#EXT-X-DISCONTINUITY\n")), is_gap)
         if not segment.is_gap:
             if playlist.inits[msn] not in inits:
                 inits[playlist.inits[msn]] = await fetch_body(playlist.inits[msn])

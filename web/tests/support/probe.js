@@ -2,8 +2,9 @@
 
 import { createPathwayLoader } from "../../pathway-loader.js";
 import { handleCancelledHints } from "../../shaka-preload-hints.js";
+import { addRecovery } from "../../shaka-recovery.js";
 
-/** @typedef {"hls.js" | "hls.js with loader" | "Shaka" | "Shaka with config" | "dash.js"} PlayerKind */
+/** @typedef {"hls.js" | "hls.js with loader" | "Shaka" | "Shaka with config" | "Shaka with recovery" | "dash.js"} PlayerKind */
 
 const SAMPLE_INTERVAL_MS = 25;
 /** A playback position that stands still for longer than this is a stall. */
@@ -45,6 +46,7 @@ export class PlaybackProbe {
     if (kind === "Shaka") return this.#startShaka(url, { streaming: { lowLatencyMode: true } });
     if (kind === "Shaka with config")
       return this.#startShaka(url, shakaConfig, handleCancelledHints);
+    if (kind === "Shaka with recovery") return this.#startShaka(url, shakaConfig, addRecovery);
     return this.#startHlsJs(url, kind === "hls.js" ? {} : { loader: createPathwayLoader() });
   }
 

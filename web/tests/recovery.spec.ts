@@ -1,0 +1,35 @@
+// The recovery modules against scripted players, without a browser or a cluster.
+
+import { expect, test } from "@playwright/test";
+import { findNextPeriodStart } from "../dash-js-recovery.js";
+import { addRecovery } from "../shaka-recovery.js";
+
+test("dash.js seeks to the next period only from the end of its own", () => {
+  const periods = [
+    { start: 100, duration: 20 },
+    { start: 165, duration: Number.POSITIVE_INFINITY },
+  ];
+  const targets = [110, 119.5, 130, 166].map((time) => findNextPeriodStart(periods, time));
+  expect(targets).toEqual([undefined, 165, 165, undefined]);
+});
+
+test("Shaka gets no hint, and can poll any pathway for steering", () => {
+  const responseFilters: ((type: number, response: object) => void)[] = [];
+  const requestFilters: ((type: number, request: object) => void)[] = [];
+  const engine = {
+    registerResponseFilter: responseFilters.push.bind(responseFilters),
+    registerRequestFilter: requestFilters.push.bind(requestFilters),
+  };
+  addRecovery({ getNetworkingEngine: () => engine, addEventListener: () => {} })();
+  const filterPlaylist = (text: string) => {
+    const response = { data: new TextEncoder().encode(text).buffer };
+    for (const filter of responseFilters) filter(0, response);
+    return new TextDecoder().decode(response.data);
+  };
+  const urls = ["https://a.invalid/tv/live/final/", "https://b.invalid/live/final/"];
+  filterPlaylist(urls.map((url) => `${url}0123456789abcdef/v0/live.m3u8`).join("\n"));
+  expect(filterPlaylist('#EXTM3U\n#EXT-X-PRELOAD-HINT:URI="p1.m4s"\n')).toBe("#EXTM3U\n");
+  const request = { uris: [`${urls[1]}steering.json?viewer=1`] };
+  for (const filter of requestFilters) filter(8, request);
+  expect(request.uris).toEqual([urls[1], urls[0]].map((url) => `${url}steering.json?viewer=1`));
+});
