@@ -1,5 +1,7 @@
 # O19: two or three old disks went unnoticed
 
+The design in this entry has since been replaced by [incarnations and branches](incarnations-and-branches.md).
+
 **Found by** a model tester of the operator's tools. `status --check` passed while edges served the lost timeline or
 404, and URIs were reused.
 

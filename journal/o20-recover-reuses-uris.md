@@ -1,5 +1,7 @@
 # O20: after `recover`, immutable URIs returned other bytes
 
+The design in this entry has since been replaced by [incarnations and branches](incarnations-and-branches.md).
+
 **Found by** a model tester of the operator's tools. New parts took the indices of lost ones, and edges listed the lost
 parts once more.
 

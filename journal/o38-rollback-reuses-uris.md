@@ -1,5 +1,7 @@
 # O38: a rollback to 0.1.0 reused URIs
 
+The design in this entry has since been replaced by [incarnations and branches](incarnations-and-branches.md).
+
 **Found by** a model tester of the operator's tools. After the rollback of the changelog, 18 of 18 URIs that 0.2.0 had
 acknowledged returned other bytes.
 

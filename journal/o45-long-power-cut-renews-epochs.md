@@ -1,5 +1,7 @@
 # O45: a long power cut of all origins renews the epochs
 
+The design in this entry has since been replaced by [incarnations and branches](incarnations-and-branches.md).
+
 **Found by** a model reviewer. It is open, as the price of [detecting restored snapshots](o19-restore-from-backups.md).
 
 **Symptom.** After all three machines were off for over 5 minutes, the playlists of the previous epoch get 404.

@@ -1,4 +1,6 @@
-# O50: an origin that `recover` left out erased later parts, after a clock error (open)
+# O50: an origin that `recover` left out erased later parts, after a clock error
+
+The design in this entry has since been replaced by [incarnations and branches](incarnations-and-branches.md).
 
 **Found by** a model tester of the operator's tools. A first recovery ran with a clock that was an hour ahead, and a second
 left out its survivor. When that origin returned, 24 of 24 parts acknowledged since were lost, and `status --check` passed.

@@ -159,7 +159,7 @@ RECOVERY_MUTATIONS = [
     Mutation(
         "never accept a position",
         "replica/lineage.rs",
-        "if is_complete",
+        "if proof.is_confirmed.contains(&true)",
         "if false",
     ),
     Mutation(
@@ -317,7 +317,7 @@ if __name__ == "__main__":
             Suite(
                 BRANCH_MUTATIONS,
                 DIRECTORY,
-                f"{TESTS} branches:: replica:: seeded_",
+                f"{TESTS} branches:: recovery:: replica:: seeded_",
                 ("0..20", "20..1000"),
             ),
         )

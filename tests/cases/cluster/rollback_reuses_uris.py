@@ -4,7 +4,7 @@ Promise: P1c; CHANGELOG.md, "Going back to 0.1.0".
 LIVETIER_PREVIOUS names a binary of 0.1.0.
 Trigger: upgrade, publish, go back by the documented steps, and publish. `--control` publishes nothing in between.
 The document forbids two other ways. `--restore-logs` puts copies of `log/` back, and `--restore-directories` copies of
-the whole `data_dir`, which fails.
+the whole `data_dir`.
 Expected: the origins refuse to start, or no URI is acknowledged for two bodies and the edge serves the new parts.
 """
 

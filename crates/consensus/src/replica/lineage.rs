@@ -23,6 +23,8 @@ pub(super) struct DiskProof {
     is_valid: bool,
     /// The latest lineage of this replica that each peer has reported.
     reported_lineages: [Option<Lineage>; 3],
+    /// Whether the latest report of each peer has confirmed the lineage of `position`.
+    is_confirmed: [bool; 3],
     has_new_lineage: bool,
 }
 
@@ -114,7 +116,7 @@ impl Replica {
         }
     }
 
-    /// Ends recovery if a peer's `lineages` confirm the position, and the log has been synced.
+    /// Ends recovery if a peer's lineages have confirmed the position, and the log has been synced.
     pub(super) fn merge_lineages(
         &mut self,
         from: ReplicaId,
@@ -130,9 +132,10 @@ impl Replica {
         let (reported, proof) = (lineages[self.id.index()], &mut recovery.proof);
         let latest = &mut proof.reported_lineages[from.index()];
         *latest = Some(reported).max(*latest);
-        if is_complete
+        proof.is_confirmed[from.index()] =
+            is_complete && reported.process_id == self.lineages[self.id.index()].process_id;
+        if proof.is_confirmed.contains(&true)
             && proof.is_valid
-            && reported.process_id == self.lineages[self.id.index()].process_id
             && self.persistence.durable().term > 0
         {
             self.recovery = None;

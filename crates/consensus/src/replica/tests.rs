@@ -4,6 +4,7 @@ use super::*;
 use crate::{
     Entry,
     ReplicaId::{First, Second, Third},
+    history::HistorySummary,
     message::{Acceptance, Append, LogSummary, ProofState},
 };
 
@@ -12,6 +13,10 @@ const PEER_PROCESS_ID: u64 = 8;
 
 /// Delivers `message`, and completes all writes.
 fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: Message) {
+    let history = match &message {
+        Message::Append(append) => summarize_branches(append),
+        _ => HistorySummary::default(),
+    };
     replica.identities[from.index()].process_id = Some(PEER_PROCESS_ID);
     replica.handle_message(Envelope {
         from,
@@ -19,7 +24,7 @@ fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: 
         cluster: None,
         process_id: PEER_PROCESS_ID,
         lineage: Lineage::default(),
-        history: Default::default(),
+        history,
         term,
         message,
     });
@@ -27,6 +32,17 @@ fn exchange_message(replica: &mut Replica, from: ReplicaId, term: u64, message: 
         replica.finish_write(true);
     }
     replica.take_messages();
+}
+
+fn summarize_branches(append: &Append) -> HistorySummary {
+    let branches = append
+        .entries
+        .iter()
+        .flat_map(|entry| entry.branch.as_deref());
+    HistorySummary {
+        branches: Some(branches.copied().collect()),
+        ..HistorySummary::default()
+    }
 }
 
 /// The report of a peer that knows the lineage that `replica` has announced so far.
@@ -168,4 +184,47 @@ fn read_does_not_wait_for_an_index_that_a_later_generation_has_lost() {
     replica.restore_commit(replica.log.last());
     replica.take_committed().unwrap();
     assert_eq!(replica.poll_completed_read(), read_id);
+}
+
+/// Two recoveries from the same backups can elect the same leader in the same term.
+#[test]
+fn uncommitted_branch_is_replaced_by_one_with_the_same_term() {
+    let mut replica = create_recovered_replica([1, 1]);
+    for id in [1, 2] {
+        let Message::Append(mut append) = create_first_append(1) else {
+            unreachable!();
+        };
+        append.entries[0].branch = Some(Box::new(Branch {
+            id,
+            fork: LogId::default(),
+            cause: Default::default(),
+        }));
+        exchange_message(&mut replica, Second, 1, Message::Append(append));
+        assert_eq!(
+            Vec::from_iter(replica.log.branches().iter().map(|branch| branch.id)),
+            [id]
+        );
+    }
+}
+
+#[test]
+fn leader_appends_no_payload_before_its_branch_is_committed() {
+    let mut replica = create_recovered_replica([1, 1]);
+    replica.adopt_term(3 << 40);
+    replica.begin_leadership();
+    for expected_last_index in [1, 2] {
+        replica.propose_entry("entry".into());
+        assert_eq!(replica.log.last().index, expected_last_index);
+        let acceptance = Acceptance {
+            received_index: 1,
+            durable_index: 1,
+            read_id: 0,
+        };
+        exchange_message(
+            &mut replica,
+            Second,
+            3 << 40,
+            Message::AppendAccepted(acceptance),
+        );
+    }
 }

@@ -200,3 +200,72 @@ fn backup_that_arrives_before_a_branch_is_committed_begins_its_own() {
         cluster.measure_requests(&ReplicaId::First.peers()).unwrap();
     }
 }
+
+#[test]
+fn reboot_of_one_replica_waits_for_the_positions_of_slow_peers() {
+    let mut cluster = Cluster::start_healthy();
+    cluster.machines[0].cut_power(&mut cluster.random);
+    for machine in &mut cluster.machines[1..] {
+        machine.kill_process(&mut cluster.random);
+        machine.sync_ms = 300..=300;
+    }
+    cluster.start_processes();
+    cluster.run_until_healthy().unwrap();
+    assert_eq!(list_later_branches(&cluster), []);
+}
+
+#[test]
+fn position_does_not_prove_a_backup_of_another_branch() {
+    let mut cluster = start_cluster();
+    let common = create_outdated_backups(&mut cluster, &ReplicaId::ALL);
+    let mut abandoned = None;
+    for request_count in [10, 0] {
+        stop_machines(&mut cluster);
+        for (machine, backup) in cluster.machines.iter_mut().zip(common.clone()) {
+            machine.files = backup;
+        }
+        cluster.start_processes();
+        cluster.run_until_healthy().unwrap();
+        for _ in 0..request_count {
+            cluster.measure_requests(&ReplicaId::ALL).unwrap();
+        }
+        cluster.run_for(100).unwrap();
+        abandoned.get_or_insert_with(|| create_outdated_backups(&mut cluster, &ReplicaId::ALL));
+    }
+    for (machine, backup) in cluster.machines.iter_mut().zip(abandoned.unwrap()) {
+        machine.kill_process(&mut cluster.random);
+        machine.files = backup;
+    }
+    cluster.start_processes();
+    cluster.run_until_healthy().unwrap();
+    assert_eq!(list_later_branches(&cluster).len(), 2);
+}
+
+#[test]
+fn branch_with_a_payload_counts_as_committed_without_the_commit_file() {
+    let mut cluster = start_cluster();
+    let earlier_commit = cluster.machines[0].files.commit;
+    recover_without(&mut cluster, ReplicaId::Third);
+    recover_without(&mut cluster, ReplicaId::First);
+    cluster.machines[0].files.commit = earlier_commit;
+    cluster.start_processes();
+    assert_phase_persists(&mut cluster, 0, Phase::Diverged);
+}
+
+#[test]
+fn leader_that_fails_before_it_commits_its_branch_rejoins() {
+    let mut cluster = Cluster::start_healthy();
+    stop_machines(&mut cluster);
+    cluster.start_processes();
+    cluster.network.delay_ms = 10..=10;
+    let is_elected = |cluster: &Cluster| cluster.find_leader().is_some();
+    cluster
+        .run_until("a leader is elected", is_elected)
+        .unwrap();
+    let leader = cluster.find_leader().unwrap();
+    cluster.network.drop_messages();
+    cluster.network.cut_replica(leader, true, true);
+    cluster.measure_requests(&leader.peers()).unwrap();
+    cluster.network.is_cut = Default::default();
+    cluster.run_until_healthy().unwrap();
+}

@@ -43,6 +43,11 @@ impl Network {
         }
     }
 
+    /// Loses the messages that are in transit.
+    pub fn drop_messages(&mut self) {
+        self.queues = Default::default();
+    }
+
     pub fn send_message(
         &mut self,
         from: ReplicaId,
