@@ -88,4 +88,4 @@ that has committed nothing more. It also takes over that peer's commit index, wh
 ## Tests
 
 `crates/consensus/tests/simulation/{branches,restores}.rs`, `crates/origin/src/simulation/restores.rs`, the `incarnations` tests of the edge and the relay,
-`web/tests/power-cut.spec.ts`, `scenarios/origin-power-cut.toml`, and `bench/origin/mutate_{consensus,incarnations}.py`.
+`web/tests/power-cut.measure.ts`, `scenarios/origin-power-cut.toml`, and `bench/origin/mutate_{consensus,incarnations}.py`.

@@ -1,4 +1,5 @@
 // After a power cut of all origins, the hinted part and the open segment have new names.
+// A busy machine can prolong the outage until a player gives up, so this is a measurement.
 
 import { expect } from "@playwright/test";
 import { test } from "./support/fixtures";
