@@ -62,7 +62,7 @@ impl StreamEditor<'_> {
         let from_msn = from_msn.map_or(u64::MAX, |msn| {
             msn.max(self.state.lease.first_msn.unwrap_or(0))
         });
-        self.pad_track(track, self.get_live_msn().min(from_msn));
+        self.declare_gaps(track, self.get_live_msn().min(from_msn));
         Ok(())
     }
 

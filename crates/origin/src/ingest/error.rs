@@ -31,8 +31,10 @@ pub(super) enum IngestError {
     NoQuorum,
     #[error("fewer than 2 origins stored the part: {0}")]
     NotStored(io::Error),
-    #[error("{0:#}")]
-    PendingSpool(anyhow::Error),
+    #[error("the stream has not ended, because {0}")]
+    Backlog(String),
+    #[error("{0}")]
+    NotFound(String),
 }
 
 /// The extension through which an error response reaches the status report.
@@ -58,6 +60,7 @@ impl IngestError {
                 | Rejection::Conflict { .. }
                 | Rejection::OtherEpoch(..),
             ) => StatusCode::CONFLICT,
+            Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::Rejected(Rejection::PreconditionRequired(..)) => {
                 StatusCode::PRECONDITION_REQUIRED
             }
@@ -67,7 +70,7 @@ impl IngestError {
             Self::NotStored(_)
             | Self::Overloaded
             | Self::NoQuorum
-            | Self::PendingSpool(_)
+            | Self::Backlog(_)
             | Self::Rejected(Rejection::StaleRequest) => StatusCode::SERVICE_UNAVAILABLE,
         }
     }

@@ -19,7 +19,7 @@ mod retention;
 use std::collections::BTreeMap;
 
 pub use clock::ClusterClock;
-use livetier_timeline::{Record, Stream, StreamDefinition};
+use livetier_timeline::{InitId, Record, Stream, StreamDefinition};
 pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
 pub use planner::{Backlog, PlannerInput, plan_stream};
 pub use protocol::{
@@ -54,7 +54,8 @@ pub(crate) struct SourceTable {
 struct StreamSources {
     sources: BTreeMap<String, Source>,
     gateways: BTreeMap<String, GatewayReport>,
-    /// The time of the first request after the latest outage.
+    /// The times of the last request before the latest outage, and of the first after it.
+    unreachable_at_us: i64,
     reachable_at_us: i64,
     /// See [`PlanCondition::version`].
     version: u64,
@@ -156,8 +157,19 @@ impl Sequencer {
             state: self.get_source_state(&request.stream, &request.source, request.started_at_us),
             limits: stream.map(|stream| StreamLimits::from(&*stream.definition)),
             boundary_us: boundary_us.or_else(|| source?.find_key_frame_us()),
+            published_sections: stream.map(list_published_sections).unwrap_or_default(),
             tracks: tracks.collect(),
         }
+    }
+
+    /// Whether `stream` has a selected source, and a gateway may still be receiving it.
+    pub(crate) fn has_running_source(&self, stream: &str) -> bool {
+        let mut sources = self.list_sources(stream);
+        let selected = sources.find(|(id, _)| self.find_grid(stream, id).is_some());
+        selected.is_some_and(|(_, source)| {
+            (self.list_backlogs(stream))
+                .any(|(name, report)| !report.is_idle && source.gateways.contains(name))
+        })
     }
 
     /// Returns the publication of the name `stream`, if its selected source is `id`.
@@ -284,6 +296,17 @@ impl From<&StreamDefinition> for StreamLimits {
                 .unwrap_or(definition.target_duration_us() as u32),
         }
     }
+}
+
+fn list_published_sections(stream: &Stream) -> BTreeMap<String, InitId> {
+    let tracks = stream.tracks.iter().zip(&stream.definition.tracks);
+    let sections = tracks.filter_map(|(track, definition)| {
+        Some((
+            definition.name.clone(),
+            track.segments().back()?.header.init?,
+        ))
+    });
+    sections.collect()
 }
 
 /// Counts the parts that the tracks in `track_mask` have had.

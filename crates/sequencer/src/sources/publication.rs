@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use livetier_timeline::{Segment, Stream, TrackId, TrackKind};
 use serde::{Deserialize, Serialize};
 
-use super::{Recording, SegmentRules, SourcePart, recording::ROUNDING_TOLERANCE_US};
+use super::{Recording, SegmentRules, Source, SourcePart, recording::ROUNDING_TOLERANCE_US};
 
 /// The key frames of renditions with different frame rates differ by less than this.
 pub(super) const FRAME_TOLERANCE_US: i64 = 50_000;
@@ -20,6 +20,7 @@ const MAX_BOUNDARY_DISTANCE_US: i64 = 250_000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Publication {
     pub(super) source: String,
+
     /// False after [`super::Action::Deselect`], and once a direct writer has taken the stream.
     pub(crate) is_active: bool,
     pub(super) rules: SegmentRules,
@@ -31,6 +32,9 @@ pub(crate) struct Publication {
     /// Added to a decode time, it gives the date.
     pub(super) date_offset_us: i64,
     pub(super) program_date_offset_us: i64,
+    /// Added to a decode time, it gives the arrival time at which the HLS date is true.
+    #[serde(default)]
+    pub(super) arrival_offset_us: Option<i64>,
     pub(super) cursors: BTreeMap<TrackId, Cursor>,
     /// The latest arrival of a published part, of this source or an earlier one.
     pub(super) published_at_us: i64,
@@ -68,7 +72,7 @@ pub(super) enum Step {
     StopAtLongPart,
     /// It has no key frame, and does not fit the open segment.
     StopAtFullSegment,
-    /// It is audio, and would begin a segment before the video.
+    /// Other tracks must first show whether it begins a segment.
     StopAtBoundary,
 }
 
@@ -77,6 +81,17 @@ pub(super) enum Step {
 pub(super) struct Grid<'a> {
     pub stream: &'a Stream,
     pub publication: &'a Publication,
+}
+
+impl Publication {
+    /// Returns the earliest arrival with which `source` can follow. A run that has published nothing
+    /// is not limited by this one, because an encoder's last request can arrive after its restart.
+    pub(super) fn get_min_arrival_us(&self, stream: &Stream, id: &str, source: &Source) -> i64 {
+        match self.source == id || source.is_unpublished() {
+            true => self.min_arrival_us,
+            false => self.published_at_us - stream.definition.max_segment_duration_us() as i64,
+        }
+    }
 }
 
 impl Cursor {
@@ -139,16 +154,19 @@ impl<'a> Grid<'a> {
     /// Whether `part` exceeds the part target by more than rounding or one long frame.
     pub fn is_too_long(&self, part: &SourcePart) -> bool {
         let part_target_us = self.stream.definition.part_target_us() as i64;
-        part.last_sample.time_us - part.start_us > part_target_us * 5 / 4
+        let has_long_frame = 3 * (part.end_us - part.last_sample.time_us) >= part.duration_us();
+        let end_us = if has_long_frame {
+            part.last_sample.time_us
+        } else {
+            part.end_us
+        };
+        end_us - part.start_us > part_target_us + ROUNDING_TOLERANCE_US
     }
 
     /// Returns the next part of the attached `track`, and what happens to it.
-    pub fn find_next_step(
-        &self,
-        track: TrackId,
-        recording: &Recording,
-    ) -> Option<(SourcePart, Step)> {
+    pub fn find_next_step(&self, track: TrackId, source: &Source) -> Option<(SourcePart, Step)> {
         let cursor = (self.publication.cursors.get(&track)).filter(|cursor| cursor.is_attached)?;
+        let recording = source.tracks.get(&cursor.source_track)?;
         let (part, is_continuous) = cursor.find_next_part(recording)?;
         let segment = self.stream.tracks[usize::from(track)].get_open_segment();
         let start_us = segment.and_then(get_start_us).unwrap_or(cursor.last.end_us);
@@ -162,6 +180,12 @@ impl<'a> Grid<'a> {
             Step::StopAtLongPart
         } else if segment.is_none_or(|open| self.is_boundary(track, open, start_us, part)) {
             Step::BeginSegment
+        } else if !is_full && self.is_last_fitting_key_frame(track, start_us, part) {
+            match self.is_common_key_frame(source, part) {
+                Some(true) => Step::BeginSegment,
+                None if recording.parts.back() == Some(part) => Step::StopAtBoundary,
+                _ => Step::Continue,
+            }
         } else if !is_full {
             Step::Continue
         } else if part.independent || self.publication.rules.splits_long_segments {
@@ -169,9 +193,83 @@ impl<'a> Grid<'a> {
         } else {
             Step::StopAtFullSegment
         };
+        if step == Step::BeginSegment && !part.independent && !self.can_chain(track) {
+            return Some((*part, Step::StopAtBreak));
+        }
         let is_early = step == Step::BeginSegment
             && self.awaits_video(track, get_next_msn(self.stream, track));
         Some((*part, if is_early { Step::StopAtBoundary } else { step }))
+    }
+
+    /// Whether the open segment, which starts at `start_us`, has no room for another key frame
+    /// interval after `part`. An encoder may restart that interval at a scene cut.
+    fn is_last_fitting_key_frame(&self, track: TrackId, start_us: i64, part: &SourcePart) -> bool {
+        if !self.publication.rules.follows_scene_cuts
+            || self.get_kind(track) != TrackKind::Video
+            || !part.independent
+        {
+            return false;
+        }
+        let segments = self.stream.tracks[usize::from(track)]
+            .segments()
+            .iter()
+            .rev()
+            .take(2);
+        let segments = segments.filter(|segment| segment.header.msn >= self.publication.first_msn);
+        let runs = segments.flat_map(|segment| segment.parts.chunk_by(|_, next| !next.independent));
+        let interval_us = runs
+            .map(|parts| {
+                parts
+                    .iter()
+                    .map(|part| u64::from(part.duration_us))
+                    .sum::<u64>()
+            })
+            .max();
+        let end_us = part.start_us
+            + interval_us
+                .unwrap_or(0)
+                .min(self.publication.rules.duration_us.into()) as i64;
+        end_us + ROUNDING_TOLERANCE_US - start_us
+            > self.stream.definition.max_segment_duration_us() as i64
+    }
+
+    /// Whether all attached renditions can begin a segment with `part`. `None` if that is not known yet.
+    fn is_common_key_frame(&self, source: &Source, part: &SourcePart) -> Option<bool> {
+        let mut result = Some(true);
+        for (_, cursor) in
+            (self.publication.cursors.iter()).filter(|(track, _)| self.is_attached_video(**track))
+        {
+            let recording = source.tracks.get(&cursor.source_track)?;
+            match recording
+                .parts
+                .get(recording.find_index_after(part.start_us - FRAME_TOLERANCE_US))
+            {
+                _ if cursor.last.end_us > part.start_us + FRAME_TOLERANCE_US => return Some(false),
+                Some(other)
+                    if other.independent
+                        && other.start_us <= part.start_us + FRAME_TOLERANCE_US => {}
+                Some(_) => return Some(false),
+                None => result = None,
+            }
+        }
+        result
+    }
+
+    /// Whether the next segment of `track` may begin without a key frame. A player resets its decoder
+    /// at a gap and at a discontinuity.
+    pub fn can_chain(&self, track: TrackId) -> bool {
+        let newest = self.stream.tracks[usize::from(track)].segments().back();
+        newest.is_some_and(|newest| {
+            let (msn, sequence) = (newest.header.msn + 1, newest.header.discontinuity_sequence);
+            let mut others = self
+                .stream
+                .tracks
+                .iter()
+                .filter_map(|other| other.get_segment(msn));
+            !newest.is_gap()
+                && msn > self.publication.first_msn
+                && others.all(|other| other.header.discontinuity_sequence == sequence)
+        })
     }
 
     /// Whether `track` must not predict the start of segment `msn`.
@@ -275,7 +373,7 @@ pub(super) fn get_start_us(segment: &Segment) -> Option<i64> {
     i64::try_from(segment.header.decode_time_us?).ok()
 }
 
-pub(super) fn starts_with_key_frame(segment: &Segment) -> bool {
+fn starts_with_key_frame(segment: &Segment) -> bool {
     segment.parts.first().is_some_and(|part| part.independent)
 }
 
