@@ -38,6 +38,13 @@ impl ScriptedEncoder {
         }
     }
 
+    /// Returns an encoder that names its run.
+    pub fn with_run(fixture: &Fixture, gateway: &str, run: &str) -> Self {
+        let mut encoder = Self::new(fixture, gateway);
+        encoder.url += &format!("/run={run}");
+        encoder
+    }
+
     /// Sends the initialization sections and segments 0 and 1, and waits until they are published.
     pub async fn start(fixture: &Fixture, gateway: &str) -> Self {
         let encoder = Self::new(fixture, gateway);
@@ -107,6 +114,12 @@ impl ScriptedEncoder {
             .iter()
             .map(|fragment| shift_decode_time(&fragment.bytes, offset_ticks).unwrap())
             .collect()
+    }
+
+    /// Returns the track's initialization section, followed by the segments `numbers`.
+    pub fn create_file(&self, track: usize, numbers: impl Iterator<Item = usize>) -> Vec<u8> {
+        let parts = numbers.flat_map(|number| self.create_parts(track, number));
+        (self.get_init(track).into_iter().chain(parts.flatten())).collect()
     }
 
     async fn send_valid_file(&self, path: String, body: Vec<u8>) {
