@@ -71,10 +71,12 @@ fn run_seeds(has_run_names: bool) {
     }
     let failure_count: usize = failures.values().map(Vec::len).sum();
     println!("{failure_count} of the seeds {seeds:?} failed. The others checked {coverage:?}");
-    assert_eq!(
-        failure_count, 0,
-        "set {SEEDS_VARIABLE} to one seed for its trace"
-    );
+    if let Some(((kind, ..), list)) = failures.first_key_value() {
+        panic!(
+            "seed {} breaks property {kind}; set {SEEDS_VARIABLE} to it for a trace",
+            list[0].1
+        );
+    }
     let is_covered =
         coverage.required_samples > 0 && coverage.switches > 0 && coverage.resumptions > 0;
     assert!(is_covered || selection.is_some(), "a property had no case");
