@@ -11,3 +11,4 @@ mod operator_commands;
 mod resources;
 mod restarts;
 mod sources;
+mod stream_command;
