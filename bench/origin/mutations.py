@@ -65,10 +65,8 @@ def run_suites(*suites: Suite) -> int:
     missed_count = 0
     with tempfile.TemporaryDirectory() as directory:
         workspace = Path(directory)
-        for name in ("crates", "bench"):
-            shutil.copytree(REPOSITORY / name, workspace / name)
-        for name in ("Cargo.toml", "Cargo.lock"):
-            shutil.copy(REPOSITORY / name, workspace)
+        ignore = shutil.ignore_patterns("target", "node_modules", ".git")
+        shutil.copytree(REPOSITORY, workspace, ignore=ignore, dirs_exist_ok=True)
         for suite in suites:
             for mutation in suite.mutations:
                 failure = run_mutation(workspace, suite, mutation)
