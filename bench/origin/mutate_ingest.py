@@ -163,7 +163,7 @@ ORIGIN_MUTATIONS = [
 ]
 
 SIMULATION = "--release -p livetier-gateway --test simulation named_runs"
-ORIGIN_TESTS = "-p livetier --test origin sources::"
+ORIGIN_TESTS = "-p livetier --test origin -- sources:: --skip resources::"
 
 if __name__ == "__main__":
     sys.exit(
