@@ -1,5 +1,7 @@
 # O38: a rollback to 0.1.0 reused URIs
 
+The design in this entry has since been replaced by [incarnations and branches](incarnations-and-branches.md).
+
 **Found by** a model tester of the operator's tools. After the rollback of the changelog, 18 of 18 URIs that 0.2.0 had
 acknowledged returned other bytes.
 
@@ -24,4 +26,6 @@ is that 0.2.0 never issues those URIs, which means new epochs at every upgrade; 
 
 **Cost.** Going back also gives up the streams that had ended before the upgrade. One more file.
 
-**Tests.** `origins_replay_the_same_timeline_and_hold_every_part`; `rollback_reuses_uris.py`, also with `--restore-logs`. It needs a binary of 0.1.0.
+In [format version 3](format-version-3.md#keeping-older-releases-off-converted-data), the names of the part files replace that file.
+
+**Tests.** `origins_replay_the_timeline_of_0_1_0`; `rollback_reuses_uris.py`, also with `--restore-logs`. It needs a binary of 0.1.0.
