@@ -1,18 +1,17 @@
-# S34: a declared video gap takes the audio's date
+# S34 and N13: a video gap took the audio's date
 
-**Found by** a model tester of the origins and caches. It is open.
+**Found by** model testers of the origins and caches.
 
-**How it shows.** A writer declares a gap in one rendition, for a segment that the audio has completed and no other rendition has begun.
-The renditions then list that number with dates that differ by the offset of the audio, 0.8 s in the script.
+**How it showed.** A writer declared a gap in one rendition, or added a rendition, for a segment that the audio had completed and
+no other rendition had begun. The renditions then listed that number with dates that differed by the offset of the audio, 0.8 s in the scripts.
 
-**Cause.** A gap copies the times of an existing segment, and only the audio has one. The other rendition's times are not known yet, and a listed gap cannot change.
+**Cause.** A gap copies the times of an existing segment, and only the audio had one. A listed gap cannot change.
 
-| Option, on paper; none was built | Why not |
+| Option | Result |
 |---|---|
-| Refuse the gap until the other renditions have the segment | If all of them have the dropout, each waits for the others until they count as silent, which takes 6 s. Only the writer can tell the two cases apart. |
-| Give the later rendition the gap's date | It moves real media against the audio |
-| Start the gap at the end of the previous video segment | Wrong after a segment that was cut short, and the duration is still a guess |
+| Refuse the gap until the other renditions have the segment (on paper) | If all of them have the dropout, each waits for the others until they count as silent, which takes 6 s. |
+| Start the gap at the end of the previous video segment (on paper) | Wrong after a segment that was cut short, and the duration is still a guess |
+| **Accept the declaration, and list the gap later** | It is listed when another rendition has completed the segment, or when all have declared it. So nothing is guessed, and nobody waits. |
+| **Give the later rendition the gap's date** | It moves real media against the audio, so it is only the last resort: when the track resumes before any other rendition has begun the segment. |
 
-A writer avoids it by uploading the other renditions first.
-
-**Test.** `declared_gap_takes_date_of_audio.py` is an expected failure.
+**Tests.** `early_video_gap_gets_the_times_of_the_other_rendition` and the three tests after it; `tests/cases/run S34 N13`.
