@@ -122,13 +122,20 @@ impl Sequencer {
         let started_at_us = source.map_or(started_at_us, |source| source.started_at_us);
         if (self.timeline.find_stream(stream)).is_some_and(|stream| stream.ended) {
             SourceState::Ended
-        } else if self.sources.deleted_at_us.get(stream) >= Some(&started_at_us) {
+        } else if self.get_deleted_at_us(stream) >= Some(started_at_us) {
             SourceState::Deleted
         } else if self.find_grid(stream, id).is_some() {
             SourceState::Selected
         } else {
             SourceState::Standby
         }
+    }
+
+    /// Returns the time after which a run must have begun to be published under the name `stream`.
+    /// A deletion that precedes all sources has only the wall clock of its origin.
+    fn get_deleted_at_us(&self, stream: &str) -> Option<i64> {
+        let deleted_at_us = self.sources.deleted_at_us.get(stream).copied();
+        deleted_at_us.or_else(|| self.get_deletion_time_us(stream))
     }
 
     /// Returns the reply to `request`, which has been applied.
@@ -234,7 +241,7 @@ impl Sequencer {
         action: &Action,
         records: &mut Vec<Record>,
     ) -> Result<(), Rejection> {
-        let deleted_at_us = self.sources.deleted_at_us.get(name).copied();
+        let deleted_at_us = self.get_deleted_at_us(name);
         if let Action::CreateStream { definition, epoch } = action {
             if (self.list_sources(name))
                 .all(|(_, source)| Some(source.started_at_us) <= deleted_at_us)

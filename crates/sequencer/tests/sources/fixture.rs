@@ -66,6 +66,14 @@ impl Fixture {
         }
     }
 
+    /// Delays the arrival of each part by what `get_delay_us` returns for it.
+    pub fn delay_uploads(&mut self, get_delay_us: impl Fn(&Upload) -> i64) {
+        for upload in self.pending.iter_mut().chain(self.uploads.values_mut()) {
+            upload.part.arrived_at_us += get_delay_us(upload);
+        }
+        self.pending.sort_by_key(|upload| upload.part.arrived_at_us);
+    }
+
     pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {
         self.sequencer.apply_command(&command, &mut Vec::new())
     }
@@ -286,8 +294,16 @@ impl Fixture {
         let (mut checksums, mut headers) = (BTreeSet::new(), BTreeMap::new());
         for (track, definition) in stream.tracks.iter().zip(&stream.definition.tracks) {
             let (mut previous, mut latest_us) = (None::<&Upload>, BTreeMap::new());
+            let mut sequence = None;
             for segment in track.segments().iter() {
                 let header = segment.header;
+                // A player resets its decoder at a gap and at a discontinuity.
+                if segment.is_gap()
+                    || sequence.replace(header.discontinuity_sequence)
+                        != Some(header.discontinuity_sequence)
+                {
+                    previous = None;
+                }
                 let first = headers.entry((header.msn, None)).or_insert(header);
                 assert_eq!(first.discontinuity_sequence, header.discontinuity_sequence);
                 if definition.kind == TrackKind::Video && self.plan_editor.is_none() {

@@ -121,3 +121,28 @@ fn backlog_of_an_outage_is_published_with_its_restarts() {
     );
     assert_eq!(fixture.count_unpublished(), 0);
 }
+
+#[test]
+fn frames_after_a_dropout_follow_no_gap() {
+    let encoder = create_encoder("A", "g1", 0..12_000).edit_tracks("v", |track| {
+        track.dropouts = convert_range(4400..8400);
+    });
+    let description = run_encoders(&[encoder], 13).describe_track("v0");
+    assert!(
+        !description.contains('~') && description.ends_with("A100-120"),
+        "{description}"
+    );
+}
+
+#[test]
+fn track_that_is_added_in_a_backlog_precedes_the_next_run() {
+    let first = create_encoder("A", "g1", 0..8000)
+        .edit_tracks("a0", |track| track.holes = convert_range(0..6000));
+    let mut fixture = Fixture::new(&[first, create_encoder("B", "g1", 9000..13_000)]);
+    fixture.run_until(5 * SECOND);
+    fixture.plan_editor = Some(Box::new(|_, _| None));
+    fixture.run_until(14 * SECOND);
+    fixture.plan_editor = None;
+    fixture.run_until(15 * SECOND);
+    assert_eq!(fixture.count_unpublished(), 0);
+}

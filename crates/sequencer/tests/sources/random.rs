@@ -239,7 +239,8 @@ fn every_decodable_part_of_the_only_encoder_is_published() {
             start_us..start_us + random.random_range(0..15 * SECOND),
         ));
         fixture.run_until(60 * SECOND);
-        let parts = fixture.get_stream().iter_parts();
+        let streams = fixture.sequencer.timeline().streams();
+        let parts = streams.flat_map(|stream| stream.iter_parts());
         let published = BTreeSet::from_iter(parts.map(|(_, part)| part.checksum));
         let mut is_decodable = false;
         for upload in encoders

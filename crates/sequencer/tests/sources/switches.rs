@@ -195,3 +195,45 @@ fn locked_encoder_needs_its_own_key_frame() {
     );
     assert_eq!(measure_skip_us(&fixture, "a0"), 0);
 }
+
+#[test]
+fn encoders_that_upload_whole_segments_do_not_alternate() {
+    let encoders = [
+        create_encoder("A", "g1", 0..20_000),
+        create_encoder("B", "g2", 900..20_000),
+    ];
+    let mut fixture = Fixture::new(&encoders);
+    fixture.delay_uploads(|upload| {
+        (upload.part.end_us - 1) / (2 * SECOND) * 2 * SECOND + 2 * SECOND - upload.part.end_us
+    });
+    fixture.run_until(21 * SECOND);
+    assert!(!fixture.describe_track("v0").contains('B'));
+}
+
+#[test]
+fn late_request_of_the_previous_run_costs_the_restart_nothing() {
+    let mut fixture = Fixture::new(&[
+        create_encoder("A", "g1", 0..6000),
+        create_encoder("B", "g1", 6100..12_100),
+    ]);
+    fixture.delay_uploads(|upload| match (upload.encoder.id, upload.part.end_us) {
+        ("A", 5_500_000..) => 700_000,
+        ("A", 5_100_000..) => 300_000,
+        _ => 0,
+    });
+    fixture.run_until(13 * SECOND);
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn second_encoder_on_the_same_gateway_repeats_nothing() {
+    let encoders = [
+        create_encoder("A", "g1", 0..9000),
+        create_encoder("B", "g1", 8000..16_000),
+    ];
+    assert!(
+        run_encoders(&encoders, 17)
+            .describe_track("v0")
+            .ends_with("A80-88 | B20-40 B40-60 B60-80")
+    );
+}

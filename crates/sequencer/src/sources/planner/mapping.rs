@@ -165,11 +165,20 @@ impl Planner<'_> {
         tracks.collect()
     }
 
-    /// Adds the tracks that the stream lacks, and corrects the descriptions of the attached ones.
-    pub(super) fn plan_descriptions(&self, grid: Grid, source: &Source) -> Option<Decision> {
-        let mut actions = self.add_tracks(source, Some(grid.publication), |recording| {
+    pub(super) fn plan_new_tracks(&self, grid: Grid, source: &Source) -> Option<Decision> {
+        let actions = self.add_tracks(source, Some(grid.publication), |recording| {
             self.find_first_msn(grid, recording)
         });
+        Decision {
+            actions,
+            track_mask: 0,
+        }
+        .into_option()
+    }
+
+    /// Corrects the descriptions of the attached tracks.
+    pub(super) fn plan_descriptions(&self, grid: Grid, source: &Source) -> Option<Decision> {
+        let mut actions = Vec::new();
         for (&track, cursor) in &grid.publication.cursors {
             let recording = source.tracks.get(&cursor.source_track);
             let recording = recording.filter(|recording| {

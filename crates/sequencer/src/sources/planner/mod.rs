@@ -143,6 +143,7 @@ impl<'a> Planner<'a> {
         };
         (self.plan_continuation(grid, source))
             .or_else(|| self.plan_repairs(grid, source))
+            .or_else(|| self.plan_new_tracks(grid, source))
             .or_else(|| self.plan_switch(grid, source))
             .or_else(|| self.plan_limits(grid, source))
             .or_else(|| self.plan_dates(grid, source))
