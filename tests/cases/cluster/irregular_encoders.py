@@ -31,6 +31,7 @@ from pathlib import Path
 from urllib.parse import urljoin, urlsplit
 from xml.etree import ElementTree
 
+from preconditions import add_precondition
 from run_names import create_run_path
 
 X264 = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p"
@@ -86,6 +87,8 @@ def send_request(url: str, method: str = "GET", body: object = None, headers: di
     try:
         connection.request(method, target, body, headers or {})
         reply = connection.getresponse()
+        if headers := add_precondition(headers, reply.status, reply.headers):
+            return send_request(url, method, body, headers)
         return Response(reply.status, {name.lower(): value for name, value in reply.getheaders()}, reply.read())
     except (OSError, http.client.HTTPException):
         return Response(0)
