@@ -57,6 +57,8 @@ impl Publisher<'_, '_> {
             let cursor = self.get_grid().publication.cursors[&track].clone();
             if part.start_us - cursor.last.end_us > MAX_DROPPED_FRAMES_US {
                 self.insert_discontinuity(track);
+                // The key frame with which the period must begin is probably late.
+                self.get_publication_mut().rules.awaits_video = true;
             }
             let msn =
                 (step == Step::BeginSegment).then(|| get_next_msn(self.editor.stream(), track));

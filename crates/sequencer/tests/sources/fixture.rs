@@ -31,6 +31,8 @@ pub struct Fixture {
     pub time_us: i64,
     /// The times at which a gateway cannot reach the origins.
     pub outages: Vec<(&'static str, Range<i64>)>,
+    /// A gateway that can forward only one part in this time.
+    pub upload_interval_us: Option<(&'static str, i64)>,
     /// Changes each plan, whose rejection is then no failure.
     pub plan_editor: Option<PlanEditor>,
     pub uploads: BTreeMap<Checksum, Upload>,
@@ -167,10 +169,16 @@ impl Fixture {
 
     fn forward_uploads(&mut self, gateway: &str) {
         let now_us = ORIGIN_US + self.time_us;
-        while let Some(index) = (self.pending.iter())
-            .take_while(|upload| upload.part.arrived_at_us <= now_us)
-            .position(|upload| upload.encoder.gateway == gateway)
+        let interval_us = self.upload_interval_us.filter(|(name, _)| *name == gateway);
+        let mut budget = interval_us.map_or(usize::MAX, |(_, interval_us)| {
+            usize::from(self.time_us % interval_us == 0)
+        });
+        while budget > 0
+            && let Some(index) = (self.pending.iter())
+                .take_while(|upload| upload.part.arrived_at_us <= now_us)
+                .position(|upload| upload.encoder.gateway == gateway)
         {
+            budget -= 1;
             let upload = self.pending.remove(index);
             self.send_upload(&upload);
             self.run_planner();

@@ -146,3 +146,20 @@ fn track_that_is_added_in_a_backlog_precedes_the_next_run() {
     fixture.run_until(15 * SECOND);
     assert_eq!(fixture.count_unpublished(), 0);
 }
+
+#[test]
+fn dropout_that_delays_the_key_frame_loses_nothing() {
+    let encoder = create_encoder("A", "g1", 0..16_000).edit_tracks("v", |track| {
+        track.key_frame_intervals_us = [20, 20, 20, 20, 32, 20]
+            .map(|time_ds| time_ds * 100_000)
+            .into();
+        (track.dropouts, track.delay_us) = (convert_range(8400..9600), 200_000);
+    });
+    let fixture = run_encoders(&[encoder], 17);
+    let description = fixture.describe_track("v0");
+    assert!(
+        description.contains("A80-100 ~A100-112 | A112-132"),
+        "{description}"
+    );
+    assert_eq!(fixture.count_unpublished(), 0);
+}

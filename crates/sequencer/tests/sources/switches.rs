@@ -237,3 +237,32 @@ fn second_encoder_on_the_same_gateway_repeats_nothing() {
             .ends_with("A80-88 | B20-40 B40-60 B60-80")
     );
 }
+
+#[test]
+fn identical_restart_whose_first_segment_is_lost_is_no_replacement() {
+    let second = Encoder {
+        content: "A",
+        ..create_encoder("B", "g1", 21_000..27_000)
+    };
+    let second = second.edit_tracks("", |track| track.holes.push(0..2 * SECOND));
+    let fixture = run_encoders(&[create_encoder("A", "g1", 0..20_000), second], 28);
+    assert!(
+        fixture
+            .describe_track("v0")
+            .ends_with("A180-200 | B20-40 B40-60")
+    );
+}
+
+#[test]
+fn standby_replaces_a_source_whose_gateway_falls_behind() {
+    let mut fixture = Fixture::new(&[
+        create_encoder("A", "g1", 0..40_000),
+        create_encoder("B", "g2", 500..40_500),
+    ]);
+    fixture.run_until(5 * SECOND);
+    // Two parts a second keep the source from being overdue.
+    fixture.upload_interval_us = Some(("g1", SECOND / 2));
+    fixture.run_until(20 * SECOND);
+    assert!(fixture.describe_track("v0").ends_with("B160-180 B180-192"));
+    assert!(measure_skip_us(&fixture, "v0") < 2_400_000);
+}

@@ -248,7 +248,9 @@ impl Planner<'_> {
         } else if (rules.awaits_video || !rules.follows_scene_cuts)
             && self.inputs.is_running(source)
         {
-            let awaits_video = rules.awaits_video && create_rules(source, segment_us).awaits_video;
+            let awaits_video = rules.awaits_video
+                && (self.state.discontinuity_pending
+                    || create_rules(source, segment_us).awaits_video);
             let revised = SegmentRules {
                 awaits_video,
                 follows_scene_cuts: true,

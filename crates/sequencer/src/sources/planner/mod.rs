@@ -11,9 +11,8 @@ mod timing;
 use livetier_timeline::{Epoch, Stream, TrackId};
 pub(super) use mapping::{Target, map_tracks};
 
-use super::{
-    Action, Plan, PlanCondition, Source, SourceState, StreamSources, count_parts, publication::Grid,
-};
+use self::timing::STUCK_BACKLOG_US;
+use super::{Action, Plan, PlanCondition, Source, StreamSources, count_parts, publication::Grid};
 use crate::{Sequencer, editor::StreamState};
 
 /// Players read the list of tracks once, so a run's further tracks are awaited for this long.
@@ -64,6 +63,8 @@ struct Planner<'a> {
     inputs: Inputs<'a>,
     stream: &'a Stream,
     state: &'a StreamState,
+    /// The sources that may have something to publish.
+    recent_sources: Vec<(&'a str, &'a Source)>,
 }
 
 /// Returns what should happen next to the stream called `name`, if anything.
@@ -84,12 +85,7 @@ pub fn plan_stream(sequencer: &Sequencer, name: &str, input: &PlannerInput) -> O
             epoch: Epoch(input.random),
         }),
         Some(stream) if stream.ended => return None,
-        Some(stream) => Planner {
-            inputs,
-            stream,
-            state: &sequencer.streams[&stream.epoch],
-        }
-        .decide_next_step()?,
+        Some(stream) => Planner::new(inputs, stream).decide_next_step()?,
     };
     Some(Plan {
         stream: name.into(),
@@ -137,6 +133,27 @@ impl Sequencer {
 }
 
 impl<'a> Planner<'a> {
+    fn new(inputs: Inputs<'a>, stream: &'a Stream) -> Self {
+        let state = &inputs.sequencer.streams[&stream.epoch];
+        let recent_sources = inputs.list_sources().filter(|(id, source)| {
+            // A run's last request can arrive long after the first of its successor.
+            state.publication.as_ref().is_none_or(|old| {
+                old.source == *id
+                    || source.get_last_arrival_us() >= Some(old.published_at_us - STUCK_BACKLOG_US)
+            })
+        });
+        Self {
+            inputs,
+            stream,
+            state,
+            recent_sources: recent_sources.collect(),
+        }
+    }
+
+    fn list_recent_sources(&self) -> impl Iterator<Item = (&'a str, &'a Source)> {
+        self.recent_sources.iter().copied()
+    }
+
     fn decide_next_step(&self) -> Option<Decision> {
         let Some((grid, source)) = self.get_selected() else {
             return self.plan_first_selection();
@@ -169,9 +186,9 @@ impl<'a> Planner<'a> {
 impl<'a> Inputs<'a> {
     /// Lists the sources that have parts and may be published.
     fn list_sources(self) -> impl Iterator<Item = (&'a str, &'a Source)> {
-        (self.sequencer.list_sources(self.name)).filter(move |(id, source)| {
-            source.get_last_arrival_us().is_some()
-                && self.sequencer.get_source_state(self.name, id, 0) != SourceState::Deleted
+        let deleted_at_us = self.sequencer.get_deleted_at_us(self.name);
+        (self.sequencer.list_sources(self.name)).filter(move |(_, source)| {
+            Some(source.started_at_us) > deleted_at_us && source.get_last_arrival_us().is_some()
         })
     }
 }

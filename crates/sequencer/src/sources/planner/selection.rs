@@ -81,21 +81,6 @@ impl<'a> Planner<'a> {
         self.plan_selection(&|source| !has_direct_writer || !is_awaited(source))
     }
 
-    /// Lists the sources that may have something to publish.
-    pub(super) fn list_recent_sources(&self) -> impl Iterator<Item = (&'a str, &'a Source)> {
-        let previous = self.get_previous_source();
-        // A run's last request can arrive long after the first of its successor.
-        let since_us = self
-            .state
-            .publication
-            .as_ref()
-            .map_or(0, |old| old.published_at_us - STUCK_BACKLOG_US);
-        (self.inputs.list_sources()).filter(move |(_, source)| {
-            source.get_last_arrival_us() >= Some(since_us)
-                || previous.is_some_and(|previous| std::ptr::eq(previous, *source))
-        })
-    }
-
     /// Selects the source that continues the stream soonest, among those that `filter` accepts.
     pub(super) fn plan_selection(&self, filter: &dyn Fn(&Source) -> bool) -> Option<Decision> {
         let selected = self.get_selected();

@@ -13,6 +13,8 @@ use crate::sources::{
 
 /// An interchangeable source replaces the selected one once that is late by this much.
 const CONTINUATION_DELAY_US: i64 = 250_000;
+/// DASH-IF recommends that a replacement encoder sends two segments again.
+const MAX_RESENT_SEGMENTS: i64 = 3;
 
 impl<'a> Planner<'a> {
     /// Replaces the selected source by an interchangeable one that has what it lacks, if that
@@ -67,10 +69,6 @@ impl<'a> Planner<'a> {
     /// Identical samples prove one timeline, unless an encoder with a test pattern or a file as its
     /// input has started again from the same decode time.
     pub(super) fn is_interchangeable(&self, selected: &Source, other: &Source) -> bool {
-        let get_start_us = |source: &Source| {
-            let recording = source.find_leading_track()?.1;
-            Some(recording.parts.front()?.start_us).filter(|_| recording.get_removed_us().is_none())
-        };
         match find_overlap(selected, other) {
             None => false,
             Some(Overlap::Epoch) => true,
@@ -79,15 +77,27 @@ impl<'a> Planner<'a> {
                 let is_concurrent = !other.is_restart_of(selected)
                     && !selected.is_restart_of(other)
                     && part.arrived_at_us.abs_diff(copy.arrived_at_us) <= target_us;
-                let [start_us, other_start_us] = [selected, other].map(get_start_us);
-                let is_later = |start_us: Option<i64>, earlier_us: Option<i64>| {
-                    start_us > Some(earlier_us.unwrap_or(0) + FRAME_TOLERANCE_US)
-                };
                 is_concurrent
-                    || is_later(other_start_us, start_us)
-                    || is_later(start_us, other_start_us)
+                    || self.is_replacement(other, selected)
+                    || self.is_replacement(selected, other)
             }
         }
+    }
+
+    /// Whether `source` began a few segments before the decode time that `earlier` had then reached.
+    fn is_replacement(&self, source: &Source, earlier: &Source) -> bool {
+        let is_near_end = || {
+            let (name, recording) = source.find_leading_track()?;
+            let (first, old) = (recording.parts.front()?, earlier.tracks.get(name)?);
+            let count = old
+                .parts
+                .partition_point(|part| part.arrived_at_us <= first.arrived_at_us);
+            let old_start_us = old.get_removed_us().unwrap_or(old.parts.front()?.start_us);
+            let min_start_us = old.get_predecessor(count)?.end_us
+                - MAX_RESENT_SEGMENTS * self.inputs.max_segment_us;
+            Some(first.start_us > min_start_us.max(old_start_us + FRAME_TOLERANCE_US))
+        };
+        is_near_end() == Some(true)
     }
 
     /// Leaves the selected source once it is overdue, or lacks a track that another has.
@@ -119,7 +129,7 @@ impl<'a> Planner<'a> {
         is_due.then(|| Action::Deselect.into())
     }
 
-    /// Whether `selected` has been silent for so long that `successor` should replace it.
+    /// Whether `selected` has been silent for so long, or is so far behind, that `successor` should replace it.
     fn is_overdue(&self, selected: &Source, successor: &Source) -> bool {
         let inputs = &self.inputs;
         let timeout_us = inputs.get_timeout_us(selected, successor);
@@ -130,9 +140,10 @@ impl<'a> Planner<'a> {
             true => STUCK_BACKLOG_US,
             false => timeout_us,
         };
-        silence_us > timeout_us
-            || (inputs.clocks.now_us - selected.appended_at_us > append_timeout_us
-                && !inputs.is_reconnecting())
+        let is_slow = inputs.get_watermark_us(successor) - inputs.get_watermark_us(selected)
+            > append_timeout_us.max(3 * self.stream.definition.target_duration_us() as i64);
+        let is_cut_off = inputs.clocks.now_us - selected.appended_at_us > append_timeout_us;
+        silence_us > timeout_us || ((is_slow || is_cut_off) && !inputs.is_reconnecting())
     }
 
     /// Whether `other` runs beside `source`, and has every track that `source` still delivers, and more.

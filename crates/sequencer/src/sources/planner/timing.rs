@@ -139,15 +139,13 @@ impl Source {
         let steady_at_us = previous
             .tracks
             .values()
-            .filter_map(Recording::find_steady_capture)
+            .filter_map(|track| track.find_steady_capture(previous.started_at_us))
             .max();
         // The request that starts a run can be late too.
         let is_later = started_at_us > previous.started_at_us
             || (started_at_us + MAX_START_DELAY_US > previous.started_at_us
                 && self.get_last_arrival_us() > previous.get_last_arrival_us());
-        is_later
-            && self.get_last_arrival_us() >= previous.get_first_arrival_us()
-            && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
+        is_later && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
     }
 }
 
@@ -165,16 +163,24 @@ impl Recording {
         times_us.min().expect("the part at index passes the filter")
     }
 
-    /// Returns when the newest sample was captured, if two separate uploads agree on that.
-    fn find_steady_capture(&self) -> Option<i64> {
+    /// Returns when the newest sample was captured, if two separate requests agree on that. The one
+    /// that started the run at `started_at_us` counts too.
+    fn find_steady_capture(&self, started_at_us: i64) -> Option<i64> {
         let end_us = self.parts.back()?.end_us;
         let captured_at_us = self.estimate_end_capture(self.parts.len())?;
-        let parts = self.parts.iter().rev().take(ESTIMATION_PART_COUNT);
-        let mut punctual_parts = parts.filter(|part| {
-            part.arrived_at_us + (end_us - part.end_us) - captured_at_us <= CLOCK_TOLERANCE_US
+        let arrivals = self
+            .parts
+            .iter()
+            .rev()
+            .map(|part| (part.arrived_at_us, part.end_us));
+        let arrivals = arrivals
+            .chain([(started_at_us, self.parts[0].start_us)])
+            .take(ESTIMATION_PART_COUNT);
+        let mut punctual_arrivals = arrivals.filter(|(arrived_at_us, time_us)| {
+            (arrived_at_us + (end_us - time_us) - captured_at_us).abs() <= CLOCK_TOLERANCE_US
         });
-        let newest = punctual_parts.next()?;
-        (punctual_parts.any(|part| newest.arrived_at_us - part.arrived_at_us > CLOCK_TOLERANCE_US))
+        let (newest_us, _) = punctual_arrivals.next()?;
+        (punctual_arrivals.any(|(arrived_at_us, _)| newest_us - arrived_at_us > CLOCK_TOLERANCE_US))
             .then_some(captured_at_us)
     }
 
