@@ -64,8 +64,8 @@ impl Response {
             if caching != Caching::Never {
                 headers.push((header::VARY, HeaderValue::from_static("accept-encoding")));
             }
-            if encoding == Encoding::Gzip {
-                headers.push((header::CONTENT_ENCODING, HeaderValue::from_static("gzip")));
+            if let Some(name) = encoding.get_name() {
+                headers.push((header::CONTENT_ENCODING, HeaderValue::from_static(name)));
             }
             ResponseHead::new(StatusCode::OK, headers, None)
         });
@@ -74,6 +74,11 @@ impl Response {
 
     pub fn from_refusal(refusal: Refusal) -> Self {
         let (status, message) = refusal.describe();
+        Self::from_message(status, message)
+    }
+
+    /// Creates an uncacheable response with the plain text `message`.
+    pub fn from_message(status: StatusCode, message: &'static str) -> Self {
         let mut headers = create_headers("text/plain", Caching::Never);
         if status == StatusCode::SERVICE_UNAVAILABLE {
             headers.push((header::RETRY_AFTER, HeaderValue::from_static("1")));
