@@ -142,8 +142,7 @@ impl<'a> Planner<'a> {
         // Audio that starts before the first key frame joins its segment if that has room. Otherwise
         // the video begins with gaps.
         let duration_us = i64::from(rules.duration_us);
-        let room_us = (self.stream.definition.max_segment_duration_us() as i64 - duration_us)
-            .max(duration_us / 2);
+        let room_us = (self.inputs.max_segment_us - duration_us).max(AUDIO_TOLERANCE_US);
         let gap_count =
             (start.key_frame_us - start.start_us - room_us + duration_us - 1).max(0) / duration_us;
         let date_us = (clocks.wall_us - (clocks.now_us - start.captured_at_us))
