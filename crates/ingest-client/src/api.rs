@@ -36,36 +36,6 @@ pub struct StreamStatus {
     pub end_date_us: Option<i64>,
     /// The time since the stream's creation, last part or end, while the origins had a quorum.
     pub idle_ms: u64,
-    /// The wall clock of the origin that answered, from the `Livetier-Time` header.
-    #[serde(skip)]
-    pub time_us: Option<i64>,
-    #[serde(skip)]
-    pub deletions: Deletions,
-    /// From the `Livetier-Revision` header.
-    pub revision: Option<u64>,
-}
-
-/// The latest deleted streams of one name.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Deletions {
-    pub original_epochs: Vec<String>,
-    /// The time since the last deletion.
-    pub age_us: Option<i64>,
-    /// Its time, in microseconds since the Unix epoch.
-    pub time_us: Option<i64>,
-}
-
-/// What the origins know about a stream name.
-#[derive(Clone, Debug, PartialEq)]
-pub enum StreamLookup {
-    Found(StreamStatus),
-    /// The stream has been deleted, or has ended and expired.
-    Deleted {
-        original_epoch: String,
-        revision: Option<u64>,
-        deletions: Deletions,
-    },
-    Unknown,
 }
 
 /// A track and its lowest free position.
@@ -78,9 +48,6 @@ pub struct TrackStatus {
     /// The track's newest segment is a gap.
     #[serde(default)]
     pub in_gap: bool,
-    /// The checksums of the first and the last part of the track's newest segment, in hexadecimal.
-    pub first_part_checksum: Option<String>,
-    pub last_part_checksum: Option<String>,
 }
 
 /// One part and the parameters of its upload.
@@ -129,32 +96,6 @@ impl<Track> StreamDefinition<Track> {
 
 /// A forced recovery adds this to the revision of the state from which it starts, which may be an old backup.
 pub(crate) const GENERATION_REVISIONS: u64 = 1 << 40;
-
-/// Whether a forced recovery lies between two revisions.
-pub fn has_recovery_between(earlier_revision: u64, later_revision: u64) -> bool {
-    later_revision.wrapping_sub(earlier_revision) >= GENERATION_REVISIONS / 2
-}
-
-impl StreamLookup {
-    /// Returns `None` for a name that the origins do not know.
-    pub fn get_deletions(&self) -> Option<&Deletions> {
-        match self {
-            Self::Found(StreamStatus { deletions, .. }) | Self::Deleted { deletions, .. } => {
-                Some(deletions)
-            }
-            Self::Unknown => None,
-        }
-    }
-
-    /// Whether a forced recovery lies between the reply with `earlier_revision` and this one.
-    pub fn follows_recovery(&self, earlier_revision: u64) -> bool {
-        let (Self::Found(StreamStatus { revision, .. }) | Self::Deleted { revision, .. }) = self
-        else {
-            return false;
-        };
-        revision.is_some_and(|revision| has_recovery_between(earlier_revision, revision))
-    }
-}
 
 /// Checks the name of a stream, track or writer. A valid name needs no escaping in a URL or a file
 /// path. `field` labels the name in the error.

@@ -18,10 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    api::{
-        ConflictReason, Deletions, PartUpload, StreamDefinition, StreamLookup, StreamStatus,
-        TrackDefinition,
-    },
+    api::{ConflictReason, PartUpload, StreamDefinition, StreamStatus, TrackDefinition},
     exchange::{Attempt, Reply, Request, get_unix_time_us},
     generation::GenerationFence,
     hedging::{HedgeSchedule, OriginHistory},
@@ -32,9 +29,6 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const HISTORY_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const EPOCH_HEADER: &str = "livetier-epoch";
-const TIME_HEADER: &str = "livetier-time";
-const DELETED_EPOCHS_HEADER: &str = "livetier-deleted-epochs";
-const DELETION_TIME_HEADER: &str = "livetier-deletion-time";
 const REVISION_HEADER: &str = "livetier-revision";
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,7 +42,6 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct IngestClient {
     shared: Arc<SharedState>,
     epoch: Option<Arc<str>>,
-    status_revision: Option<u64>,
 }
 
 /// The reason for which a request did not succeed.
@@ -122,7 +115,6 @@ impl IngestClient {
         Ok(Self {
             shared,
             epoch: None,
-            status_revision: None,
         })
     }
 
@@ -132,23 +124,7 @@ impl IngestClient {
         Self {
             shared: self.shared.clone(),
             epoch: Some(epoch.into()),
-            status_revision: self.status_revision,
         }
-    }
-
-    /// Returns a client whose changes get a conflict if a forced recovery has followed the status with
-    /// `status_revision`, because the positions in that status may be lost.
-    pub fn bind_status(self, status_revision: Option<u64>) -> Self {
-        Self {
-            status_revision,
-            ..self
-        }
-    }
-
-    /// Returns `status_revision` if a forced recovery lies between it and `revision`.
-    fn find_superseded_revision(&self, revision: u64) -> Option<u64> {
-        self.status_revision
-            .filter(|earlier| crate::api::has_recovery_between(*earlier, revision))
     }
 
     /// Replaces the trust anchors and the base URLs for the later requests of all clones.
@@ -199,36 +175,13 @@ impl IngestClient {
 
     /// Returns `None` if the stream does not exist.
     pub async fn get_stream(&self, stream: &str) -> Result<Option<StreamStatus>, IngestError> {
-        Ok(match self.lookup_stream(stream).await? {
-            StreamLookup::Found(status) => Some(status),
-            StreamLookup::Deleted { .. } | StreamLookup::Unknown => None,
-        })
-    }
-
-    /// Like [`Self::get_stream`], but tells a deleted stream from an unknown one.
-    pub async fn lookup_stream(&self, stream: &str) -> Result<StreamLookup, IngestError> {
         let reply = self
-            .fetch_reply(
-                Request::new(Method::GET, stream.into(), Bytes::new())
-                    .add_parameter("checksums", Some(true)),
-            )
+            .fetch_reply(Request::new(Method::GET, stream.into(), Bytes::new()))
             .await?;
-        if reply.status != StatusCode::NOT_FOUND {
-            return Ok(StreamLookup::Found(StreamStatus {
-                time_us: reply.time_us,
-                revision: reply.revision,
-                deletions: reply.deletions.clone(),
-                ..reply.check_status()?.parse_json()?
-            }));
+        if reply.status == StatusCode::NOT_FOUND {
+            return Ok(None);
         }
-        Ok(match reply.parse_error().deleted_epoch {
-            Some(original_epoch) => StreamLookup::Deleted {
-                original_epoch,
-                revision: reply.revision,
-                deletions: reply.deletions.clone(),
-            },
-            None => StreamLookup::Unknown,
-        })
+        reply.check_status()?.parse_json().map(Some)
     }
 
     /// Sets the initialization section from the next segment of `writer` on.
@@ -261,15 +214,11 @@ impl IngestClient {
 
     /// Returns the number of the segment at which all tracks continue. Of the requests with one
     /// `request_id`, only the first takes effect. A `writer` excludes all others from then on.
-    /// With `explicit_gaps`, the origins pad no silent track until the next discontinuity.
-    /// With `end_date_us`, fails unless the stream's media still ends at that date.
     pub async fn insert_discontinuity(
         &self,
         stream: &str,
         request_id: u64,
         writer: Option<&str>,
-        explicit_gaps: bool,
-        end_date_us: Option<i64>,
     ) -> Result<u64, IngestError> {
         #[derive(Deserialize)]
         struct Discontinuity {
@@ -281,32 +230,12 @@ impl IngestClient {
             Bytes::new(),
         )
         .add_parameter("request_id", Some(request_id))
-        .add_parameter("explicit_gaps", explicit_gaps.then_some(true))
-        .add_parameter("end_date_us", end_date_us)
         .add_parameter("writer", writer);
         Ok(self
             .send_request(request)
             .await?
             .parse_json::<Discontinuity>()?
             .next_msn)
-    }
-
-    /// Pads `track` with gaps up to segment `next_msn`. Another track must have completed them.
-    pub async fn insert_gaps(
-        &self,
-        stream: &str,
-        track: &str,
-        next_msn: u64,
-        writer: Option<&str>,
-    ) -> Result<(), IngestError> {
-        let request = Request::new(
-            Method::POST,
-            format!("{stream}/tracks/{track}/gaps"),
-            Bytes::new(),
-        )
-        .add_parameter("next_msn", Some(next_msn))
-        .add_parameter("writer", writer);
-        self.send_request(request).await.map(drop)
     }
 
     /// Appends to a source, and returns its state. `parts` has the bytes of each part of `request`,
@@ -385,17 +314,6 @@ impl IngestClient {
             };
             match result {
                 Ok(reply) if reply.is_stale() => {
-                    if reply
-                        .revision
-                        .and_then(|revision| self.find_superseded_revision(revision))
-                        .is_some()
-                    {
-                        return Err(IngestError::Conflict {
-                            reason: ConflictReason::StaleRequest,
-                            message: "a forced recovery has followed the stream's latest status"
-                                .into(),
-                        });
-                    }
                     attempts.push(self.spawn_attempt(endpoints.clone(), origin, request.clone()));
                 }
                 // An origin may have missed a change of tokens, so only a majority's 401 is final.
@@ -446,7 +364,7 @@ impl IngestClient {
         let (client, start_time) = (self.clone(), Instant::now());
         // The task may first run after the request has ended and later ones have been answered.
         let revision = self.get_revision();
-        let revision = self.find_superseded_revision(revision).unwrap_or(revision);
+
         let task = self.shared.attempts.spawn(async move {
             client
                 .shared
@@ -520,9 +438,7 @@ impl IngestClient {
         let reply = Reply {
             status,
             location,
-            revision,
-            time_us: parse_header(&response, TIME_HEADER),
-            deletions: parse_deletions(&response),
+
             body: response.bytes().await?,
         };
         attempt.locations = reply.list_locations();
@@ -533,20 +449,6 @@ impl IngestClient {
             reply.parse_error().error
         );
         Ok(reply)
-    }
-}
-
-fn parse_deletions(response: &reqwest::Response) -> Deletions {
-    let epochs: String = parse_header(response, DELETED_EPOCHS_HEADER).unwrap_or_default();
-    let times_us = parse_header::<i64>(response, TIME_HEADER)
-        .zip(parse_header(response, DELETION_TIME_HEADER));
-    Deletions {
-        original_epochs: epochs.split_terminator(',').map(String::from).collect(),
-        time_us: times_us.map(|(_, time_us)| time_us),
-        // A negative age shows that the clocks of two origins differ.
-        age_us: times_us
-            .map(|(now_us, time_us)| now_us.saturating_sub(time_us))
-            .filter(|age_us| *age_us >= 0),
     }
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
     IngestError,
-    api::{ConflictReason, Deletions, PartUpload},
+    api::{ConflictReason, PartUpload},
 };
 
 /// One HTTP exchange, as the upload record needs it. Times are microseconds since the Unix epoch.
@@ -47,9 +47,7 @@ pub struct Request {
 pub struct Reply {
     pub status: StatusCode,
     pub location: Option<String>,
-    pub time_us: Option<i64>,
-    pub deletions: Deletions,
-    pub revision: Option<u64>,
+
     pub body: Bytes,
 }
 
@@ -145,7 +143,7 @@ impl Request {
 #[serde(default)]
 pub(crate) struct ErrorBody {
     pub error: String,
-    pub deleted_epoch: Option<String>,
+
     reason: ConflictReason,
 }
 

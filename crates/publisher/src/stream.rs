@@ -246,13 +246,8 @@ impl StreamPublisher {
     async fn insert_discontinuity(&self) -> Result<u64> {
         let (stream, request_id) = (&self.name, rand::random());
         let next_msn = retry_while_unavailable(stream, || {
-            self.get_client().insert_discontinuity(
-                stream,
-                request_id,
-                Some(&self.writer),
-                false,
-                None,
-            )
+            self.get_client()
+                .insert_discontinuity(stream, request_id, Some(&self.writer))
         })
         .await?;
         self.uploader.record_event(&UploadEvent::Discontinuity {

@@ -1,4 +1,4 @@
-//! The times of deletions, by which a gateway tells the media of a deleted stream from its successor's.
+//! The wall times of deletions, by which a writer tells the media of a deleted stream from its successor's.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -27,10 +27,7 @@ async fn insert_discontinuity(fixture: &Fixture) {
     wait_until("the discontinuity is committed", async || {
         let client = &fixture.ingest;
         client.get_stream(STREAM).await.is_ok()
-            && (client
-                .insert_discontinuity(STREAM, 1, None, false, None)
-                .await)
-                .is_ok()
+            && (client.insert_discontinuity(STREAM, 1, None).await).is_ok()
     })
     .await;
 }

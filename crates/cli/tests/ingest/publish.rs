@@ -252,10 +252,7 @@ async fn running_edge_lists_a_late_track_and_each_periods_description() {
     .await;
     let client = &fixture.ingest;
     let status = client.get_stream("final").await.unwrap().unwrap();
-    let msn = client
-        .insert_discontinuity("final", 1, None, false, None)
-        .await
-        .unwrap();
+    let msn = client.insert_discontinuity("final", 1, None).await.unwrap();
     let mut tracks = Vec::from_iter(
         status
             .definition

@@ -168,9 +168,12 @@ fn dropout_that_delays_the_key_frame_loses_nothing() {
 fn audio_that_resumes_long_before_the_key_frame_gets_its_own_segment() {
     let encoder = create_encoder("A", "g1", 0..40_000)
         .edit_tracks("", |track| track.holes = convert_range(16_000..18_000))
-        .edit_tracks("v", |track| track.key_frame_intervals_us = vec![10 * SECOND]);
+        .edit_tracks("v", |track| {
+            track.key_frame_intervals_us = vec![10 * SECOND]
+        });
     let fixture = run_encoders(&[encoder], 41);
-    let [video, audio] = ["v0", "a0"].map(|name| fixture.get_track(name).segments().back().unwrap().header);
+    let [video, audio] =
+        ["v0", "a0"].map(|name| fixture.get_track(name).segments().back().unwrap().header);
     assert!(video.msn == audio.msn && video.date_us.abs_diff(audio.date_us) < 300_000);
     assert_eq!(fixture.list_published("a0").len(), 112);
 }

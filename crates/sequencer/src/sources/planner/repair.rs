@@ -26,6 +26,16 @@ type MappedTracks<'a> = BTreeMap<TrackId, (&'a str, &'a Recording)>;
 
 impl Planner<'_> {
     pub(super) fn plan_repairs(&self, grid: Grid, source: &Source) -> Option<Decision> {
+        let has_begun = get_next_common_msn(self.stream) > grid.publication.first_msn;
+        if has_begun
+            && grid
+                .publication
+                .cursors
+                .values()
+                .all(|cursor| !cursor.is_attached)
+        {
+            return self.plan_selection(&|_| true);
+        }
         let tracks = self.list_mapped_tracks(source, Some(grid.publication));
         let mut decision = Decision::default();
         let mut ids = Vec::from_iter(self.stream.definition.track_ids());
@@ -112,6 +122,15 @@ impl Planner<'_> {
         {
             return false;
         }
+        // Beyond a hole in all tracks, audio that would overfill the video's first segment waits
+        // for a period in which it has its own.
+        let room_us = self.inputs.max_segment_us - i64::from(grid.publication.rules.duration_us);
+        if grid.get_kind(track) == TrackKind::Audio
+            && grid.get_boundary(msn) - part.start_us > room_us
+            && self.is_video_behind(grid, part.start_us)
+        {
+            return false;
+        }
         if grid.is_too_long(part) {
             decision.push_action(track, self.make_room(grid, part, Step::StopAtLongPart));
         }
@@ -132,6 +151,16 @@ impl Planner<'_> {
         };
         decision.push_action(track, action);
         true
+    }
+
+    /// Whether the newest segment has video, and none of that has passed `time_us`.
+    fn is_video_behind(&self, grid: Grid, time_us: i64) -> bool {
+        let msn = get_next_common_msn(self.stream).saturating_sub(1);
+        let mut cursors = grid.publication.cursors.iter();
+        grid.find_video_boundary(msn).is_some()
+            && cursors.all(|(&track, cursor)| {
+                grid.get_kind(track) != TrackKind::Video || cursor.last.end_us <= time_us
+            })
     }
 
     /// Returns the part at which the detached `track` resumes, and the segment that it begins.
