@@ -6,12 +6,12 @@ import { test } from "./support/fixtures";
 
 const CASES = [
   ["hls.js", "master.m3u8"],
-  ["hls.js with loader", "master.m3u8"],
   ["Shaka", "master.m3u8"],
   ["dash.js", "manifest.mpd"],
 ] as const;
-const SENIOR_CONNECTION_COUNT = 4;
-const OVERLOAD_MS = 4000;
+/** Each reload waits up to 50 ms for a probe, so a few connections would not fill the link. */
+const SENIOR_CONNECTION_COUNT = 32;
+const OVERLOAD_MS = 10_000;
 
 test.beforeAll(({ cluster }) => cluster.configureEdges("link_mbit_per_s", 4));
 test.afterAll(({ cluster }) => cluster.configureEdges("link_mbit_per_s", 100_000));
@@ -28,7 +28,7 @@ for (const [kind, file] of CASES) {
     const playlistUrl = new URL(multivariant.match(/^[^#].*\.m3u8/m)?.[0] ?? "", directory);
 
     // These clients are admitted before the player, and fill the link while `delayMs` is 0.
-    let delayMs: number | null = 200;
+    let delayMs: number | null = 2000;
     const seniorClients = Array.from({ length: SENIOR_CONNECTION_COUNT }, async () => {
       while (delayMs !== null) {
         await (await fetch(playlistUrl, { headers: { "accept-encoding": "identity" } })).text();
@@ -47,6 +47,11 @@ for (const [kind, file] of CASES) {
     delayMs = null;
     await Promise.all(seniorClients);
     expect(await countShedViewers()).toBeGreaterThan(initialCount);
+    // dash.js reports each refusal as an error, and plays on.
+    if (kind === "dash.js") {
+      await setTimeout(2000);
+      await player.resetState();
+    }
     await player.playFor(6);
   });
 }

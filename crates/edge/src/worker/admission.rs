@@ -17,7 +17,11 @@ use crate::{
 const MAX_VIEWER_SESSIONS: u32 = 16;
 
 impl Worker {
-    /// Returns whether the connection is admitted. If not, the request may still be served.
+    /// Returns whether the connection is or was admitted. If not, only published media is served.
+    ///
+    /// A viewer that was shed has had one refusal from the server, which moves a player that has another
+    /// edge. One that stays is served as time allows, because a second refusal would end the playback of
+    /// stock hls.js and Shaka for good.
     #[inline]
     pub(super) fn admit_request(
         &mut self,
@@ -38,24 +42,26 @@ impl Worker {
             }
             Resource::Document(_) => Applicant::New,
         };
-        let was_admitted = responder.get_seniority(request.id).is_some();
-        let is_admitted =
-            was_admitted || self.admit_connection(connection, request, route, applicant, responder);
-        let Resource::Track { file, .. } = route.resource else {
-            let is_new_session = applicant == Applicant::New;
-            connection.session_count =
-                (connection.session_count).saturating_add((is_new_session && is_admitted).into());
-            let is_proxied = is_new_session && connection.session_count > MAX_VIEWER_SESSIONS;
-            return match is_admitted && !(is_proxied && responder.get_load().is_full) {
-                true => Ok(true),
-                false => Err(Refusal::Overloaded),
-            };
+        let is_admitted = responder.get_seniority(request.id).is_some()
+            || self.admit_connection(connection, request, route, applicant, responder);
+        connection.was_admitted |= is_admitted;
+        let is_refused = match route.resource {
+            Resource::Track { file, .. } => {
+                self.count_viewer(connection, request, route, is_admitted);
+                // A playlist may have named any published media.
+                matches!(file, TrackFile::Playlist(_)) && !connection.was_admitted
+            }
+            Resource::Document(_) if applicant == Applicant::Resuming => !connection.was_admitted,
+            Resource::Document(_) => {
+                connection.session_count =
+                    connection.session_count.saturating_add(is_admitted.into());
+                let is_proxy = connection.session_count > MAX_VIEWER_SESSIONS;
+                !is_admitted || (is_proxy && responder.get_load().is_full)
+            }
         };
-        self.count_viewer(connection, request, route, is_admitted);
-        // A playlist may have named any published media, so that is never refused.
-        match file {
-            TrackFile::Playlist(_) if !is_admitted => Err(Refusal::Overloaded),
-            _ => Ok(is_admitted),
+        match is_refused {
+            true => Err(Refusal::Overloaded),
+            false => Ok(connection.was_admitted),
         }
     }
 

@@ -29,10 +29,9 @@ async fn reload_is_held_longer_during_an_election_than_without_a_path() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn shed_viewer_loses_playlists_and_hints_but_no_published_media() {
+async fn full_edge_refuses_playlists_and_hints_but_no_published_media() {
     let mut playback = Playback::start(false).await;
     playback.fill_edge().await;
-    playback.edge.shed_connection(100);
     for (file, expected_status) in [
         ("live.m3u8", 503),
         ("p120.m4s", 503),
@@ -44,18 +43,29 @@ async fn shed_viewer_loses_playlists_and_hints_but_no_published_media() {
         ("/master.m3u8?steering=true", 200),
         ("/steering.json", 200),
     ] {
+        let response = playback.fetch_file(200, file).await;
+        assert_eq!(response.status, Some(expected_status), "{file}");
+    }
+    playback.edge.set_full(false);
+    assert_eq!(
+        playback.fetch_file(200, "live.m3u8").await.status,
+        Some(200)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn shed_viewer_that_stays_gets_its_reloads_but_no_new_session() {
+    let mut playback = Playback::start(false).await;
+    playback.fill_edge().await;
+    playback.edge.shed_connection(100);
+    for (file, expected_status) in [
+        ("live.m3u8", 200),
+        ("/master.m3u8", 503),
+        ("live.m3u8", 200),
+    ] {
         let response = playback.fetch_file(100, file).await;
         assert_eq!(response.status, Some(expected_status), "{file}");
     }
-    assert_eq!(
-        playback.fetch_file(101, "live.m3u8").await.status,
-        Some(200)
-    );
-    playback.edge.set_full(false);
-    assert_eq!(
-        playback.fetch_file(100, "live.m3u8").await.status,
-        Some(200)
-    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -71,7 +81,7 @@ async fn full_edge_takes_a_further_connection_of_an_http1_viewer_until_it_is_she
     assert_eq!(fetch_status(&mut playback, 1, "a").await, 200);
     assert_eq!(fetch_status(&mut playback, 2, "b").await, 503);
     playback.edge.shed_connection(1);
-    assert_eq!(fetch_status(&mut playback, 1, "a").await, 503);
+    assert_eq!(fetch_status(&mut playback, 1, "a").await, 200);
     assert_eq!(fetch_status(&mut playback, 3, "a").await, 503);
 }
 

@@ -72,6 +72,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether the connection at `index` was shed, and no turn has reported a refusal since.
+    pub fn needs_refusal(&self, index: usize) -> bool {
+        self.clients[index].status == Status::Shed
+    }
+
     /// See [`crate::Responder::admit_connection`].
     pub fn admit_client(
         &mut self,
@@ -102,6 +107,7 @@ impl Scheduler {
             self.admission.joining_count += usize::from(applicant == Applicant::New);
         } else {
             client.status = match applicant {
+                _ if matches!(client.status, Status::Shed | Status::Interrupted) => client.status,
                 Applicant::New => Status::Refused,
                 _ => Status::Interrupted,
             };

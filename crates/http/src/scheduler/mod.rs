@@ -2,7 +2,7 @@
 //!
 //! Admitted connections are served by seniority, so a thread that is short of CPU time or link makes
 //! the newest wait, without having to notice the shortage. One that waits past its deadline gets a
-//! minimal turn. If that repeats it is shed, and the handler may refuse it. `journal/seniority.md` has the
+//! minimal turn. If that repeats it is shed, and its client is told to move. `journal/seniority.md` has the
 //! measured gain of each rule.
 //!
 //! Report events with the `schedule_*` methods, and pass each turn of [`Scheduler::poll_turn`] to
@@ -83,9 +83,9 @@ enum Status {
     /// Neither admitted nor refused.
     Undecided,
     Admitted(Seniority),
-    /// It has lost its admission, and its client has not been refused yet.
+    /// It has lost its admission, and its client has not been told yet.
     Shed,
-    /// Refused as [`crate::Applicant::Resuming`], so its client may still need responses in time.
+    /// Shed, or refused as [`crate::Applicant::Resuming`], so its client may still need responses in time.
     Interrupted,
     /// Refused as [`crate::Applicant::New`].
     Refused,
@@ -296,8 +296,8 @@ impl Scheduler {
         let (class, key) = match status {
             Status::Admitted(_) => (Class::Due, self.get_rank(index, now)),
             Status::AwaitingHello => (Class::Handshake, now),
-            Status::Undecided | Status::Shed => (Class::Arrival, now),
-            Status::Interrupted | Status::Refused => (Class::Retry, now),
+            Status::Undecided => (Class::Arrival, now),
+            Status::Shed | Status::Interrupted | Status::Refused => (Class::Retry, now),
         };
         let ready_time = match client.class {
             Some(old_class) if old_class <= class => return self.update_deadline(index),
@@ -408,8 +408,6 @@ impl Client {
     fn compute_deadline(&self) -> Instant {
         let deadline = match (self.status, self.class) {
             (Status::AwaitingHello, _) => return self.ready_time + turns::HANDSHAKE_TIMEOUT,
-            // Its client learns of the refusal at once, and can move while it still has a reserve.
-            (Status::Shed, _) => self.ready_time,
             (Status::Refused, _) => return self.ready_time + MAX_RETRY_WAIT,
             (_, Some(Class::Deferred)) => self.ready_time + self.interval * 5 / 4,
             _ => self.get_late_time(),

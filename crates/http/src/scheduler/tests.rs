@@ -5,6 +5,7 @@ const INTERVAL: Duration = Duration::from_millis(333);
 const LARGE_BODY: TurnReport = TurnReport {
     sent_bytes: 100_000,
     request_count: 0,
+    has_refused: false,
     awaits_hello: false,
     has_more_work: false,
     was_limited: false,

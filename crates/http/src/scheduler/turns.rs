@@ -23,6 +23,8 @@ const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(400);
 const MAX_FIFO_HANDSHAKES: usize = 2048;
 /// Bulk output waits this long for idle time. With the deadline that follows, a body never pauses for 1.5 s.
 const BULK_TIMEOUT: Duration = Duration::from_millis(600);
+/// The same for a connection that is not admitted, which then gets a minimal turn at once.
+const MAX_BODY_PAUSE: Duration = Duration::from_millis(1100);
 /// A round waits for arrivals for this long, times the share of the thread that is spare. The largest
 /// round would take 530 ms at that share, so the last admitted client is served sooner than on a full thread.
 const MAX_ARRIVAL_TIME: Duration = Duration::from_millis(350);
@@ -40,8 +42,6 @@ const MAX_CATCH_UP_GAP: Duration = Duration::from_millis(150);
 pub struct Turn {
     pub index: usize,
     pub kind: TurnKind,
-    /// The connection lost its admission at the start of this turn.
-    pub has_shed: bool,
     /// The class from which it came, unless that is the bulk queue.
     class: Option<Class>,
     wait: Duration,
@@ -69,6 +69,8 @@ pub enum TurnKind {
 pub struct TurnReport {
     pub sent_bytes: u64,
     pub request_count: usize,
+    /// It told the client that it was shed.
+    pub has_refused: bool,
     /// The ClientHello is still incomplete.
     pub awaits_hello: bool,
     /// Input or output remains that needs neither a socket event nor a bulk turn.
@@ -107,14 +109,13 @@ impl Scheduler {
             }
         };
         let client = &mut self.clients[index];
-        let has_shed = client.is_admitted()
+        if client.is_admitted()
             && now >= client.get_late_time()
-            && (std::mem::replace(&mut client.was_late, true) || self.has_spare_server);
-        if has_shed {
+            && (std::mem::replace(&mut client.was_late, true) || self.has_spare_server)
+        {
             self.shed_client(index, now);
         }
         Some(Turn {
-            has_shed,
             lane: Some(lane),
             ..self.start_turn(index, TurnKind::Minimal, now)
         })
@@ -191,7 +192,6 @@ impl Scheduler {
             kind,
             class,
             wait,
-            has_shed: false,
             lane: None,
         }
     }
@@ -210,6 +210,9 @@ impl Scheduler {
         if client.status == Status::AwaitingHello && !report.awaits_hello {
             client.status = Status::Undecided;
         }
+        if report.has_refused {
+            client.status = Status::Interrupted;
+        }
         client.turn_time = now;
         client.was_late &= turn.lane.is_some();
         client.usage += report.sent_bytes + REQUEST_COST_BYTES * report.request_count as u64;
@@ -218,6 +221,11 @@ impl Scheduler {
         }
         client.lateness = match turn.class {
             Some(Class::Due | Class::Released) if client.is_admitted() => turn
+                .wait
+                .saturating_sub(client.interval)
+                .min(client.interval),
+            // Its documents were already old when they left.
+            Some(Class::Retry) if report.request_count == 0 => turn
                 .wait
                 .saturating_sub(client.interval)
                 .min(client.interval),
@@ -257,7 +265,9 @@ impl Scheduler {
             };
             self.bulk_queue.insert(key, index);
         }
-        if self.bulk_deadlines.find_key(index).is_none() || !client.is_admitted() {
+        if !client.is_admitted() {
+            self.bulk_deadlines.insert(now + MAX_BODY_PAUSE, index);
+        } else if self.bulk_deadlines.find_key(index).is_none() {
             self.bulk_deadlines.insert(now + BULK_TIMEOUT, index);
         }
     }

@@ -43,6 +43,8 @@ pub struct Player {
     pub profile: Profile,
     pub has_stalled: bool,
     pub was_refused: bool,
+    /// Its last reload was refused.
+    pub is_retrying: bool,
     /// The number of parts in its newest playlist.
     pub known_count: u64,
     /// The next part to load, once it has a playlist.
@@ -60,6 +62,7 @@ impl Player {
             profile,
             has_stalled: false,
             was_refused: false,
+            is_retrying: false,
             known_count: 0,
             cursor: None,
             start_index: 0,
@@ -123,10 +126,9 @@ impl Player {
                 return Vec::from_iter(self.request_media());
             }
         };
-        self.was_refused |= delay == RETRY_DELAY;
-        let media = (delay != RETRY_DELAY)
-            .then(|| self.request_media())
-            .flatten();
+        self.is_retrying = delay == RETRY_DELAY;
+        self.was_refused |= self.is_retrying;
+        let media = (!self.is_retrying).then(|| self.request_media()).flatten();
         [(delay, request)].into_iter().chain(media).collect()
     }
 

@@ -66,7 +66,7 @@ pub struct Outcome {
     /// The longest time until the first byte of published media, and between two writes of a body.
     pub max_start_delay: Duration,
     pub max_body_pause: Duration,
-    /// The most parts by which a client that was never refused trailed.
+    /// The most parts by which a client trailed, unless its last reload was refused.
     pub max_trail_count: u64,
     pub max_link_delay: Duration,
 }
@@ -86,6 +86,7 @@ struct Connection {
     input: Vec<(Request, Duration)>,
     held: Vec<Request>,
     documents: Vec<Response>,
+    was_admitted: bool,
     body: Option<Body>,
     written_bytes: u64,
     /// When the first byte of its last large write is acknowledged.
@@ -258,7 +259,7 @@ impl World<'_> {
                 if matches!(response, Response::Playlist(_))
                     && player.profile != Profile::WholeSegments
                     && player.known_count > 0
-                    && !player.was_refused
+                    && !player.is_retrying
                 {
                     let live_count = time.div_duration_f64(PART_DURATION) as u64 + 1;
                     let trail_count = live_count - player.known_count;
@@ -314,30 +315,25 @@ impl World<'_> {
     /// The handler of an edge.
     fn handle_request(&mut self, index: usize, request: Request, arrival_time: Duration) {
         let now = self.origin + self.now;
-        let mut admit = |applicant| {
-            self.scheduler
-                .admit_client(index, applicant, now)
-                .map(drop)
-                .ok_or(Refused)
+        let applicant = match request {
+            Request::Hello => None,
+            Request::Entry => Some(Applicant::New),
+            _ => Some(Applicant::Resuming),
         };
+        let seniority =
+            applicant.and_then(|applicant| self.scheduler.admit_client(index, applicant, now));
+        let connection = self.connections.get_mut(&index).unwrap();
+        connection.was_admitted |= seniority.is_some();
         let response = match request {
             Request::Hello => Response::Hello,
-            Request::Entry => Response::Entry(admit(Applicant::New)),
-            Request::Playlist(_) if admit(Applicant::Resuming).is_err() => {
-                Response::Playlist(Err(Refused))
-            }
-            Request::Media(part)
-                if admit(Applicant::Resuming).is_err() && part >= self.published_count =>
-            {
+            Request::Entry => Response::Entry(seniority.map(drop).ok_or(Refused)),
+            Request::Playlist(_) if !connection.was_admitted => Response::Playlist(Err(Refused)),
+            Request::Media(part) if !connection.was_admitted && part >= self.published_count => {
                 Response::Media(Err(Refused))
             }
             _ => return self.answer_request(index, request, arrival_time),
         };
-        self.connections
-            .get_mut(&index)
-            .unwrap()
-            .documents
-            .push(response);
+        connection.documents.push(response);
     }
 
     fn answer_request(&mut self, index: usize, request: Request, arrival_time: Duration) {
@@ -419,6 +415,14 @@ impl World<'_> {
             sent_bytes: PLAYLIST_BYTES * responses.len() as u64,
             ..TurnReport::default()
         };
+        for response in responses
+            .iter_mut()
+            .filter(|_| self.scheduler.needs_refusal(index))
+        {
+            if let Response::Playlist(result) = response {
+                (*result, report.has_refused) = (Err(Refused), true);
+            }
+        }
         if let Some(body) = &mut connection.body {
             body.exchange.start_turn(kind);
             let count = body.exchange.count_writable_bytes();
