@@ -1,15 +1,18 @@
 //! LL-HLS media playlists. Section numbers refer to draft-pantos-hls-rfc8216bis.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
-use livetier_timeline::{InitId, StreamDefinition, TrackId};
+use livetier_timeline::{Incarnations, InitId, StreamDefinition, TrackId};
 
 use crate::{
     Date, Document, MediaFile, MediaName, Span, StreamListing, TrackFile, TrackListing,
     document::Fragment,
     extent::{Extent, SKIP_BOUNDARY},
     format::Seconds,
-    listing::{Block, Entry},
+    listing::{Block, Entry, GROUP_LENGTH},
 };
 
 /// Shaka takes parts for the same if their times differ by at most 2 ms, of which dates use 1 ms.
@@ -22,7 +25,8 @@ impl StreamListing {
         let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
         let (first_msn, mut next_msn) = (extent.first_msn, extent.first_written_msn);
         let writer = SegmentWriter {
-            tracks: &self.tracks,
+            track,
+            incarnations: &self.incarnations,
             definition,
             listing,
             first_msn,
@@ -40,17 +44,12 @@ impl StreamListing {
         }
 
         let mut fragments = Vec::new();
-        let blocks = &listing.history.blocks;
+        let blocks = &listing.history;
         let block_index = blocks.partition_point(|block| block.msns().end <= next_msn);
         if let [first, .., last] = &blocks[block_index..] {
             writer.write_segments(&mut text, next_msn..first.msns().end);
             fragments.push(Fragment::new(std::mem::take(&mut text)));
-            if block_index == 0 {
-                fragments.push(writer.render_history());
-            } else {
-                let later_blocks = blocks[block_index + 1..].iter();
-                fragments.extend(later_blocks.map(|block| writer.render_block(block)));
-            }
+            writer.render_blocks(&mut fragments, &blocks[block_index + 1..]);
             next_msn = last.msns().end;
         }
         writer.write_segments(&mut text, next_msn..self.get_boundaries(track).window.end);
@@ -86,7 +85,8 @@ fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span
     let listing = &stream.tracks[usize::from(track)];
     // Shaka would wait for the hinted part instead of loading the substitutes.
     if !listing.is_substituted() {
-        let hint = MediaName::for_part(&listing.incarnations, listing.part_end());
+        let hint =
+            MediaName::for_part(&stream.incarnations[usize::from(track)], listing.part_end());
         append!(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{hint}\"");
         if let Some(duration_us) = predict_hint_duration_us(listing, &stream.definition) {
             append!(text, ",DURATION={}", Seconds(duration_us));
@@ -125,8 +125,9 @@ fn predict_hint_duration_us(listing: &TrackListing, definition: &StreamDefinitio
 struct SegmentWriter<'a> {
     definition: &'a StreamDefinition,
     listing: &'a TrackListing,
-    /// All tracks of the stream.
-    tracks: &'a [Arc<TrackListing>],
+    track: TrackId,
+    /// For each track of the stream.
+    incarnations: &'a [Incarnations],
     /// The first segment of the full playlist.
     first_msn: u64,
     /// The first segment that is not skipped.
@@ -135,29 +136,30 @@ struct SegmentWriter<'a> {
 }
 
 impl SegmentWriter<'_> {
-    /// Returns the text of all blocks but the first. None of their segments is the first of the
-    /// playlist or has parts, so the text is the same in every version of the playlist.
-    fn render_history(&self) -> Arc<Fragment> {
-        let history = &self.listing.history;
-        let join_blocks = || {
-            let blocks = history.blocks.iter().skip(1);
-            Fragment::join(
-                &blocks
-                    .map(|block| self.render_block(block))
-                    .collect::<Vec<_>>(),
-            )
+    /// Appends the text of `blocks`. None of their segments is the first of the playlist or has parts,
+    /// so the text is the same in every playlist.
+    fn render_blocks(&self, fragments: &mut Vec<Arc<Fragment>>, blocks: &[Arc<Block>]) {
+        let mut append_text = |fragment: &OnceLock<Arc<Fragment>>, msns| {
+            let render_text = || {
+                let mut text = String::new();
+                self.write_segments(&mut text, msns);
+                text.shrink_to_fit();
+                Fragment::new(text)
+            };
+            fragments.push(fragment.get_or_init(render_text).clone());
         };
-        history.fragment.get_or_init(join_blocks).clone()
-    }
-
-    fn render_block(&self, block: &Block) -> Arc<Fragment> {
-        let render_text = || {
-            let mut text = String::new();
-            self.write_segments(&mut text, block.msns());
-            text.shrink_to_fit();
-            Fragment::new(text)
-        };
-        block.fragment.get_or_init(render_text).clone()
+        for group in
+            blocks.chunk_by(|first, second| first.get_group_number() == second.get_group_number())
+        {
+            match group {
+                [first, .., last] if group.len() == GROUP_LENGTH => {
+                    append_text(&first.group_fragment, first.msns().start..last.msns().end);
+                }
+                _ => group
+                    .iter()
+                    .for_each(|block| append_text(&block.fragment, block.msns())),
+            }
+        }
     }
 
     /// Replaces the segments before `next_msn`. The `EXT-X-MAP` that still applies is repeated:
@@ -209,12 +211,12 @@ impl SegmentWriter<'_> {
         if entry.closed {
             let duration = Seconds(entry.duration_us.into());
             let substitute = entry.substitute.map(|substitute| substitute.track);
-            let owner = substitute.map_or(self.listing, |track| &self.tracks[usize::from(track)]);
+            let incarnations = &self.incarnations[usize::from(substitute.unwrap_or(self.track))];
             append!(
                 text,
                 "#EXTINF:{duration},\n{}{}\n",
                 self.format_directory(substitute),
-                MediaName::for_segment(&owner.incarnations, header.msn)
+                MediaName::for_segment(incarnations, header.msn)
             );
         }
     }
@@ -253,7 +255,7 @@ impl SegmentWriter<'_> {
                 text,
                 "#EXT-X-PART:DURATION={},URI=\"{}\"{}\n",
                 Seconds(part.duration_us.into()),
-                MediaName::for_part(&self.listing.incarnations, index),
+                MediaName::for_part(&self.incarnations[usize::from(self.track)], index),
                 if part.independent {
                     ",INDEPENDENT=YES"
                 } else {
