@@ -110,6 +110,8 @@ struct Client {
     input_deadline: Option<Instant>,
     /// The part of its last wait beyond one interval, by which its client is already behind.
     lateness: Duration,
+    /// The handler has produced output since its last turn.
+    has_output: bool,
     /// Its last turn was late.
     was_late: bool,
     /// The wait for the last turn that read a request.
@@ -176,6 +178,7 @@ impl Scheduler {
             ready_time: now,
             input_deadline: None,
             lateness: Duration::ZERO,
+            has_output: false,
             was_late: false,
             request_wait: Duration::ZERO,
             round_time: now,
@@ -246,9 +249,12 @@ impl Scheduler {
 
     /// The handler has produced output for the connection at `index`.
     pub fn schedule_output(&mut self, index: usize, now: Instant) {
-        let client = &self.clients[index];
+        if self.serving_index == Some(index) {
+            return;
+        }
+        let client = &mut self.clients[index];
+        client.has_output = true;
         match self.latest_round {
-            _ if self.serving_index == Some(index) => {}
             Some(round) if self.is_round_open && client.is_admitted() => {
                 if client.class.is_none_or(|class| class > Class::Released) {
                     self.join_round(index, round, now);

@@ -219,16 +219,14 @@ impl Scheduler {
         if report.request_count > 0 {
             client.request_wait = turn.wait;
         }
+        let has_output = std::mem::take(&mut client.has_output);
         client.lateness = match turn.class {
-            Some(Class::Due | Class::Released) if client.is_admitted() => turn
-                .wait
-                .saturating_sub(client.interval)
-                .min(client.interval),
-            // Its documents were already old when they left.
-            Some(Class::Retry) if report.request_count == 0 => turn
-                .wait
-                .saturating_sub(client.interval)
-                .min(client.interval),
+            // The output of a client that is not admitted is fresh, unless it was held.
+            Some(class @ (Class::Due | Class::Released | Class::Retry))
+                if has_output || (client.is_admitted() && class != Class::Retry) =>
+            {
+                (turn.wait.saturating_sub(client.interval)).min(client.interval)
+            }
             // Its first request was issued before the handshake.
             Some(Class::Handshake) => turn.wait.min(MAX_HANDSHAKE_WAIT),
             _ => Duration::ZERO,
