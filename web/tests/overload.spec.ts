@@ -9,11 +9,10 @@ const CASES = [
   ["Shaka", "master.m3u8"],
   ["dash.js", "manifest.mpd"],
 ] as const;
-/** Each reload waits up to 50 ms for a probe, so a few connections would not fill the link. */
-const SENIOR_CONNECTION_COUNT = 32;
+const SENIOR_CONNECTION_COUNT = 8;
 const OVERLOAD_MS = 10_000;
 
-test.beforeAll(({ cluster }) => cluster.configureEdges("link_mbit_per_s", 4));
+test.beforeAll(({ cluster }) => cluster.configureEdges("link_mbit_per_s", 2));
 test.afterAll(({ cluster }) => cluster.configureEdges("link_mbit_per_s", 100_000));
 
 for (const [kind, file] of CASES) {
@@ -26,12 +25,14 @@ for (const [kind, file] of CASES) {
     const directory = `${edge.http_url}/live/${stream}/`;
     const multivariant = await (await fetch(`${directory}master.m3u8`)).text();
     const playlistUrl = new URL(multivariant.match(/^[^#].*\.m3u8/m)?.[0] ?? "", directory);
+    const playlist = await (await fetch(playlistUrl)).text();
+    const sectionUrl = new URL(playlist.match(/MAP:URI="(.*?)"/)?.[1] ?? "", playlistUrl);
 
     // These clients are admitted before the player, and fill the link while `delayMs` is 0.
-    let delayMs: number | null = 2000;
+    let delayMs: number | null = 500;
     const seniorClients = Array.from({ length: SENIOR_CONNECTION_COUNT }, async () => {
       while (delayMs !== null) {
-        await (await fetch(playlistUrl, { headers: { "accept-encoding": "identity" } })).text();
+        await (await fetch(sectionUrl)).arrayBuffer();
         if (delayMs) await setTimeout(delayMs);
       }
     });
@@ -47,11 +48,6 @@ for (const [kind, file] of CASES) {
     delayMs = null;
     await Promise.all(seniorClients);
     expect(await countShedViewers()).toBeGreaterThan(initialCount);
-    // dash.js reports each refusal as an error, and plays on.
-    if (kind === "dash.js") {
-      await setTimeout(2000);
-      await player.resetState();
-    }
     await player.playFor(6);
   });
 }

@@ -21,6 +21,9 @@ const MAX_JOINING_SHARE: f64 = 0.3;
 const RETRY_VACANCY_SHARE: f64 = 0.3;
 /// Nobody is admitted for this long after a shedding, until the meter has seen the remaining connections.
 const CLOSED_DURATION: Duration = Duration::from_secs(1);
+/// A client that stayed after a shedding is not told of another within this time. It has nowhere to go,
+/// and would give up after a few refusals.
+const MIN_REFUSAL_SPACING: Duration = Duration::from_secs(30);
 /// More waiting arrivals are a surge. A refusal costs a quarter of a join, so refusing new clients is
 /// then the fastest way to answer all of them, and to reach those that resume.
 const SURGE_ARRIVAL_COUNT: usize = 256;
@@ -172,7 +175,11 @@ impl Scheduler {
     }
 
     pub(super) fn shed_client(&mut self, index: usize, now: Instant) {
-        self.clients[index].status = Status::Shed;
+        let client = &mut self.clients[index];
+        client.status = match client.refusal_time {
+            Some(time) if now < time + MIN_REFUSAL_SPACING => Status::Interrupted,
+            _ => Status::Shed,
+        };
         let admission = &mut self.admission;
         admission.admitted_count = admission.admitted_count.saturating_sub(1);
         admission.shed_total += 1;

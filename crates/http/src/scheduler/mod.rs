@@ -112,6 +112,8 @@ struct Client {
     lateness: Duration,
     /// The handler has produced output since its last turn.
     has_output: bool,
+    /// When it was last told that it was shed.
+    refusal_time: Option<Instant>,
     /// Its last turn was late.
     was_late: bool,
     /// The wait for the last turn that read a request.
@@ -179,6 +181,7 @@ impl Scheduler {
             input_deadline: None,
             lateness: Duration::ZERO,
             has_output: false,
+            refusal_time: None,
             was_late: false,
             request_wait: Duration::ZERO,
             round_time: now,

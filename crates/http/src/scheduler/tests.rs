@@ -156,6 +156,29 @@ fn late_client_is_shed_at_its_second_late_turn_or_at_once_with_a_spare_server() 
 }
 
 #[test]
+fn client_that_stays_is_not_told_of_its_next_shedding() {
+    let mut thread = Thread::with_clients(1);
+    thread.scheduler.has_spare_server = true;
+    for has_refused in [true, false] {
+        thread.start_round(0, &[0]);
+        thread.work_for(500);
+        let turn = thread.scheduler.poll_turn(thread.now).unwrap();
+        assert_eq!(thread.scheduler.get_seniority(0), None);
+        assert_eq!(thread.scheduler.needs_refusal(0), has_refused);
+        let report = TurnReport {
+            has_refused,
+            ..TurnReport::default()
+        };
+        thread.scheduler.finish_turn(turn, report, thread.now);
+        thread.sleep_for(2000);
+        thread
+            .scheduler
+            .admit_client(0, Applicant::Resuming, thread.now)
+            .unwrap();
+    }
+}
+
+#[test]
 fn pause_of_the_thread_makes_nobody_late() {
     let mut thread = Thread::with_clients(1);
     thread.start_round(0, &[0]);

@@ -211,7 +211,7 @@ impl Scheduler {
             client.status = Status::Undecided;
         }
         if report.has_refused {
-            client.status = Status::Interrupted;
+            (client.status, client.refusal_time) = (Status::Interrupted, Some(now));
         }
         client.turn_time = now;
         client.was_late &= turn.lane.is_some();
