@@ -6,7 +6,6 @@ mod origins;
 mod outages;
 mod providers;
 mod report;
-mod spools;
 mod streams;
 
 pub use client::ControlClient;

@@ -138,7 +138,4 @@ pub struct EncoderStatus {
     /// `last_error` only reports that the origins were unavailable. The gateway has spooled the media.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_outage: bool,
-    /// For how long the gateway held the newest published media. Only the stream's writer reports it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub publish_delay_ms: Option<u32>,
 }

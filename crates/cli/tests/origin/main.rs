@@ -10,4 +10,5 @@ mod ingest_api;
 mod operator_commands;
 mod resources;
 mod restarts;
+mod sources;
 mod stream_command;

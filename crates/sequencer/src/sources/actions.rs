@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use livetier_timeline::{Record, StreamDefinition, TrackDefinition, TrackId};
 
 use super::{
-    Action, SegmentRules, Source, StreamLimits,
+    Action, PeriodStart, SegmentRules, Source, StreamLimits,
     append::validate_time,
     continuation, count_parts,
     publication::{Boundary, Publication, get_next_msn},
@@ -60,8 +60,7 @@ impl<'a> StreamEditor<'a> {
                 start,
                 rules,
             } => {
-                candidates.get_source(source)?;
-                self.select_source(source, start, *rules)?;
+                self.select_source(source, candidates.get_source(source)?, start, *rules)?;
             }
             Action::Continue { source, rules } => {
                 self.continue_with_source(source, *rules, candidates)?;
@@ -98,6 +97,22 @@ impl<'a> StreamEditor<'a> {
                 }
                 self.get_publisher(candidates.sources)?.detach_track(track);
                 self.pad_track(track, *next_msn);
+            }
+            Action::ShiftDates { offset_us } => {
+                let mut publisher = self.get_publisher(candidates.sources)?;
+                let publication = publisher.get_publication_mut();
+                let total_us = publication
+                    .program_date_offset_us
+                    .saturating_add(*offset_us);
+                validate_time(
+                    "the magnitude of the date offset",
+                    total_us.saturating_abs(),
+                )?;
+                publication.program_date_offset_us = total_us;
+                publication.arrival_offset_us = publication
+                    .arrival_offset_us
+                    .map(|time_us| time_us + offset_us);
+                self.state.discontinuity_pending = true;
             }
             Action::SetRules(rules) => {
                 validate_rules(*rules)?;
@@ -138,11 +153,13 @@ impl<'a> StreamEditor<'a> {
     fn select_source(
         &mut self,
         id: &str,
-        start: &super::PeriodStart,
+        source: &Source,
+        start: &PeriodStart,
         rules: SegmentRules,
     ) -> Result<(), Rejection> {
         validate_rules(rules)?;
         validate_time("start_us", start.start_us)?;
+        validate_time("captured_at_us", start.captured_at_us.unwrap_or(0))?;
         validate_time("date_us", start.date_us)?;
         validate_time("the stated date", start.stated_date_us.unwrap_or(0))?;
         validate_time(
@@ -150,12 +167,17 @@ impl<'a> StreamEditor<'a> {
             start.boundary_us.saturating_abs(),
         )?;
         let previous = self.state.publication.take();
-        self.insert_discontinuity(None, None, true)?;
+        self.insert_discontinuity(None, None, true, false)?;
         self.take_lease(id);
         let end_date_us = self.state.get_end_date(self.stream());
         let date_us = start.date_us.max(end_date_us.unwrap_or(0));
-        // An encoder's last request can arrive after the first of its successor.
-        let overlap_us = self.stream().definition.max_segment_duration_us() as i64;
+        let min_arrival_us =
+            (previous.as_ref()).map_or(0, |old| old.get_min_arrival_us(self.stream(), id, source));
+        let mut cursors = (previous.as_ref().filter(|_| start.is_same_timeline))
+            .map_or_else(BTreeMap::new, |old| old.cursors.clone());
+        cursors
+            .values_mut()
+            .for_each(|cursor| cursor.is_attached = false);
         let first_msn = self.get_next_common_msn();
         self.state.updated_at_ms = self.clock_ms;
         self.state.publication = Some(Publication {
@@ -171,12 +193,12 @@ impl<'a> StreamEditor<'a> {
             date_offset_us: date_us - start.start_us,
             program_date_offset_us: (start.stated_date_us)
                 .map_or(0, |stated_us| stated_us - date_us),
-            cursors: BTreeMap::new(),
+            arrival_offset_us: (start.captured_at_us)
+                .map(|time_us| time_us + (date_us - start.date_us) - start.start_us),
+            cursors,
+
             published_at_us: previous.as_ref().map_or(0, |old| old.published_at_us),
-            min_arrival_us: previous.as_ref().map_or(0, |old| match old.source == id {
-                true => old.min_arrival_us,
-                false => old.published_at_us - overlap_us,
-            }),
+            min_arrival_us,
             part_count: count_parts(self.stream(), u64::MAX),
         });
         Ok(())
@@ -231,11 +253,14 @@ impl Publisher<'_, '_> {
         let part = *(recording.get_predecessor(recording.find_index_after(start_us)))
             .filter(|part| part.start_us == start_us && Some(start_us) > recording.get_removed_us())
             .ok_or_else(|| reject("no part starts at start_us"))?;
+        let next_msn = get_next_msn(grid.stream, track);
         let cursors = &grid.publication.cursors;
         let cursor = cursors.get(&track);
         let published_us = cursor.map(|cursor| cursor.last.last_sample.time_us);
         let is_continuous =
             cursor.is_some_and(|cursor| cursor.find_next_part(recording) == Some((&part, true)));
+        let is_decodable =
+            part.independent || (is_continuous && grid.can_chain(track) && msn == next_msn);
         let is_misassigned = (cursors.iter())
             .any(|(other, cursor)| (*other == track) != (cursor.source_track == source_track));
         if is_misassigned {
@@ -246,13 +271,11 @@ impl Publisher<'_, '_> {
             || part.arrived_at_us < grid.publication.min_arrival_us
         {
             Err(reject("the stream has passed the part"))
-        } else if !part.independent && !is_continuous {
+        } else if !is_decodable {
             Err(reject("the part would not decode"))
         } else if grid.is_too_long(&part) {
             Err(reject("the part exceeds the part target"))
-        } else if !(get_next_msn(grid.stream, track)..=self.editor.get_next_common_msn())
-            .contains(&msn)
-        {
+        } else if !(next_msn..=self.editor.get_next_common_msn()).contains(&msn) {
             Err(reject("the track cannot begin segment msn"))
         } else {
             self.publish_part(track, source_track.into(), part, Some(msn))

@@ -91,6 +91,10 @@ pub enum Action {
     },
 
     SetRules(SegmentRules),
+    /// The first segment that no track has begun starts a period, whose HLS dates are shifted.
+    ShiftDates {
+        offset_us: i64,
+    },
 }
 
 /// The times at which a source's period begins.
@@ -104,6 +108,12 @@ pub struct PeriodStart {
     pub date_us: i64,
     /// The date that the encoder states for `start_us`.
     pub stated_date_us: Option<i64>,
+    /// The cluster time at `date_us`. Without it, the dates are never shifted.
+    #[serde(default)]
+    pub captured_at_us: Option<i64>,
+    /// The period is on the timeline of the previous one, so no track may go back in decode time.
+    #[serde(default)]
+    pub is_same_timeline: bool,
 }
 
 /// How the log groups the selected source's parts into segments.
@@ -119,4 +129,7 @@ pub struct SegmentRules {
     pub splits_long_segments: bool,
     /// Audio begins a segment only after the video has, because `duration_us` is uncertain.
     pub awaits_video: bool,
+    /// A key frame that all renditions have starts a segment if the next one might not fit.
+    #[serde(default)]
+    pub follows_scene_cuts: bool,
 }

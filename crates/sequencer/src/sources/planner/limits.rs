@@ -3,16 +3,15 @@
 use livetier_timeline::{StreamDefinition, TrackDefinition, TrackKind};
 
 use super::{
-    Decision, Inputs, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio,
-    repair::release_audio,
+    Decision, Inputs, MAX_SEGMENT_US, Planner, TRACK_DISCOVERY_US, mapping::choose_default_audio,
 };
 use crate::sources::{
     Action, Recording, SegmentRules, Source, SourcePart, StreamLimits,
-    publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn, starts_with_key_frame},
+    publication::{FRAME_TOLERANCE_US, Grid, Step, get_next_common_msn},
 };
 
 const MIN_SEGMENT_US: i64 = 400_000;
-const MAX_SEGMENT_US: i64 = 30_000_000;
+
 /// The durations of a stream whose first run has stopped within its first segment.
 const DEFAULT_SEGMENT_US: i64 = 2_000_000;
 const DEFAULT_PART_US: i64 = 342_000;
@@ -89,7 +88,7 @@ impl Inputs<'_> {
     /// Returns the definition of a new stream, or `None` if more input is needed first.
     pub(super) fn derive_definition(&self) -> Option<StreamDefinition> {
         let sources = self.list_sources();
-        let (_, source) = sources.min_by_key(|(_, source)| source.get_first_arrival_us())?;
+        let (_, source) = sources.min_by_key(|(_, source)| source.started_at_us)?;
         let recordings = || {
             source
                 .tracks
@@ -111,7 +110,7 @@ impl Inputs<'_> {
                 true => MAX_SEGMENT_US,
                 false => DEFAULT_SEGMENT_US,
             };
-            let timeout_us = INPUT_TIMEOUT_US.max(2 * recording.get_interval_us());
+            let timeout_us = INPUT_TIMEOUT_US.max(2 * self.get_track_interval_us(recording));
             match cadence.get_median_us() {
                 None if last.end_us - first.start_us < limit_us
                     && !self.has_waited(source, last.arrived_at_us, timeout_us)
@@ -122,7 +121,10 @@ impl Inputs<'_> {
                 interval_us => intervals_us.extend(interval_us),
             }
         }
-        let part_us = recordings().filter_map(measure_part_duration).max()?;
+        let all_recordings = self
+            .list_sources()
+            .flat_map(|(_, other)| other.tracks.values());
+        let part_us = all_recordings.filter_map(measure_part_duration).max()?;
         // The few fragments of an aborted run must not set limits that the next run exceeds.
         let (segment_us, part_us) = match intervals_us.into_iter().max() {
             Some(interval_us) => (interval_us, part_us),
@@ -164,7 +166,7 @@ impl Inputs<'_> {
 
     /// Whether another source has continued for a while after the last part of `source`.
     fn has_successor(&self, source: &Source) -> bool {
-        let end_us = source.get_last_arrival_us().unwrap_or(0) + source.get_interval_us();
+        let end_us = source.get_last_arrival_us().unwrap_or(0) + self.get_interval_us(source);
         (self.list_sources())
             .any(|(_, other)| other.get_last_arrival_us() > Some(end_us + TRACK_DISCOVERY_US))
     }
@@ -243,32 +245,22 @@ impl Planner<'_> {
                 splits_long_segments,
                 ..create_rules(source, segment_us)
             }));
-        } else if rules.awaits_video && !create_rules(source, segment_us).awaits_video {
-            actions.push(release_audio(grid));
-        } else if self.has_split_segment(grid) {
-            // The encoder restarts its interval at a scene cut, so any key frame may be the last that fits.
-            let min_duration_us = (max_us - current_us).max(MIN_SEGMENT_US) as u32;
-            if min_duration_us < rules.min_duration_us {
-                actions.push(Action::SetRules(SegmentRules {
-                    min_duration_us,
-                    ..rules
-                }));
-            }
+        } else if (rules.awaits_video || !rules.follows_scene_cuts)
+            && self.inputs.is_running(source)
+        {
+            let awaits_video = rules.awaits_video && create_rules(source, segment_us).awaits_video;
+            let revised = SegmentRules {
+                awaits_video,
+                follows_scene_cuts: true,
+                ..rules
+            };
+            actions.extend((revised != rules).then_some(Action::SetRules(revised)));
         }
         Decision {
             actions,
             track_mask: 0,
         }
         .into_option()
-    }
-
-    /// Whether a segment lacks a key frame, although the one before it contains a second one.
-    fn has_split_segment(&self, grid: Grid) -> bool {
-        let msn = grid.publication.anchor.msn;
-        (grid.iter_video_segments(msn))
-            .any(|segment| !segment.is_gap() && !starts_with_key_frame(segment))
-            && (grid.iter_video_segments(msn.wrapping_sub(1)))
-                .any(|segment| segment.parts.iter().skip(1).any(|part| part.independent))
     }
 }
 
@@ -309,6 +301,7 @@ fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {
         },
         splits_long_segments: false,
         awaits_video: intervals_us.is_empty(),
+        follows_scene_cuts: true,
     }
 }
 

@@ -1,0 +1,119 @@
+//! A stream's view of the cluster clock, and the time for which the origins have been reachable.
+
+use livetier_sequencer::sources::ClusterClock;
+use serde::{Deserialize, Serialize};
+
+use super::types::Time;
+
+/// The origins count as reachable for this long after a reply. It exceeds the heartbeat interval.
+const REACHABLE_US: i64 = 400_000;
+
+/// Until an origin has answered, the clock continues from its highest stored value. That is a lower
+/// bound, which the first reply corrects by a [`TimeShift`].
+pub(crate) struct StreamClock {
+    clock: ClusterClock,
+    /// The first reading that no reply has corrected.
+    estimated_from_us: Option<i64>,
+    /// The first reading that earlier processes have left uncorrected, and for how long the wall
+    /// clock says that the gateway was down after them.
+    inherited_estimate: Option<(i64, i64)>,
+    replied_at_running_us: Option<i64>,
+    /// The reachable time up to the latest reply.
+    reachable_us: i64,
+}
+
+/// What the next process needs to continue the clock.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct StoredClock {
+    pub time_us: i64,
+    wall_us: i64,
+    estimated_from_us: Option<i64>,
+}
+
+/// Corrects the readings from `from_us` on.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeShift {
+    pub from_us: i64,
+    pub delta_us: i64,
+    inherited_estimate: Option<(i64, i64)>,
+}
+
+impl StreamClock {
+    /// `latest_us` is the highest reading in any other file.
+    pub fn new(stored: &StoredClock, latest_us: i64, time: Time) -> Self {
+        let start_us = latest_us.max(stored.time_us) + 1;
+        let downtime_us = time.wall_us - stored.wall_us - (start_us - stored.time_us);
+        let mut clock = ClusterClock::default();
+        clock.raise(time.monotonic_us, start_us);
+        Self {
+            clock,
+            estimated_from_us: Some(start_us),
+            inherited_estimate: stored.estimated_from_us.zip(Some(downtime_us.max(0))),
+            replied_at_running_us: None,
+            reachable_us: 0,
+        }
+    }
+
+    pub fn to_stored(&self, time: Time) -> StoredClock {
+        let inherited_from_us = self.inherited_estimate.map(|(from_us, _)| from_us);
+        StoredClock {
+            time_us: self.get_time_us(time),
+            wall_us: time.wall_us,
+            estimated_from_us: inherited_from_us.or(self.estimated_from_us),
+        }
+    }
+
+    pub fn get_time_us(&self, time: Time) -> i64 {
+        (self.clock.get_time_us(time.monotonic_us)).expect("the constructor raises the clock")
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.estimated_from_us.is_none()
+    }
+
+    /// Makes later readings estimates, because the clock drifts while no reply raises it.
+    pub fn expire_synchronization(&mut self, time: Time) {
+        let now_us = self.get_time_us(time);
+        self.estimated_from_us.get_or_insert(now_us);
+    }
+
+    pub fn get_reachable_us(&self, time: Time) -> i64 {
+        let since_reply_us =
+            (self.replied_at_running_us).map_or(0, |at_us| time.running_us - at_us);
+        self.reachable_us + since_reply_us.min(REACHABLE_US)
+    }
+
+    /// Applies an origin's clock. Returns the correction of the estimated readings, if there are any.
+    pub fn record_reply(&mut self, sent_at_us: i64, time: Time) -> Option<TimeShift> {
+        self.reachable_us = self.get_reachable_us(time);
+        self.replied_at_running_us = Some(time.running_us);
+        let previous_us = self.get_time_us(time);
+        self.clock.raise(time.monotonic_us, sent_at_us);
+        Some(TimeShift {
+            from_us: self.estimated_from_us.take()?,
+            delta_us: self.get_time_us(time) - previous_us,
+            inherited_estimate: self.inherited_estimate.take(),
+        })
+    }
+}
+
+impl TimeShift {
+    /// Also corrects an arrival that an earlier process has estimated. Its lower bound can be years
+    /// too early, and gives the media its date. A wrong wall clock still leaves the result between
+    /// that bound and this process's start.
+    pub fn apply_to_arrival(self, time_us: &mut i64) {
+        match self.inherited_estimate {
+            Some((from_us, downtime_us)) if (from_us..self.from_us).contains(time_us) => {
+                *time_us += (self.delta_us - downtime_us).max(0);
+            }
+            _ => self.apply_to(time_us),
+        }
+    }
+
+    pub fn apply_to(self, time_us: &mut i64) {
+        if *time_us >= self.from_us {
+            *time_us += self.delta_us;
+        }
+    }
+}
