@@ -17,7 +17,7 @@ mod world;
 
 use std::{collections::BTreeMap, ops::Range, panic::catch_unwind};
 
-use properties::{Coverage, Violation, check_history};
+use properties::{Coverage, Scope, Violation, check_history};
 use rayon::prelude::*;
 use scenario::Scenario;
 
@@ -28,21 +28,26 @@ const MAX_LISTED_SEEDS: usize = 8;
 
 #[test]
 fn named_runs_keep_all_properties() {
-    run_seeds(true);
+    run_seeds(true, Scope::All);
 }
 
 #[test]
-#[ignore = "has open failures"]
-fn runs_at_a_fixed_url_keep_all_properties() {
-    run_seeds(false);
+fn runs_without_a_name_lose_no_confirmed_sample() {
+    run_seeds(false, Scope::Retrieval);
 }
 
-fn run_seeds(has_run_names: bool) {
+#[test]
+#[ignore = "fails for some seeds: see the known issues in README.md"]
+fn runs_at_a_fixed_url_keep_all_properties() {
+    run_seeds(false, Scope::All);
+}
+
+fn run_seeds(has_run_names: bool, scope: Scope) {
     let selection = std::env::var(SEEDS_VARIABLE).ok();
     let seeds = selection.as_deref().map_or(DEFAULT_SEEDS, parse_seeds);
     let is_traced = seeds.end - seeds.start == 1;
     let results = (seeds.clone().into_par_iter())
-        .map(|seed| (seed, run_seed(seed, has_run_names, is_traced)));
+        .map(|seed| (seed, run_seed(seed, has_run_names, scope, is_traced)));
 
     let (mut coverage, mut failures) = (Coverage::default(), BTreeMap::<_, Vec<_>>::new());
     for (seed, result) in results.collect::<Vec<_>>() {
@@ -77,18 +82,31 @@ fn run_seeds(has_run_names: bool) {
             list[0].1
         );
     }
-    let is_covered =
-        coverage.required_samples > 0 && coverage.switches > 0 && coverage.resumptions > 0;
+    let is_covered = match scope {
+        Scope::Retrieval => coverage.confirmed_samples > 0,
+        Scope::All => {
+            coverage.required_samples > 0 && coverage.switches > 0 && coverage.resumptions > 0
+        }
+    };
     assert!(is_covered || selection.is_some(), "a property had no case");
 }
 
-fn run_seed(seed: u64, has_run_names: bool, is_traced: bool) -> Result<Coverage, Violation> {
+fn run_seed(
+    seed: u64,
+    has_run_names: bool,
+    scope: Scope,
+    is_traced: bool,
+) -> Result<Coverage, Violation> {
     let run = || {
         let scenario = Scenario::generate(seed, has_run_names);
         if is_traced {
             println!("{}", scenario.describe());
         }
-        check_history(&scenario, &world::run_scenario(&scenario, seed, is_traced))
+        check_history(
+            &scenario,
+            &world::run_scenario(&scenario, seed, is_traced),
+            scope,
+        )
     };
     catch_unwind(run).unwrap_or_else(|payload| {
         Err(Violation {

@@ -11,11 +11,13 @@ use output::Output;
 
 use crate::{history::History, scenario::Scenario};
 
-/// No wrong assignment explains these.
-const LOSS_KINDS: [&str; 2] = [
-    "1: removed from its recording",
-    "1: confirmed and not retrievable",
-];
+/// The properties that a test asserts.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    /// Only that the bytes of each confirmed sample are retrievable.
+    Retrieval,
+    All,
+}
 
 /// A broken property.
 #[derive(Debug)]
@@ -59,7 +61,7 @@ macro_rules! require {
 }
 use require;
 
-pub fn check_history(scenario: &Scenario, history: &History) -> Verdict<Coverage> {
+pub fn check_history(scenario: &Scenario, history: &History, scope: Scope) -> Verdict<Coverage> {
     require!(
         history.errors.is_empty(),
         "0: error",
@@ -72,24 +74,7 @@ pub fn check_history(scenario: &Scenario, history: &History) -> Verdict<Coverage
         "uploads {:?}",
         history.unanswered_uploads
     );
-    let result = check_properties(scenario, history);
-    let is_excused = |violation: &Violation| {
-        (!scenario.has_run_names || scenario.reuses_run_names)
-            && !LOSS_KINDS.contains(&violation.kind)
-            && ambiguity::find_ambiguous_sequence(scenario, &Input::new(scenario, history))
-                .is_some()
-    };
-    match result {
-        Err(violation) if is_excused(&violation) => Ok(Coverage {
-            ambiguous_seeds: 1,
-            ..Coverage::default()
-        }),
-        result => result,
-    }
-}
-
-fn check_properties(scenario: &Scenario, history: &History) -> Verdict<Coverage> {
-    let output = Output::decode(scenario, history)?;
+    let (output, violation) = Output::decode(scenario, history)?;
     let mut input = Input::new(scenario, history);
     input.mark_publishable(&output);
     let checker = Checker {
@@ -100,19 +85,36 @@ fn check_properties(scenario: &Scenario, history: &History) -> Verdict<Coverage>
     };
     let mut coverage = Coverage {
         confirmed_samples: checker.check_retrieval()?,
-        published_samples: checker.check_decoding()?,
         ..Coverage::default()
     };
-    checker.check_order()?;
-    checker.check_deletions()?;
-    if !scenario.has_random_planner && !scenario.reuses_run_names {
-        checker.check_order_of_runs()?;
-        checker.check_declarations()?;
-        coverage.required_samples = checker.check_completeness()?;
-        coverage.switches = checker.check_switches()?;
-        coverage.resumptions = checker.check_resumption()?;
+    if scope == Scope::Retrieval {
+        return Ok(coverage);
     }
-    Ok(coverage)
+    let result = violation.map_or_else(|| checker.check_publication(&mut coverage), Err);
+    if result.is_err()
+        && (!scenario.has_run_names || scenario.reuses_run_names)
+        && ambiguity::find_ambiguous_sequence(scenario, &checker.input).is_some()
+    {
+        coverage.ambiguous_seeds += 1;
+        return Ok(coverage);
+    }
+    result.map(|()| coverage)
+}
+
+impl Checker<'_> {
+    fn check_publication(&self, coverage: &mut Coverage) -> Verdict {
+        coverage.published_samples = self.check_decoding()?;
+        self.check_order()?;
+        self.check_deletions()?;
+        if !self.scenario.has_random_planner && !self.scenario.reuses_run_names {
+            self.check_order_of_runs()?;
+            self.check_declarations()?;
+            coverage.required_samples = self.check_completeness()?;
+            coverage.switches = self.check_switches()?;
+            coverage.resumptions = self.check_resumption()?;
+        }
+        Ok(())
+    }
 }
 
 impl std::ops::AddAssign for Coverage {

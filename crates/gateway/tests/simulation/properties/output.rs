@@ -6,12 +6,25 @@ use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
 use livetier_timeline::{Epoch, SegmentHeader};
 
-use super::{Verdict, Violation, require};
+use super::{Verdict, Violation};
 use crate::{
     history::{Entry, History},
     media::{SECOND_US, SampleId},
     scenario::Scenario,
 };
+
+/// Records the first violation and continues, so that retrieval is checked whatever else is wrong.
+macro_rules! expect {
+    ($decoder:expr, $condition:expr, $kind:expr, $($argument:tt)*) => {
+        let is_met: bool = $condition;
+        if !is_met {
+            $decoder.violation.get_or_insert_with(|| Violation {
+                kind: $kind,
+                message: format!($($argument)*),
+            });
+        }
+    };
+}
 
 /// A value for each sample, by run, track and index.
 pub struct SampleTable<T>(Vec<Vec<Vec<T>>>);
@@ -39,7 +52,8 @@ pub struct PublishedSample {
 }
 
 impl Output {
-    pub fn decode(scenario: &Scenario, history: &History) -> Verdict<Self> {
+    /// Also returns the first sample that is not as its encoder sent it, or is published twice.
+    pub fn decode(scenario: &Scenario, history: &History) -> Verdict<(Self, Option<Violation>)> {
         let mut output = Self {
             tracks: Vec::new(),
             published_at_us: SampleTable::new(scenario),
@@ -50,12 +64,14 @@ impl Output {
         let mut decoder = Decoder {
             scenario,
             section: None,
+            violation: None,
         };
         for ((epoch, _), entries) in &history.timelines {
             let samples = decoder.decode_track(*epoch, entries)?;
             for sample in &samples {
                 let previous = output.published_at_us[sample.id].replace(sample.time_us);
-                require!(
+                expect!(
+                    decoder,
                     previous.is_none() || scenario.has_unrelated_copies(),
                     "3: published twice",
                     "{sample:?}"
@@ -81,7 +97,7 @@ impl Output {
                 output.is_retrievable[id] = true;
             }
         }
-        Ok(output)
+        Ok((output, decoder.violation))
     }
 }
 
@@ -89,6 +105,7 @@ struct Decoder<'a> {
     scenario: &'a Scenario,
     /// The section of the previous part.
     section: Option<InitSection>,
+    violation: Option<Violation>,
 }
 
 impl Decoder<'_> {
@@ -101,7 +118,8 @@ impl Decoder<'_> {
             };
             let kind = "2: published with another section";
             let ids = self.decode_part(&media.section, &media.bytes, kind)?;
-            require!(
+            expect!(
+                self,
                 ids[0].is_key_frame || !media.part.independent,
                 "2: declared independent",
                 "{:?}",
@@ -117,7 +135,8 @@ impl Decoder<'_> {
             }
             error_us += ids.len() as i64 * track.sample_ticks * SECOND_US / track.timescale
                 - i64::from(media.part.duration_us);
-            require!(
+            expect!(
+                self,
                 error_us.abs() <= track.get_sample_duration_us()
                     || self.scenario.has_random_planner,
                 "2: wrong duration",
@@ -138,7 +157,7 @@ impl Decoder<'_> {
         Ok(samples)
     }
 
-    /// Fails with `kind` unless `section` is that of each sample.
+    /// Records `kind` unless `section` is that of each sample.
     fn decode_part(
         &mut self,
         section: &Bytes,
@@ -158,8 +177,9 @@ impl Decoder<'_> {
         for sample in (fragments.map_err(create_violation)?.iter()).flat_map(|item| &item.samples) {
             let id = SampleId::decode(&sample.data).expect("the gateway keeps a sample's bytes");
             let track = self.scenario.get_track(id);
-            require!(track.section == section, kind, "{id:?}");
-            require!(
+            expect!(self, track.section == section, kind, "{id:?}");
+            expect!(
+                self,
                 sample.decode_time == track.first_ticks + id.index as i64 * track.sample_ticks
                     && sample.is_independent == id.is_key_frame
                     && track.samples[id.index] == id,
