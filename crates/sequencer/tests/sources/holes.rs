@@ -121,3 +121,59 @@ fn backlog_of_an_outage_is_published_with_its_restarts() {
     );
     assert_eq!(fixture.count_unpublished(), 0);
 }
+
+#[test]
+fn frames_after_a_dropout_follow_no_gap() {
+    let encoder = create_encoder("A", "g1", 0..12_000).edit_tracks("v", |track| {
+        track.dropouts = convert_range(4400..8400);
+    });
+    let description = run_encoders(&[encoder], 13).describe_track("v0");
+    assert!(
+        !description.contains('~') && description.ends_with("A100-120"),
+        "{description}"
+    );
+}
+
+#[test]
+fn track_that_is_added_in_a_backlog_precedes_the_next_run() {
+    let first = create_encoder("A", "g1", 0..8000)
+        .edit_tracks("a0", |track| track.holes = convert_range(0..6000));
+    let mut fixture = Fixture::new(&[first, create_encoder("B", "g1", 9000..13_000)]);
+    fixture.run_until(5 * SECOND);
+    fixture.plan_editor = Some(Box::new(|_, _| None));
+    fixture.run_until(14 * SECOND);
+    fixture.plan_editor = None;
+    fixture.run_until(15 * SECOND);
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn dropout_that_delays_the_key_frame_loses_nothing() {
+    let encoder = create_encoder("A", "g1", 0..16_000).edit_tracks("v", |track| {
+        track.key_frame_intervals_us = [20, 20, 20, 20, 32, 20]
+            .map(|time_ds| time_ds * 100_000)
+            .into();
+        (track.dropouts, track.delay_us) = (convert_range(8400..9600), 200_000);
+    });
+    let fixture = run_encoders(&[encoder], 17);
+    let description = fixture.describe_track("v0");
+    assert!(
+        description.contains("A80-100 ~A100-112 | A112-132"),
+        "{description}"
+    );
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn audio_that_resumes_long_before_the_key_frame_gets_its_own_segment() {
+    let encoder = create_encoder("A", "g1", 0..40_000)
+        .edit_tracks("", |track| track.holes = convert_range(16_000..18_000))
+        .edit_tracks("v", |track| {
+            track.key_frame_intervals_us = vec![10 * SECOND]
+        });
+    let fixture = run_encoders(&[encoder], 41);
+    let [video, audio] =
+        ["v0", "a0"].map(|name| fixture.get_track(name).segments().back().unwrap().header);
+    assert!(video.msn == audio.msn && video.date_us.abs_diff(audio.date_us) < 300_000);
+    assert_eq!(fixture.list_published("a0").len(), 112);
+}
