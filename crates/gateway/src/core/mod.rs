@@ -10,6 +10,7 @@ mod cutter;
 mod description;
 mod disk;
 mod forwarder;
+mod generations;
 mod monitor;
 mod named_runs;
 mod old_spool;

@@ -7,7 +7,13 @@ use livetier_cmaf::InitSection;
 use livetier_timeline::MAX_TRACKS;
 use serde::{Deserialize, Serialize};
 
-use super::clock::TimeShift;
+use super::{
+    clock::TimeShift,
+    generations::{Generations, Order, format_source},
+    sources::Sources,
+    spool::FragmentInfo,
+    types::Context,
+};
 use crate::{
     declarations::Declarations,
     failure::{Failure, FailureReason},
@@ -35,6 +41,7 @@ struct NamedRun {
     /// By track.
     sections: BTreeMap<String, Section>,
     declarations: Declarations,
+    generations: Generations,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -123,8 +130,44 @@ impl NamedRuns {
         self.is_changed |= is_changed;
     }
 
-    pub fn get_declarations(&self, name: &str) -> Option<&Declarations> {
-        Some(&self.runs.get(name)?.declarations)
+    pub fn get_declarations(&self, source: &str) -> Option<&Declarations> {
+        let mut runs = self.runs.iter();
+        let newest = runs.find(|(name, run)| {
+            run.generations.get_newest() > 0
+                && format_source(name, run.generations.get_newest()) == source
+        });
+        Some(
+            &newest
+                .map(|(_, run)| run)
+                .or(self.runs.get(source))?
+                .declarations,
+        )
+    }
+
+    /// Returns the source of the latest fragment of `track` in the run `name`.
+    pub fn get_source(&self, name: &str, track: &str) -> String {
+        let run = self.runs.get(name);
+        format_source(
+            name,
+            run.map_or(0, |run| run.generations.get_current(track)),
+        )
+    }
+
+    /// Returns the source of the fragment `info` of the run `name`.
+    pub fn assign_source(
+        &mut self,
+        name: &str,
+        (info, order): (&FragmentInfo, &Order),
+        sources: &Sources,
+        context: &Context,
+    ) -> String {
+        let current = self.get_source(name, &info.track);
+        let track = sources.find_track(&current, &info.track);
+        let is_behind = track.is_some_and(|track| track.is_behind(info));
+        let generations = &mut self.get_run(name, context.now_us).generations;
+        let generation = generations.assign_fragment(&info.track, order, is_behind, context);
+        self.is_changed |= self.get_source(name, &info.track) != current;
+        format_source(name, generation)
     }
 
     /// Returns the track and the section of the segment at `file`, or `Wait` if the run has none.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use livetier_cmaf::{CmafError, Fragment, FragmentReader, InitSection, Item, Splitter};
 
 use super::{
+    generations::Order,
     runs::{Runs, Version},
     sources::Sources,
     spool::{FragmentId, FragmentInfo, Media, WRITE_DELAY_US},
@@ -212,7 +213,10 @@ impl Request {
             }
             None => {
                 self.opened_at_us <= next.arrived_at_us
-                    && self.run.as_ref().is_none_or(|run| *run == next.source)
+                    && self
+                        .run
+                        .as_ref()
+                        .is_none_or(|run| next.source.starts_with(run))
                     && paths::derive_segment_track(&self.file) == next.track
             }
         }
@@ -259,7 +263,7 @@ impl Request {
                 .insert_section((run, &track), &self.file, &init, context.now_us)
                 .err();
             let started_at_us = named.record_use(run, context.now_us);
-            self.bind(run.clone(), track, init, (started_at_us, 0), target.sources);
+            self.bind(run.clone(), track, init, (started_at_us, 0), target);
         } else {
             (target.runs.fixed).handle_section(
                 self.id,
@@ -287,7 +291,7 @@ impl Request {
                     init,
                     began_at_us,
                     shift_us,
-                } => self.bind(run, track, init, (began_at_us, shift_us), target.sources),
+                } => self.bind(run, track, init, (began_at_us, shift_us), target),
                 Assignment::Wait => return None,
                 Assignment::Refuse(failure) => {
                     return Some(Err(target.runs.explain_failure(&self.file, failure)));
@@ -349,9 +353,13 @@ impl Request {
         track: String,
         init: InitSection,
         (started_at_us, shift_us): (i64, i64),
-        sources: &Sources,
+        target: &Target,
     ) {
-        let known = sources.find_track(&source, &track);
+        let source = match &self.run {
+            Some(run) => target.runs.named.get_source(run, &track),
+            None => source,
+        };
+        let known = target.sources.find_track(&source, &track);
         let sample_duration = known.and_then(|track| track.sample_duration);
         self.binding = Some(Binding {
             source,
@@ -373,8 +381,7 @@ impl Request {
             fragment: Arc::new(fragment.shift_time(&binding.init, binding.shift_us)?),
         };
         let was_continuous = std::mem::take(&mut binding.is_continuous);
-        let info = FragmentInfo {
-            source: binding.source.clone(),
+        let mut info = FragmentInfo {
             track: binding.track.clone(),
             started_at_us: binding.started_at_us,
             arrived_at_us: context.now_us,
@@ -382,12 +389,22 @@ impl Request {
                 .filter(|_| was_continuous),
             ..FragmentInfo::describe_media(&media)
         };
+        if let Some(run) = &self.run {
+            let order = Order {
+                start_us: info.start_us,
+                segment_number: (paths::split_segment_number(&self.file).1)
+                    .filter(|_| !self.has_section),
+                sequence_number: info.sequence_number,
+                is_behind_request: (binding.latest_us)
+                    .is_some_and(|(last_us, _)| info.start_us <= last_us),
+            };
+            let named = &mut target.runs.named;
+            binding.source = named.assign_source(run, (&info, &order), target.sources, &context);
+        }
+        info.source.clone_from(&binding.source);
         binding.latest_us = Some((info.last_sample_us, info.end_us));
         let id = target.sources.accept_fragment(info, media, &context)?;
         (binding.is_continuous, self.has_fragment) = (true, true);
-        if let Some(run) = &self.run {
-            target.runs.named.record_use(run, context.now_us);
-        }
         let spool = &mut target.sources.spool;
         while (self
             .fragments

@@ -235,7 +235,7 @@ impl Sources {
         let is_obsolete = mismatch == Mismatch::Expired
             && (is_deleted || context.now_us - info.arrived_at_us > window_us);
         if fragment.is_confirmed && !is_obsolete {
-            info.source = derive_fork_id(&info.source, &settings.gateway);
+            info.source = derive_source_id(&info.source, &settings.gateway);
             fragment.pending_from_us = info.start_us;
             return self.attach_fragment(id, &settings.gateway);
         }
@@ -255,7 +255,7 @@ impl Sources {
             match track.classify_fragment(info) {
                 Relation::New => return track.insert_fragment(id, info),
                 Relation::Repeats(_) => drop(self.spool.remove_fragment(id)),
-                Relation::Conflicts => info.source = derive_fork_id(&info.source, gateway),
+                Relation::Conflicts => info.source = derive_source_id(&info.source, gateway),
             }
         }
     }
@@ -295,9 +295,10 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
     ids
 }
 
-/// The result is the same after a restart, so that a fragment is never stored in two forks.
-fn derive_fork_id(source: &str, gateway: &str) -> String {
-    let hash = compute_hash([source.as_bytes(), gateway.as_bytes()]);
+/// Returns the identifier of a source that branches off `source`. It is the same after a restart, so
+/// that a fragment is never stored in two of them.
+pub(crate) fn derive_source_id(source: &str, suffix: &str) -> String {
+    let hash = compute_hash([source.as_bytes(), b"/", suffix.as_bytes()]);
     format!("{source:.47}.{hash:016x}")
 }
 

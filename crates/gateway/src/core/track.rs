@@ -67,6 +67,13 @@ impl Track {
         }
     }
 
+    /// Whether `info` repeats no fragment, and does not start after the newest sample.
+    pub fn is_behind(&self, info: &FragmentInfo) -> bool {
+        (self.history.values().next_back())
+            .is_some_and(|newest| info.start_us <= newest.last_sample_us)
+            && !matches!(self.classify_fragment(info), Relation::Repeats(_))
+    }
+
     /// Returns the end of the fragment that `info` follows by the numbers in their `mfhd` boxes.
     /// Some encoders number segments instead, so the numbers must have advanced before too.
     pub fn find_numbered_predecessor(&self, info: &FragmentInfo) -> Option<i64> {

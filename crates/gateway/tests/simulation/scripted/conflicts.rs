@@ -58,3 +58,44 @@ fn second_section_makes_later_segments_of_its_track_ambiguous() {
     fixture.restart_gateway();
     assert_eq!(fixture.send_video(60..120), Err(FailureReason::RunReused));
 }
+
+/// Returns the start of each part of `track` in whole seconds, for each source in the order of names.
+fn list_start_times(fixture: &Fixture, track: &str) -> Vec<Vec<i64>> {
+    let sources = fixture.origins.sequencer.list_sources(STREAM_NAME);
+    let list_starts = |(id, _)| {
+        let parts = fixture.list_parts(id, track).into_iter();
+        Vec::from_iter(parts.map(|part| part.start_us / 1_000_000))
+    };
+    sources.map(list_starts).collect()
+}
+
+#[test]
+fn timestamps_that_go_back_in_a_later_segment_open_a_new_source() {
+    let mut fixture = Fixture::start();
+    for (number, run, second) in [(1, 0, 900), (3, 0, 10), (2, 0, 902), (4, 0, 12), (5, 1, 12)] {
+        let fragments = build_video(run, 30 * second..30 * second + 10, 10);
+        let path = format!("run=a/video/{number}.m4s");
+        fixture.send_file(&path, fragments).unwrap();
+        fixture.advance_time(4_000_000);
+    }
+    let mut start_times = list_start_times(&fixture, "video");
+    start_times.sort();
+    assert_eq!(start_times, [vec![10, 12], vec![12], vec![900, 902]]);
+}
+
+#[test]
+fn track_that_keeps_its_timestamps_follows_one_that_steps_back() {
+    let mut fixture = Fixture::start();
+    let audio = fixture.open_request("run=a/audio/1.m4s", build_audio(0..16, 16));
+    for (number, start) in [(1, 60), (2, 0)] {
+        let path = format!("run=a/video/{number}.m4s");
+        fixture
+            .send_file(&path, build_video(0, start..start + 10, 10))
+            .unwrap();
+        fixture.advance_time(3_000_000);
+    }
+    fixture.send_bytes(audio, build_audio(16..32, 16).remove(0));
+    fixture.advance_time(1_000_000);
+    assert_eq!(list_start_times(&fixture, "video"), [[2], [0]]);
+    assert_eq!(list_start_times(&fixture, "audio"), [[0], [0]]);
+}

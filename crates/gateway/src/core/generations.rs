@@ -1,0 +1,109 @@
+//! Splits a named run into sources wherever its timestamps go back.
+//!
+//! A source's decode times only rise. Earlier times are normally late or repeated media, but not if
+//! the request shows that the encoder produced them after everything else.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{sources::derive_source_id, types::Context};
+
+/// A track follows another into a new source only if their times are within this many target durations.
+const MAX_TRACK_DISTANCE: i64 = 3;
+
+/// Counts the steps back of one run. Each generation is a source.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Generations {
+    newest: u32,
+    tracks: BTreeMap<String, TrackGeneration>,
+    /// The running time at which the newest generation began, and its latest decode time.
+    #[serde(skip)]
+    progress_us: Option<(i64, i64)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct TrackGeneration {
+    current: u32,
+    previous: u32,
+    /// A segment with a lower number belongs to the previous generation.
+    first_segment_number: Option<u64>,
+    max_segment_number: Option<u64>,
+    max_sequence_number: u32,
+}
+
+/// What a fragment and its request say about its order.
+pub(crate) struct Order {
+    pub start_us: i64,
+    /// From the request's path.
+    pub segment_number: Option<u64>,
+    /// From the `mfhd` box.
+    pub sequence_number: u32,
+    /// It does not start after the previous fragment of its request.
+    pub is_behind_request: bool,
+}
+
+impl Generations {
+    pub fn get_newest(&self) -> u32 {
+        self.newest
+    }
+
+    pub fn get_current(&self, track: &str) -> u32 {
+        self.tracks.get(track).map_or(0, |track| track.current)
+    }
+
+    /// Returns the generation of a fragment of `track`. `is_behind` says that it is no repetition, and
+    /// does not start after the newest sample of the track's current generation.
+    pub fn assign_fragment(
+        &mut self,
+        track: &str,
+        order: &Order,
+        is_behind: bool,
+        context: &Context,
+    ) -> u32 {
+        let track = self.tracks.entry(track.into()).or_default();
+        if order.segment_number.is_some() && order.segment_number < track.first_segment_number {
+            return track.previous;
+        }
+        let has_new_number = (order.segment_number.zip(track.max_segment_number))
+            .is_some_and(|(number, max_number)| number > max_number);
+        let is_next = track.max_sequence_number > 0
+            && order.sequence_number == track.max_sequence_number.wrapping_add(1);
+        let steps_back = is_behind && (has_new_number || is_next || order.is_behind_request);
+        if steps_back && track.current == self.newest {
+            self.newest += 1;
+            self.progress_us = Some((context.running_us, order.start_us));
+        }
+        // A track that has not stepped back by now never will, and must stay with the others.
+        let target_us = context.get_target_duration_us();
+        let is_left_behind = self.progress_us.is_some_and(|(began_at_us, time_us)| {
+            context.running_us - began_at_us > target_us
+                && (order.start_us - time_us).abs() <= MAX_TRACK_DISTANCE * target_us
+        });
+        if track.current < self.newest && (steps_back || is_left_behind) {
+            (track.previous, track.current) = (track.current, self.newest);
+            track.first_segment_number = order.segment_number.filter(|_| has_new_number);
+            track.max_segment_number = None;
+        }
+        track.max_segment_number = track.max_segment_number.max(order.segment_number);
+        track.max_sequence_number = track.max_sequence_number.max(order.sequence_number);
+        if let Some((_, time_us)) = self
+            .progress_us
+            .as_mut()
+            .filter(|_| track.current == self.newest)
+        {
+            *time_us = order.start_us;
+        }
+        track.current
+    }
+}
+
+/// Returns the source of a generation of the run `name`. Every gateway derives the same one.
+pub(crate) fn format_source(name: &str, generation: u32) -> String {
+    match generation {
+        0 => name.into(),
+        _ => derive_source_id(name, &generation.to_string()),
+    }
+}
