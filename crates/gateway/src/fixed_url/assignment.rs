@@ -144,14 +144,14 @@ impl Assignment<'_> {
             };
         }
         match sections.last() {
-            _ if self.query.is_contested => self.wait_for(self.refuse(has_unknown_rival)),
-            _ if is_identified
-                && !sections
+            _ if self.query.is_contested
+                || sections
                     .iter()
                     .any(|(_, section)| self.state.is_section_in_doubt(section)) =>
             {
-                self.wait_for(Decision::JoinByManifest(fit.index))
+                self.wait_for(self.refuse(has_unknown_rival))
             }
+            _ if is_identified => self.wait_for(Decision::JoinByManifest(fit.index)),
             Some(&section) if !has_unknown_rival || fit.relation == Relation::Skips => {
                 self.decide_between_run_and_section(fit, section, &sections)
             }
@@ -212,7 +212,7 @@ impl Assignment<'_> {
                 .iter()
                 .all(|fit| fit.has_section(&self.runs[0].track.init.0));
         self.wait_for(match running[..] {
-            [fit] if !has_other_candidate && !fit.run.manifests.is_empty() => {
+            [fit] if !has_other_candidate && !fit.is_early && !fit.run.manifests.is_empty() => {
                 Decision::JoinByManifest(fit.index)
             }
             _ if !has_other_candidate && is_left => Decision::Jump(self.runs[0].index),
@@ -237,7 +237,7 @@ impl Assignment<'_> {
                     .run
                     .has_continued_after(self.query.track, section.opened_us));
         let decision = match fit.relation {
-            Relation::Fills => self.refuse(false),
+            Relation::Fills if !fit.has_section(&section.init.0) => self.refuse(false),
             // With new sections for the other tracks too, the segment can be the last before a restart.
             Relation::Continues
                 if is_change && is_restart && !state.has_new_manifest_after(fit.track.sent_us) =>
@@ -299,6 +299,8 @@ impl Assignment<'_> {
         }
         let jumped = self.fits.iter().filter(|fit| {
             !fit.is_expired
+                && !query.is_contested
+                && (fit.relation == Relation::Skips || !fit.is_recent(state))
                 && fit.has_next_number(query)
                 && fit.track.sent_us <= query.arrived_us + JITTER_US
         });
@@ -336,6 +338,7 @@ impl Assignment<'_> {
             .all(|(_, other)| other.init.0.is_equivalent(&newest.init.0));
         let has_live_predecessor = (self.state.list_tracks(query.track)).any(|(index, track)| {
             senders.contains(&track.opened_us)
+                && (query.predecessors.contested_us.is_some() || !track.timeline.has_epoch_times())
                 && !self.state.is_track_expired(query.track, index)
                 && !self.has_conflict(index)
         });
@@ -381,8 +384,15 @@ impl Assignment<'_> {
         let has_new_manifest =
             fit.delay_us > JITTER_US && state.has_new_manifest_after(fit.track.sent_us);
         match fit.relation {
+            _ if state.is_section_in_doubt(section) => true,
             _ if section.is_foreign => false,
             Relation::Skips => true,
+            Relation::Fills
+                if fit.fragment.start_us < fit.track.timeline.get_start_us()
+                    && fit.delay_us > JITTER_US =>
+            {
+                true
+            }
             _ if fit.has_section(&section.init.0) => {
                 fit.relation == Relation::Continues && (has_new_manifest || has_restarted())
             }

@@ -112,13 +112,10 @@ impl State {
 
     /// Whether the encoder of `section` may be sending requests that are refused.
     pub fn is_section_in_doubt(&self, section: &Section) -> bool {
-        self.list_refusals(section).next().is_some()
-    }
-
-    pub fn list_refusals(&self, section: &Section) -> impl Iterator<Item = &Refusal> {
-        (self.refusals.iter()).filter(|refusal| {
-            refusal.track == section.track
-                && refusal.candidates.senders.contains(&section.opened_us)
-        })
+        let mut refusals = self
+            .refusals
+            .iter()
+            .filter(|refusal| refusal.track == section.track);
+        refusals.any(|refusal| refusal.candidates.senders.contains(&section.opened_us))
     }
 }

@@ -136,26 +136,22 @@ impl State {
 
     pub fn expire_sections(&mut self) {
         let is_expired = |section: &Section| {
-            let expiry_us = section.opened_us + self.get_expiry_us();
-            let mut others = self
+            let mut tracks = self.list_tracks(&section.track).map(|(_, track)| track);
+            let is_replaced = self
                 .sections
                 .iter()
-                .filter(|other| other.track == section.track);
-            let is_replaced = |other: &Section| {
-                // The newer section's encoder needs the time to contest a refused request.
-                let start_us = if self.is_section_in_doubt(section) {
-                    other.opened_us + self.get_wait_us()
-                } else {
-                    section.opened_us
-                };
-                other.opened_us > section.opened_us
-                    && self.decided_us > start_us + self.get_expiry_us()
+                .any(|other| other.track == section.track && other.opened_us > section.opened_us);
+            let (init, expiry_us) = (&section.init.0, self.get_expiry_us());
+            // Shaka Packager uploads its section again, with the duration, when it exits.
+            let is_final =
+                |track: &Track| track.init.0 != *init && track.init.0.is_equivalent(init);
+            let has_ended = |track: &Track| {
+                (is_replaced && is_final(track))
+                    || track.timeline.latest_at_us > section.arrived_at_us + expiry_us
             };
-            let mut tracks = self.list_tracks(&section.track);
-            (others.any(is_replaced) || tracks.any(|(_, track)| track.sent_us > expiry_us))
-                && !self
-                    .list_refusals(section)
-                    .any(|refusal| refusal.candidates.contested_us.is_some())
+            ((is_replaced && self.decided_us > section.opened_us + expiry_us)
+                || tracks.any(has_ended))
+                && !self.is_section_in_doubt(section)
         };
         let flags = Vec::from_iter(self.sections.iter().map(is_expired));
         for (section, is_expired) in self.sections.iter_mut().zip(flags) {
