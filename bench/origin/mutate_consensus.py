@@ -127,6 +127,12 @@ FAILOVER_MUTATIONS = [
 
 RECOVERY_MUTATIONS = [
     Mutation(
+        "serve an unproven disk without a peer",
+        "replica/recovery.rs",
+        "self.is_disk_proven() || is_confirmed",
+        "true || is_confirmed",
+    ),
+    Mutation(
         "recover within the old generation",
         "generation.rs",
         "highest_term.max(u64::from(generation) << GENERATION_SHIFT)",
@@ -153,7 +159,7 @@ RECOVERY_MUTATIONS = [
     Mutation(
         "never accept a position",
         "replica/lineage.rs",
-        "if is_complete",
+        "if proof.is_confirmed.contains(&true)",
         "if false",
     ),
     Mutation(
@@ -312,6 +318,7 @@ if __name__ == "__main__":
                 BRANCH_MUTATIONS,
                 DIRECTORY,
                 f"{TESTS} branches:: recovery:: replica:: seeded_",
+                ("0..20", "20..1000"),
             ),
         )
     )
