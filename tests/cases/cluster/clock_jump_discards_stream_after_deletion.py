@@ -11,7 +11,7 @@ deletion, it gets 409 `stream_deleted` and its confirmed segments are recorded.
 """
 
 from operator_procedure_support import *
-from recordings import fetch_recordings, list_recorded_tags
+from recordings import list_unrecorded_segments
 
 CLOCK_OFFSET_S = 0 if IS_CONTROL else 20
 
@@ -58,12 +58,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     time.sleep(3)
     if IS_CONTROL or not any("stream_deleted" in error for error in new_encoder.errors):
         return check_encoders(deployment, [new_encoder])
-    port, token, violations = deployment.nodes["origin-1"].base_port + 1, deployment.read_token("admin"), []
-    for (track, segment), status in new_encoder.statuses.items():
-        tags = list_recorded_tags(fetch_recordings(port, token, track))
-        if status == 200 and any(("new", segment, index) not in tags for index in range(6)):
-            violations.append(f"{track}: segment {segment} got 200 and is not recorded")
-    return violations
+    return list_unrecorded_segments(deployment, new_encoder)
 
 
 run_case(find_violations, has_gateway=True)

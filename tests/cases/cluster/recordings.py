@@ -27,3 +27,16 @@ def fetch_cluster_recordings(cluster, track: str) -> bytes:
 def list_recorded_tags(recordings: bytes) -> list[tuple[str, int, int]]:
     """Returns (run, segment, index) of each fragment of a scripted encoder."""
     return [(run.decode(), int(segment), int(index)) for run, _, segment, index in TAG_PATTERN.findall(recordings)]
+
+
+def list_unrecorded_segments(deployment, encoder, first_segment=0) -> list[str]:
+    """Returns a violation for each confirmed segment of a `TaggedEncoder` that no recording has whole."""
+    port, token = deployment.nodes["origin-1"].base_port + 1, deployment.read_token("admin")
+    tags = {track: list_recorded_tags(fetch_recordings(port, token, track)) for track in encoder.inits}
+    return [
+        f"{track}: segment {segment} got 200 and is not recorded"
+        for (track, segment), status in encoder.statuses.items()
+        if status == 200
+        and segment >= first_segment
+        and any((encoder.run, segment, index) not in tags[track] for index in range(6))
+    ]

@@ -98,12 +98,14 @@ class CmafEncoder:
 
     def list_lost_fragments(self, published: bytes) -> list[tuple[int, int]]:
         """Returns (segment, fragment) for each fragment of a request with status 200 whose media data is not in `published`."""
+        # The gateway cuts a fragment that is longer than the part target.
+        data = b"".join(box[8:] for box_type, box in split_boxes(published) if box_type == b"mdat")
         return [
             (index, number)
             for index, status in sorted(self.statuses.items())
             if status == 200
             for number, fragment in enumerate(self.track.segments[index])
-            if split_boxes(fragment)[1][1] not in published
+            if split_boxes(fragment)[1][1][8:] not in data
         ]
 
 

@@ -166,7 +166,11 @@ impl OldSpool {
         let newest = (self.tracks.keys().filter_map(|name| find_latest(name)))
             .max_by_key(|part| part.received_at_us);
         let announcements = self.tracks.values().map(|track| track.announced_at_us);
-        let announced_at_us = announcements.max()?;
+        // Version 1 has no times. An encoder that ran through the upgrade of the origins has spooled parts,
+        // so without any, the next request is that of another encoder.
+        let announced_at_us = announcements
+            .max()
+            .filter(|&at_us| at_us > 0 || newest.is_some())?;
         // A section without later media belongs to an encoder that has only just started.
         let newest = newest.filter(|part| part.received_at_us >= announced_at_us);
         let mut tracks = Vec::new();

@@ -191,11 +191,23 @@ impl Assignment<'_> {
     fn decide_between_runs(&self) -> Decision {
         let (state, query) = (self.state, self.query);
         // The last segment of an encoder is followed by no manifest, but preceded by one.
-        let opened_times_us = self.runs.iter().map(|fit| fit.track.opened_us - 1);
-        let since_us = opened_times_us.fold(query.arrived_us - state.target_duration_us, i64::max);
-        let running = Vec::from_iter(self.runs.iter().filter(|fit| {
-            fit.run.manifests.is_empty() || fit.run.has_sent_manifest_after(since_us)
-        }));
+        let since_us = query.arrived_us - state.target_duration_us;
+        let restarted_us = self
+            .runs
+            .iter()
+            .map(|fit| fit.track.opened_us)
+            .max()
+            .unwrap_or(0);
+        let has_stopped = |fit: &Fit| {
+            let is_due = (-JITTER_US..=state.get_wait_us()).contains(&fit.delay_us);
+            let since_us = if is_due {
+                since_us
+            } else {
+                since_us.max(restarted_us - 1)
+            };
+            !fit.run.manifests.is_empty() && !fit.run.has_sent_manifest_after(since_us)
+        };
+        let running = Vec::from_iter(self.runs.iter().filter(|fit| !has_stopped(fit)));
         let has_other_candidate = query.is_contested
             || query.predecessors.unknown_distance_us.is_some()
             || self
@@ -299,6 +311,7 @@ impl Assignment<'_> {
         }
         let jumped = self.fits.iter().filter(|fit| {
             !fit.is_expired
+                && fit.track.is_observed
                 && !query.is_contested
                 && (fit.relation == Relation::Skips || !fit.is_recent(state))
                 && fit.has_next_number(query)
@@ -345,6 +358,9 @@ impl Assignment<'_> {
         // The section's own request may still bring media.
         if !is_unique || has_live_predecessor || newest.request.is_some() {
             return self.wait_for(self.refuse(has_unknown));
+        }
+        if newest.opened_us > query.arrived_us && query.predecessors != Predecessors::default() {
+            return self.refuse(has_unknown);
         }
         if newest.opened_us <= query.arrived_us + JITTER_US && !has_unknown {
             return Decision::Claim(index);

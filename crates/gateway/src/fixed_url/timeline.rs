@@ -119,7 +119,11 @@ impl Timeline {
         // A segment that is uploaded whole is no burst, so the clock is that of the requests' starts.
         let request_start_us = self.request_starts.back().map_or(0, |id| id.start_us);
         if starts_request || id.start_us - request_start_us > MIN_LONG_REQUEST_US {
-            self.advance_clock(fragment.end_us, arrived_at_us);
+            let gain_us = self.advance_clock(fragment.end_us, arrived_at_us);
+            let end_at_us = self.burst_end_at_us.max(arrived_at_us) + 2 * gain_us;
+            if gain_us > 0 {
+                self.burst_end_at_us = end_at_us.min(arrived_at_us + MAX_BURST_US);
+            }
         }
         if self.is_empty() || id.start_us < self.first.start_us {
             self.first = id;
@@ -196,16 +200,13 @@ impl Timeline {
         .into_iter()
     }
 
-    /// Records that media up to `end_us` has arrived, or may have.
-    pub fn advance_clock(&mut self, end_us: i64, arrived_at_us: i64) {
+    /// Records that media up to `end_us` has arrived, or may have. Returns by how much it was early.
+    pub fn advance_clock(&mut self, end_us: i64, arrived_at_us: i64) -> i64 {
         let gain_us = end_us - self.estimate_time_us(arrived_at_us);
         if self.is_empty() || gain_us > 0 {
             (self.clock_at_us, self.clock_us) = (arrived_at_us, end_us);
         }
-        if !self.is_empty() && gain_us > 0 {
-            let end_at_us = self.burst_end_at_us.max(arrived_at_us) + 2 * gain_us;
-            self.burst_end_at_us = end_at_us.min(arrived_at_us + MAX_BURST_US);
-        }
+        if self.is_empty() { 0 } else { gain_us.max(0) }
     }
 
     fn list_fragments(&self) -> impl Iterator<Item = FragmentId> {
