@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import posixpath
 import random
 import re
 import shutil
@@ -314,6 +315,7 @@ class PublishedSegment:
     is_gap: bool = False
     init: bytes = b""
     body: bytes = b""
+    is_of_other_track: bool = False
 
     def list_tags(self) -> list[tuple[str, int, int]]:
         """Returns (run, segment, index) of each fragment."""
@@ -329,7 +331,7 @@ async def read_track(cluster: GatewayCluster, track: str, stream="final") -> lis
 
     async def fetch_body(name: str) -> bytes:
         for _ in range(20):
-            response = await cluster.fetch_from_edge("edge-1", directory + name)
+            response = await cluster.fetch_from_edge("edge-1", posixpath.normpath(directory + name))
             if response.is_success:
                 return response.body
             await asyncio.sleep(0.3)
@@ -345,6 +347,7 @@ async def read_track(cluster: GatewayCluster, track: str, stream="final") -> lis
         # The gaps of a dead audio track name the segments of another track.
         is_gap = msn in playlist.gaps or names[0].startswith("../")
         segment = PublishedSegment(msn, playlist.discontinuities.get(msn, text.count("#EXT-X-DISCONTINUITY\n")), is_gap)
+        segment.is_of_other_track = names[0].startswith("../")
         if not segment.is_gap:
             if playlist.inits[msn] not in inits:
                 inits[playlist.inits[msn]] = await fetch_body(playlist.inits[msn])

@@ -68,7 +68,8 @@ async def check_stream(cluster: GatewayCluster, stream: str, before: list[str], 
     if sorted(description for description, _ in tracks) != sorted(after):
         cluster.add_violation("ladder", f"{stream}: the playlist lists {tracks}, expected {after}")
     for description, track in tracks:
-        segments = [segment for segment in await read_track(cluster, track, stream) if not segment.is_gap]
+        segments = await read_track(cluster, track, stream)
+        segments = [segment for segment in segments if not (segment.is_gap or segment.is_of_other_track)]
         sections = {segment.init: segment for segment in segments}
         found = {describe_section(init + segment.body) for init, segment in sections.items()}
         if found != {SAMPLE_RATES.get(description, description)} or not count_decoded_frames(

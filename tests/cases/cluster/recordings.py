@@ -16,12 +16,16 @@ def fetch_recordings(origin_port: int, admin_token: str, track: str, stream="fin
             return response.read()
 
     sources = json.loads(fetch_body(""))["sources"]
-    names = [source["id"] for source in sources if any(other["name"] == track for other in source["tracks"])]
+    names = [
+        source["id"]
+        for source in sources
+        if any(other["name"] == track and other["ranges"] for other in source["tracks"])
+    ]
     return b"".join(fetch_body(f"/{name}/tracks/{track}") for name in names)
 
 
-def fetch_cluster_recordings(cluster, track: str) -> bytes:
-    return fetch_recordings(cluster.ports["origin-1"] + 1, cluster.tokens["admin"], track)
+def fetch_cluster_recordings(cluster, track: str, stream="final") -> bytes:
+    return fetch_recordings(cluster.ports["origin-1"] + 1, cluster.tokens["admin"], track, stream)
 
 
 def list_recorded_tags(recordings: bytes) -> list[tuple[str, int, int]]:

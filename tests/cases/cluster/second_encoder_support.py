@@ -12,6 +12,7 @@ from gateway_support import (
     log_event,
     read_track,
 )
+from recordings import fetch_cluster_recordings, list_recorded_tags
 from run_names import HAS_RUN_NAMES
 
 SEGMENT_COUNT = 10
@@ -46,9 +47,9 @@ async def check_stream(
     # Without run names, a request that either encoder can have sent is refused.
     is_ambiguous = not HAS_RUN_NAMES and 409 in first.statuses.values()
     if is_ambiguous:
-        tags = [tag for segment in segments for tag in segment.list_tags()]
+        tags = list_recorded_tags(fetch_cluster_recordings(cluster, "video", stream))
         if lost := list_lost_segments(first, "video", tags):
-            cluster.add_violation("lost", f"{stream}: segments {lost} got 200 and are not published: {text}")
+            cluster.add_violation("lost", f"{stream}: segments {lost} got 200 and are not recorded: {text}")
     elif text != " ".join(f"a{index}" for index in range(SEGMENT_COUNT)):
         cluster.add_violation("displaced encoder", f"{stream}: {text}")
     check_sections(cluster, segments, first, second)

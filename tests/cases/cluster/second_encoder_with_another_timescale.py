@@ -41,7 +41,9 @@ async def check_stream(cluster: GatewayCluster, delay_s: float) -> None:
             moofs = [content for kind, content in iterate_boxes(segment.body) if kind == "moof"]
             frame_count += sum(int.from_bytes(find_box(moof, "traf/trun")[4:8], "big") for moof in moofs)
     log_event(f"{stream} (encoder/width of the section): {' '.join(words)}")
-    if foreign_msns or frame_count < 25 * DURATION_S:
+    # Without run names, the timestamps of the two meet once in each other's timescale, which can cost two segments.
+    is_ambiguous = any("ambiguous_run" in name for name in await cluster.get_gateway_counters())
+    if foreign_msns or frame_count < 25 * (DURATION_S - 4 * is_ambiguous):
         cluster.add_violation(
             "wrong media",
             f"{stream} has frame_count={frame_count} of the first encoder, and the second one's media in msns={foreign_msns}",

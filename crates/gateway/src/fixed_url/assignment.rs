@@ -8,8 +8,7 @@ use livetier_cmaf::CmafError;
 
 use super::{
     fit::{Fit, MAX_SKIP_US, Query, REORDERED_SEGMENTS, list_candidates, list_fits, read_fragment},
-    refusals::Predecessors,
-    state::{Section, State},
+    state::{Predecessors, Section, State},
     timeline::{JITTER_US, Relation},
 };
 
@@ -205,7 +204,10 @@ impl Assignment<'_> {
             } else {
                 since_us.max(restarted_us - 1)
             };
-            !fit.run.manifests.is_empty() && !fit.run.has_sent_manifest_after(since_us)
+            // A run that ends in its first segment has had no MPD.
+            let is_replaced = fit.run.get_sent_us() < restarted_us && fit.delay_us > 2 * JITTER_US;
+            (is_replaced || !fit.run.manifests.is_empty())
+                && !fit.run.has_sent_manifest_after(since_us)
         };
         let running = Vec::from_iter(self.runs.iter().filter(|fit| !has_stopped(fit)));
         let has_other_candidate = query.is_contested

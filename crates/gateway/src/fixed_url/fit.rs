@@ -4,8 +4,7 @@ use bytes::Bytes;
 use livetier_cmaf::{CmafError, Fragment, FragmentReader, InitSection};
 
 use super::{
-    refusals::Predecessors,
-    state::{Run, State, Track},
+    state::{Predecessors, Run, State, Track},
     timeline::{JITTER_US, Relation},
 };
 

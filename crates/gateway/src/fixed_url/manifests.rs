@@ -1,30 +1,13 @@
 //! Connects an encoder's MPD to its run. An `availabilityStartTime` that is the start of the encoder
 //! identifies the run, and the MPD declares its languages and roles.
 
-use serde::{Deserialize, Serialize};
-
 use super::{
-    state::{Run, Section, State},
+    state::{Manifest, Run, Section, State},
     timeline::JITTER_US,
 };
 use crate::declarations::{Declarations, parse_declarations, parse_start_time};
 
 const MAX_MANIFESTS: usize = livetier_timeline::MAX_TRACKS;
-
-/// Its times are on the listening clock.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Manifest {
-    /// Empty if an older spool format did not store it.
-    file: String,
-    pub start_time: Option<String>,
-    pub opened_us: i64,
-    sent_us: i64,
-    /// This process has received it, so it shows that the encoder has outlasted any downtime.
-    #[serde(skip)]
-    is_observed: bool,
-    #[serde(skip)]
-    declarations: Declarations,
-}
 
 impl Manifest {
     pub fn restore(start_time: &str) -> Self {
@@ -93,7 +76,11 @@ impl State {
             let mut own = run.manifests.iter().filter(|own| own.file == manifest.file);
             run.get_sent_us() + JITTER_US >= since_us
                 && run.opened_us <= manifest.sent_us + self.get_wait_us()
-                && own.all(|own| run.get_sent_us() - own.sent_us > self.get_expiry_us())
+                && own.all(|own| {
+                    // Every track has gone on without the run's MPD. One alone can be the next encoder's equal audio.
+                    (run.tracks.values())
+                        .all(|track| track.sent_us - own.sent_us > self.get_expiry_us())
+                })
         });
         let (manifest, candidates) = (
             manifest.clone(),

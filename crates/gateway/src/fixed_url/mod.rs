@@ -26,9 +26,7 @@ use self::{
     assignment::{Decision, decide_run},
     fit::{Query, read_fragment},
     grouping::{Group, decide_group},
-    manifests::Manifest,
-    refusals::{Position, Predecessors, Refusal},
-    state::{Run, Section, State, StoredSection, Track},
+    state::{Manifest, Position, Predecessors, Refusal, Run, Section, State, StoredSection, Track},
     timeline::{FragmentId, JITTER_US, Relation, Timeline},
 };
 use crate::{

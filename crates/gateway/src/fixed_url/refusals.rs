@@ -1,37 +1,11 @@
 //! The recently refused requests. Their encoders keep sending, and each later request of theirs has the
 //! same candidates, although no run's timeline shows it.
 
-use std::collections::BTreeSet;
-
 use super::{
     fit::Query,
-    state::{Section, State},
-    timeline::{FragmentId, JITTER_US},
+    state::{Position, Predecessors, Refusal, Section, State},
+    timeline::JITTER_US,
 };
-
-/// The first fragment of a request, and its end.
-pub(super) type Position = (FragmentId, i64);
-
-#[derive(Debug)]
-pub(super) struct Refusal {
-    pub track: String,
-    /// Absent if no section could read the request.
-    pub position: Option<Position>,
-    pub segment_number: Option<u64>,
-    pub arrived_us: i64,
-    pub candidates: Predecessors,
-}
-
-/// What is known about the refused requests that a request can follow.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Predecessors {
-    /// The `opened_us` of each track and section that can have sent one.
-    pub senders: BTreeSet<i64>,
-    /// If an encoder without a known section can have sent one: how far the request is from its clock.
-    pub unknown_distance_us: Option<i64>,
-    /// When two requests last had other samples for one time.
-    pub contested_us: Option<i64>,
-}
 
 impl State {
     pub fn find_predecessors(
@@ -78,20 +52,23 @@ impl State {
         mut candidates: Predecessors,
     ) {
         let (wait_us, newest_opened_us) = (self.get_wait_us(), candidates.senders.last().copied());
-        let tracks = self
-            .runs
-            .iter_mut()
-            .filter_map(|run| run.tracks.get_mut(query.track));
-        for track in tracks.filter(|track| candidates.senders.contains(&track.opened_us)) {
-            let end_us = position.map_or(0, |(_, end_us)| end_us);
+        let end_us = position.map_or(0, |(_, end_us)| end_us);
+        let tracks = (self.runs.iter_mut()).filter_map(|run| run.tracks.get_mut(query.track));
+        let tracks =
+            Vec::from_iter(tracks.filter(|track| candidates.senders.contains(&track.opened_us)));
+        // A burst of one candidate hides the clock of whichever is the sender.
+        let is_burst = (tracks.iter())
+            .any(|track| end_us > track.timeline.estimate_time_us(query.arrived_at_us) + JITTER_US);
+        for track in tracks {
             let delay_us = track.timeline.estimate_time_us(query.arrived_at_us) - end_us;
             let may_have_sent = match Some(track.sent_us) < newest_opened_us && !query.is_contested
             {
                 true => delay_us <= 2 * JITTER_US && !track.timeline.has_epoch_times(),
                 false => delay_us <= wait_us,
             };
-            if position.is_some() {
+            if is_burst {
                 track.timeline.advance_clock(end_us, query.arrived_at_us);
+                track.timeline.extend_burst(wait_us, query.arrived_at_us);
             }
             if may_have_sent {
                 track.sent_us = track.sent_us.max(query.arrived_us);

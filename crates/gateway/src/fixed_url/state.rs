@@ -4,17 +4,13 @@
 //! listening clock, which stands still while the gateway is down or paused: a silence counts only if a
 //! request could have ended it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use livetier_cmaf::{CmafError, InitSection};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    manifests::Manifest,
-    refusals::Refusal,
-    timeline::{JITTER_US, Timeline},
-};
+use super::timeline::{FragmentId, JITTER_US, Timeline};
 use crate::declarations::Declarations;
 
 /// A run expires after this many silent target durations while another sends.
@@ -85,6 +81,46 @@ pub(super) struct Section {
     /// The request that carries it, while that is open.
     #[serde(skip)]
     pub request: Option<u64>,
+}
+
+/// An encoder's MPD.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    /// Empty if an older spool format did not store it.
+    pub file: String,
+    pub start_time: Option<String>,
+    pub opened_us: i64,
+    pub sent_us: i64,
+    /// This process has received it, so it shows that the encoder has outlasted any downtime.
+    #[serde(skip)]
+    pub is_observed: bool,
+    #[serde(skip)]
+    pub declarations: Declarations,
+}
+
+/// The first fragment of a request, and its end.
+pub(super) type Position = (FragmentId, i64);
+
+/// A recently refused request.
+#[derive(Debug)]
+pub(super) struct Refusal {
+    pub track: String,
+    /// Absent if no section could read the request.
+    pub position: Option<Position>,
+    pub segment_number: Option<u64>,
+    pub arrived_us: i64,
+    pub candidates: Predecessors,
+}
+
+/// What is known about the refused requests that a request can follow.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Predecessors {
+    /// The `opened_us` of each track and section that can have sent one.
+    pub senders: BTreeSet<i64>,
+    /// If an encoder without a known section can have sent one: how far the request is from its clock.
+    pub unknown_distance_us: Option<i64>,
+    /// When two requests last had other samples for one time.
+    pub contested_us: Option<i64>,
 }
 
 /// An initialization section that is stored as its bytes.
@@ -162,7 +198,7 @@ impl State {
     /// Records that an MPD has identified the run of a request of the track `name` that arrived at
     /// `arrived_us`. The encoders that sent nothing while it waited have stopped.
     pub fn record_identification(&mut self, name: &str, arrived_us: i64) {
-        for run in self.runs.iter_mut().filter(|run| !run.manifests.is_empty()) {
+        for run in &mut self.runs {
             run.is_stopped |=
                 run.get_sent_us() < arrived_us && !run.has_sent_manifest_after(arrived_us);
         }

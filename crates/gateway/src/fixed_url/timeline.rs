@@ -120,9 +120,8 @@ impl Timeline {
         let request_start_us = self.request_starts.back().map_or(0, |id| id.start_us);
         if starts_request || id.start_us - request_start_us > MIN_LONG_REQUEST_US {
             let gain_us = self.advance_clock(fragment.end_us, arrived_at_us);
-            let end_at_us = self.burst_end_at_us.max(arrived_at_us) + 2 * gain_us;
             if gain_us > 0 {
-                self.burst_end_at_us = end_at_us.min(arrived_at_us + MAX_BURST_US);
+                self.extend_burst(2 * gain_us, arrived_at_us);
             }
         }
         if self.is_empty() || id.start_us < self.first.start_us {
@@ -207,6 +206,11 @@ impl Timeline {
             (self.clock_at_us, self.clock_us) = (arrived_at_us, end_us);
         }
         if self.is_empty() { 0 } else { gain_us.max(0) }
+    }
+
+    pub fn extend_burst(&mut self, duration_us: i64, arrived_at_us: i64) {
+        let end_at_us = self.burst_end_at_us.max(arrived_at_us) + duration_us;
+        self.burst_end_at_us = end_at_us.min(arrived_at_us + MAX_BURST_US);
     }
 
     fn list_fragments(&self) -> impl Iterator<Item = FragmentId> {

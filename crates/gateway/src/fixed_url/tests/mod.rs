@@ -86,6 +86,15 @@ fn restart_after_a_short_run_needs_a_manifest_where_the_timestamps_meet() {
 }
 
 #[test]
+fn manifest_identifies_a_restart_after_a_run_without_one() {
+    let encoders = [
+        Encoder::new('a', 0, 1),
+        add_manifest(Encoder::new('b', 2100, 5)),
+    ];
+    check_uploads(list_uploads(&encoders), "1 22222");
+}
+
+#[test]
 fn manifest_tells_an_identical_restart_from_a_repetition() {
     let encoders = [
         Encoder::new('a', 0, 1),
@@ -393,6 +402,22 @@ fn encoder_that_started_while_the_gateway_was_down_gets_no_earlier_section() {
         );
         assert_eq!(text.trim_end_matches('-'), "111 ", "end_ms={end_ms}");
     }
+}
+
+#[test]
+fn equal_audio_of_a_missed_restart_does_not_identify_its_video() {
+    let second = Encoder::new('b', 8000, 12);
+    let mut uploads = list_uploads(&[Encoder::new('a', 0, 3), second.clone()].map(add_manifest));
+    uploads.retain(|upload| (upload.encoder.name, upload.track) != ('b', "audio"));
+    uploads.extend(
+        Encoder {
+            tracks: vec!["audio"],
+            ..copy_first(second)
+        }
+        .list_uploads(),
+    );
+    let (outcomes, _) = deliver_uploads(uploads, 6500..11_000);
+    assert_eq!(format_outcomes(&outcomes, "video"), "111 ----------");
 }
 
 #[test]
