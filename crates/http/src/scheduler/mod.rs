@@ -2,7 +2,7 @@
 //!
 //! Admitted connections are served by seniority, so a thread that is short of CPU time or link makes
 //! the newest wait, without having to notice the shortage. One that waits past its deadline gets a
-//! minimal turn. If that repeats it is shed, and the handler may refuse it. `journal/seniority.md` has the
+//! minimal turn. If that repeats it is shed, and its client is told to move. `journal/seniority.md` has the
 //! measured gain of each rule.
 //!
 //! Report events with the `schedule_*` methods, and pass each turn of [`Scheduler::poll_turn`] to
@@ -83,9 +83,9 @@ enum Status {
     /// Neither admitted nor refused.
     Undecided,
     Admitted(Seniority),
-    /// It has lost its admission, and its client has not been refused yet.
+    /// It has lost its admission, and its client has not been told yet.
     Shed,
-    /// Refused as [`crate::Applicant::Resuming`], so its client may still need responses in time.
+    /// Shed, or refused as [`crate::Applicant::Resuming`], so its client may still need responses in time.
     Interrupted,
     /// Refused as [`crate::Applicant::New`].
     Refused,
@@ -110,6 +110,10 @@ struct Client {
     input_deadline: Option<Instant>,
     /// The part of its last wait beyond one interval, by which its client is already behind.
     lateness: Duration,
+    /// The handler has produced output since its last turn.
+    has_output: bool,
+    /// When it was last told that it was shed.
+    refusal_time: Option<Instant>,
     /// Its last turn was late.
     was_late: bool,
     /// The wait for the last turn that read a request.
@@ -176,6 +180,8 @@ impl Scheduler {
             ready_time: now,
             input_deadline: None,
             lateness: Duration::ZERO,
+            has_output: false,
+            refusal_time: None,
             was_late: false,
             request_wait: Duration::ZERO,
             round_time: now,
@@ -246,9 +252,12 @@ impl Scheduler {
 
     /// The handler has produced output for the connection at `index`.
     pub fn schedule_output(&mut self, index: usize, now: Instant) {
-        let client = &self.clients[index];
+        if self.serving_index == Some(index) {
+            return;
+        }
+        let client = &mut self.clients[index];
+        client.has_output = true;
         match self.latest_round {
-            _ if self.serving_index == Some(index) => {}
             Some(round) if self.is_round_open && client.is_admitted() => {
                 if client.class.is_none_or(|class| class > Class::Released) {
                     self.join_round(index, round, now);
@@ -296,8 +305,8 @@ impl Scheduler {
         let (class, key) = match status {
             Status::Admitted(_) => (Class::Due, self.get_rank(index, now)),
             Status::AwaitingHello => (Class::Handshake, now),
-            Status::Undecided | Status::Shed => (Class::Arrival, now),
-            Status::Interrupted | Status::Refused => (Class::Retry, now),
+            Status::Undecided => (Class::Arrival, now),
+            Status::Shed | Status::Interrupted | Status::Refused => (Class::Retry, now),
         };
         let ready_time = match client.class {
             Some(old_class) if old_class <= class => return self.update_deadline(index),
@@ -408,8 +417,6 @@ impl Client {
     fn compute_deadline(&self) -> Instant {
         let deadline = match (self.status, self.class) {
             (Status::AwaitingHello, _) => return self.ready_time + turns::HANDSHAKE_TIMEOUT,
-            // Its client learns of the refusal at once, and can move while it still has a reserve.
-            (Status::Shed, _) => self.ready_time,
             (Status::Refused, _) => return self.ready_time + MAX_RETRY_WAIT,
             (_, Some(Class::Deferred)) => self.ready_time + self.interval * 5 / 4,
             _ => self.get_late_time(),
