@@ -12,7 +12,6 @@ mod init;
 mod movie_fragment;
 mod random_access;
 mod reader;
-mod sample_table;
 mod splitter;
 mod writer;
 
@@ -21,7 +20,6 @@ pub use decode_time::shift_decode_time;
 pub use fragment::{Fragment, Sample};
 pub use init::{InitSection, MediaFormat};
 pub use reader::FragmentReader;
-pub use sample_table::SampleTable;
 pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
 
 /// The reason for which input is not a usable CMAF track.

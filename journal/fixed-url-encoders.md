@@ -1,0 +1,93 @@
+# Encoders with a fixed URL, and the CMAF of encoders other than ffmpeg
+
+## The problem
+
+A run name in the URL tells the gateway which initialization section a segment belongs to. Hardware encoders, and the ffmpeg
+command of release 0.2.0, cannot send one. Two ffmpeg processes send identical paths, each request on a new connection, so
+nothing in a request names its run. The previous gateway inferred the run inside its segmenter, always chose one, and
+published media with the wrong section when it chose badly (G4, G67, G77).
+
+The plan was one module of about 600 lines with three rules: a section opens a run, a request joins the only live run that it
+fits, and a request that fits several is refused. The module that resulted has about 2,100 lines, and it is not free of
+wrong answers.
+
+## Why three rules were not enough
+
+Taken literally, they refuse valid input that 0.2.0 accepted. Each of these needed a rule of its own:
+
+| Valid input | What it looks like |
+|---|---|
+| A reconnection repeats the section and two segments | A restart on the same content |
+| A resolution change uploads a section between two segments | A second encoder that starts |
+| One track's process restarts alone | A restart with fewer tracks |
+| Shaka Packager uploads its section again when it exits, with `mehd` and a default duration | A second section for one run |
+| A request after a restart of the gateway | An encoder whose section arrived while the gateway was down |
+
+"Fits" also needs a clock. Without one, every later request fits every run, as one that follows lost requests.
+
+## What was tried
+
+Two seeded tests measured each step. The module's own has three encoders with restarts, overlaps, bursts, delays and
+repetitions, and counts the seeds in which a segment gets another encoder's section. The ingest simulation was written
+separately. It also loses requests, crashes gateways and judges liveness, and excuses the sequences that
+[cannot be told apart](../docs/encoders.md#sequences-that-cannot-be-told-apart). Its counts include faults of the planner,
+which was being fixed at the same time.
+
+| Step | Own test | Simulation |
+|---|---|---|
+| Rank the runs by how well the request's time fits, and refuse a tie | 18 of 500 | |
+| A refused request's successors inherit its candidates | 13 of 500 | |
+| A candidate does not expire while its requests may be the refused ones | 21 of 3,000 | |
+| A successor needs all other candidates gone; a waiting request stops the expiry clock | 5 of 6,000 | |
+| The first requests of a burst may overtake each other | 1 of 6,000 | 56 of 600 |
+| Rewrite: one list of candidates (runs, pending sections, an unknown encoder) | | 43 of 600 |
+| No run that started after the request arrived; the clock comes from requests' starts; a refusal keeps the clock valid | | 50 of 1,000 |
+| Sections in doubt never expire; no jump for a contested request | 9 of 3,000 | 41 of 1,000 |
+
+Wrong guesses:
+
+- **That a refusal is harmless.** It hides the sender. Its run looks silent, expires, and the next request goes to the other
+  run. Most wrong sections followed a refusal, so refused requests are now remembered with their candidates.
+- **That the module's own test was enough.** It reached 1 in 6,000 while the simulation still failed 9% of its seeds. It had no
+  lost requests and no epoch timestamps, and did not judge liveness.
+- **That ignoring the clock after a refusal is the safe choice.** One late request then left two healthy encoders refused for
+  good. Keeping the clock costs some safety in bursts, which is the rise from 1 in 6,000 to 9 in 3,000.
+- **That the newer of two unclaimed sections is the running encoder's.** A delayed copy of the old section is newer. They
+  now stay ambiguous, at the cost of a restart.
+- **That an MPD identifies a run whenever it is the only one.** After a missed restart, a test tone's audio was identical
+  and continued the old run, which then adopted the new MPD and took the new video. Only a case with real ffmpeg showed it.
+
+Not tried: the client's address as a hint. It would separate encoders on two hosts, but not a restart, and a proxy hides it.
+
+The conclusion is the design's own: inference does not converge, and each rule trades a wrong answer against a refusal. The
+documented commands use run names, and none of this code runs for them.
+
+## The CMAF reader
+
+| Fault | Cause | Now |
+|---|---|---|
+| N2: frames lost | Only the first `traf` box was read. | All are read. Overlaps and foreign tracks are refused. |
+| N5: every part independent | Only `sample_is_non_sync_sample` was read. | The coded frame decides, and wrong flags are corrected. |
+| N6: 400 for chunks | Each needed a `tfdt` box. | A chunk continues the previous one of its request. |
+| N8: negative `tfdt` | It was passed on. | The first samples are decoded later, and keep their presentation times. |
+| N9: HE-AAC declared as AAC-LC | The configuration was read only up to its channels. | Its extensions are read. |
+| N1, N7 | Track names ignored the extension, and part files were taken for segments. | See `paths.rs`. |
+
+For N8, shifting the track would move it against the others, and needs state that two gateways must share. Dropping the
+samples loses confirmed media. For N5, counting only IDR pictures would leave an open-GOP encoder without any key frame, so
+an intra picture with a recovery point counts.
+
+For stable track names (N10), ffmpeg's DASH muxer offers only the index and the bandwidth in its templates. The documented
+command has one output for each track, which needs no feature of the gateway.
+
+## Real encoders
+
+| Encoder | Frames published, video and audio |
+|---|---|
+| AWS Elemental MediaLive, four captured segments, as files and as `Streams(...)` | 181 of 181, 339 of 339 |
+| Shaka Packager 3.8.0, 12 s, whole segments and low latency | 360, 564 |
+| GStreamer 1.22 with `mp4mux` and `curlhttpsink`, 12 s | 360, 564 |
+| ffmpeg 5.1 with the documented command, 75 s | 2,250 in each rendition, 3,517 in each language |
+
+Shaka Packager's low-latency mode stalled and lost most of its audio when it shared three cores with a dozen test clusters. Alone, it
+lost nothing. GPAC is in neither Debian 12 nor conda-forge, so its two traits are only imitated.
