@@ -76,6 +76,9 @@ Two more came from scripted tests:
 - Splitting a segment first and learning the encoder's habit afterwards cost one segment without a key frame at the first
   scene cut. The log now starts a segment at any key frame that all renditions have, if the next might not fit.
 
+A model tester then found that epoch timestamps do not prove one timeline. An encoder whose clock had been 60 s ahead
+froze the stream for that long once it was corrected. Two runs whose delays steadily differ by over three segments are now unrelated.
+
 ## Limits that can rise
 
 HLS forbids a change of the target duration and of the part target. But limits that an untypical start has fixed for good

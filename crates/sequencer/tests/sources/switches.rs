@@ -1,5 +1,7 @@
 //! Restarts, standbys and interchangeable runs.
 
+use std::ops::Range;
+
 use crate::{
     encoder::{Encoder, SECOND, create_encoder},
     fixture::{Fixture, ORIGIN_US, run_encoders},
@@ -265,4 +267,46 @@ fn standby_replaces_a_source_whose_gateway_falls_behind() {
     fixture.run_until(20 * SECOND);
     assert!(fixture.describe_track("v0").ends_with("B160-180 B180-192"));
     assert!(measure_skip_us(&fixture, "v0") < 2_400_000);
+}
+
+/// Returns an encoder with epoch timestamps, whose clock is `offset_s` ahead.
+fn create_locked_encoder(
+    id: &'static str,
+    gateway: &'static str,
+    times_ms: Range<i64>,
+    offset_s: i64,
+) -> Encoder {
+    Encoder {
+        first_decode_time_us: ORIGIN_US + times_ms.start * 1000 + offset_s * SECOND,
+        ..create_encoder(id, gateway, times_ms)
+    }
+}
+
+#[test]
+fn restart_with_a_corrected_clock_is_published() {
+    let encoders = [
+        create_locked_encoder("A", "g1", 0..8000, 60),
+        create_locked_encoder("B", "g1", 10_000..16_000, 0),
+    ];
+    let fixture = run_encoders(&encoders, 17);
+    assert!(
+        fixture
+            .describe_track("v0")
+            .ends_with("A660-680 | B100-120 B120-140 B140-160")
+    );
+}
+
+#[test]
+fn stopped_standby_whose_clock_was_ahead_is_not_selected() {
+    let active = create_locked_encoder("A", "g1", 0..20_000, 0)
+        .edit_tracks("", |track| track.holes.push(12 * SECOND..14 * SECOND));
+    let fixture = run_encoders(
+        &[active, create_locked_encoder("B", "g2", 2000..8000, 60)],
+        21,
+    );
+    let description = fixture.describe_track("v0");
+    assert!(
+        !description.contains('B') && description.ends_with("A140-160 A160-180 A180-200"),
+        "{description}"
+    );
 }

@@ -67,11 +67,15 @@ impl<'a> Planner<'a> {
     }
 
     /// Identical samples prove one timeline, unless an encoder with a test pattern or a file as its
-    /// input has started again from the same decode time.
+    /// input has started again from the same decode time. Epoch timestamps do, unless a clock is wrong.
     pub(super) fn is_interchangeable(&self, selected: &Source, other: &Source) -> bool {
         match find_overlap(selected, other) {
             None => false,
-            Some(Overlap::Epoch) => true,
+            Some(Overlap::Epoch) => {
+                let limit_us = MAX_RESENT_SEGMENTS * self.inputs.max_segment_us;
+                !selected.trails_steadily(other, limit_us)
+                    && !other.trails_steadily(selected, limit_us)
+            }
             Some(Overlap::Sample(part, copy)) => {
                 let target_us = self.stream.definition.target_duration_us();
                 let is_concurrent = !other.is_restart_of(selected)

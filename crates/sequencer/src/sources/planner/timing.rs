@@ -128,6 +128,19 @@ impl Source {
         i64::from(self.settings.takeover_delay_ms) * 1000
     }
 
+    /// Whether the same decode time arrives over `limit_us` later in this run than in `other`, and a
+    /// backlog is not the cause.
+    pub(super) fn trails_steadily(&self, other: &Source, limit_us: i64) -> bool {
+        let own_delays_us = self.tracks.values().filter_map(|track| {
+            Some(track.find_steady_capture(self.started_at_us)? - track.parts.back()?.end_us)
+        });
+        let other_delays_us = other.tracks.values().filter_map(|track| {
+            Some(track.estimate_end_capture(track.parts.len())? - track.parts.back()?.end_us)
+        });
+        (own_delays_us.min().zip(other_delays_us.min()))
+            .is_some_and(|(own_us, other_us)| own_us - other_us > limit_us)
+    }
+
     /// Whether this run may have begun after `previous` had produced its last sample, as at a restart.
     /// Any request of either run can be late, so only steady arrivals prove an overlap.
     pub(super) fn is_restart_of(&self, previous: &Source) -> bool {
@@ -163,11 +176,10 @@ impl Recording {
         times_us.min().expect("the part at index passes the filter")
     }
 
-    /// Returns when the newest sample was captured, if two separate requests agree on that. The one
-    /// that started the run at `started_at_us` counts too.
+    /// Returns when the newest sample was captured, by the latest two requests that agree on that.
+    /// The one that started the run at `started_at_us` counts too.
     fn find_steady_capture(&self, started_at_us: i64) -> Option<i64> {
         let end_us = self.parts.back()?.end_us;
-        let captured_at_us = self.estimate_end_capture(self.parts.len())?;
         let arrivals = self
             .parts
             .iter()
@@ -176,15 +188,26 @@ impl Recording {
         let arrivals = arrivals
             .chain([(started_at_us, self.parts[0].start_us)])
             .take(ESTIMATION_PART_COUNT);
-        let mut punctual_arrivals = arrivals.filter(|(arrived_at_us, time_us)| {
-            (arrived_at_us + (end_us - time_us) - captured_at_us).abs() <= CLOCK_TOLERANCE_US
+        // Of the parts that arrived together, only the last one can have been punctual.
+        let mut later_us = i64::MAX;
+        let requests = arrivals.filter(|&(arrived_at_us, _)| {
+            std::mem::replace(&mut later_us, arrived_at_us) - arrived_at_us > CLOCK_TOLERANCE_US
         });
-        let (newest_us, _) = punctual_arrivals.next()?;
-        (punctual_arrivals.any(|(arrived_at_us, _)| newest_us - arrived_at_us > CLOCK_TOLERANCE_US))
-            .then_some(captured_at_us)
+        let estimates_us = Vec::from_iter(
+            requests.map(|(arrived_at_us, time_us)| arrived_at_us + (end_us - time_us)),
+        );
+        estimates_us
+            .iter()
+            .enumerate()
+            .find_map(|(index, &time_us)| {
+                let mut earlier_us = estimates_us[index + 1..].iter();
+                let other_us = earlier_us
+                    .find(|&&other_us| (time_us - other_us).abs() <= CLOCK_TOLERANCE_US)?;
+                Some(time_us.min(*other_us))
+            })
     }
 
-    /// Estimates the same for the end of the first `count` parts. It is too early if the encoder has
+    /// Estimates when the end of the first `count` parts was captured. It is too early if the encoder has
     /// just paused without a jump of its decode times.
     pub(super) fn estimate_end_capture(&self, count: usize) -> Option<i64> {
         let end_us = self.get_predecessor(count)?.end_us;
