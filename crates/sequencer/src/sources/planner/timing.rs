@@ -11,7 +11,7 @@ const REPORT_TIMEOUT_US: i64 = 700_000;
 pub(super) const STUCK_BACKLOG_US: i64 = 30_000_000;
 /// The cluster clocks of two gateways differ by less than this.
 const CLOCK_TOLERANCE_US: i64 = 100_000;
-const MAX_START_DELAY_US: i64 = 1_000_000;
+const MAX_REQUEST_DELAY_US: i64 = 1_000_000;
 const MAX_BURST_PARTS: usize = 128;
 /// A capture time is estimated from the arrivals of this many parts.
 const ESTIMATION_PART_COUNT: usize = 16;
@@ -156,7 +156,7 @@ impl Source {
             .max();
         // The request that starts a run can be late too.
         let is_later = started_at_us > previous.started_at_us
-            || (started_at_us + MAX_START_DELAY_US > previous.started_at_us
+            || (started_at_us + MAX_REQUEST_DELAY_US > previous.started_at_us
                 && self.get_last_arrival_us() > previous.get_last_arrival_us());
         is_later && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
     }
@@ -203,7 +203,11 @@ impl Recording {
                 let mut earlier_us = estimates_us[index + 1..].iter();
                 let other_us = earlier_us
                     .find(|&&other_us| (time_us - other_us).abs() <= CLOCK_TOLERANCE_US)?;
-                Some(time_us.min(*other_us))
+                // A slightly earlier estimate shows that both were late, and a much earlier one a pause.
+                let close_us = estimates_us
+                    .iter()
+                    .filter(|&&close_us| time_us - close_us <= MAX_REQUEST_DELAY_US);
+                close_us.chain([other_us]).min().copied()
             })
     }
 
