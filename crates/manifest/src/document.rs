@@ -8,6 +8,7 @@ use std::{
 use brotli::enc::BrotliEncoderParams;
 use bytes::Bytes;
 use flate2::{Compress, Compression, FlushCompress};
+use parking_lot::Mutex;
 
 /// RFC 1952: DEFLATE, no flags, no modification time, unknown operating system.
 const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
@@ -18,6 +19,8 @@ const BROTLI_HEADER: &[u8] = &[0x0c];
 const BROTLI_WINDOW_BITS: i32 = 16;
 /// RFC 7932: an empty last meta-block.
 const BROTLI_TRAILER: &[u8] = &[0x03];
+/// One for each start of a 2-hour window, and as many for the latest versions.
+const RECENT_FRAGMENT_COUNT: usize = 40;
 
 /// An HTTP content coding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,6 +44,10 @@ pub(crate) struct Fragment {
     compressed: OnceLock<CompressedText>,
     meta_blocks: OnceLock<Bytes>,
 }
+
+/// The fragments that were last used, oldest first. Playlists with the same text share its compression.
+#[derive(Debug, Default)]
+pub(crate) struct RecentFragments(Mutex<Vec<Arc<Fragment>>>);
 
 #[derive(Debug)]
 struct CompressedText {
@@ -127,22 +134,41 @@ impl Fragment {
         })
     }
 
-    /// Creates a fragment for a single response. Its gzip form has stored blocks (RFC 1951, section
-    /// 3.2.4), because compressing a short text costs more than sending it.
+    /// Creates a fragment for a single response. It is stored without compression (RFC 1951, section
+    /// 3.2.4, and RFC 7932, section 9.2), because compressing a short text costs more than sending it.
     pub fn new_stored(text: String) -> Arc<Self> {
         let mut blocks = Vec::with_capacity(text.len() + 5);
+        let mut meta_blocks = Vec::with_capacity(text.len() + 3);
         for block in text.as_bytes().chunks(u16::MAX.into()) {
             let length = block.len() as u16;
             blocks.push(0);
             blocks.extend([length, !length].map(u16::to_le_bytes).as_flattened());
             blocks.extend(block);
+            // ISLAST is 0, MLEN has 4 nibbles, and ISUNCOMPRESSED is 1.
+            meta_blocks.extend(&(u32::from(length - 1) << 3 | 1 << 19).to_le_bytes()[..3]);
+            meta_blocks.extend(block);
         }
         let compressed = CompressedText::new(blocks, text.as_bytes()).into();
         Arc::new(Self {
             text: text.into(),
             compressed,
-            meta_blocks: OnceLock::new(),
+            meta_blocks: Bytes::from(meta_blocks).into(),
         })
+    }
+}
+
+impl RecentFragments {
+    pub fn get_or_insert(&self, text: String) -> Arc<Fragment> {
+        let mut fragments = self.0.lock();
+        let fragment = match fragments.iter().rposition(|fragment| fragment.text == text) {
+            Some(index) => fragments.remove(index),
+            None => Fragment::new(text),
+        };
+        if fragments.len() == RECENT_FRAGMENT_COUNT {
+            fragments.remove(0);
+        }
+        fragments.push(fragment.clone());
+        fragment
     }
 }
 

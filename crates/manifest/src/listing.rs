@@ -12,7 +12,12 @@ use livetier_timeline::{
 };
 use parking_lot::Mutex;
 
-use crate::{Document, Extent, dash::RenderedPeriods, document::Fragment, extent::Boundaries};
+use crate::{
+    Document, Extent,
+    dash::RenderedPeriods,
+    document::{Fragment, RecentFragments},
+    extent::Boundaries,
+};
 
 /// The number of old segments that are rendered and compressed together.
 pub(crate) const BLOCK_LENGTH: usize = 64;
@@ -53,6 +58,8 @@ pub struct TrackListing {
     missing_end_msn: Option<u64>,
     /// Old segments. The rewind window starts within the first block.
     pub(crate) history: Arc<[Arc<Block>]>,
+    /// The text before and after the whole blocks of long playlists. All versions share it.
+    pub(crate) recent_fragments: Arc<RecentFragments>,
     /// The segments after `history`; they cover at least the live window.
     tail: VecDeque<Arc<Segment>>,
     /// The listed prefix of [`Track::period_starts`].

@@ -23,7 +23,7 @@ impl StreamListing {
     pub(crate) fn render_playlist(&self, extent: Extent) -> Document {
         let Extent { track, span, .. } = extent;
         let (definition, listing) = (&*self.definition, &*self.tracks[usize::from(track)]);
-        let (first_msn, mut next_msn) = (extent.first_msn, extent.first_written_msn);
+        let (first_msn, next_msn) = (extent.first_msn, extent.first_written_msn);
         let writer = SegmentWriter {
             track,
             incarnations: &self.incarnations,
@@ -43,18 +43,22 @@ impl StreamListing {
             writer.write_skip(&mut text, next_msn);
         }
 
-        let mut fragments = Vec::new();
-        let blocks = &listing.history;
-        let block_index = blocks.partition_point(|block| block.msns().end <= next_msn);
-        if let [first, .., last] = &blocks[block_index..] {
-            writer.write_segments(&mut text, next_msn..first.msns().end);
-            fragments.push(Fragment::new(std::mem::take(&mut text)));
-            writer.render_blocks(&mut fragments, &blocks[block_index + 1..]);
-            next_msn = last.msns().end;
-        }
-        writer.write_segments(&mut text, next_msn..self.get_boundaries(track).window.end);
-        write_trailer(&mut text, self, track, span);
-        fragments.push(Fragment::new(text));
+        let end_msn = self.get_boundaries(track).window.end;
+        let block_index = (listing.history).partition_point(|block| block.msns().end <= next_msn);
+        let blocks @ [first, .., last] = &listing.history[block_index..] else {
+            writer.write_segments(&mut text, next_msn..end_msn);
+            write_trailer(&mut text, self, track, span);
+            return text.into();
+        };
+        // The head is the same in many versions, and the tail for every span. Only the trailer is new.
+        let (mut tail, mut trailer) = (String::new(), String::new());
+        writer.write_segments(&mut text, next_msn..first.msns().end);
+        writer.write_segments(&mut tail, last.msns().end..end_msn);
+        write_trailer(&mut trailer, self, track, span);
+        let mut fragments = vec![listing.recent_fragments.get_or_insert(text)];
+        writer.render_blocks(&mut fragments, &blocks[1..]);
+        fragments.push(listing.recent_fragments.get_or_insert(tail));
+        fragments.push(Fragment::new_stored(trailer));
         Document::from_fragments(fragments)
     }
 }

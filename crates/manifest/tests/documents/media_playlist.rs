@@ -263,6 +263,31 @@ fn update_of_a_two_hour_playlist_reuses_its_compressed_history() {
     }
 }
 
+#[test]
+fn playlists_of_all_starts_compress_only_one_new_text_for_each_part() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 3600);
+    let [before, after] = [(); 2].map(|()| {
+        fixture.publish_parts("v0", 1);
+        let listing = fixture.extend_listing(0);
+        [0, 256, 512].map(|msn| {
+            let extent = listing.find_extent(TrackId(0), create_request(Span::From(msn), false));
+            listing
+                .get_playlist(extent.unwrap())
+                .to_chunks(Encoding::Brotli)
+        })
+    });
+    // The trailer is short, and is not compressed.
+    let mut new_addresses = Vec::from_iter(
+        (after.iter().flatten())
+            .filter(|chunk| chunk.len() > 100)
+            .map(|chunk| chunk.as_ptr())
+            .filter(|&address| before.iter().flatten().all(|old| old.as_ptr() != address)),
+    );
+    new_addresses.dedup();
+    assert_eq!(new_addresses.len(), 1);
+}
+
 /// Removes each date that equals the previous one plus the durations since, without a discontinuity.
 fn remove_implied_dates(playlist: &str) -> String {
     let mut next_date: Option<Timestamp> = None;
