@@ -66,7 +66,8 @@ Compressing a whole playlist for each part blocks a worker, so the edge joins in
 The first version still ran Brotli on the text before and after those groups, for each N, track and part. At 34a9c76, which also has another scheduler,
 Start resumed in 0.8, 2.3 and 0.9 s, and Window in 3.3, 2.6 and 3.2 s. But Start, aged, took 5.3, 4.9 and 6.1 s, and 15 to 27% of its viewers stalled.
 Now the first text is kept across versions, the second is shared by all N, and the rendition reports are stored without compression.
-SECOND_VERSION
+With requests for 13 values of N, a development build then took 465 µs for a playlist instead of 3,470, and 360 with gzip. The provider's loss has not been
+run again, so it is not known how much of those stalls this removes. The fleet also decodes each N separately.
 
 `match` at 34a9c76 took 119 to 131 µs, against 111 to 121 for 0.2.0 in alternate runs: 5% more at the median, for all changes of this version together.
 
@@ -85,4 +86,8 @@ So the length of a delta also depends on when the edge saw the log, though not o
 
 ## Histories
 
-HISTORIES
+`history_load.py --duration 120 --viewers 60` ran with the seeds 7105, 7106 and 7111 to 7118, and the profiles `single`, `overlap` and `dense`. Its players now request a
+delta whenever the standard allows, and the checker has no excuse for a gap or a falling number. In 407,000 requests and 529 faults there was no gap, no falling number,
+no delta that did not merge and no wrong byte. Seed 7116 had one refused rewind, during a `drop` fault on all links of that edge.
+
+Before that, 7101 to 7104 had no violation. The first runs of 7105 and 7106 ended early, because the script's DASH player did not expect a manifest without segments.

@@ -75,7 +75,7 @@ def main() -> None:
 
     part, segment, plain, blocking = (
         r"/final/.*/p\d+\.m4s",
-        r"/final/.*/s\d+\.m4s",
+        r"/final/.*/s\d+\.m4s$",
         r"/final/.*/live[-\d]*\.m3u8$",
         r"/final/.*/live[-\d]*\.m3u8\?_HLS_msn=\d+&_HLS_part=\d$",
     )
