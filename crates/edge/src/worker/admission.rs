@@ -17,10 +17,10 @@ use crate::{
 const MAX_VIEWER_SESSIONS: u32 = 16;
 
 impl Worker {
-    /// Returns whether the connection is or was admitted. If not, only published media is served.
+    /// Returns whether the connection is admitted or retained. If not, only published media is served.
     ///
     /// A viewer that was shed has had one refusal from the server, which moves a player that has another
-    /// edge. One that stays is served as time allows, because a second refusal would end the playback of
+    /// edge. One that stays is retained if the thread can afford it, because a second refusal would end the playback of
     /// stock hls.js and Shaka for good.
     #[inline]
     pub(super) fn admit_request(
@@ -44,14 +44,14 @@ impl Worker {
         };
         let is_admitted = responder.get_seniority(request.id).is_some()
             || self.admit_connection(connection, request, route, applicant, responder);
-        connection.was_admitted |= is_admitted;
+        let is_served = is_admitted || responder.is_retained(request.id);
         let is_refused = match route.resource {
             Resource::Track { file, .. } => {
                 self.count_viewer(connection, request, route, is_admitted);
                 // A playlist may have named any published media.
-                matches!(file, TrackFile::Playlist(_)) && !connection.was_admitted
+                matches!(file, TrackFile::Playlist(_)) && !is_served
             }
-            Resource::Document(_) if applicant == Applicant::Resuming => !connection.was_admitted,
+            Resource::Document(_) if applicant == Applicant::Resuming => !is_served,
             Resource::Document(_) => {
                 connection.session_count =
                     connection.session_count.saturating_add(is_admitted.into());
@@ -61,7 +61,7 @@ impl Worker {
         };
         match is_refused {
             true => Err(Refusal::Overloaded),
-            false => Ok(connection.was_admitted),
+            false => Ok(is_served),
         }
     }
 

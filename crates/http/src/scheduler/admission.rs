@@ -24,6 +24,9 @@ const CLOSED_DURATION: Duration = Duration::from_secs(1);
 /// A client that stayed after a shedding is not told of another within this time. It has nowhere to go,
 /// and would give up after a few refusals.
 const MIN_REFUSAL_SPACING: Duration = Duration::from_secs(30);
+/// Answering a shed client in minimal turns costs a quarter of serving it, and refusing it a tenth. So the
+/// retained clients are at most this share of the admitted ones, or [`MIN_LIMIT`].
+const MAX_RETAINED_SHARE: f64 = 0.15;
 /// More waiting arrivals are a surge. A refusal costs a quarter of a join, so refusing new clients is
 /// then the fastest way to answer all of them, and to reach those that resume.
 const SURGE_ARRIVAL_COUNT: usize = 256;
@@ -43,6 +46,7 @@ pub struct Admission {
     admitted_count: usize,
     /// Those of them that are joining.
     joining_count: usize,
+    retained_count: usize,
     pub shed_total: u64,
     closed_until: Instant,
     surge_until: Instant,
@@ -56,6 +60,7 @@ impl Admission {
         Self {
             admitted_count: 0,
             joining_count: 0,
+            retained_count: 0,
             shed_total: 0,
             closed_until: now,
             surge_until: now,
@@ -73,6 +78,11 @@ impl Scheduler {
             Status::Admitted(seniority) => Some(seniority),
             _ => None,
         }
+    }
+
+    /// See [`crate::Responder::is_retained`].
+    pub fn is_retained(&self, index: usize) -> bool {
+        self.clients[index].is_retained
     }
 
     /// Whether the connection at `index` was shed, and no turn has reported a refusal since.
@@ -104,7 +114,10 @@ impl Scheduler {
             });
         let client = &mut self.clients[index];
         if let Some(seniority) = seniority {
-            client.status = Status::Admitted(seniority);
+            if !matches!(client.status, Status::Shed | Status::Interrupted) {
+                client.first_load_end_time = now + JOIN_DURATION;
+            }
+            (client.status, client.is_retained) = (Status::Admitted(seniority), false);
             client.established_time = now + JOIN_DURATION;
             self.admission.admitted_count += 1;
             self.admission.joining_count += usize::from(applicant == Applicant::New);
@@ -143,8 +156,9 @@ impl Scheduler {
         self.meter.record_loop_time(loop_time);
         let is_new_period = now >= self.admission.usage_period_start + USAGE_PERIOD;
         let (mut admitted_count, mut established_count, mut total_usage) = (0, 0, 0);
-        self.admission.joining_count = 0;
+        (self.admission.joining_count, self.admission.retained_count) = (0, 0);
         for (_, client) in &mut self.clients {
+            self.admission.retained_count += usize::from(client.is_retained);
             if client.is_admitted() && now < client.turn_time + ACTIVITY_TIMEOUT {
                 admitted_count += 1;
                 self.admission.joining_count += usize::from(client.is_joining(now));
@@ -182,9 +196,17 @@ impl Scheduler {
         };
         let admission = &mut self.admission;
         admission.admitted_count = admission.admitted_count.saturating_sub(1);
+        let max_retained_count =
+            MIN_LIMIT.max((MAX_RETAINED_SHARE * admission.admitted_count as f64) as usize);
+        client.is_retained = admission.retained_count < max_retained_count;
+        admission.retained_count += usize::from(client.is_retained);
         admission.shed_total += 1;
         admission.closed_until = now + CLOSED_DURATION;
         self.meter.record_shedding();
+    }
+
+    pub(super) fn has_shed_recently(&self, now: Instant) -> bool {
+        now < self.admission.closed_until
     }
 
     pub(super) fn detect_surge(&mut self, now: Instant) {
@@ -197,7 +219,7 @@ impl Scheduler {
 
     /// Returns the share of the thread that admitted connections leave for arrivals.
     pub(super) fn get_spare_share(&self, now: Instant) -> f64 {
-        if now < self.admission.closed_until {
+        if self.has_shed_recently(now) {
             return 0.0;
         }
         (NEW_CLIENT_UTILIZATION - self.meter.get_committed_share()).max(0.0)
@@ -209,7 +231,7 @@ impl Scheduler {
             joining_count,
             ..
         } = self.admission;
-        let is_open = now >= self.admission.closed_until;
+        let is_open = !self.has_shed_recently(now);
         match applicant {
             Applicant::Sibling(_) => true,
             Applicant::Resuming => {

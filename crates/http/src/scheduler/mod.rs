@@ -112,6 +112,10 @@ struct Client {
     lateness: Duration,
     /// The handler has produced output since its last turn.
     has_output: bool,
+    /// It was shed, and its handler keeps answering it.
+    is_retained: bool,
+    /// Until this time, none of its bodies is deferred.
+    first_load_end_time: Instant,
     /// When it was last told that it was shed.
     refusal_time: Option<Instant>,
     /// Its last turn was late.
@@ -181,6 +185,8 @@ impl Scheduler {
             input_deadline: None,
             lateness: Duration::ZERO,
             has_output: false,
+            is_retained: false,
+            first_load_end_time: now,
             refusal_time: None,
             was_late: false,
             request_wait: Duration::ZERO,
@@ -203,9 +209,9 @@ impl Scheduler {
         self.clients.remove(index);
     }
 
-    /// Whether the client at `index` was admitted as a new one less than [`JOIN_DURATION`] ago.
-    pub fn is_joining(&self, index: usize, now: Instant) -> bool {
-        self.clients[index].is_joining(now)
+    /// Whether the client at `index` has loaded its first media since it arrived.
+    pub fn may_defer_body(&self, index: usize, now: Instant) -> bool {
+        now >= self.clients[index].first_load_end_time
     }
 
     /// See [`crate::Responder::start_round`].
@@ -217,7 +223,8 @@ impl Scheduler {
             start_time: now,
             preemption_time: now + round.max_delay,
             interval,
-            max_wait: match self.has_spare_server {
+            // The late turns of a shedding delay everyone, which is no reason to shed more.
+            max_wait: match self.has_spare_server && !self.has_shed_recently(now) {
                 true => round.max_duration.clamp(min_wait, max_wait),
                 false => max_wait,
             },
@@ -232,10 +239,9 @@ impl Scheduler {
 
     /// The socket at `index` has become readable or writable.
     pub fn schedule_input(&mut self, index: usize, now: Instant) {
-        let is_joining = self.is_joining(index, now);
         let client = &mut self.clients[index];
         client.input_deadline.get_or_insert(now + MAX_INPUT_WAIT);
-        if !client.is_admitted() || !client.defers_input || is_joining {
+        if !client.is_admitted() || !client.defers_input || client.is_joining(now) {
             return self.schedule_work(index, now);
         }
         // Its next requests must not overtake clients that still wait for the current round. Reading

@@ -179,6 +179,22 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
 }
 
 #[test]
+fn only_some_clients_of_a_large_shedding_are_retained() {
+    let mut thread = Thread::with_clients(1000);
+    thread.scheduler.has_spare_server = true;
+    thread.start_round(0, &Vec::from_iter(0..500));
+    thread.work_for(500);
+    thread.serve_all();
+    let retained_count = (0..1000)
+        .filter(|&index| thread.scheduler.is_retained(index))
+        .count();
+    assert_eq!(
+        (thread.scheduler.count_shed_clients(), retained_count),
+        (500, 130)
+    );
+}
+
+#[test]
 fn pause_of_the_thread_makes_nobody_late() {
     let mut thread = Thread::with_clients(1);
     thread.start_round(0, &[0]);

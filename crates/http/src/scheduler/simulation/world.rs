@@ -86,7 +86,6 @@ struct Connection {
     input: Vec<(Request, Duration)>,
     held: Vec<Request>,
     documents: Vec<Response>,
-    was_admitted: bool,
     body: Option<Body>,
     written_bytes: u64,
     /// When the first byte of its last large write is acknowledged.
@@ -323,12 +322,12 @@ impl World<'_> {
         let seniority =
             applicant.and_then(|applicant| self.scheduler.admit_client(index, applicant, now));
         let connection = self.connections.get_mut(&index).unwrap();
-        connection.was_admitted |= seniority.is_some();
+        let is_served = seniority.is_some() || self.scheduler.is_retained(index);
         let response = match request {
             Request::Hello => Response::Hello,
             Request::Entry => Response::Entry(seniority.map(drop).ok_or(Refused)),
-            Request::Playlist(_) if !connection.was_admitted => Response::Playlist(Err(Refused)),
-            Request::Media(part) if !connection.was_admitted && part >= self.published_count => {
+            Request::Playlist(_) if !is_served => Response::Playlist(Err(Refused)),
+            Request::Media(part) if !is_served && part >= self.published_count => {
                 Response::Media(Err(Refused))
             }
             _ => return self.answer_request(index, request, arrival_time),
@@ -353,7 +352,7 @@ impl World<'_> {
                 let length = (factor * client.part_length as f64) as usize;
                 let mut exchange = Exchange::new(Method::Get);
                 let is_old = step > 1 || part + 2 * PARTS_PER_SEGMENT < self.published_count;
-                if is_old && !self.scheduler.is_joining(index, self.origin + self.now) {
+                if is_old && self.scheduler.may_defer_body(index, self.origin + self.now) {
                     exchange.defer_body();
                 }
                 exchange.start(&ResponseHead::new(StatusCode::OK, [], Some(length as u64)));
