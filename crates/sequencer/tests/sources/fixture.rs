@@ -31,6 +31,8 @@ pub struct Fixture {
     pub time_us: i64,
     /// The times at which a gateway cannot reach the origins.
     pub outages: Vec<(&'static str, Range<i64>)>,
+    /// A gateway that can forward only one part in this time.
+    pub upload_interval_us: Option<(&'static str, i64)>,
     /// Changes each plan, whose rejection is then no failure.
     pub plan_editor: Option<PlanEditor>,
     pub uploads: BTreeMap<Checksum, Upload>,
@@ -64,6 +66,14 @@ impl Fixture {
             pending,
             ..Self::default()
         }
+    }
+
+    /// Delays the arrival of each part by what `get_delay_us` returns for it.
+    pub fn delay_uploads(&mut self, get_delay_us: impl Fn(&Upload) -> i64) {
+        for upload in self.pending.iter_mut().chain(self.uploads.values_mut()) {
+            upload.part.arrived_at_us += get_delay_us(upload);
+        }
+        self.pending.sort_by_key(|upload| upload.part.arrived_at_us);
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {
@@ -159,10 +169,16 @@ impl Fixture {
 
     fn forward_uploads(&mut self, gateway: &str) {
         let now_us = ORIGIN_US + self.time_us;
-        while let Some(index) = (self.pending.iter())
-            .take_while(|upload| upload.part.arrived_at_us <= now_us)
-            .position(|upload| upload.encoder.gateway == gateway)
+        let interval_us = self.upload_interval_us.filter(|(name, _)| *name == gateway);
+        let mut budget = interval_us.map_or(usize::MAX, |(_, interval_us)| {
+            usize::from(self.time_us % interval_us == 0)
+        });
+        while budget > 0
+            && let Some(index) = (self.pending.iter())
+                .take_while(|upload| upload.part.arrived_at_us <= now_us)
+                .position(|upload| upload.encoder.gateway == gateway)
         {
+            budget -= 1;
             let upload = self.pending.remove(index);
             self.send_upload(&upload);
             self.run_planner();
@@ -286,8 +302,16 @@ impl Fixture {
         let (mut checksums, mut headers) = (BTreeSet::new(), BTreeMap::new());
         for (track, definition) in stream.tracks.iter().zip(&stream.definition.tracks) {
             let (mut previous, mut latest_us) = (None::<&Upload>, BTreeMap::new());
+            let mut sequence = None;
             for segment in track.segments().iter() {
                 let header = segment.header;
+                // A player resets its decoder at a gap and at a discontinuity.
+                if segment.is_gap()
+                    || sequence.replace(header.discontinuity_sequence)
+                        != Some(header.discontinuity_sequence)
+                {
+                    previous = None;
+                }
                 let first = headers.entry((header.msn, None)).or_insert(header);
                 assert_eq!(first.discontinuity_sequence, header.discontinuity_sequence);
                 if definition.kind == TrackKind::Video && self.plan_editor.is_none() {
