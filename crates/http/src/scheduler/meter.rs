@@ -18,7 +18,9 @@ const SHORT_SAMPLE_COUNT: usize = 20;
 const LONG_SAMPLE_COUNT: usize = 60;
 /// Below this, too much of the utilization is independent of the audience for a prediction.
 const MIN_UTILIZATION: f64 = 0.1;
-/// With fewer connections, their mean cost says little about the next one.
+/// The mean cost of fewer connections says little about the next one, so the limit is then at least
+/// [`MIN_LIMIT`].
+const MIN_CONNECTION_COUNT: f64 = 8.0;
 pub const MIN_LIMIT: usize = 32;
 /// Refusals lower the limit by at most this share of the thread, so that they cannot keep it closed.
 const MAX_REFUSAL_SHARE: f64 = 0.3;
@@ -28,9 +30,9 @@ const MAX_REFUSAL_SHARE: f64 = 0.3;
 pub enum Activity {
     /// An admitted connection that costs what it will cost from now on.
     Established,
-    /// Answers to clients that are not admitted, which continue for as long as the thread is full.
+    /// Handshakes and answers for clients that are not admitted, which continue for as long as the thread is full.
     Refusal,
-    /// Work that ends by itself or that only fills idle time: handshakes, joins and catching up.
+    /// Work that ends by itself or that only fills idle time: joins and catching up.
     Transient,
 }
 
@@ -115,8 +117,12 @@ impl LoadMeter {
     /// Returns the number of connections that, with the refusals, would take `utilization`. It is `None`
     /// on a nearly idle thread.
     pub fn compute_limit(&self, utilization: f64) -> Option<usize> {
-        let limit = self.estimate?.compute_limit(utilization);
-        Some(MIN_LIMIT.max(limit as usize))
+        let estimate = self.estimate?;
+        let limit = estimate.compute_limit(utilization) as usize;
+        Some(match estimate.connection_count < MIN_CONNECTION_COUNT {
+            true => limit.max(MIN_LIMIT),
+            false => limit,
+        })
     }
 
     /// Returns the share of the thread that established connections and refusals take.

@@ -1,0 +1,62 @@
+# An edge serves by seniority
+
+## The problem
+
+All viewers of a thread shared its lateness. With half of its CPU time, the edge of e4783e0 stalled about 70% of its oldest
+viewers, and broke P3a and P3b over 350 times. It began to shed 3 s late. Two designs that estimated the demand had failed
+(`e1-late-shedding.md`, `edge-shedding.md`), and the code had separate estimates for capacity, surges, handshakes, seeks and the link.
+
+## The design
+
+The order of service protects viewers, and needs no estimate: the oldest go first, so the newest absorb any shortage. An estimate
+only decides who may start, where an error costs newcomers. `docs/http-server.md` and `docs/resilience-edge.md` have the rules.
+
+A prototype (`experiments/edge-variants/seniority-prototype.patch`) let every publication preempt. It protected 95% of the oldest half, but
+stalled 13% of an audience that just fitted. The reason is arithmetic. A key frame's round takes 1.6 intervals times the utilization `u`,
+and the next 0.88. With preemption the last viewer waits for both, 826 `u` ms, and has 667, so `u` cannot exceed 0.81. Without
+preemption it waits 533 `u` ms, but in an overload the backlog reaches the oldest viewers. A constant delay of the preemption has
+that fault too, because the backlog is still there when the next key frame comes. So the delay falls from 250 ms after a key frame
+to 0 at the next. Each round then has a time budget in proportion to its size.
+
+## Each rule by itself
+
+These are from the simulation, three seeds each, with `seniority-ablations.patch`. The thread holds 1,000 viewers. Each half has 400.
+
+| Case | Without | Result with the rule | Result without it |
+|---|---|---|---|
+| Half of the CPU | Seniority | 0 of the oldest half stall | 205 to 305 |
+| | The delay of the preemption | 0 | 4 to 16 |
+| | Its fall to 0 | 0 | 39 to 63 |
+| | Deferring input that follows a large body | 324 to 390 shed | 409 to 436 |
+| | Minimal turns | Media starts within 703 ms | 14 s |
+| | The admission limit | 324 to 390 shed | 1,070 to 1,534 |
+| A load of 92% | The delay of the preemption | 0 stall | 14 to 26 |
+| 85%, with three short slowdowns | The delay of the preemption | 8 to 33 stall, 0 shed | 31 to 157, and 20 to 47 |
+| | Shedding only at the second late turn | The same | 33 to 126, and 0 to 179 |
+| | Leaving out a pause of 300 ms | The same | 8 to 39, and 0. The rule matters only for pauses near the deadline, which a unit test covers. |
+| A surge to 3 times in 2 s | The limit of 12% for late arrivals (50% instead) | 0 established viewers stall | 320 to 349 |
+| | Refusing while 256 arrivals wait | 0 shed | 408 to 519 |
+| | The admission limit | 0 established viewers stall | 59 to 90 |
+| The same, with whole segments | Established bulk before arrivals | 30 to 163 newcomers shed | 22 to 35. It removed 89 stalls while the lane of arrivals was still large, and gains nothing now. |
+| A full link of unknown rate | Delay probes | 0 of 200 established viewers stall | 179 to 193 |
+| Up to 40 ms of jitter on every path, no full link | The allowance for jitter | 0 shed | 44 to 91 |
+
+Behind a real queue of 12 ms, delay probes alone kept 25% of the established viewers playing, with 664 violations. With loss probes it was 100%, with none.
+TCP's reaction to the losses had left the data in the sockets, so the queue was seldom long and few sockets were empty.
+
+## Failures and wrong guesses
+
+- **The pacing rate followed any late probes.** On loopback a write of under 64 KB is one segment, whose acknowledgement is delayed. The
+  edge paced itself down to 400 of 1,500 viewers. Writes of under two segments are no longer probed.
+- **8,000 viewers that left at once looked like a full link,** and so did single retransmissions under a CPU quota. A congestion that no
+  acknowledgement ends now suspends the probes, and one overflow no longer slows the recovery of the rate.
+- **Refusing in a surge only once the connections exceed the limit** admitted every crowd that fits. But for 2 s such a crowd and a surge are the
+  same. By then joins had taken the time for handshakes, and the first 503 came after 1,343 ms at the median, instead of 104.
+- **Refused viewers all entered at once,** because they need no handshake: 1,600 in one second, of whom 840 were shed again.
+- **The share for late arrivals followed the measured utilization.** Handshakes postponed bulk bodies, which lowered that measurement, which raised the share.
+- **Refusing every playlist of a shed viewer ended stock hls.js and Shaka for good,** within 4 s. The fleet's players retry for ever, so only Chromium showed
+  it. Refusing every second reload did not help: hls.js counts the errors of all tracks together, and Shaka also gives up at a refused hint.
+- **Answering all shed viewers instead** took 21% of the remaining CPU time, against 9% for refusals, and 27% of the oldest half stalled.
+  So only a limited number are retained. In a larger shedding with no other edge, the stock players of the others still stop.
+- **Churn hid the result.** 5% of the group "oldest half" had been replaced by new viewers, which are rightly shed first. That group now has no churn.
+
