@@ -8,8 +8,7 @@ use livetier_cmaf::CmafError;
 
 use super::{
     fit::{Fit, MAX_SKIP_US, Query, REORDERED_SEGMENTS, list_candidates, list_fits, read_fragment},
-    refusals::Predecessors,
-    state::{Section, State},
+    state::{Predecessors, Section, State},
     timeline::{JITTER_US, Relation},
 };
 
@@ -144,14 +143,14 @@ impl Assignment<'_> {
             };
         }
         match sections.last() {
-            _ if self.query.is_contested => self.wait_for(self.refuse(has_unknown_rival)),
-            _ if is_identified
-                && !sections
+            _ if self.query.is_contested
+                || sections
                     .iter()
                     .any(|(_, section)| self.state.is_section_in_doubt(section)) =>
             {
-                self.wait_for(Decision::JoinByManifest(fit.index))
+                self.wait_for(self.refuse(has_unknown_rival))
             }
+            _ if is_identified => self.wait_for(Decision::JoinByManifest(fit.index)),
             Some(&section) if !has_unknown_rival || fit.relation == Relation::Skips => {
                 self.decide_between_run_and_section(fit, section, &sections)
             }
@@ -191,11 +190,26 @@ impl Assignment<'_> {
     fn decide_between_runs(&self) -> Decision {
         let (state, query) = (self.state, self.query);
         // The last segment of an encoder is followed by no manifest, but preceded by one.
-        let opened_times_us = self.runs.iter().map(|fit| fit.track.opened_us - 1);
-        let since_us = opened_times_us.fold(query.arrived_us - state.target_duration_us, i64::max);
-        let running = Vec::from_iter(self.runs.iter().filter(|fit| {
-            fit.run.manifests.is_empty() || fit.run.has_sent_manifest_after(since_us)
-        }));
+        let since_us = query.arrived_us - state.target_duration_us;
+        let restarted_us = self
+            .runs
+            .iter()
+            .map(|fit| fit.track.opened_us)
+            .max()
+            .unwrap_or(0);
+        let has_stopped = |fit: &Fit| {
+            let is_due = (-JITTER_US..=state.get_wait_us()).contains(&fit.delay_us);
+            let since_us = if is_due {
+                since_us
+            } else {
+                since_us.max(restarted_us - 1)
+            };
+            // A run that ends in its first segment has had no MPD.
+            let is_replaced = fit.run.get_sent_us() < restarted_us && fit.delay_us > 2 * JITTER_US;
+            (is_replaced || !fit.run.manifests.is_empty())
+                && !fit.run.has_sent_manifest_after(since_us)
+        };
+        let running = Vec::from_iter(self.runs.iter().filter(|fit| !has_stopped(fit)));
         let has_other_candidate = query.is_contested
             || query.predecessors.unknown_distance_us.is_some()
             || self
@@ -212,7 +226,7 @@ impl Assignment<'_> {
                 .iter()
                 .all(|fit| fit.has_section(&self.runs[0].track.init.0));
         self.wait_for(match running[..] {
-            [fit] if !has_other_candidate && !fit.run.manifests.is_empty() => {
+            [fit] if !has_other_candidate && !fit.is_early && !fit.run.manifests.is_empty() => {
                 Decision::JoinByManifest(fit.index)
             }
             _ if !has_other_candidate && is_left => Decision::Jump(self.runs[0].index),
@@ -237,7 +251,7 @@ impl Assignment<'_> {
                     .run
                     .has_continued_after(self.query.track, section.opened_us));
         let decision = match fit.relation {
-            Relation::Fills => self.refuse(false),
+            Relation::Fills if !fit.has_section(&section.init.0) => self.refuse(false),
             // With new sections for the other tracks too, the segment can be the last before a restart.
             Relation::Continues
                 if is_change && is_restart && !state.has_new_manifest_after(fit.track.sent_us) =>
@@ -299,6 +313,9 @@ impl Assignment<'_> {
         }
         let jumped = self.fits.iter().filter(|fit| {
             !fit.is_expired
+                && fit.track.is_observed
+                && !query.is_contested
+                && (fit.relation == Relation::Skips || !fit.is_recent(state))
                 && fit.has_next_number(query)
                 && fit.track.sent_us <= query.arrived_us + JITTER_US
         });
@@ -336,12 +353,16 @@ impl Assignment<'_> {
             .all(|(_, other)| other.init.0.is_equivalent(&newest.init.0));
         let has_live_predecessor = (self.state.list_tracks(query.track)).any(|(index, track)| {
             senders.contains(&track.opened_us)
+                && (query.predecessors.contested_us.is_some() || !track.timeline.has_epoch_times())
                 && !self.state.is_track_expired(query.track, index)
                 && !self.has_conflict(index)
         });
         // The section's own request may still bring media.
         if !is_unique || has_live_predecessor || newest.request.is_some() {
             return self.wait_for(self.refuse(has_unknown));
+        }
+        if newest.opened_us > query.arrived_us && query.predecessors != Predecessors::default() {
+            return self.refuse(has_unknown);
         }
         if newest.opened_us <= query.arrived_us + JITTER_US && !has_unknown {
             return Decision::Claim(index);
@@ -381,8 +402,15 @@ impl Assignment<'_> {
         let has_new_manifest =
             fit.delay_us > JITTER_US && state.has_new_manifest_after(fit.track.sent_us);
         match fit.relation {
+            _ if state.is_section_in_doubt(section) => true,
             _ if section.is_foreign => false,
             Relation::Skips => true,
+            Relation::Fills
+                if fit.fragment.start_us < fit.track.timeline.get_start_us()
+                    && fit.delay_us > JITTER_US =>
+            {
+                true
+            }
             _ if fit.has_section(&section.init.0) => {
                 fit.relation == Relation::Continues && (has_new_manifest || has_restarted())
             }
