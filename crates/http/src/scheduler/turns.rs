@@ -125,7 +125,7 @@ impl Scheduler {
     pub fn get_write_kind(&self, turn: Turn) -> TurnKind {
         match turn.kind {
             TurnKind::Normal | TurnKind::DueBulk if !self.clients[turn.index].is_admitted() => {
-                let has_other_work = !self.queues.is_empty()
+                let has_other_work = self.queues.has_work()
                     || (self.bulk_queue.peek_first()).is_some_and(|(_, index)| index != turn.index);
                 match has_other_work {
                     true => TurnKind::Minimal,
