@@ -313,7 +313,7 @@ if __name__ == "__main__":
         run_suites(
             Suite(SAFETY_MUTATIONS, DIRECTORY, f"{TESTS} seeded_ replica::"),
             Suite(FAILOVER_MUTATIONS, DIRECTORY, f"{TESTS} failover::"),
-            Suite(RECOVERY_MUTATIONS, DIRECTORY, f"{TESTS} recovery:: identity::"),
+            Suite(RECOVERY_MUTATIONS, DIRECTORY, f"{TESTS} recovery:: identity:: replica::"),
             Suite(
                 BRANCH_MUTATIONS,
                 DIRECTORY,

@@ -60,6 +60,9 @@ pub struct Sequencer {
     deletion_times: DeletionTimes,
     #[serde(default)]
     sources: sources::SourceTable,
+    /// Changes at each recovery, which may have lost the first commit of a stream's creation.
+    #[serde(default)]
+    epoch_salt: u64,
 }
 
 /// Lets redundant encoders agree on one writer for all tracks of a stream.
@@ -236,7 +239,8 @@ impl Sequencer {
         }
         // A command can commit twice. Mixing in the sequence keeps a repetition that follows a
         // deletion from reusing the deleted stream's URIs.
-        let epoch = self.find_unused_epoch(epoch.0.wrapping_add(self.timeline.sequence()));
+        let epoch = self
+            .find_unused_epoch((epoch.0 ^ self.epoch_salt).wrapping_add(self.timeline.sequence()));
         self.names.record_creation(name);
         let state = StreamState {
             updated_at_ms: self.clock_ms,

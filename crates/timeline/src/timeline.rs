@@ -447,6 +447,58 @@ mod tests {
     }
 
     #[test]
+    fn added_track_begins_in_the_latest_incarnation() {
+        let mut timeline = create_timeline(3);
+        timeline.begin_incarnation(Incarnation(1), 0);
+        let mut definition = create_definition();
+        let added = TrackId(definition.tracks.len() as u8);
+        definition.tracks.push(definition.tracks[0].clone());
+        let record = Record::DefinitionChanged {
+            epoch: EPOCH,
+            definition: definition.into(),
+            superseded_tracks: Arc::default(),
+        };
+        timeline.apply_record(&record).unwrap();
+        let incarnations = timeline.get_track(EPOCH, added).unwrap().incarnations();
+        assert_eq!(incarnations.find_for_part(0), Some(Incarnation(1)));
+        assert_eq!(incarnations.find_for_segment(0), Some(Incarnation(1)));
+    }
+
+    #[test]
+    fn incarnation_is_forgotten_only_when_its_files_have_expired() {
+        let mut timeline = create_timeline(0);
+        for index in 0..12 {
+            if index % 3 == 0 {
+                timeline.begin_incarnation(Incarnation(index), 0);
+            }
+            timeline.apply_record(&create_part_record(index)).unwrap();
+        }
+        for first_part_index in (2..12).step_by(2) {
+            let change = TrackChange::Expired {
+                first_msn: 100 + first_part_index / 2,
+                first_part_index,
+            };
+            let record = Record::TrackChanged {
+                epoch: EPOCH,
+                track: TRACK,
+                change,
+            };
+            timeline.apply_record(&record).unwrap();
+            let tail = timeline.to_tail();
+            let incarnations = tail.get_track(EPOCH, TRACK).unwrap().incarnations();
+            for index in first_part_index..12 {
+                let expected = Incarnation(index / 3 * 3);
+                assert_eq!(incarnations.find_for_part(index), Some(expected));
+            }
+            let first_end = incarnations.find_end(Some(Incarnation(0)));
+            assert_eq!(
+                first_end == crate::IncarnationEnd::Unknown,
+                first_part_index >= 4
+            );
+        }
+    }
+
+    #[test]
     fn clone_shares_the_window_and_keeps_its_state() {
         let mut timeline = create_timeline(1000);
         let snapshot = timeline.clone();

@@ -228,3 +228,19 @@ fn leader_appends_no_payload_before_its_branch_is_committed() {
         );
     }
 }
+
+#[test]
+fn append_of_a_process_that_has_answered_no_request_is_dropped() {
+    let mut replica = create_recovered_replica([1, 1]);
+    replica.handle_message(Envelope {
+        from: Second,
+        to: First,
+        cluster: None,
+        process_id: PEER_PROCESS_ID + 1,
+        lineage: Lineage::default(),
+        history: HistorySummary::default(),
+        term: 1,
+        message: create_first_append(1),
+    });
+    assert_eq!(replica.log.last(), LogId::default());
+}

@@ -177,7 +177,7 @@ fn forced_recovery_reports_a_loss_only_if_a_position_shows_one() {
 /// The backup continues a branch in which the lost history has later entries.
 #[test]
 fn backup_that_arrives_before_a_branch_is_committed_begins_its_own() {
-    for delay_ms in 0..40 {
+    for delay_ms in (0..200).step_by(5) {
         let mut cluster = start_cluster();
         let backups = create_outdated_backups(&mut cluster, &ReplicaId::ALL);
         for _ in 0..2 {
@@ -246,7 +246,8 @@ fn branch_with_a_payload_counts_as_committed_without_the_commit_file() {
     let mut cluster = start_cluster();
     let earlier_commit = cluster.machines[0].files.commit;
     recover_without(&mut cluster, ReplicaId::Third);
-    recover_without(&mut cluster, ReplicaId::First);
+    // With lower terms and no committed branch, the first replica would yield.
+    (0..2).for_each(|_| recover_without(&mut cluster, ReplicaId::First));
     cluster.machines[0].files.commit = earlier_commit;
     cluster.start_processes();
     assert_phase_persists(&mut cluster, 0, Phase::Diverged);

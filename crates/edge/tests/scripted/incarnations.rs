@@ -59,6 +59,14 @@ async fn later_files_have_new_names_and_cancelled_names_get_503(version: Version
         assert!(playlist.lines().any(is_listed), "{name}: {playlist}");
         assert_eq!(fetch_bytes(&edge, &name).await, expected, "{name}");
     }
+    for index in 0..13 {
+        (edge.upstream).publish_next_part(STREAM, "v1", create_part(index));
+    }
+    let manifest = edge
+        .fetch_text(&format!("/live/{STREAM}/manifest.mpd"))
+        .await;
+    let template = format!("/v0/{INCARNATION}-s$Number$.m4s");
+    assert!(manifest.contains(&template), "{manifest}");
     let unknown_name = format!("{}-p0.m4s", Incarnation(0xdef));
     assert_eq!(edge.fetch_status(&unknown_name).await, 404);
 }

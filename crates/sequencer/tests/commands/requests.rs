@@ -104,3 +104,20 @@ fn history_of_an_added_track_starts_in_the_current_period() {
     let stream = sequencer.timeline().find_stream(STREAM).unwrap();
     assert_eq!(stream.tracks[2].next_segment_msn(), Some(2));
 }
+
+#[test]
+fn creation_that_commits_again_after_a_loss_gets_another_epoch() {
+    let command = Command::CreateStream {
+        stream: STREAM.into(),
+        definition: (*Fixture::new().stream().definition).clone(),
+        epoch: Epoch(7),
+    };
+    let mut sequencers = [(); 3].map(|()| Sequencer::default());
+    sequencers[1].begin_incarnation(livetier_timeline::Incarnation(100), 1, false);
+    sequencers[2].renew_epochs(200);
+    let [lost, incarnated, renewed] = sequencers.map(|mut sequencer| {
+        sequencer.apply_command(&command, &mut Vec::new()).unwrap();
+        sequencer.timeline().find_stream(STREAM).unwrap().epoch
+    });
+    assert!(lost != incarnated && lost != renewed);
+}
