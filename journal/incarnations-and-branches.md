@@ -40,6 +40,7 @@ A schedule has about 5 branches, and `--keep` discards 13 histories in 100 sched
 | I counted a replica as proven once its term was in a new generation, to avoid a second incarnation. A backup of an abandoned *later* branch that arrived in the next milliseconds then continued that branch. | 2 in 7,643 | A disk is proven only once a branch of its generation is committed. A second incarnation is harmless. |
 | A position that was written in that interval proved such a backup | The same seeds | The same rule for positions |
 | A read had been answered with an index of the lost history, and blocked all later reads until the new log reached it. The old fencing had this fault too. | 1 in 2,471 | A new generation discards the answers |
+| A replica with an old disk was catching up when its only source lost its disk too. It lowered its target, and the cluster continued without a branch. The old code did the same. | 1 in 1,707 | It waits for `recover` again |
 | One old disk counted as evidence of a loss, by a comparison with outdated reports | 1,099 of the old schedules | The comparison uses the peers' latest messages |
 
 ## Incarnations

@@ -127,6 +127,12 @@ FAILOVER_MUTATIONS = [
 
 RECOVERY_MUTATIONS = [
     Mutation(
+        "finish a recovery after a second loss",
+        "replica/recovery.rs",
+        "!has_begun_generation && self.is_majority_lost()",
+        "false",
+    ),
+    Mutation(
         "serve an unproven disk without a peer",
         "replica/recovery.rs",
         "self.is_disk_proven() || is_confirmed",
@@ -313,7 +319,11 @@ if __name__ == "__main__":
         run_suites(
             Suite(SAFETY_MUTATIONS, DIRECTORY, f"{TESTS} seeded_ replica::"),
             Suite(FAILOVER_MUTATIONS, DIRECTORY, f"{TESTS} failover::"),
-            Suite(RECOVERY_MUTATIONS, DIRECTORY, f"{TESTS} recovery:: identity:: replica::"),
+            Suite(
+                RECOVERY_MUTATIONS,
+                DIRECTORY,
+                f"{TESTS} recovery:: identity:: replica::",
+            ),
             Suite(
                 BRANCH_MUTATIONS,
                 DIRECTORY,

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use super::{Phase, Replica, lineage::DiskProof};
+use super::{Phase, Replica, Role, lineage::DiskProof};
 use crate::{
     LogId, RecoveryCause, ReplicaId,
     generation::{begin_generation, get_generation},
@@ -167,6 +167,11 @@ impl Replica {
         let may_force = self.now < recovery.forced_until;
         let has_begun_generation = recovery.has_begun_generation;
         let is_complete = self.iter_reports().count() == 2 && !self.is_majority_lost();
+        // A second disk was lost before this replica had copied its entries.
+        if self.is_validated() && !has_begun_generation && self.is_majority_lost() {
+            self.recovery.get_or_insert_default().is_validated = false;
+            self.role = Role::Idle;
+        }
         if !self.is_validated() {
             // Even by force, two empty replicas must not form a new cluster without the third.
             let may_proceed = is_complete || (may_force && self.get_newest_entry().index > 0);

@@ -295,6 +295,29 @@ fn two_old_disks_beside_an_empty_one_wait_for_the_operator() {
 }
 
 #[test]
+fn second_loss_before_a_replica_has_caught_up_waits_for_the_operator() {
+    let mut cluster = Cluster::start_healthy();
+    cluster.network.cut_replica(ReplicaId::Third, true, true);
+    let [backup, ..] = create_outdated_backups(&mut cluster, &ReplicaId::Third.peers());
+    cluster.machines[0].kill_process(&mut cluster.random);
+    cluster.machines[0].files = backup;
+    // Without a leader, neither of the others gets the entries that only the second has.
+    cluster.machines[1]
+        .process
+        .as_mut()
+        .unwrap()
+        .begin_shutdown();
+    cluster.network.is_cut = Default::default();
+    cluster.start_processes();
+    assert_phase_persists(&mut cluster, 0, Phase::CatchingUp);
+    restart_replica(&mut cluster, 1, true);
+    assert_phase_persists(&mut cluster, 0, Phase::MajorityLost);
+    force_recovery(&mut cluster, 0);
+    cluster.run_until_healthy().unwrap();
+    assert!(has_reported_loss(&cluster));
+}
+
+#[test]
 fn two_copied_disks_report_a_loss_and_one_does_not() {
     // The second replica is empty in the last case.
     for (backup_count, is_wiped) in [(1, false), (2, false), (3, false), (1, true)] {
