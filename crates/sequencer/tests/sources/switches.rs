@@ -1,5 +1,7 @@
 //! Restarts, standbys and interchangeable runs.
 
+use std::ops::Range;
+
 use crate::{
     encoder::{Encoder, SECOND, create_encoder},
     fixture::{Fixture, ORIGIN_US, run_encoders},
@@ -194,4 +196,117 @@ fn locked_encoder_needs_its_own_key_frame() {
         "A0-20 A20-40 A40-60 A60-68 | B80-100 B100-120"
     );
     assert_eq!(measure_skip_us(&fixture, "a0"), 0);
+}
+
+#[test]
+fn encoders_that_upload_whole_segments_do_not_alternate() {
+    let encoders = [
+        create_encoder("A", "g1", 0..20_000),
+        create_encoder("B", "g2", 900..20_000),
+    ];
+    let mut fixture = Fixture::new(&encoders);
+    fixture.delay_uploads(|upload| {
+        (upload.part.end_us - 1) / (2 * SECOND) * 2 * SECOND + 2 * SECOND - upload.part.end_us
+    });
+    fixture.run_until(21 * SECOND);
+    assert!(!fixture.describe_track("v0").contains('B'));
+}
+
+#[test]
+fn late_request_of_the_previous_run_costs_the_restart_nothing() {
+    let mut fixture = Fixture::new(&[
+        create_encoder("A", "g1", 0..6000),
+        create_encoder("B", "g1", 6100..12_100),
+    ]);
+    fixture.delay_uploads(|upload| match (upload.encoder.id, upload.part.end_us) {
+        ("A", 5_500_000..) => 700_000,
+        ("A", 5_100_000..) => 300_000,
+        _ => 0,
+    });
+    fixture.run_until(13 * SECOND);
+    assert_eq!(fixture.count_unpublished(), 0);
+}
+
+#[test]
+fn second_encoder_on_the_same_gateway_repeats_nothing() {
+    let encoders = [
+        create_encoder("A", "g1", 0..9000),
+        create_encoder("B", "g1", 8000..16_000),
+    ];
+    assert!(
+        run_encoders(&encoders, 17)
+            .describe_track("v0")
+            .ends_with("A80-88 | B20-40 B40-60 B60-80")
+    );
+}
+
+#[test]
+fn identical_restart_whose_first_segment_is_lost_is_no_replacement() {
+    let second = Encoder {
+        content: "A",
+        ..create_encoder("B", "g1", 21_000..27_000)
+    };
+    let second = second.edit_tracks("", |track| track.holes.push(0..2 * SECOND));
+    let fixture = run_encoders(&[create_encoder("A", "g1", 0..20_000), second], 28);
+    assert!(
+        fixture
+            .describe_track("v0")
+            .ends_with("A180-200 | B20-40 B40-60")
+    );
+}
+
+#[test]
+fn standby_replaces_a_source_whose_gateway_falls_behind() {
+    let mut fixture = Fixture::new(&[
+        create_encoder("A", "g1", 0..40_000),
+        create_encoder("B", "g2", 500..40_500),
+    ]);
+    fixture.run_until(5 * SECOND);
+    // Two parts a second keep the source from being overdue.
+    fixture.upload_interval_us = Some(("g1", SECOND / 2));
+    fixture.run_until(20 * SECOND);
+    assert!(fixture.describe_track("v0").ends_with("B160-180 B180-192"));
+    assert!(measure_skip_us(&fixture, "v0") < 2_400_000);
+}
+
+/// Returns an encoder with epoch timestamps, whose clock is `offset_s` ahead.
+fn create_locked_encoder(
+    id: &'static str,
+    gateway: &'static str,
+    times_ms: Range<i64>,
+    offset_s: i64,
+) -> Encoder {
+    Encoder {
+        first_decode_time_us: ORIGIN_US + times_ms.start * 1000 + offset_s * SECOND,
+        ..create_encoder(id, gateway, times_ms)
+    }
+}
+
+#[test]
+fn restart_with_a_corrected_clock_is_published() {
+    let encoders = [
+        create_locked_encoder("A", "g1", 0..8000, 60),
+        create_locked_encoder("B", "g1", 10_000..16_000, 0),
+    ];
+    let fixture = run_encoders(&encoders, 17);
+    assert!(
+        fixture
+            .describe_track("v0")
+            .ends_with("A660-680 | B100-120 B120-140 B140-160")
+    );
+}
+
+#[test]
+fn stopped_standby_whose_clock_was_ahead_is_not_selected() {
+    let active = create_locked_encoder("A", "g1", 0..20_000, 0)
+        .edit_tracks("", |track| track.holes.push(12 * SECOND..14 * SECOND));
+    let fixture = run_encoders(
+        &[active, create_locked_encoder("B", "g2", 2000..8000, 60)],
+        21,
+    );
+    let description = fixture.describe_track("v0");
+    assert!(
+        !description.contains('B') && description.ends_with("A140-160 A160-180 A180-200"),
+        "{description}"
+    );
 }
