@@ -30,6 +30,7 @@ pub use format::Date;
 pub use listing::{MAX_CACHED_PLAYLISTS, StreamListing, TrackListing};
 pub use multivariant::render_multivariant_playlist;
 pub use paths::{
-    MediaFile, MediaName, NameStatus, TrackFile, format_part_path, parse_decimal, parse_identifier,
+    MediaFile, MediaName, NameStatus, TrackFile, format_media_path, format_part_path,
+    parse_decimal, parse_identifier,
 };
 pub use steering::{Delivery, Pathway, PathwayClone, SteeringManifest};

@@ -2,16 +2,28 @@
 
 use std::fmt;
 
-use livetier_timeline::{Incarnation, IncarnationEnd, Incarnations, InitId, Stream, TrackId};
+use livetier_timeline::{
+    Epoch, Incarnation, IncarnationEnd, Incarnations, InitId, Stream, TrackId,
+};
 
 use crate::Span;
 
 /// Returns the playback path of a part, which is the same on every edge.
 pub fn format_part_path(stream: &Stream, track: TrackId, index: u64) -> String {
-    let (name, epoch, track) = (&stream.name, stream.epoch, usize::from(track));
+    let track = usize::from(track);
     let file = MediaName::for_part(stream.tracks[track].incarnations(), index);
     let track_name = &stream.definition.tracks[track].name;
-    format!("/live/{name}/{epoch}/{track_name}/{file}")
+    format_media_path(&stream.name, stream.epoch, track_name, file)
+}
+
+/// Returns the playback path of any media file.
+pub fn format_media_path(
+    stream_name: &str,
+    epoch: Epoch,
+    track_name: &str,
+    file: MediaName,
+) -> String {
+    format!("/live/{stream_name}/{epoch}/{track_name}/{file}")
 }
 
 /// Any file of a track.

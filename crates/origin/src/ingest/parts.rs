@@ -6,10 +6,10 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use http::header::LOCATION;
 use jiff::Timestamp;
-use livetier_manifest::format_part_path;
+use livetier_manifest::{MediaName, format_media_path};
 use livetier_sequencer::{Command, Conflict, Outcome, PartUpload, Rejection, is_in_final_gap};
 use livetier_timeline::{
-    Checksum, MAX_INIT_BYTES, MAX_PART_BYTES, Part, PartKey, Position, Track, validate_name,
+    Checksum, Epoch, MAX_INIT_BYTES, MAX_PART_BYTES, Part, PartKey, Position, Track, validate_name,
 };
 use serde::{Deserialize, Deserializer, de::Error};
 use tokio::time::Instant;
@@ -91,21 +91,28 @@ pub(super) async fn put_part(mut request: IngestRequest) -> IngestResult {
             "the body of a part must not be empty",
         ));
     }
+    let read_incarnations = |epoch: Option<Epoch>, path: &PartPath| {
+        let state = origin.log.read_state();
+        let timeline = state.sequencer.timeline();
+        let stream = epoch.map_or(timeline.find_stream(&path.stream), |epoch| {
+            timeline.get_stream(epoch)
+        })?;
+        let track = usize::from(stream.definition.find_track(&path.track)?);
+        Some(stream.tracks[track].incarnations().clone())
+    };
+    // For a stream that is deleted between the commit and the reply.
+    let earlier_incarnations = read_incarnations(None, &path).unwrap_or_default();
     let entries = [PartEntry { path, query, bytes }];
     let (outcome, key) = commit_parts(&request.create_proposer()?, &entries).await?;
     origin
         .metrics
         .acknowledgement_seconds
         .observe(start.elapsed().as_secs_f64());
-    // The stream may have been deleted since the commit.
-    let header = (origin
-        .log
-        .read_state()
-        .sequencer
-        .timeline()
-        .get_stream(key.epoch))
-    .map(|stream| [(LOCATION, format_part_path(stream, key.track, key.index))]);
-    Ok((header, build_creation_response(outcome)).into_response())
+    let path = &entries[0].path;
+    let incarnations = read_incarnations(Some(key.epoch), path).unwrap_or(earlier_incarnations);
+    let name = MediaName::for_part(&incarnations, key.index);
+    let location = format_media_path(&path.stream, key.epoch, &path.track, name);
+    Ok(([(LOCATION, location)], build_creation_response(outcome)).into_response())
 }
 
 /// Syncs the bytes of `entries` on a quorum, and then commits them in one log entry. All belong to

@@ -3,7 +3,10 @@
 //! No media path may ever name two bodies. An event that loses nothing must also keep the epoch, and
 //! so every playlist URL, and each acknowledged part under the path that its `Location` stated.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, future::poll_fn, ops::Range, pin::pin, sync::Arc, task::Poll,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
@@ -14,7 +17,8 @@ use http::{
 };
 use livetier_consensus::{PeerConflict, Phase, ReplicaId};
 use livetier_manifest::{MediaName, format_part_path};
-use livetier_timeline::{Checksum, Epoch, Stream};
+use livetier_sequencer::Command;
+use livetier_timeline::{Checksum, Epoch, Stream, TrackId};
 use rand::{
     RngExt, SeedableRng,
     rngs::StdRng,
@@ -30,7 +34,7 @@ use super::{
     read_seeds,
     schedule::run_in_virtual_time,
 };
-use crate::Origin;
+use crate::{Origin, log::Operation};
 
 const STREAM: &str = "first";
 const PARTS_PER_SEGMENT: u32 = 3;
@@ -401,6 +405,43 @@ fn origin_of_an_earlier_recovery_overwrites_no_later_part() {
         run.publish_parts(&[1, 2]).await?;
         run.resume_cluster(2).await?;
         run.publish_and_check().await
+    };
+    run_scenario(1, scenario).unwrap();
+}
+
+#[test]
+fn location_has_the_incarnation_although_the_stream_is_deleted_before_the_reply() {
+    let scenario = async |run: &mut Run| {
+        run.run_event(Event::CutPower).await?;
+        let (origin, stream) = (run.get_origin(0), run.read_stream(0).await?);
+        let (track, index) = (&stream.tracks[0], stream.tracks[0].part_indices().end);
+        let position = track.next_position().unwrap();
+        let uri = format!("/v1/streams/{STREAM}/tracks/v0/parts/{position}?duration_us=300000");
+        let token = format!("Bearer {}", run.cluster.ingest_token);
+        let request = Request::put(uri).header(AUTHORIZATION, token);
+        let server = run.cluster.network.find_server(0).context("down")?;
+        let mut upload = pin!(server.ingest.oneshot(request.body(Body::from("part"))?));
+        // The handler is not polled between the commit and the deletion.
+        poll_fn(|context| {
+            let state = origin.log.read_state();
+            let stream = state.sequencer.timeline().find_stream(STREAM).unwrap();
+            if stream.tracks[0].part_indices().end > index {
+                return Poll::Ready(());
+            }
+            drop(state);
+            (upload.as_mut().poll(context)).map(|response| panic!("{response:?} has no commit"))
+        })
+        .await;
+        let deletion = Command::DeleteStream {
+            stream: STREAM.into(),
+        };
+        origin
+            .log
+            .commit_operation(Operation::Command(deletion))
+            .await?;
+        let expected = format_part_path(&stream, TrackId(0), index);
+        assert_eq!(upload.await?.headers()[LOCATION], expected);
+        Ok(())
     };
     run_scenario(1, scenario).unwrap();
 }
