@@ -188,7 +188,7 @@ impl Fixture {
         }
     }
 
-    fn run_planner(&mut self) {
+    pub fn run_planner(&mut self) {
         let now_us = ORIGIN_US + self.time_us;
         let input = PlannerInput {
             now_us,

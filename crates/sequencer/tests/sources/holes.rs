@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::{
     encoder::{SECOND, create_encoder},
-    fixture::{Fixture, run_encoders},
+    fixture::{Fixture, ORIGIN_US, run_encoders},
 };
 
 fn convert_range(range_ms: Range<i64>) -> Vec<Range<i64>> {
@@ -171,9 +171,26 @@ fn audio_that_resumes_long_before_the_key_frame_gets_its_own_segment() {
         .edit_tracks("v", |track| {
             track.key_frame_intervals_us = vec![10 * SECOND]
         });
-    let fixture = run_encoders(&[encoder], 41);
-    let [video, audio] =
-        ["v0", "a0"].map(|name| fixture.get_track(name).segments().back().unwrap().header);
-    assert!(video.msn == audio.msn && video.date_us.abs_diff(audio.date_us) < 300_000);
-    assert_eq!(fixture.list_published("a0").len(), 112);
+    // In a backlog, the video can be uploaded before the audio that arrived earlier.
+    for has_backlog in [false, true] {
+        let mut fixture = Fixture::new(std::slice::from_ref(&encoder));
+        if has_backlog {
+            fixture.run_until(17 * SECOND);
+            fixture.time_us = 21 * SECOND;
+            let uploads = encoder.list_uploads(ORIGIN_US).into_iter();
+            let uploads = uploads.filter(|upload| {
+                upload.description.name != "a0"
+                    && (18 * SECOND..=20 * SECOND).contains(&upload.part.start_us)
+            });
+            for upload in uploads {
+                fixture.send_upload(&upload);
+                fixture.run_planner();
+            }
+        }
+        fixture.run_until(41 * SECOND);
+        let [video, audio] =
+            ["v0", "a0"].map(|name| fixture.get_track(name).segments().back().unwrap().header);
+        assert!(video.msn == audio.msn && video.date_us.abs_diff(audio.date_us) < 300_000);
+        assert_eq!(fixture.list_published("a0").len(), 112);
+    }
 }

@@ -37,7 +37,8 @@ impl Planner<'_> {
             return self.plan_selection(&|_| true);
         }
         let tracks = self.list_mapped_tracks(source, Some(grid.publication));
-        let mut decision = Decision::default();
+        // Whether one track or all have a hole is known only once each has been detached at its own.
+        let (mut breaks, mut decision) = (Decision::default(), Decision::default());
         let mut ids = Vec::from_iter(self.stream.definition.track_ids());
         ids.sort_by_key(|&track| grid.get_kind(track) != TrackKind::Video);
         for track in ids {
@@ -47,8 +48,7 @@ impl Planner<'_> {
                 Some((part, Step::StopAtBreak)) if self.awaits_copy(source, &part) => {}
                 Some((part, Step::StopAtBreak)) => {
                     let recording = tracks[&track].1;
-                    decision
-                        .push_action(track, self.detach_at_break(grid, track, recording, &part));
+                    breaks.push_action(track, self.detach_at_break(grid, track, recording, &part));
                 }
                 Some((part, Step::StopAtBoundary)) => {
                     if self
@@ -60,8 +60,8 @@ impl Planner<'_> {
                 }
                 Some((part, step)) => return Some(self.make_room(grid, &part, step).into()),
                 None => {
-                    let is_resumed = mapped.is_some_and(|(name, recording)| {
-                        self.resume_track(grid, track, name, recording, &mut decision)
+                    let is_resumed = mapped.is_some_and(|(name, _)| {
+                        self.resume_track(grid, track, source, name, &mut decision)
                     });
                     if !is_resumed {
                         self.insert_gaps(grid, track, source, &tracks, &mut decision);
@@ -69,14 +69,16 @@ impl Planner<'_> {
                 }
             }
         }
-        (decision.into_option()).or_else(|| self.plan_new_period(grid, source, &tracks))
+        (breaks.into_option().or(decision.into_option()))
+            .or_else(|| self.plan_new_period(grid, source, &tracks))
     }
 
     /// Whether another gateway of the run may still deliver what is missing before `part`.
     fn awaits_copy(&self, source: &Source, part: &SourcePart) -> bool {
-        source.gateways.len() > 1
-            && part.follows_hole
-            && self.inputs.get_watermark_us(source) < part.arrived_at_us
+        let is_forwarding =
+            source.gateways.len() > 1 && self.inputs.get_watermark_us(source) < part.arrived_at_us;
+        part.follows_hole
+            && (is_forwarding || self.inputs.awaits_unknown_gateway(part.arrived_at_us))
     }
 
     /// Gaps can declare only whole segments, and no change of section.
@@ -110,17 +112,23 @@ impl Planner<'_> {
         &self,
         grid: Grid,
         track: TrackId,
+        source: &Source,
         source_track: &str,
-        recording: &Recording,
         decision: &mut Decision,
     ) -> bool {
+        let recording = &source.tracks[source_track];
         let Some((part, msn)) = self.find_resumption(grid, track, recording) else {
             return false;
         };
-        if msn
-            > get_next_msn(self.stream, track).max(self.get_gap_limit(grid, grid.get_kind(track)))
-        {
+        let next_msn = get_next_msn(self.stream, track);
+        if msn > next_msn.max(self.get_gap_limit(grid, grid.get_kind(track))) {
             return false;
+        }
+        // The other tracks may have the same hole in a backlog.
+        if next_msn > grid.publication.first_msn
+            && self.inputs.get_watermark_us(source) < part.arrived_at_us
+        {
+            return true;
         }
         // Beyond a hole in all tracks, audio that would overfill the video's first segment waits
         // for a period in which it has its own.

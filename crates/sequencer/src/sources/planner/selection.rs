@@ -134,7 +134,9 @@ impl<'a> Planner<'a> {
             || (inputs.clocks.now_us - first_at_us.max(inputs.entry.reachable_at_us)
                 > STUCK_BACKLOG_US
                 && earlier_sources.all(is_stuck));
-        is_forwarded && (is_complete || inputs.has_waited(source, first_at_us, TRACK_DISCOVERY_US))
+        is_forwarded
+            && !inputs.awaits_unknown_gateway(first_at_us)
+            && (is_complete || inputs.has_waited(source, first_at_us, TRACK_DISCOVERY_US))
     }
 
     fn select_source(&self, start: &Start) -> Decision {

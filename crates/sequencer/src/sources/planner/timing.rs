@@ -48,6 +48,14 @@ impl Inputs<'_> {
         self.clocks.now_us - self.entry.reachable_at_us <= RECONNECTION_US
     }
 
+    /// Whether media that arrived at `time_us` waited out an outage that has only just ended. A
+    /// gateway that has never reported the stream may then hold what precedes it.
+    pub(super) fn awaits_unknown_gateway(&self, time_us: i64) -> bool {
+        let reachable_at_us = self.entry.reachable_at_us;
+        reachable_at_us - time_us > REPORT_TIMEOUT_US
+            && self.clocks.now_us - reachable_at_us <= REPORT_TIMEOUT_US
+    }
+
     /// Whether `duration_us` have passed since `time_us` at the gateways of `source`. If they are
     /// silent, the leader's clock decides, after a longer time.
     pub(super) fn has_waited(&self, source: &Source, time_us: i64, duration_us: i64) -> bool {
