@@ -30,6 +30,7 @@ impl Sequencer {
         let now_us = self
             .sources
             .raise_clock(received_at_us.max(request.sent_at_us));
+        let deleted_at_us = self.get_deleted_at_us(&request.stream);
         let window_ms = self.get_retention_ms(&request.stream, request.settings);
         let entry = self
             .sources
@@ -53,6 +54,14 @@ impl Sequencer {
             if is_stored {
                 (source.settings, source.appended_at_us) = (request.settings, now_us);
                 source.appended_at_ms = self.clock_ms;
+                let parts = request.tracks.iter().flat_map(|append| &append.parts);
+                let mut key = (source.indexed_at_us, request.source.clone());
+                entry.arrival_index.remove(&key);
+                key.0 = parts.map(|part| part.arrived_at_us).fold(key.0, i64::max);
+                source.indexed_at_us = key.0;
+                if Some(source.started_at_us) > deleted_at_us {
+                    entry.arrival_index.insert(key);
+                }
             }
         }
         entry.record_report(request, is_complete, now_us, self.clock_ms);

@@ -16,7 +16,7 @@ mod publisher;
 mod recording;
 mod retention;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use clock::ClusterClock;
 use livetier_timeline::{InitId, Record, Stream, StreamDefinition};
@@ -53,6 +53,8 @@ pub(crate) struct SourceTable {
 #[serde(default)]
 struct StreamSources {
     sources: BTreeMap<String, Source>,
+    /// The `indexed_at_us` and the identifier of each source that may be published.
+    arrival_index: BTreeSet<(i64, String)>,
     gateways: BTreeMap<String, GatewayReport>,
     /// The times of the last request before the latest outage, and of the first after it.
     unreachable_at_us: i64,

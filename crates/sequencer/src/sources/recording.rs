@@ -32,6 +32,8 @@ pub struct Source {
     pub appended_at_us: i64,
     /// The same on the replicated clock.
     pub(super) appended_at_ms: u64,
+    /// The latest arrival of any part.
+    pub(super) indexed_at_us: i64,
     pub tracks: BTreeMap<String, Recording>,
 }
 

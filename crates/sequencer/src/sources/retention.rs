@@ -41,9 +41,15 @@ impl Sequencer {
             for recording in source.tracks.values_mut() {
                 recording.remove_parts_before(oldest_ms);
             }
-            source.appended_at_ms >= oldest_ms
+            let is_retained = source.appended_at_ms >= oldest_ms
                 || source.tracks.values().any(|track| !track.parts.is_empty())
-                || publication.is_some_and(|publication| publication.source == *id)
+                || publication.is_some_and(|publication| publication.source == *id);
+            if !is_retained {
+                entry
+                    .arrival_index
+                    .remove(&(source.indexed_at_us, id.clone()));
+            }
+            is_retained
         });
         let has_sources = !entry.sources.is_empty();
         let retention_ms = self.get_retention_ms(&name, SourceSettings::default());
@@ -75,6 +81,7 @@ impl SourceTable {
         };
         entry.version += 1;
         entry.gateways.clear();
+        (entry.arrival_index).retain(|(_, id)| entry.sources[id].started_at_us > deleted_at_us);
         let sources =
             (entry.sources.values_mut()).filter(|source| source.started_at_us <= deleted_at_us);
         for recording in sources.flat_map(|source| source.tracks.values_mut()) {

@@ -207,7 +207,7 @@ impl Fixture {
             };
             let result = self.apply_source_command(SourceCommand::Plan(plan.clone()));
             assert!(
-                result.is_ok() && count < 100,
+                result.is_ok() && count < 200,
                 "{result:?} at {} for {plan:?}",
                 self.time_us
             );

@@ -310,3 +310,21 @@ fn stopped_standby_whose_clock_was_ahead_is_not_selected() {
         "{description}"
     );
 }
+
+#[test]
+fn backlog_of_many_runs_is_published_in_order() {
+    let ids = Vec::from_iter((0..200).map(|index| &*format!("R{index}-").leak()));
+    let runs = (ids.iter().zip(0..))
+        .map(|(id, index)| create_encoder(id, "g1", index * 500..index * 500 + 400));
+    let mut fixture = Fixture::new(&Vec::from_iter(runs));
+    fixture.outages.push(("g1", 0..15 * SECOND));
+    fixture.outages.push(("g1", 50 * SECOND..65 * SECOND));
+    fixture.run_until(110 * SECOND);
+    assert!(
+        fixture
+            .list_published("v0")
+            .iter()
+            .map(|upload| upload.encoder.id)
+            .eq(ids)
+    );
+}

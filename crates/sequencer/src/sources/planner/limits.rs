@@ -87,8 +87,8 @@ impl Cadence {
 impl Inputs<'_> {
     /// Returns the definition of a new stream, or `None` if more input is needed first.
     pub(super) fn derive_definition(&self) -> Option<StreamDefinition> {
-        let sources = self.list_sources();
-        let (_, source) = sources.min_by_key(|(_, source)| source.started_at_us)?;
+        let sources = self.list_sources_around(0);
+        let source = *sources.values().min_by_key(|source| source.started_at_us)?;
         let recordings = || {
             source
                 .tracks
@@ -121,9 +121,7 @@ impl Inputs<'_> {
                 interval_us => intervals_us.extend(interval_us),
             }
         }
-        let all_recordings = self
-            .list_sources()
-            .flat_map(|(_, other)| other.tracks.values());
+        let all_recordings = sources.values().flat_map(|other| other.tracks.values());
         let part_us = all_recordings.filter_map(measure_part_duration).max()?;
         // The few fragments of an aborted run must not set limits that the next run exceeds.
         let (segment_us, part_us) = match intervals_us.into_iter().max() {
@@ -167,8 +165,8 @@ impl Inputs<'_> {
     /// Whether another source has continued for a while after the last part of `source`.
     fn has_successor(&self, source: &Source) -> bool {
         let end_us = source.get_last_arrival_us().unwrap_or(0) + self.get_interval_us(source);
-        (self.list_sources())
-            .any(|(_, other)| other.get_last_arrival_us() > Some(end_us + TRACK_DISCOVERY_US))
+        (self.entry.arrival_index.last())
+            .is_some_and(|(time_us, _)| *time_us > end_us + TRACK_DISCOVERY_US)
     }
 }
 

@@ -8,6 +8,8 @@ mod selection;
 mod switching;
 mod timing;
 
+use std::collections::BTreeMap;
+
 use livetier_timeline::{Epoch, Stream, TrackId};
 pub(super) use mapping::{Target, map_tracks};
 
@@ -18,6 +20,8 @@ use crate::{Sequencer, editor::StreamState};
 /// Players read the list of tracks once, so a run's further tracks are awaited for this long.
 const TRACK_DISCOVERY_US: i64 = 1_000_000;
 const MAX_SEGMENT_US: i64 = 30_000_000;
+/// Bounds the sources that one plan considers.
+const NEIGHBOR_COUNT: usize = 8;
 /// Longer than any wait of the planner.
 const MAX_WAIT_US: i64 = 3_600_000_000;
 
@@ -64,7 +68,7 @@ struct Planner<'a> {
     stream: &'a Stream,
     state: &'a StreamState,
     /// The sources that may have something to publish.
-    recent_sources: Vec<(&'a str, &'a Source)>,
+    recent_sources: BTreeMap<&'a str, &'a Source>,
 }
 
 /// Returns what should happen next to the stream called `name`, if anything.
@@ -135,23 +139,23 @@ impl Sequencer {
 impl<'a> Planner<'a> {
     fn new(inputs: Inputs<'a>, stream: &'a Stream) -> Self {
         let state = &inputs.sequencer.streams[&stream.epoch];
-        let recent_sources = inputs.list_sources().filter(|(id, source)| {
-            // A run's last request can arrive long after the first of its successor.
-            state.publication.as_ref().is_none_or(|old| {
-                old.source == *id
-                    || source.get_last_arrival_us() >= Some(old.published_at_us - STUCK_BACKLOG_US)
-            })
-        });
+        let publication = state.publication.as_ref();
+        let published_at_us = publication.map_or(0, |old| old.published_at_us);
+        let mut recent_sources = inputs.list_sources_around(published_at_us);
+        let previous = publication.and_then(|old| inputs.entry.sources.get_key_value(&old.source));
+        recent_sources.extend(previous.map(|(id, source)| (id.as_str(), source)));
         Self {
             inputs,
             stream,
             state,
-            recent_sources: recent_sources.collect(),
+            recent_sources,
         }
     }
 
     fn list_recent_sources(&self) -> impl Iterator<Item = (&'a str, &'a Source)> {
-        self.recent_sources.iter().copied()
+        self.recent_sources
+            .iter()
+            .map(|(id, source)| (*id, *source))
     }
 
     fn decide_next_step(&self) -> Option<Decision> {
@@ -184,12 +188,23 @@ impl<'a> Planner<'a> {
 }
 
 impl<'a> Inputs<'a> {
-    /// Lists the sources that have parts and may be published.
-    fn list_sources(self) -> impl Iterator<Item = (&'a str, &'a Source)> {
+    /// Lists the sources that may be published and stopped last before `time_us`, those that stopped
+    /// first after it, and the newest. An encoder that keeps restarting leaves thousands of others.
+    fn list_sources_around(self, time_us: i64) -> BTreeMap<&'a str, &'a Source> {
+        let (index, key) = (&self.entry.arrival_index, (time_us, String::new()));
+        // A run's last request can arrive long after the first of its successor.
+        let earlier = index
+            .range((time_us - STUCK_BACKLOG_US, String::new())..key.clone())
+            .rev();
+        let entries = (earlier.take(NEIGHBOR_COUNT))
+            .chain(index.range(key.clone()..).take(NEIGHBOR_COUNT))
+            .chain(index.range(key..).rev().take(NEIGHBOR_COUNT));
         let deleted_at_us = self.sequencer.get_deleted_at_us(self.name);
-        (self.sequencer.list_sources(self.name)).filter(move |(_, source)| {
-            Some(source.started_at_us) > deleted_at_us && source.get_last_arrival_us().is_some()
-        })
+        (entries.map(|(_, id)| (id.as_str(), &self.entry.sources[id])))
+            .filter(|(_, source)| {
+                Some(source.started_at_us) > deleted_at_us && source.get_last_arrival_us().is_some()
+            })
+            .collect()
     }
 }
 

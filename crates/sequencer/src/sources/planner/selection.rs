@@ -54,7 +54,7 @@ impl<'a> Planner<'a> {
     pub(super) fn plan_first_selection(&self) -> Option<Decision> {
         if self.state.publication.is_none() && !self.state.discontinuity_pending {
             let mut sources =
-                (self.inputs.list_sources()).filter(|(_, source)| source.continues_stream);
+                (self.list_recent_sources()).filter(|(_, source)| source.continues_stream);
             let action = sources.find_map(|(id, source)| {
                 let rules = self.derive_rules(source);
                 inherit_publication(self.stream, id, source, rules)?;
@@ -128,7 +128,7 @@ impl<'a> Planner<'a> {
         let is_complete = tracks.all(|(id, track)| mapped.contains_key(&id) || has_gap(track));
         let is_stuck =
             |earlier: &Source| inputs.clocks.now_us - earlier.appended_at_us > STUCK_BACKLOG_US;
-        let mut earlier_sources = (inputs.entry.sources.values())
+        let mut earlier_sources = (self.recent_sources.values().copied())
             .filter(|other| other.started_at_us < source.started_at_us);
         let is_forwarded = inputs.combine_watermarks(inputs.entry.gateways.values()) >= first_at_us
             || (inputs.clocks.now_us - first_at_us.max(inputs.entry.reachable_at_us)
