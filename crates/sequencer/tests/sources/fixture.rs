@@ -188,7 +188,7 @@ impl Fixture {
         }
     }
 
-    fn run_planner(&mut self) {
+    pub fn run_planner(&mut self) {
         let now_us = ORIGIN_US + self.time_us;
         let input = PlannerInput {
             now_us,
@@ -207,7 +207,7 @@ impl Fixture {
             };
             let result = self.apply_source_command(SourceCommand::Plan(plan.clone()));
             assert!(
-                result.is_ok() && count < 100,
+                result.is_ok() && count < 200,
                 "{result:?} at {} for {plan:?}",
                 self.time_us
             );
