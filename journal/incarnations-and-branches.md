@@ -90,3 +90,7 @@ that has committed nothing more. It also takes over that peer's commit index, wh
 
 `crates/consensus/tests/simulation/{branches,restores}.rs`, `crates/origin/src/simulation/restores.rs`, the `incarnations` tests of the edge and the relay,
 `web/tests/power-cut.measure.ts`, `scenarios/origin-power-cut.toml`, and `bench/origin/mutate_{consensus,incarnations}.py`.
+
+After the last fix, 9,000 schedules with restores passed, with 44,915 branches and 1,199 discarded histories, as did 6,000 of the older schedules.
+Three mutations of the log's rules went undetected at first, and got scripted tests. One mutation, which needs a restore of two disks beside a
+running origin that lags, is detected only by the log's simulation. My scripted attempt in the origins' simulation passed with and without it, so I dropped that test.

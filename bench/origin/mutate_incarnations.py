@@ -48,12 +48,6 @@ MUTATIONS = [
         "self.verify_history(envelope)",
         "(self.verify_history(envelope) | true)",
     ),
-    Mutation(
-        "begin no branch after a reboot of two",
-        "consensus/src/replica/recovery.rs",
-        "proven_count >= 2 ||",
-        "proven_count >= 1 ||",
-    ),
 ]
 
 if __name__ == "__main__":
