@@ -26,7 +26,23 @@ The alternatives were rejected on paper, and not built. The spool stays write-be
 
 ## Results
 
-@@RESULTS@@
+`bench/ingest.py`, release builds, old and new alternately, on 3 cores of a VM whose load average was 70 to 100.
+
+| | 0.2.0 | New |
+|---|---|---|
+| Delay from the encoder to a viewer, median of 91 parts, ms | 11.8, 14.1, 12.3 | 15.3, 12.9, 16.4 |
+| The same, maximum | 22, 22, 23 | 23, 31, 31 |
+| Longest time between parts, s: one encoder on two gateways, one killed | 0.41, 0.34, 1.12 (with a discontinuity) | 0.34 five times, 0.41 |
+| The same without a run name | | 0.57, 0.35, 0.35 |
+| Two encoders, the active one killed | 1.54, 1.34, 1.33 | 1.11, 1.87, 2.02, 1.54, 2.05, 2.25 |
+| Two encoders, the active gateway killed | 1.68, 1.25, 1.14 | 2.20, 1.85, 1.07, 1.08, 1.56, 1.45 |
+| Lines without tests | 10,000 | 8,100 |
+
+The switch between independent encoders did not get faster, and its mean in these few runs is worse: 1.67 s against 1.38 s.
+Each run has a random phase between the two encoders. The wait ends with the standby's first key frame after the last
+published part, which is up to a segment and a part later. Only repeating media could shorten that, and it was not tried.
+
+The target of 6,500 lines was missed. Assigning requests without a run name takes 2,200 lines, where 600 were planned.
 
 ## What went wrong
 
@@ -39,6 +55,12 @@ The alternatives were rejected on paper, and not built. The spool stays write-be
   its wall clock with the estimate, and uses the difference only to place such arrivals between their two bounds.
 - **The idle report after a restart** carried that lower bound, so the origins ignored it, and `end` would have waited for
   a gateway that had nothing. It now counts only once the clock is known.
+- **Holes in a backlog** each waited for the reorder timeout once the upload reached them, so a flooded stream drained a
+  few fragments a second. The timeout now counts from a fragment's arrival.
+- **Timestamps that go back in a named run.** I took every earlier decode time for late media or for a reused name. A model
+  tester stepped a run back by 900 s: every request got 200, and the channel froze. A higher segment number, the next `mfhd`
+  number or the same request shows that the media is newer, and the run then continues as a new source. An encoder that
+  offers none of the three still has this fault.
 - **A part beside a long frame (M2).** No cut meets both the part target and the 85% rule. A short part now takes a frame
   that lasts over twice as long as its others. The log lists it with the part target, and the excess in later parts. The
   ratio keeps a regular low frame rate from accumulating an excess, which is why this was rejected before.
