@@ -43,6 +43,10 @@ which was being fixed at the same time.
 | Rewrite: one list of candidates (runs, pending sections, an unknown encoder) | | 43 of 600 |
 | No run that started after the request arrived; the clock comes from requests' starts; a refusal keeps the clock valid | | 50 of 1,000 |
 | Sections in doubt never expire; no jump for a contested request | 9 of 3,000 | 41 of 1,000 |
+| A burst in a refused request counts for all its candidates; a missed restart's MPD stays unclaimed | 0 of 500 | 42 of 1,000 |
+
+All of these seeds were debugged against, so the true rates are higher. Of the last 42, 14 give a segment another section, and
+each of those has two encoders. Most others are refusals or media that is recorded but not published.
 
 Wrong guesses:
 

@@ -4,6 +4,7 @@ Usage: ladder_change_shifts_tracks.py [indexed] [--control]
 Trigger: the first command of docs/encoders.md restarts with another ladder. With `indexed` it has one output, whose
 tracks are named by their index.
 Expected: the multivariant playlist lists the new ladder, and each track has only its own resolution or language.
+With `indexed`, a video track keeps its name and may change its resolution.
 --control: the ladder stays.
 """
 
@@ -70,13 +71,14 @@ async def check_stream(cluster: GatewayCluster, stream: str, before: list[str], 
     for description, track in tracks:
         segments = await read_track(cluster, track, stream)
         segments = [segment for segment in segments if not (segment.is_gap or segment.is_of_other_track)]
-        sections = {segment.init: segment for segment in segments}
+        may_change = "indexed" in sys.argv and description not in SAMPLE_RATES
+        sections = {segment.init: segment for segment in segments[-7 * may_change :]}
         found = {describe_section(init + segment.body) for init, segment in sections.items()}
         if found != {SAMPLE_RATES.get(description, description)} or not count_decoded_frames(
             segments[-1].init + segments[-1].body
         ):
             cluster.add_violation("shifted", f"{stream}: track={track} is listed as {description}, and has {found}")
-        if len(segments) < 7 + 5 * (description in before):
+        if len(segments) < 7 + 5 * (description in before and not may_change):
             cluster.add_violation("lost", f"{stream}: track={track} has only {len(segments)} segments")
 
 

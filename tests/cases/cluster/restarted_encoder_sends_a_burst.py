@@ -62,7 +62,11 @@ async def check_stream(
         error_count += bool(errors)
         words.append("undecodable" if errors or not frames else str(frames[0][1]))
     log_event(f"{stream} (decoded width of each segment): {' '.join(words)}")
-    if error_count or widths != [96] * 30 * first_duration_s + [128] * 900:
+    # Without run names, the segment that reaches the first run's end can be refused.
+    is_ambiguous = any("ambiguous_run" in name for name in await cluster.get_gateway_counters())
+    if error_count or widths not in [
+        [96] * 30 * first_duration_s + [128] * count for count in {900, 900 - 60 * is_ambiguous}
+    ]:
         cluster.add_violation(
             "wrong or lost media",
             f"{stream}: {widths.count(128)} of 900 frames of the second run decode; {error_count} segments have errors",
