@@ -213,3 +213,76 @@ impl Totals {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use livetier_cmaf::{Item, Splitter};
+
+    use super::*;
+
+    fn create_measurement(file: &[u8]) -> Measurement {
+        let (Item::Init(bytes) | Item::Fragment(bytes)) =
+            Splitter::split_bytes(file).unwrap().remove(0);
+        let mut init = InitSection::parse(&bytes).unwrap();
+        init.bitrate = None;
+        Measurement::new(init.into())
+    }
+
+    fn record_segment(
+        measurement: &mut Measurement,
+        bit_rate: usize,
+        frame_rate: u64,
+        published: Option<&TrackDefinition>,
+    ) -> TrackDefinition {
+        let totals = Totals {
+            byte_count: bit_rate / 4,
+            sample_count: 2 * frame_rate,
+            duration_us: 2_000_000,
+        };
+        measurement.record_totals(totals, true);
+        measurement.describe_track("track", None, published)
+    }
+
+    #[test]
+    fn bandwidth_follows_the_media_after_a_slate_with_few_corrections() {
+        let mut measurement =
+            create_measurement(include_bytes!("../../../publisher/demo/video-180p.mp4"));
+        let mut descriptions = vec![record_segment(&mut measurement, 8000, 30, None)];
+        for index in 1..1000 {
+            let bit_rate = if index < 300 {
+                8000
+            } else {
+                2_800_000 + index % 3 * 200_000
+            };
+            descriptions.push(record_segment(
+                &mut measurement,
+                bit_rate,
+                30,
+                descriptions.last(),
+            ));
+        }
+        for description in &descriptions[302..] {
+            assert!(
+                description.bandwidth * 5 / 4 >= 3_200_000
+                    && description.average_bandwidth >= Some(2_700_000),
+                "{description:?}"
+            );
+        }
+        descriptions.dedup();
+        assert!(descriptions.len() <= 3, "{descriptions:?}");
+    }
+
+    #[test]
+    fn restart_with_another_size_and_frame_rate_is_described_at_once() {
+        let mut measurement =
+            create_measurement(include_bytes!("../../../publisher/demo/video-180p.mp4"));
+        let published = record_segment(&mut measurement, 100_000, 30, None);
+        let mut measurement =
+            create_measurement(include_bytes!("../../../publisher/demo/video-360p.mp4"));
+        let description = record_segment(&mut measurement, 100_000, 25, Some(&published));
+        assert_eq!(
+            (description.resolution.as_deref(), description.frame_rate),
+            (Some("640x360"), Some(25.0))
+        );
+    }
+}

@@ -68,12 +68,11 @@ impl Services {
         }
     }
 
-    /// Whether a stream that holds `own` may buffer `byte_count` more. It may only while it holds
-    /// less than is free, so it cannot take the memory that other streams need.
+    /// Whether a stream that holds `own` may buffer `byte_count` more.
     pub fn has_buffer_capacity(&self, own: Share, byte_count: usize) -> bool {
         let limit_bytes = (self.context.config().gateway.buffer_limit_mib as usize) << 20;
         let free_bytes = limit_bytes.saturating_sub(self.totals.lock().usage.buffer_bytes);
-        own.usage.buffer_bytes.max(byte_count) <= free_bytes
+        may_buffer(own.usage.buffer_bytes, byte_count, free_bytes)
     }
 
     pub fn replace_share(&self, previous: Share, next: Share) {
@@ -153,6 +152,12 @@ fn list_origin_urls(config: &Config) -> Vec<String> {
     ClusterAccess { config }.origin_urls()
 }
 
+/// A stream gets more only while it holds less than is free, so it cannot take the memory that other
+/// streams need.
+fn may_buffer(own_bytes: usize, added_bytes: usize, free_bytes: usize) -> bool {
+    own_bytes.max(added_bytes) <= free_bytes
+}
+
 /// Returns how much of `limit_bytes` a stream may use while the others use `other_bytes`. It may
 /// exceed an equal share only while it leaves as much free as it holds. A single stream leaves an
 /// eighth for those that start later.
@@ -165,6 +170,16 @@ fn compute_spool_share(limit_bytes: usize, other_bytes: usize, stream_count: usi
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stream_that_holds_its_share_leaves_memory_for_another() {
+        let mut own_bytes = 0;
+        while may_buffer(own_bytes, 10, 1000 - own_bytes) {
+            own_bytes += 10;
+        }
+        assert_eq!(own_bytes, 510);
+        assert!(may_buffer(0, 200, 1000 - own_bytes));
+    }
 
     #[test]
     fn one_stream_leaves_spool_capacity_for_the_others() {
