@@ -150,7 +150,7 @@ impl Sources {
         let (mut stored_count, mut mismatches) = (0, Vec::new());
         for source in self.sources.values_mut() {
             for (track, uploader) in source.tracks.values_mut() {
-                match uploader.remove_stored_fragments(track, &mut self.spool) {
+                match uploader.remove_stored_fragments(track, &mut self.spool, context.running_us) {
                     Ok(count) => stored_count += count,
                     Err(mismatch) => {
                         let ids = detach_mismatch(track, &self.spool, mismatch);

@@ -106,6 +106,7 @@ impl Uploader {
         &mut self,
         track: &mut Track,
         spool: &mut Spool,
+        running_us: i64,
     ) -> Result<usize, Mismatch> {
         let mut removed_count = 0;
         while let Some(head) = track.get_head().and_then(|id| spool.find_fragment_mut(id))
@@ -122,6 +123,9 @@ impl Uploader {
                     self.rejection_count = 0;
                     return Err(Mismatch::OtherSamples);
                 }
+                break;
+            }
+            if !verify_head(status, track, spool, running_us)? {
                 break;
             }
             track.remove_stored_head(spool);
@@ -145,7 +149,8 @@ impl Uploader {
             return None;
         }
         let head = spool.get_fragment(head);
-        let from_us = head.pending_from_us;
+        // A stored head waits for `verify_head`.
+        let from_us = Some(head.pending_from_us).filter(|&time_us| time_us < head.info.end_us)?;
         let mut upload = Upload {
             append: TrackAppend {
                 track: context.track.into(),
@@ -294,6 +299,37 @@ fn skip_stored_samples(status: &TrackStatus, head: &mut SpooledFragment) -> Resu
     });
     head.pending_from_us = pending_index.map_or(head.info.end_us, |index| media.get_time_us(index));
     Ok(pending_index.is_none())
+}
+
+/// A head that ends inside a stored part has no fingerprint of its own, so the fragment that
+/// continues it to the part's end must match. Returns `false` while that fragment is awaited. If it
+/// never comes, only the run's name identifies the samples.
+fn verify_head(
+    status: &TrackStatus,
+    track: &Track,
+    spool: &mut Spool,
+    running_us: i64,
+) -> Result<bool, Mismatch> {
+    let mut previous: Option<&SpooledFragment> = None;
+    let head_us = (track.get_head()).map_or(0, |id| spool.get_fragment(id).info.last_sample_us);
+    let Some(stored) = (status.fingerprints.iter()).find(|stored| stored.time_us >= head_us) else {
+        return Ok(true);
+    };
+    for id in track.list_pending() {
+        let fragment = spool.get_fragment(id);
+        if previous.is_some_and(|previous| !is_contiguous(previous.info.end_us, fragment)) {
+            break;
+        }
+        if fragment.info.last_sample_us >= stored.time_us {
+            let Some(media) = &fragment.media else {
+                spool.start_read(id, running_us);
+                return Ok(false);
+            };
+            return (has_sample(media, stored).then_some(true)).ok_or(Mismatch::OtherSamples);
+        }
+        previous = Some(fragment);
+    }
+    Ok(previous.is_none_or(|last| last.flush_at_us <= running_us))
 }
 
 fn has_sample(media: &Media, stored: &Fingerprint) -> bool {

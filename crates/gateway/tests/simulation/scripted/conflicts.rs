@@ -50,6 +50,20 @@ fn conflicting_media_that_was_confirmed_gets_a_source_of_its_own() {
 }
 
 #[test]
+fn conflicting_fragments_that_are_shorter_than_a_stored_part_are_all_kept() {
+    let mut fixture = Fixture::start();
+    fixture.send_video(0..60).unwrap();
+    fixture.restart_gateway();
+    fixture.is_reachable = false;
+    (fixture.send_file("run=a/video/1.m4s", build_video(1, 0..60, 1))).unwrap();
+    fixture.is_reachable = true;
+    fixture.advance_time(1_000_000);
+    let sources = fixture.origins.sequencer.list_sources(STREAM_NAME);
+    let starts_us = sources.map(|(id, _)| fixture.list_parts(id, "video")[0].start_us);
+    assert_eq!(Vec::from_iter(starts_us), [0, 0]);
+}
+
+#[test]
 fn second_section_makes_later_segments_of_its_track_ambiguous() {
     let mut fixture = Fixture::start();
     fixture.send_video(0..60).unwrap();
