@@ -61,6 +61,9 @@ The target of 6,500 lines was missed. Assigning requests without a run name take
   tester stepped a run back by 900 s: every request got 200, and the channel froze. A higher segment number, the next `mfhd`
   number or the same request shows that the media is newer, and the run then continues as a new source. An encoder that
   offers none of the three still has this fault.
+- **Fragments inside a stored part** were dropped unchecked, because only a part's last sample has a hash. Under a reused
+  name that lost confirmed media in 4 of 100,000 simulated seeds. The fragment that completes the part must now match first,
+  which fixed 3 of them. In the fourth, and in 2 with a broken decode chain, the loss or the wrong frame remains.
 - **A part beside a long frame (M2).** No cut meets both the part target and the 85% rule. A short part now takes a frame
   that lasts over twice as long as its others. The log lists it with the part target, and the excess in later parts. The
   ratio keeps a regular low frame rate from accumulating an excess, which is why this was rejected before.
