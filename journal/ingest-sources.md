@@ -78,6 +78,12 @@ Two more came from scripted tests:
 
 A model tester then found that epoch timestamps do not prove one timeline. An encoder whose clock had been 60 s ahead
 froze the stream for that long once it was corrected. Two runs whose delays steadily differ by over three segments are now unrelated.
+The same tester stopped a cluster with 3,000 runs of an encoder in a crash loop, because each plan compared all of them.
+A plan now considers at most 25, from an index by arrival. The same script then passed on two cores, with 4.1 s of the
+origins' CPU time in 10 s.
+
+Before the last of these fixes, 103 of 100,000 new seeds failed. Not all were examined. Those that were have the causes under
+"What cannot be known", or a reused run name, or a rendition that resumes at a key frame inside the others' segment.
 
 ## Limits that can rise
 
@@ -90,6 +96,8 @@ the limits rise, as rarely as the evidence allows.
 
 - A run whose media reached a gateway only in bursts has no usable capture time. A second run on that gateway may then be
   its restart or a second encoder. It is published from its start, which repeats media if it was a second encoder.
+- When an origin starts with a wall clock far ahead, the cluster clock steps. Arrivals on both sides of the step, or at a
+  gateway that has not learnt of it yet, compare wrongly.
 - Two unlocked encoders' input delays cannot be compared, so a switch skips or repeats their difference.
 - A gateway that starts in an outage and restarts before its first reply cannot prove that a run began after a deletion.
   That run is recorded, and refused.

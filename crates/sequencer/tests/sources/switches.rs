@@ -328,3 +328,22 @@ fn backlog_of_many_runs_is_published_in_order() {
             .eq(ids)
     );
 }
+
+#[test]
+fn dates_do_not_go_back_after_an_encoder_whose_clock_was_ahead() {
+    let restarts = [
+        create_locked_encoder("B", "g1", 10_000..16_000, 0),
+        create_encoder("B", "g1", 10_000..16_000),
+    ];
+    for restart in restarts {
+        let fixture = run_encoders(
+            &[create_locked_encoder("A", "g1", 0..8000, 60), restart],
+            17,
+        );
+        let segments = fixture.get_track("v0").segments().iter();
+        let dates_us = Vec::from_iter(
+            segments.map(|segment| segment.header.date_us + segment.header.program_date_offset_us),
+        );
+        assert!(dates_us.len() == 7 && dates_us.is_sorted(), "{dates_us:?}");
+    }
+}

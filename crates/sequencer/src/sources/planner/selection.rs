@@ -159,7 +159,9 @@ impl<'a> Planner<'a> {
                 date_us: stated_date_us
                     .filter(|stated_us| (stated_us - date_us).abs() <= MAX_EPOCH_OFFSET_US)
                     .unwrap_or(date_us),
-                stated_date_us,
+                stated_date_us: self
+                    .find_minimum_date(stated_date_us.unwrap_or(date_us))
+                    .or(stated_date_us),
                 is_same_timeline: start.relation == Relation::SameTimeline,
                 captured_at_us: stated_date_us
                     .is_none()
@@ -172,6 +174,20 @@ impl<'a> Planner<'a> {
             actions,
             track_mask: u64::MAX,
         }
+    }
+
+    /// Returns the HLS date at which the published media ends, if `date_us` would go back from it by
+    /// more than the tracks of one segment differ.
+    fn find_minimum_date(&self, date_us: i64) -> Option<i64> {
+        let newest = self
+            .stream
+            .tracks
+            .iter()
+            .filter_map(|track| track.segments().back());
+        let end_us = newest
+            .map(|segment| segment.end_date_us() + segment.header.program_date_offset_us)
+            .max()?;
+        (end_us - date_us > self.inputs.max_segment_us).then_some(end_us.min(DATE_RANGE_US.end - 1))
     }
 
     fn find_source_start(&self, id: &'a str, source: &'a Source) -> Option<Start<'a>> {

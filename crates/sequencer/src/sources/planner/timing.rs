@@ -145,8 +145,20 @@ impl Source {
         let other_delays_us = other.tracks.values().filter_map(|track| {
             Some(track.estimate_end_capture(track.parts.len())? - track.parts.back()?.end_us)
         });
-        (own_delays_us.min().zip(other_delays_us.min()))
-            .is_some_and(|(own_us, other_us)| own_us - other_us > limit_us)
+        let Some((own_us, other_us)) = own_delays_us.min().zip(other_delays_us.min()) else {
+            return false;
+        };
+        let [end_us, other_end_us] = [self, other].map(|source| {
+            let newest = source
+                .tracks
+                .values()
+                .filter_map(|track| track.parts.back());
+            newest.map(|part| part.end_us).max().unwrap_or(0)
+        });
+        // Far different delays at nearly the same decode time come from a step of the cluster clock.
+        let is_clock_step =
+            own_us - other_us > 2 * STUCK_BACKLOG_US && other_end_us - end_us <= limit_us;
+        own_us - other_us > limit_us && !is_clock_step
     }
 
     /// Whether this run may have begun after `previous` had produced its last sample, as at a restart.
