@@ -54,7 +54,7 @@ impl<'a> Planner<'a> {
     pub(super) fn plan_first_selection(&self) -> Option<Decision> {
         if self.state.publication.is_none() && !self.state.discontinuity_pending {
             let mut sources =
-                (self.inputs.list_sources()).filter(|(_, source)| source.continues_stream);
+                (self.list_recent_sources()).filter(|(_, source)| source.continues_stream);
             let action = sources.find_map(|(id, source)| {
                 let rules = self.derive_rules(source);
                 inherit_publication(self.stream, id, source, rules)?;
@@ -128,13 +128,15 @@ impl<'a> Planner<'a> {
         let is_complete = tracks.all(|(id, track)| mapped.contains_key(&id) || has_gap(track));
         let is_stuck =
             |earlier: &Source| inputs.clocks.now_us - earlier.appended_at_us > STUCK_BACKLOG_US;
-        let mut earlier_sources = (inputs.entry.sources.values())
+        let mut earlier_sources = (self.recent_sources.values().copied())
             .filter(|other| other.started_at_us < source.started_at_us);
         let is_forwarded = inputs.combine_watermarks(inputs.entry.gateways.values()) >= first_at_us
             || (inputs.clocks.now_us - first_at_us.max(inputs.entry.reachable_at_us)
                 > STUCK_BACKLOG_US
                 && earlier_sources.all(is_stuck));
-        is_forwarded && (is_complete || inputs.has_waited(source, first_at_us, TRACK_DISCOVERY_US))
+        is_forwarded
+            && !inputs.awaits_unknown_gateway(first_at_us)
+            && (is_complete || inputs.has_waited(source, first_at_us, TRACK_DISCOVERY_US))
     }
 
     fn select_source(&self, start: &Start) -> Decision {
@@ -157,7 +159,9 @@ impl<'a> Planner<'a> {
                 date_us: stated_date_us
                     .filter(|stated_us| (stated_us - date_us).abs() <= MAX_EPOCH_OFFSET_US)
                     .unwrap_or(date_us),
-                stated_date_us,
+                stated_date_us: self
+                    .find_minimum_date(stated_date_us.unwrap_or(date_us))
+                    .or(stated_date_us),
                 is_same_timeline: start.relation == Relation::SameTimeline,
                 captured_at_us: stated_date_us
                     .is_none()
@@ -170,6 +174,20 @@ impl<'a> Planner<'a> {
             actions,
             track_mask: u64::MAX,
         }
+    }
+
+    /// Returns the HLS date at which the published media ends, if `date_us` would go back from it by
+    /// more than the tracks of one segment differ.
+    fn find_minimum_date(&self, date_us: i64) -> Option<i64> {
+        let newest = self
+            .stream
+            .tracks
+            .iter()
+            .filter_map(|track| track.segments().back());
+        let end_us = newest
+            .map(|segment| segment.end_date_us() + segment.header.program_date_offset_us)
+            .max()?;
+        (end_us - date_us > self.inputs.max_segment_us).then_some(end_us.min(DATE_RANGE_US.end - 1))
     }
 
     fn find_source_start(&self, id: &'a str, source: &'a Source) -> Option<Start<'a>> {
