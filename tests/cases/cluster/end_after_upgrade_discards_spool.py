@@ -9,7 +9,7 @@ reported since the upgrade, so `end` may succeed, and the spooled segments are t
 """
 
 from operator_procedure_support import *
-from recordings import list_unrecorded_segments
+from recordings import list_recorded_tags, list_unrecorded_segments
 
 
 def find_violations(deployment: Deployment) -> list[str]:
@@ -33,8 +33,11 @@ def find_violations(deployment: Deployment) -> list[str]:
     start_nodes(deployment, ["gateway-1"])
     time.sleep(10)
     if response.status == 200 and not IS_CONTROL:
-        published = b"".join(body for _, _, body in read_track(deployment, "final", "video"))
-        return list_unrecorded_segments(deployment, encoder, first_segment=len(TAG_PATTERN.findall(published)) // 6 + 1)
+        published = {
+            track: list_recorded_tags(b"".join(body for _, _, body in read_track(deployment, "final", track)))
+            for track in encoder.inits
+        }
+        return list_unrecorded_segments(deployment, encoder, published)
     return check_encoders(deployment, [encoder])
 
 

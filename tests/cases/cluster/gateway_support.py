@@ -85,6 +85,12 @@ class GatewayCluster(Cluster):
             if key.startswith("gateway_") and value
         }
 
+    async def has_ambiguous_refusal(self, stream: str) -> bool:
+        """Whether gateway-1 has answered 409 `ambiguous_run`, and has refused a request of `stream`."""
+        status = json.loads((await self.send_once(self.ports["gateway-1"] + 4, "/v1/status", timeout_s=2)).body)
+        is_refused = any(entry["stream"] == stream and entry["rejected_requests"] for entry in status["encoders"])
+        return is_refused and any("ambiguous_run" in name for name in await self.get_gateway_counters())
+
     async def count_gateway_failures(self, gateway="gateway-1", ignored=("origin_unavailable",)) -> int:
         counters = await self.get_gateway_counters(gateway)
         return sum(

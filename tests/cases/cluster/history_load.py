@@ -637,7 +637,7 @@ class Player:
             period = response.text.rpartition("<Period ")[2]
             query = re.search(r"manifest.mpd([^<]*)</Location>", response.text)[1].replace("&amp;", "&")
             # An idle stream's manifest has no segments once they have all expired.
-            if "<SegmentTimeline>" not in period:
+            if "<SegmentTimeline>" not in period and self.spec.window_s < 7200:
                 continue
             media, first_number, timeline = self.rng.choice(
                 re.findall(r' media="([^"]+)" startNumber="(\d+)"(.*?)</SegmentTimeline>', period)

@@ -14,10 +14,12 @@ from gateway_support import (
     GatewayCluster,
     ScriptedEncoder,
     format_segments,
+    list_lost_segments,
     log_event,
     read_track,
     run_case,
 )
+from recordings import fetch_cluster_recordings, list_recorded_tags
 from run_names import HAS_RUN_NAMES
 from second_encoder_support import check_sections, run_encoder
 
@@ -38,7 +40,11 @@ async def check_stream(cluster: GatewayCluster, index: int, burst_s: float) -> N
     check_sections(cluster, segments, first, second)
     log_event(f"{stream}: {text}")
     is_ambiguous = not HAS_RUN_NAMES and 409 in second.statuses.values()
-    if not is_ambiguous and text != "a0 a1 | " + " ".join(f"b{number}" for number in range(SEGMENT_COUNT)):
+    if is_ambiguous:
+        recorded = list_recorded_tags(fetch_cluster_recordings(cluster, "video", stream))
+        if not text.startswith("a0 a1") or list_lost_segments(second, "video", recorded):
+            cluster.add_violation("lost", f"{stream}: confirmed {second.list_confirmed('video')}: {text}")
+    elif text != "a0 a1 | " + " ".join(f"b{number}" for number in range(SEGMENT_COUNT)):
         cluster.add_violation("unrecognized restart", f"{stream}: {text}")
 
 

@@ -17,7 +17,7 @@ import subprocess
 from audit_support import HOST
 from encoder_support import H264_OPTIONS, start_dash_encoder, wait_for_exit
 from gateway_support import IS_CONTROL, GatewayCluster, log_event, probe_frames, read_track, run_case
-from run_names import create_run_path
+from run_names import HAS_RUN_NAMES, create_run_path
 
 OPTIONS = "-format_options movflags=+cmaf+frag_discont -avoid_negative_ts make_non_negative"
 WHOLE_SEGMENTS = "-streaming 0 -ldash 0 -frag_type none"
@@ -63,7 +63,7 @@ async def check_stream(
         words.append("undecodable" if errors or not frames else str(frames[0][1]))
     log_event(f"{stream} (decoded width of each segment): {' '.join(words)}")
     # Without run names, the segment that reaches the first run's end can be refused.
-    is_ambiguous = any("ambiguous_run" in name for name in await cluster.get_gateway_counters())
+    is_ambiguous = not HAS_RUN_NAMES and await cluster.has_ambiguous_refusal(stream)
     if error_count or widths not in [
         [96] * 30 * first_duration_s + [128] * count for count in {900, 900 - 60 * is_ambiguous}
     ]:

@@ -50,6 +50,10 @@ async def check_stream(
         tags = list_recorded_tags(fetch_cluster_recordings(cluster, "video", stream))
         if lost := list_lost_segments(first, "video", tags):
             cluster.add_violation("lost", f"{stream}: segments {lost} got 200 and are not recorded: {text}")
+        published = [tag for segment in segments for tag in segment.list_tags()]
+        own_tags = [tag for tag in published if tag[0] == first.run]
+        if list_lost_segments(first, "video", published) or published[: len(own_tags)] != sorted(set(own_tags)):
+            cluster.add_violation("displaced encoder", f"{stream}: confirmed {first.list_confirmed('video')}: {text}")
     elif text != " ".join(f"a{index}" for index in range(SEGMENT_COUNT)):
         cluster.add_violation("displaced encoder", f"{stream}: {text}")
     check_sections(cluster, segments, first, second)

@@ -12,6 +12,7 @@ import asyncio
 
 from encoder_support import H264_OPTIONS, find_box, iterate_boxes, start_dash_encoder, wait_for_exit
 from gateway_support import IS_CONTROL, GatewayCluster, log_event, read_track, run_case
+from run_names import HAS_RUN_NAMES
 
 DURATION_S = 40
 # Each encoder marks its frames: only the second one starts them with an access unit delimiter.
@@ -42,7 +43,7 @@ async def check_stream(cluster: GatewayCluster, delay_s: float) -> None:
             frame_count += sum(int.from_bytes(find_box(moof, "traf/trun")[4:8], "big") for moof in moofs)
     log_event(f"{stream} (encoder/width of the section): {' '.join(words)}")
     # Without run names, the timestamps of the two meet once in each other's timescale, which can cost two segments.
-    is_ambiguous = any("ambiguous_run" in name for name in await cluster.get_gateway_counters())
+    is_ambiguous = not HAS_RUN_NAMES and await cluster.has_ambiguous_refusal(stream)
     if foreign_msns or frame_count < 25 * (DURATION_S - 4 * is_ambiguous):
         cluster.add_violation(
             "wrong media",

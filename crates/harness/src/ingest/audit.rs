@@ -15,6 +15,8 @@ const MARGIN_US: u64 = 500 * MILLISECOND;
 /// A backlog must be published within this time, and a third of its fault's duration, after that
 /// fault. A gateway also needs this long to derive the stream's definition.
 const RECOVERY_US: u64 = 5 * SECOND;
+/// The gate for acknowledgements, which 99% of the undisturbed parts must meet with their publication.
+const MAX_PUBLICATION_DELAY_US: u64 = 150 * MILLISECOND;
 
 pub struct IngestAudit<'a> {
     pub record: &'a IngestRecord,
@@ -51,6 +53,7 @@ impl IngestAudit<'_> {
             self.check_order(),
             self.check_losses(),
             self.check_delays(),
+            self.check_publication_delays(),
             self.check_discontinuities(),
         ];
         let errors = results.into_iter().filter_map(Result::err);
@@ -192,6 +195,28 @@ impl IngestAudit<'_> {
         Ok(())
     }
 
+    /// An append that continues the published source is published in the same commit.
+    fn check_publication_delays(&self) -> Result<()> {
+        let parts = self.record.parts.values();
+        let start_us = parts.clone().map(|part| part.ack_us).min();
+        let start = start_us.map(|start_us| Interval::new(start_us, start_us));
+        let faults = self.record.faults.iter().map(|(_, interval)| interval);
+        let disturbances = faults.chain(&self.cluster_faults).chain(&start);
+        let undisturbed = parts.filter(|part| {
+            !(disturbances.clone()).any(|interval| is_within_recovery(interval, part.ack_us))
+        });
+        let part_count = undisturbed.clone().count();
+        let late_count = undisturbed
+            .filter(|part| part.publication_delay_us > MAX_PUBLICATION_DELAY_US)
+            .count();
+        ensure!(
+            self.promises_only || 100 * late_count <= part_count,
+            "{late_count} of {part_count} undisturbed parts were published over {} ms after their upload",
+            MAX_PUBLICATION_DELAY_US / MILLISECOND
+        );
+        Ok(())
+    }
+
     fn check_discontinuities(&self) -> Result<()> {
         let counts = BTreeMap::from_iter(self.discontinuities.iter().copied());
         ensure!(
@@ -265,6 +290,7 @@ mod tests {
                 AcknowledgedPart {
                     fragment_hash,
                     ack_us,
+                    publication_delay_us: 0,
                 },
             );
         }
@@ -285,6 +311,11 @@ mod tests {
             let failures = audit_stream(edit, extra_pair);
             assert!(failures.contains(expected), "{expected}: {failures}");
         };
+        assert_failure(
+            "undisturbed parts were published over 150 ms",
+            |record| record.parts.get_mut(&KEY).unwrap().publication_delay_us = SECOND / 2,
+            (0, 0),
+        );
         assert_failure(
             "no encoder produced",
             |record| _ = record.fragments.remove(&HASH),

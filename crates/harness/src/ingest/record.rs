@@ -59,4 +59,6 @@ pub struct AcknowledgedPart {
     pub fragment_hash: u64,
     /// When an origin had committed the part to the stream.
     pub ack_us: u64,
+    /// The time from its first upload until then.
+    pub publication_delay_us: u64,
 }

@@ -136,10 +136,11 @@ impl TimelineTap {
         let published = AcknowledgedPart {
             fragment_hash: appended.fragment_hash,
             ack_us: now_us,
+            publication_delay_us: now_us.saturating_sub(appended.sent_us),
         };
         record.parts.insert(key, published);
         // The time for which a stored part waits for a plan is no latency of its upload. The audit
-        // limits the whole delay.
+        // holds the whole delay to the same gate, except after the stream's start or a fault.
         let waited_us = (appended.reply_us).map_or(0, |reply_us| now_us.saturating_sub(reply_us));
         let fragment = record.fragments.get(&appended.fragment_hash);
         Ok(self.recorder.append_event(&UploadEvent::Upload(Upload {
