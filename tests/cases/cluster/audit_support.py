@@ -261,6 +261,7 @@ class Cluster:
         self.names = self.origins + self.shields + self.edges + ["gateway-1"] * has_gateway
         self.ports = {name: BASE_PORT + 5 * index for index, name in enumerate(self.names)}
         self.settings = settings
+        self.proxied_gateways: list[str] = []
         self.processes: dict[str, subprocess.Popen] = {}
         self.helper_processes: list[subprocess.Popen] = []
         self.environments: dict[str, dict] = collections.defaultdict(dict)
@@ -283,6 +284,7 @@ class Cluster:
         ]
         pairs += [(source, target, 2) for source in self.edges for target in self.shields]
         pairs += [("publisher", target, 1) for target in self.origins]
+        pairs += [(source, target, 0) for source in self.proxied_gateways for target in self.origins]
         first_port = BASE_PORT + 5 * len(self.names)
         assert first_port + len(pairs) <= BASE_PORT + (100 if len(self.shields) <= 4 else 200), (
             "the topology needs too many ports"

@@ -25,10 +25,11 @@ TAG_PATTERN = re.compile(rb"<(\w+):([\w-]+):(\d+):(\d+)>")
 class GatewayCluster(Cluster):
     """Three origins, one shield, one edge and `gateway_count` gateways."""
 
-    def __init__(self, gateway_count=1, settings="") -> None:
+    def __init__(self, gateway_count=1, settings="", has_gateway_proxies=False) -> None:
         super().__init__(shield_count=1, edge_count=1, settings=settings)
         self.gateways = [f"gateway-{index + 1}" for index in range(gateway_count)]
         self.names += self.gateways
+        self.proxied_gateways = self.gateways * has_gateway_proxies
         self.mounts = []
         self.ports = {name: BASE_PORT + 5 * index for index, name in enumerate(self.names)}
 
