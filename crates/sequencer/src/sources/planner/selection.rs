@@ -81,21 +81,6 @@ impl<'a> Planner<'a> {
         self.plan_selection(&|source| !has_direct_writer || !is_awaited(source))
     }
 
-    /// Lists the sources that may have something to publish.
-    pub(super) fn list_recent_sources(&self) -> impl Iterator<Item = (&'a str, &'a Source)> {
-        let previous = self.get_previous_source();
-        // A run's last request can arrive long after the first of its successor.
-        let since_us = self
-            .state
-            .publication
-            .as_ref()
-            .map_or(0, |old| old.published_at_us - STUCK_BACKLOG_US);
-        (self.inputs.list_sources()).filter(move |(_, source)| {
-            source.get_last_arrival_us() >= Some(since_us)
-                || previous.is_some_and(|previous| std::ptr::eq(previous, *source))
-        })
-    }
-
     /// Selects the source that continues the stream soonest, among those that `filter` accepts.
     pub(super) fn plan_selection(&self, filter: &dyn Fn(&Source) -> bool) -> Option<Decision> {
         let selected = self.get_selected();
@@ -157,8 +142,7 @@ impl<'a> Planner<'a> {
         // Audio that starts before the first key frame joins its segment if that has room. Otherwise
         // the video begins with gaps.
         let duration_us = i64::from(rules.duration_us);
-        let room_us = (self.stream.definition.max_segment_duration_us() as i64 - duration_us)
-            .max(duration_us / 2);
+        let room_us = (self.inputs.max_segment_us - duration_us).max(AUDIO_TOLERANCE_US);
         let gap_count =
             (start.key_frame_us - start.start_us - room_us + duration_us - 1).max(0) / duration_us;
         let date_us = (clocks.wall_us - (clocks.now_us - start.captured_at_us))
