@@ -13,6 +13,7 @@ import re
 import struct
 import time
 from dataclasses import dataclass, field
+from xml.etree import ElementTree
 
 from audit_support import HOST, get_time
 from cmaf_support import list_boxes, split_boxes
@@ -181,6 +182,8 @@ class Run:
                     for index in range(start, min(start + frame_count, end))
                 ]
                 await asyncio.sleep(self.started_at + (start + len(fragment)) * frame_ticks / TIMESCALE / self.speed - get_time())
+                if any(name == track and start_s <= start * frame_ticks / TIMESCALE < end_s for name, start_s, end_s in self.dropouts):
+                    continue
                 for sample in fragment:
                     self.add_sample(track, sample)
                 samples += fragment
@@ -363,6 +366,8 @@ class Stream:
                 self.add_finding("date goes back", f"{track} msn={segment.msn} by {before.date + before.duration_s - segment.date:.2f} s")
         for segment in segments:
             has_gap |= segment.is_gap
+            if previous_segment and segment.date and previous_segment.date:  # A date can declare a hole too.
+                has_gap |= segment.date - previous_segment.date - previous_segment.duration_s > 0.3
             media_s = sum(sample.duration / sample.run.get_timescale(sample.track) for sample in segment.samples)
             if segment.uri and not segment.is_gap and abs(media_s - segment.duration_s) > 0.1:
                 self.add_finding("duration", f"{track} msn={segment.msn} declares {segment.duration_s} s and has {media_s:.3f} s")
@@ -397,6 +402,41 @@ class Stream:
             times = [get_media_time(sample) + sample.run.first_time_s for sample in firsts]
             if len({sample.run.is_locked or sample.run.name for sample in firsts}) > 1 or (times and max(times) - min(times) > 2.1):
                 self.add_finding("tracks differ", f"msn={msn}: {format_ranges(firsts)}")
+
+    async def check_dash_manifest(self) -> None:
+        """Each listed segment must exist with the listed time and section, and each period must follow its predecessor."""
+        response = await self.cluster.fetch_from_edge("edge-1", f"/live/{self.name}/manifest.mpd")
+        if not response.is_success:
+            self.add_finding("DASH manifest", response.describe())
+            return
+        (self.cluster.directory / f"{self.name}.mpd").write_bytes(response.body)
+        listed, previous_start_s = set(), -1.0
+        for period in ElementTree.fromstring(response.body).iterfind("{*}Period"):
+            start_s = float(period.get("start")[2:-1])
+            if start_s <= previous_start_s:
+                self.add_finding("DASH period order", period.get("id"))
+            previous_start_s = start_s
+            for adaptation in period.iterfind("{*}AdaptationSet"):
+                for representation in adaptation.iterfind("{*}Representation"):
+                    template = next(element for parent in (representation, adaptation) for element in parent.iterfind("{*}SegmentTemplate"))
+                    track = template.get("media").replace("$RepresentationID$", representation.get("id")).split("/")[-2]
+                    segments = {segment.msn: segment for segment in self.timelines[track]}
+                    number, ticks, timescale = int(template.get("startNumber")), 0, int(template.get("timescale"))
+                    for entry in template.iterfind("{*}SegmentTimeline/{urn:mpeg:dash:schema:mpd:2011}S"):
+                        number, ticks = int(entry.get("n", number)), int(entry.get("t", ticks))
+                        for _ in range(int(entry.get("r", 0)) + 1):
+                            segment, label = segments.get(number), f"{track} msn={number}"
+                            listed.add((track, number))
+                            if not segment or not segment.samples:
+                                self.add_finding("DASH lists a missing segment", label)
+                            elif abs(error_s := ticks / timescale - get_media_time(segment.samples[0]) - segment.samples[0].run.first_time_s) > 0.1:
+                                self.add_finding("DASH time", f"{label} is off by {error_s:.2f} s")
+                            elif not template.get("initialization").endswith(segment.init_uri):
+                                self.add_finding("DASH section", label)
+                            number, ticks = number + 1, ticks + int(entry.get("d"))
+        by_track = {track: [segment.msn for segment in segments if segment.samples and (track, segment.msn) not in listed] for track, segments in self.timelines.items()}
+        if omitted := {track: numbers for track, numbers in by_track.items() if len(numbers) > 2}:
+            self.add_finding("DASH omits segments", str(omitted))
 
     async def read_recordings(self) -> set[bytes]:
         recorded, path = set(), f"/v1/streams/{self.name}/sources"
@@ -438,6 +478,8 @@ class Stream:
         for track, segments in self.timelines.items():
             self.check_timeline(track, segments)
         self.check_alignment()
+        if self.timelines:
+            await self.check_dash_manifest()
         recorded = await self.read_recordings()
         published = [sample for segments in self.timelines.values() for segment in segments for sample in segment.samples]
         confirmed = [sample for run in runs for samples in run.samples.values() for sample in samples if sample.is_confirmed]
