@@ -14,7 +14,7 @@ from audit_support import LINK_OPEN, LINK_RESET, LINK_SILENT, get_time, log_even
 from gateway_support import run_case
 from ingest_history_support import Run, Stream
 
-SETUPS = "single,restart,tee,standby,locked,ladder,dropout,delete,end,tee_restart"
+SETUPS = "single,restart,tee,standby,locked,ladder,dropout,delete,end,tee_restart,durations"
 FAULTS = "kill_gateway,pause_gateway,cut_gateway,kill_origin,wipe_origin,pause_leader,kill_origins,pause_origins"
 LADDERS = [("hd", "sd", "audio"), ("sd", "audio"), ("hd", "sd", "audio", "audio2"), ("hd", "ld", "audio2"), ("hd",)]
 
@@ -31,7 +31,9 @@ async def drive_stream(stream: Stream, setup: str, rng: random.Random, end_at: f
 
     async def send_runs(create_options, pauses_s=(0, 0.3, 1, 3, 8)) -> None:
         while get_time() < end_at - 6:
-            await send_run(rng.choice([rng.uniform(0.5, 4), rng.uniform(5, 30), rng.uniform(5, 30)]), **create_options())
+            await send_run(
+                rng.choice([rng.uniform(0.5, 4), rng.uniform(5, 30), rng.uniform(5, 30)]), **create_options()
+            )
             await asyncio.sleep(rng.choice(pauses_s))
 
     await asyncio.sleep(rng.uniform(0, 4))
@@ -41,20 +43,35 @@ async def drive_stream(stream: Stream, setup: str, rng: random.Random, end_at: f
         await send_runs(lambda: {"width": rng.choice([320, 640]), "gateways": (rng.choice([gateways[0], *gateways]),)})
     elif setup == "tee_restart":
         await send_runs(lambda: {"width": rng.choice([320, 640]), "gateways": tuple(gateways)})
+    elif setup == "durations":
+        await send_runs(lambda: {"segment_s": rng.choice([1, 2, 4, 6]), "fragment_scale": rng.choice([0.1, 0.6, 1, 1.5, 6])})
     elif setup == "ladder":
         await send_runs(lambda: {"tracks": rng.choice(LADDERS)})
     elif setup in ("standby", "locked"):
-        await asyncio.gather(*(send_runs(lambda name=name: {"gateways": (name,), "is_locked": setup == "locked"}, (1, 3, 8)) for name in gateways))
+        await asyncio.gather(
+            *(
+                send_runs(lambda name=name: {"gateways": (name,), "is_locked": setup == "locked"}, (1, 3, 8))
+                for name in gateways
+            )
+        )
     elif setup == "dropout":
         starts_s = [rng.uniform(0, 20), rng.uniform(25, 45)]
-        await send_run(tracks=LADDERS[2], dropouts=tuple((rng.choice(LADDERS[2]), round(start_s), round(start_s + rng.choice([2, 4, 12]))) for start_s in starts_s))
+        await send_run(
+            tracks=LADDERS[2],
+            dropouts=tuple(
+                (rng.choice(LADDERS[2]), round(start_s), round(start_s + rng.choice([2, 4, 12])))
+                for start_s in starts_s
+            ),
+        )
     else:
         task = asyncio.create_task(send_run(rng.uniform(30, 45)))
         await asyncio.sleep(rng.uniform(10, 35))
         sent_at = get_time()
         request = ("", "DELETE", "admin") if setup == "delete" else ("/end", "POST", "ingest")
         for origin in itertools.cycle(stream.cluster.origins):
-            response = await stream.cluster.send_to_origin(f"/v1/streams/{stream.name}{request[0]}", *request[1:], origin)
+            response = await stream.cluster.send_to_origin(
+                f"/v1/streams/{stream.name}{request[0]}", *request[1:], origin
+            )
             if response.status not in (0, 503):
                 break
             await asyncio.sleep(0.3)
@@ -97,7 +114,10 @@ async def run_scenario(cluster) -> None:
     watchers = [asyncio.create_task(stream.watch_playlists()) for stream in streams]
     await asyncio.gather(
         inject_faults(cluster, ARGUMENTS.faults, random.Random(ARGUMENTS.seed), end_at),
-        *(drive_stream(stream, stream.name.split("-")[0], random.Random(f"{ARGUMENTS.seed}{stream.name}"), end_at) for stream in streams),
+        *(
+            drive_stream(stream, stream.name.split("-")[0], random.Random(f"{ARGUMENTS.seed}{stream.name}"), end_at)
+            for stream in streams
+        ),
     )
     await check_streams(cluster, streams, watchers)
 

@@ -32,7 +32,10 @@ async def forward_request(reader, writer) -> None:
     try:
         head = await reader.readuntil(b"\r\n\r\n")
         label, path = re.match(rb"\w+ /([^/]+)(\S+)", head).groups()
-        run, name = runs_by_label[label.decode()], re.search(rb"stream\d|hd|sd|audio|manifest", path.rpartition(b"/x/")[2])
+        run, name = (
+            runs_by_label[label.decode()],
+            re.search(rb"stream\d|hd|sd|audio|manifest", path.rpartition(b"/x/")[2]),
+        )
         track = name[0].decode()
         for gateway in run.gateways:
             try:
@@ -85,7 +88,11 @@ def start_encoder(run: Run, seed: int, video_options: str) -> subprocess.Popen:
     authorization = ["-http_opts", f"headers='Authorization: Bearer {run.stream.cluster.tokens['ingest']}'"]
     video = f"{VIDEO_OPTIONS} {video_options}"
     if run.is_named:
-        outputs = {"hd": f"-map 0:v {video} -s {run.width}x36", "sd": f"-map 0:v {video} -s 48x28", "audio": "-map 0:a -c:a aac"}
+        outputs = {
+            "hd": f"-map 0:v {video} -s {run.width}x36",
+            "sd": f"-map 0:v {video} -s 48x28",
+            "audio": "-map 0:a -c:a aac",
+        }
         for track, options in outputs.items():
             command += f"{options} {DASH_OPTIONS} -avoid_negative_ts disabled -init_seg_name init.mp4 -media_seg_name $Number$.m4s".split()
             command += [*authorization, f"{url}/{track}/manifest.mpd"]
@@ -127,7 +134,9 @@ def decode_periods(stream: Stream, directories: dict[str, str]) -> None:
             if period := [segment for segment in period if segment.uri and not segment.is_gap]:
                 uris = [period[0].init_uri, *(segment.uri for segment in period)]
                 data = b"".join(stream.bodies.get(directories[track] + uri, b"") for uri in uris)
-                result = subprocess.run("ffmpeg -v error -threads 1 -i - -f null -".split(), input=data, capture_output=True, check=False)
+                result = subprocess.run(
+                    ["ffmpeg", "-v", "error", "-threads", "1", "-i", "-", "-f", "null", "-"], input=data, capture_output=True, check=False
+                )
                 if result.stderr:
                     stream.add_finding("decoder error", f"{track} msn={period[0].msn}: {result.stderr[:150]}")
 
@@ -135,7 +144,11 @@ def decode_periods(stream: Stream, directories: dict[str, str]) -> None:
 async def run_scenario(cluster) -> None:
     await asyncio.start_server(forward_request, HOST, PROXY_PORT)
     end_at = get_time() + ARGUMENTS.duration
-    streams = [Stream(cluster, f"{setup}-{naming}") for setup in ("restart", "tee", "standby") for naming in ("named", "unnamed")]
+    streams = [
+        Stream(cluster, f"{setup}-{naming}")
+        for setup in ("restart", "tee", "standby")
+        for naming in ("named", "unnamed")
+    ]
     watchers = [asyncio.create_task(stream.watch_playlists()) for stream in streams]
     await asyncio.gather(
         inject_faults(cluster, ARGUMENTS.faults, random.Random(ARGUMENTS.seed), end_at),

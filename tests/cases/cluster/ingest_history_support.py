@@ -56,7 +56,9 @@ def parse_samples(body: bytes) -> list[Sample]:
             )
             sample_flags = first_flags if index == 0 and first_flags is not None else sample_flags
             if offset + size <= len(mdat):
-                samples.append(Sample(mdat[offset : offset + size], decode_time, duration, not sample_flags & NON_SYNC_FLAG))
+                samples.append(
+                    Sample(mdat[offset : offset + size], decode_time, duration, not sample_flags & NON_SYNC_FLAG)
+                )
             decode_time, offset = decode_time + duration, offset + size
     return samples
 
@@ -86,7 +88,7 @@ def build_fragment(samples: list[Sample], is_marked: bool) -> bytes:
 
 @dataclass(eq=False)
 class Run:
-    """One start of a scripted encoder: 30 frames a second, 2 s segments, and audio frames of 1024/48000 s."""
+    """One start of a scripted encoder: 30 frames a second, and audio frames of 1024/48000 s."""
 
     stream: Stream
     name: str
@@ -102,6 +104,8 @@ class Run:
     jumps: tuple = ()  # (start_s, end_s, offset_s): an offset of the decode times of the segments in that range
     slate_s: float = 0.0  # The video of this first interval is the same in every run.
     speed: float = 1.0
+    segment_s: int = 2
+    fragment_scale: float = 1.0  # Fragments last a third of a second times this.
     samples: dict = field(default_factory=lambda: collections.defaultdict(list))
     inits: dict = field(default_factory=dict)
     statuses: collections.Counter = field(default_factory=collections.Counter)
@@ -131,7 +135,7 @@ class Run:
                     for index in itertools.count():
                         while index >= len(chunks):
                             await asyncio.sleep(0.02)
-                        if chunks[index] is None:
+                        if chunks[index] is None or writer.is_closing():
                             break
                         writer.write(b"%x\r\n%s\r\n" % (len(chunks[index]), chunks[index]))
                     writer.write(b"0\r\n\r\n")
@@ -155,6 +159,7 @@ class Run:
 
     async def send_track(self, track: str, duration_s: float) -> None:
         frame_ticks, frame_count = (1920, 16) if track.startswith("audio") else (3000, 10)
+        frame_count = max(1, round(frame_count * self.fragment_scale))
         first_ticks, tasks = round(self.first_time_s * TIMESCALE), []
         self.inits[track] = build_init(track, self.width + 16 * sum(track.encode()) % 320)
 
@@ -163,13 +168,13 @@ class Run:
 
         await asyncio.sleep(self.started_at + 0.2 - get_time())
         start_uploads(f"{track}/init.mp4", [self.inits[track], None], [])
-        for segment in range(int(duration_s // 2) + 1):
-            if any(name == track and start_s <= segment * 2 < end_s for name, start_s, end_s in self.dropouts):
+        for segment in range(int(duration_s // self.segment_s) + 1):
+            if any(name == track and start_s <= segment * self.segment_s < end_s for name, start_s, end_s in self.dropouts):
                 continue
-            first, end = (-(-number * 2 * TIMESCALE // frame_ticks) for number in (segment, segment + 1))
+            first, end = (-(-number * self.segment_s * TIMESCALE // frame_ticks) for number in (segment, segment + 1))
             end = min(end, int(duration_s * TIMESCALE / frame_ticks))
-            offset_s = sum(offset_s for start_s, end_s, offset_s in self.jumps if start_s <= segment * 2 < end_s)
-            label = "slate" if segment * 2 < self.slate_s and not track.startswith("audio") else self.name
+            offset_s = sum(offset_s for start_s, end_s, offset_s in self.jumps if start_s <= segment * self.segment_s < end_s)
+            label = "slate" if segment * self.segment_s < self.slate_s and not track.startswith("audio") else self.name
             chunks, samples, path = [], [], f"{track}/{segment + 1}.m4s"
             for start in range(first, end, frame_count):
                 fragment = [
@@ -181,8 +186,13 @@ class Run:
                     )
                     for index in range(start, min(start + frame_count, end))
                 ]
-                await asyncio.sleep(self.started_at + (start + len(fragment)) * frame_ticks / TIMESCALE / self.speed - get_time())
-                if any(name == track and start_s <= start * frame_ticks / TIMESCALE < end_s for name, start_s, end_s in self.dropouts):
+                await asyncio.sleep(
+                    self.started_at + (start + len(fragment)) * frame_ticks / TIMESCALE / self.speed - get_time()
+                )
+                if any(
+                    name == track and start_s <= start * frame_ticks / TIMESCALE < end_s
+                    for name, start_s, end_s in self.dropouts
+                ):
                     continue
                 for sample in fragment:
                     self.add_sample(track, sample)
@@ -232,7 +242,9 @@ def parse_segments(text: str) -> list[Segment]:
         elif tag == "#EXT-X-PROGRAM-DATE-TIME":
             segment.date = datetime.datetime.fromisoformat(value).timestamp()
         elif tag == "#EXT-X-PART" and "GAP=YES" not in value:
-            segment.parts.append((value.split('"')[1], float(re.search(r"DURATION=([\d.]+)", value)[1]), "INDEPENDENT=YES" in value))
+            segment.parts.append(
+                (value.split('"')[1], float(re.search(r"DURATION=([\d.]+)", value)[1]), "INDEPENDENT=YES" in value)
+            )
         elif tag == "#EXTINF":
             segment.duration_s = float(value.split(",")[0])
         elif line and not line.startswith("#"):
@@ -258,11 +270,16 @@ def format_ranges(samples: list[Sample]) -> str:
 
 
 def is_next(previous: Sample, sample: Sample) -> bool:
-    return previous.run is sample.run and abs(sample.decode_time - previous.decode_time - previous.duration) < previous.duration / 2
+    return (
+        previous.run is sample.run
+        and abs(sample.decode_time - previous.decode_time - previous.duration) < previous.duration / 2
+    )
 
 
 def get_media_time(sample: Sample, is_end=False) -> float:
-    return (sample.decode_time + sample.duration * is_end) / sample.run.get_timescale(sample.track) - sample.run.first_time_s
+    return (sample.decode_time + sample.duration * is_end) / sample.run.get_timescale(
+        sample.track
+    ) - sample.run.first_time_s
 
 
 class Stream:
@@ -295,9 +312,13 @@ class Stream:
 
     def check_playlist(self, directory: str, text: str) -> list[Segment]:
         segments = parse_segments(text)
-        target_s, part_target_s = (float(re.search(key + r"([\d.]+)", text)[1]) for key in ("TARGETDURATION:", "PART-TARGET="))
+        target_s, part_target_s = (
+            float(re.search(key + r"([\d.]+)", text)[1]) for key in ("TARGETDURATION:", "PART-TARGET=")
+        )
         for segment in segments:
-            entries = {"discontinuity": segment.discontinuity, "init": segment.init_uri} | dict(enumerate(segment.parts))
+            entries = {"discontinuity": segment.discontinuity, "init": segment.init_uri} | dict(
+                enumerate(segment.parts)
+            )
             entries |= {"file": (segment.uri, segment.duration_s, segment.is_gap)} if segment.uri else {}
             entries |= {"date": segment.date} if segment.date else {}
             for key, value in entries.items():
@@ -319,7 +340,9 @@ class Stream:
             response = await self.cluster.send_to_origin(f"/v1/streams/{self.name}", origin=origin)
             if response.is_success:
                 status = json.loads(response.body)
-                return {track["name"]: f"/live/{self.name}/{status['epoch']}/{track['name']}/" for track in status["tracks"]}
+                return {
+                    track["name"]: f"/live/{self.name}/{status['epoch']}/{track['name']}/" for track in status["tracks"]
+                }
         return {}
 
     async def watch_playlists(self) -> None:
@@ -331,7 +354,12 @@ class Stream:
                     for uri, _, is_independent in segment.parts:
                         if directory + uri not in self.bodies and (part := await self.fetch_file(directory + uri, 1)):
                             sample = self.samples.get(parse_samples(part)[0].data)
-                            if is_independent and sample and not sample.is_key and not any(other.is_key for other in parse_samples(part)):
+                            if (
+                                is_independent
+                                and sample
+                                and not sample.is_key
+                                and not any(other.is_key for other in parse_samples(part))
+                            ):
                                 self.add_finding("independent", directory + uri)
             await asyncio.sleep(2.5)
 
@@ -344,7 +372,11 @@ class Stream:
                 continue
             uris = [segment.uri] if segment.uri else [part[0] for part in segment.parts]
             body = b"".join([await self.fetch_file(directory + uri) or b"" for uri in uris])
-            parts = [self.bodies.get(directory + self.entries[key][0]) for index in range(99) if (key := (directory, segment.msn, index)) in self.entries]
+            parts = [
+                self.bodies.get(directory + self.entries[key][0])
+                for index in range(99)
+                if (key := (directory, segment.msn, index)) in self.entries
+            ]
             if all(parts) and not body.startswith(b"".join(parts)):
                 self.add_finding("segment differs from its parts", f"{track} msn={segment.msn}")
             init = self.bodies.get(directory + segment.init_uri) or await self.fetch_file(directory + segment.init_uri)
@@ -363,17 +395,26 @@ class Stream:
         previous, previous_segment, has_gap, last_indices = None, None, False, {}
         for before, segment in itertools.pairwise(segments):
             if before.date and segment.date and segment.date < before.date + before.duration_s - 0.7:
-                self.add_finding("date goes back", f"{track} msn={segment.msn} by {before.date + before.duration_s - segment.date:.2f} s")
+                self.add_finding(
+                    "date goes back",
+                    f"{track} msn={segment.msn} by {before.date + before.duration_s - segment.date:.2f} s",
+                )
         for segment in segments:
             has_gap |= segment.is_gap
             if previous_segment and segment.date and previous_segment.date:  # A date can declare a hole too.
                 has_gap |= segment.date - previous_segment.date - previous_segment.duration_s > 0.3
             media_s = sum(sample.duration / sample.run.get_timescale(sample.track) for sample in segment.samples)
             if segment.uri and not segment.is_gap and abs(media_s - segment.duration_s) > 0.1:
-                self.add_finding("duration", f"{track} msn={segment.msn} declares {segment.duration_s} s and has {media_s:.3f} s")
+                self.add_finding(
+                    "duration", f"{track} msn={segment.msn} declares {segment.duration_s} s and has {media_s:.3f} s"
+                )
             for sample in segment.samples:
                 is_continuous = previous and is_next(previous, sample)
-                label = "" if is_continuous else f"{track} msn={segment.msn}: {format_ranges([previous] * bool(previous) + [sample])}"
+                label = (
+                    ""
+                    if is_continuous
+                    else f"{track} msn={segment.msn}: {format_ranges([previous] * bool(previous) + [sample])}"
+                )
                 key = (sample.run.name, sample.track)
                 if sample.index <= last_indices.get(key, -1):
                     self.add_finding("repeated or reordered", label)
@@ -383,9 +424,20 @@ class Stream:
                 if previous and not is_continuous:
                     is_locked = sample.run.is_locked and previous.run.is_locked
                     jump_s = (sample.decode_time - previous.decode_time - previous.duration) / TIMESCALE
-                    if segment.discontinuity == previous_segment.discontinuity and not has_gap and not (is_locked and abs(jump_s) < 0.03):
+                    if (
+                        segment.discontinuity == previous_segment.discontinuity
+                        and not has_gap
+                        and not (is_locked and abs(jump_s) < 0.03)
+                    ):
                         self.add_finding("undeclared jump", label)
-                    step_s = jump_s if is_locked else sample.run.started_at + get_media_time(sample) - previous.run.started_at - get_media_time(previous, True)
+                    step_s = (
+                        jump_s
+                        if is_locked
+                        else sample.run.started_at
+                        + get_media_time(sample)
+                        - previous.run.started_at
+                        - get_media_time(previous, True)
+                    )
                     if step_s < (-0.03 if is_locked else -0.7):
                         self.add_finding("rewind", f"{label} by {-step_s:.2f} s")
                 previous, previous_segment, has_gap = sample, segment, False
@@ -400,7 +452,9 @@ class Stream:
                 self.add_finding("discontinuity numbers differ", f"msn={msn}")
             firsts = [segment.samples[0] for segment in segments.values() if segment.samples]
             times = [get_media_time(sample) + sample.run.first_time_s for sample in firsts]
-            if len({sample.run.is_locked or sample.run.name for sample in firsts}) > 1 or (times and max(times) - min(times) > 2.1):
+            if len({sample.run.is_locked or sample.run.name for sample in firsts}) > 1 or (
+                times and max(times) - min(times) > 2.1
+            ):
                 self.add_finding("tracks differ", f"msn={msn}: {format_ranges(firsts)}")
 
     async def check_dash_manifest(self) -> None:
@@ -418,7 +472,11 @@ class Stream:
             previous_start_s = start_s
             for adaptation in period.iterfind("{*}AdaptationSet"):
                 for representation in adaptation.iterfind("{*}Representation"):
-                    template = next(element for parent in (representation, adaptation) for element in parent.iterfind("{*}SegmentTemplate"))
+                    template = next(
+                        element
+                        for parent in (representation, adaptation)
+                        for element in parent.iterfind("{*}SegmentTemplate")
+                    )
                     track = template.get("media").replace("$RepresentationID$", representation.get("id")).split("/")[-2]
                     segments = {segment.msn: segment for segment in self.timelines[track]}
                     number, ticks, timescale = int(template.get("startNumber")), 0, int(template.get("timescale"))
@@ -429,12 +487,22 @@ class Stream:
                             listed.add((track, number))
                             if not segment or not segment.samples:
                                 self.add_finding("DASH lists a missing segment", label)
-                            elif abs(error_s := ticks / timescale - get_media_time(segment.samples[0]) - segment.samples[0].run.first_time_s) > 0.1:
+                            elif (
+                                abs(
+                                    error_s := ticks / timescale
+                                    - get_media_time(segment.samples[0])
+                                    - segment.samples[0].run.first_time_s
+                                )
+                                > 0.1
+                            ):
                                 self.add_finding("DASH time", f"{label} is off by {error_s:.2f} s")
                             elif not template.get("initialization").endswith(segment.init_uri):
                                 self.add_finding("DASH section", label)
                             number, ticks = number + 1, ticks + int(entry.get("d"))
-        by_track = {track: [segment.msn for segment in segments if segment.samples and (track, segment.msn) not in listed] for track, segments in self.timelines.items()}
+        by_track = {
+            track: [segment.msn for segment in segments if segment.samples and (track, segment.msn) not in listed]
+            for track, segments in self.timelines.items()
+        }
         if omitted := {track: numbers for track, numbers in by_track.items() if len(numbers) > 2}:
             self.add_finding("DASH omits segments", str(omitted))
 
@@ -444,7 +512,9 @@ class Stream:
         self.sources = json.loads(response.body)["sources"] if response.is_success else []
         for source in self.sources:
             for track in source["tracks"]:
-                response = await self.cluster.send_to_origin(f"{path}/{source['id']}/tracks/{track['name']}", scope="admin")
+                response = await self.cluster.send_to_origin(
+                    f"{path}/{source['id']}/tracks/{track['name']}", scope="admin"
+                )
                 if not response.is_success and track["ranges"]:
                     self.add_finding("unavailable", f"{source['id']}/{track['name']}: {response.describe()}")
                 data = [sample.data for sample in parse_samples(response.body)] if response.is_success else []
@@ -460,12 +530,24 @@ class Stream:
         for sample in published:
             times[sample.run.name].add(round(sample.sent_at))
         for run in runs:
-            overlapping = [other for other in runs if other is not run and other.samples and run.samples and other.started_at < max(samples[-1].sent_at for samples in run.samples.values() if samples) - 0.5 and run.started_at < max(samples[-1].sent_at for samples in other.samples.values() if samples) - 0.5]
-            other_times = {second + step for other in overlapping for second in times[other.name] for step in range(-3, 4)}
+            overlapping = [
+                other
+                for other in runs
+                if other is not run
+                and other.samples
+                and run.samples
+                and other.started_at < max(samples[-1].sent_at for samples in run.samples.values() if samples) - 0.5
+                and run.started_at < max(samples[-1].sent_at for samples in other.samples.values() if samples) - 0.5
+            ]
+            other_times = {
+                second + step for other in overlapping for second in times[other.name] for step in range(-3, 4)
+            }
             for samples in run.samples.values():
                 missing, is_decodable = [], False
                 for previous, sample in zip([None, *samples], samples):
-                    is_decodable = sample.is_confirmed and (sample.is_key or (is_decodable and is_next(previous, sample)))
+                    is_decodable = sample.is_confirmed and (
+                        sample.is_key or (is_decodable and is_next(previous, sample))
+                    )
                     if is_decodable and sample.data not in published_data and round(sample.sent_at) not in other_times:
                         missing.append(sample)
                 if missing:
@@ -474,15 +556,21 @@ class Stream:
     async def check_history(self, runs=None, is_publication_checked=True) -> None:
         """Checks the stream's timeline, and the confirmed samples of `runs`, by default all."""
         runs = self.runs if runs is None else runs
-        self.timelines = {track: await self.read_timeline(track, path) for track, path in (await self.list_directories()).items()}
+        self.timelines = {
+            track: await self.read_timeline(track, path) for track, path in (await self.list_directories()).items()
+        }
         for track, segments in self.timelines.items():
             self.check_timeline(track, segments)
         self.check_alignment()
         if self.timelines:
             await self.check_dash_manifest()
         recorded = await self.read_recordings()
-        published = [sample for segments in self.timelines.values() for segment in segments for sample in segment.samples]
-        confirmed = [sample for run in runs for samples in run.samples.values() for sample in samples if sample.is_confirmed]
+        published = [
+            sample for segments in self.timelines.values() for segment in segments for sample in segment.samples
+        ]
+        confirmed = [
+            sample for run in runs for samples in run.samples.values() for sample in samples if sample.is_confirmed
+        ]
         self.cluster.counts.update(confirmed_samples=len(confirmed), published_samples=len(published))
         if lost := [sample for sample in confirmed if sample.data not in recorded]:
             self.add_finding("lost", format_ranges(lost))
@@ -501,10 +589,17 @@ class Stream:
             periods = []
             for _, period in itertools.groupby(segments, lambda segment: segment.discontinuity):
                 groups = [list(group) for _, group in itertools.groupby(period, lambda segment: segment.is_gap)]
-                periods.append(f"#{groups[0][0].msn} " + " ".join(
-                    f"gap*{len(group)}" if group[0].is_gap else format_ranges([sample for segment in group for sample in segment.samples]).replace(f"/{track}[", "[")
-                    for group in groups
-                ))
+                periods.append(
+                    f"#{groups[0][0].msn} "
+                    + " ".join(
+                        f"gap*{len(group)}"
+                        if group[0].is_gap
+                        else format_ranges([sample for segment in group for sample in segment.samples]).replace(
+                            f"/{track}[", "["
+                        )
+                        for group in groups
+                    )
+                )
             lines.append(f"  {track:6} {' | '.join(periods)}")
         for kind in dict.fromkeys(kind for kind, _ in self.findings):
             messages = list(dict.fromkeys(message for other, message in self.findings if other == kind))
