@@ -4,7 +4,7 @@ Promise: docs/gateway.md (confirmed media is published), and docs/sources.md ("T
 after one discontinuity").
 Trigger, by the first argument:
   jump     the timestamps of a named run jump back by 900 s between two requests, to a range that it never used
-  glitch   one segment of a named run is stamped 900 s ahead, and the run continues normally; it later loses one segment
+  wiped    the same, and the gateway later restarts with an empty disk
   restart  an encoder whose timestamps count from the Unix epoch is 60 s ahead, and restarts with a corrected clock
   standby  a standby whose clock is 60 s ahead runs for 6 s beside a healthy encoder, which later loses one segment
 Expected: the last 10 s of the healthy encoder are published, or its requests are refused with a cause.
@@ -21,13 +21,14 @@ from ingest_history_support import Run, Stream
 async def run_scenario(cluster) -> None:
     stream, mode, offset_s = Stream(cluster, "final"), sys.argv[1], 0 if IS_CONTROL else 60
     run = Run(stream, "a", is_locked=mode in ("restart", "standby"))
-    run.dropouts = tuple((track, 22, 24) for track in run.tracks if mode in ("glitch", "standby"))
-    if mode == "jump":
+    run.dropouts = tuple((track, 22, 24) for track in run.tracks if mode == "standby")
+    if mode in ("jump", "wiped"):
         run.first_time_s, run.jumps = 1000, ((10, 99, -15 * offset_s),)
-        await run.send_media(30)
-    elif mode == "glitch":
-        run.jumps = ((10, 12, 15 * offset_s),)
-        await run.send_media(40)
+        task = asyncio.create_task(run.send_media(34))
+        await asyncio.sleep(19)
+        if mode == "wiped":
+            cluster.restart_nodes(["gateway-1"], wipe=True)
+        await task
     elif mode == "restart":
         await Run(stream, "b", is_locked=True, first_time_s=offset_s).send_media(10)
         await run.send_media(20)
