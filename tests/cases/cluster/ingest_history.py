@@ -44,7 +44,9 @@ async def drive_stream(stream: Stream, setup: str, rng: random.Random, end_at: f
     elif setup == "tee_restart":
         await send_runs(lambda: {"width": rng.choice([320, 640]), "gateways": tuple(gateways)})
     elif setup == "durations":
-        await send_runs(lambda: {"segment_s": rng.choice([1, 2, 4, 6]), "fragment_scale": rng.choice([0.1, 0.6, 1, 1.5, 6])})
+        await send_runs(
+            lambda: {"segment_s": rng.choice([1, 2, 4, 6]), "fragment_scale": rng.choice([0.1, 0.6, 1, 1.5, 6])}
+        )
     elif setup == "ladder":
         await send_runs(lambda: {"tracks": rng.choice(LADDERS)})
     elif setup in ("standby", "locked"):

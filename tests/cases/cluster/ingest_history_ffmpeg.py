@@ -135,7 +135,10 @@ def decode_periods(stream: Stream, directories: dict[str, str]) -> None:
                 uris = [period[0].init_uri, *(segment.uri for segment in period)]
                 data = b"".join(stream.bodies.get(directories[track] + uri, b"") for uri in uris)
                 result = subprocess.run(
-                    ["ffmpeg", "-v", "error", "-threads", "1", "-i", "-", "-f", "null", "-"], input=data, capture_output=True, check=False
+                    ["ffmpeg", "-v", "error", "-threads", "1", "-i", "-", "-f", "null", "-"],
+                    input=data,
+                    capture_output=True,
+                    check=False,
                 )
                 if result.stderr:
                     stream.add_finding("decoder error", f"{track} msn={period[0].msn}: {result.stderr[:150]}")

@@ -169,11 +169,15 @@ class Run:
         await asyncio.sleep(self.started_at + 0.2 - get_time())
         start_uploads(f"{track}/init.mp4", [self.inits[track], None], [])
         for segment in range(int(duration_s // self.segment_s) + 1):
-            if any(name == track and start_s <= segment * self.segment_s < end_s for name, start_s, end_s in self.dropouts):
+            if any(
+                name == track and start_s <= segment * self.segment_s < end_s for name, start_s, end_s in self.dropouts
+            ):
                 continue
             first, end = (-(-number * self.segment_s * TIMESCALE // frame_ticks) for number in (segment, segment + 1))
             end = min(end, int(duration_s * TIMESCALE / frame_ticks))
-            offset_s = sum(offset_s for start_s, end_s, offset_s in self.jumps if start_s <= segment * self.segment_s < end_s)
+            offset_s = sum(
+                offset_s for start_s, end_s, offset_s in self.jumps if start_s <= segment * self.segment_s < end_s
+            )
             label = "slate" if segment * self.segment_s < self.slate_s and not track.startswith("audio") else self.name
             chunks, samples, path = [], [], f"{track}/{segment + 1}.m4s"
             for start in range(first, end, frame_count):

@@ -1,7 +1,7 @@
 """Audio that returns after a dropout has its first whole segment replaced by a gap, although it got 200 on time.
 
 Promise: docs/sources.md ("Whole segments of one track: they become gaps"; "Audio resumes at once").
-Trigger: the audio stops within a segment, misses the next one, and returns at a segment's start. The video continues.
+Trigger: whole-segment uploads. One of two audio tracks stops within a segment, misses the next one, and returns.
 Expected: every confirmed sample is published.
 --control: the audio stops at a segment's end.
 """
@@ -13,11 +13,10 @@ from ingest_history_support import Run, Stream
 
 
 async def run_scenario(cluster) -> None:
-    streams = [Stream(cluster, f"{mode}-{end_s}") for mode in ("whole", "chunked") for end_s in (12, 14)]
+    streams = [Stream(cluster, f"final-{index}") for index in range(6)]
+    dropouts = (("audio", 10 if IS_CONTROL else 9, 12),)
     runs = [
-        Run(stream, "a", upload_mode=mode, dropouts=(("audio", 10 if IS_CONTROL else 9, int(end_s)),))
-        for stream in streams
-        for mode, end_s in [stream.name.split("-")]
+        Run(stream, "a", tracks=("hd", "audio", "audio2"), upload_mode="whole", dropouts=dropouts) for stream in streams
     ]
     await asyncio.gather(*(run.send_media(22) for run in runs))
     await asyncio.sleep(4)
