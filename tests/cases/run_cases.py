@@ -61,13 +61,18 @@ def read_cases() -> list[Case]:
     return cases
 
 
+def read_section(path: str, heading: str) -> str:
+    return (PROJECT_DIRECTORY / path).read_text().partition(f"## {heading}")[2].partition("\n## ")[0]
+
+
 def validate_cases(cases: list[Case]) -> None:
-    known_issues = (PROJECT_DIRECTORY / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    known_issues = read_section("README.md", "Known issues")
+    known_issues += read_section("docs/players.md", "Limits of unmodified players")
     for case in cases:
         if not (CASE_DIRECTORY / case.command[0]).is_file():
             sys.exit(f"script {case.command[0]} of {case.identifier} does not exist")
         if case.is_open and not re.search(rf"\b{case.identifier}\b", known_issues):
-            sys.exit(f"{case.identifier} is open, but not in the known issues of README.md")
+            sys.exit(f"{case.identifier} is open, but neither in the known issues nor among the limits of players")
 
 
 def run_script(case: Case, base_port: int, has_run_names: bool, log_path: Path) -> int | None:
