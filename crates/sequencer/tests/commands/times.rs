@@ -198,5 +198,9 @@ fn added_video_track_gets_the_times_of_the_video_that_trails_the_audio() {
     };
     fixture.apply_command(command).unwrap();
     put_timed_segment(&mut fixture, 0, 1, 0);
+    assert_eq!(
+        list_times(&fixture, 2),
+        [(5, 2_000_000), (2_000_005, 2_000_000)]
+    );
     assert_eq!(list_times(&fixture, 2), list_times(&fixture, 0));
 }

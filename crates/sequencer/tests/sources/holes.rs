@@ -194,3 +194,15 @@ fn audio_that_resumes_long_before_the_key_frame_gets_its_own_segment() {
         assert_eq!(fixture.list_published("a0").len(), 112);
     }
 }
+
+#[test]
+fn returning_audio_that_arrives_just_after_the_video_gets_no_gap() {
+    let encoder = create_encoder("A", "g1", 0..24_000)
+        .edit_tracks("", |track| {
+            (track.has_marks, track.fragment_us) = (true, 2 * SECOND)
+        })
+        .edit_tracks("a0", |track| {
+            (track.holes, track.delay_us) = (convert_range(4000..16_000), 50_000)
+        });
+    assert_eq!(run_encoders(&[encoder], 25).count_unpublished(), 0);
+}

@@ -347,3 +347,21 @@ fn dates_do_not_go_back_after_an_encoder_whose_clock_was_ahead() {
         assert!(dates_us.len() == 7 && dates_us.is_sorted(), "{dates_us:?}");
     }
 }
+
+#[test]
+fn copy_that_arrives_in_bursts_on_another_gateway_repeats_nothing() {
+    let copy = Encoder {
+        content: "A",
+        ..create_encoder("B", "g2", 20..12_020)
+    };
+    let mut fixture = Fixture::new(&[create_encoder("A", "g1", 0..4400), copy]);
+    fixture.delay_uploads(|upload| match upload.encoder.id {
+        "A" => 4_600_000 - upload.part.end_us,
+        _ => (5 * SECOND - upload.part.end_us).max(0),
+    });
+    fixture.run_until(13 * SECOND);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 B60-80 B80-100 B100-120"
+    );
+}

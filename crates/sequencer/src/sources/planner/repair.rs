@@ -13,6 +13,8 @@ use crate::sources::{
 /// A track gets gaps when the others have continued without it for this long, and for three target
 /// durations.
 pub(super) const MIN_SILENCE_US: i64 = 6_000_000;
+/// A segment becomes a gap only this long after another track's has arrived.
+const GAP_DELAY_US: i64 = 200_000;
 /// A track that trails by this many segments gets gaps, although it is not silent.
 const MAX_TRAILING_SEGMENTS: u64 = 30;
 /// A period's audio may start this long before its video, and a run's first audio this long.
@@ -283,8 +285,8 @@ impl Planner<'_> {
             true => self.get_gap_limit(grid, TrackKind::Audio),
             false => self.get_gap_limit(grid, grid.get_kind(track)),
         };
-        // The track's media for later segments may still be in a gateway's spool.
-        let watermark_us = self.inputs.get_watermark_us(source);
+        // The track's media for later segments may be in a gateway's spool, or just behind the others'.
+        let watermark_us = self.inputs.get_watermark_us(source) - GAP_DELAY_US;
         let forwarded_parts = source.tracks.values().filter_map(|other| {
             other.get_predecessor(
                 other

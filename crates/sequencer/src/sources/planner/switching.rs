@@ -78,9 +78,10 @@ impl<'a> Planner<'a> {
             }
             Some(Overlap::Sample(part, copy)) => {
                 let target_us = self.stream.definition.target_duration_us();
-                let is_concurrent = !other.is_restart_of(selected)
-                    && !selected.is_restart_of(other)
-                    && part.arrived_at_us.abs_diff(copy.arrived_at_us) <= target_us;
+                let is_restart = !selected.gateways.is_disjoint(&other.gateways)
+                    && (other.is_restart_of(selected) || selected.is_restart_of(other));
+                let is_concurrent =
+                    !is_restart && part.arrived_at_us.abs_diff(copy.arrived_at_us) <= target_us;
                 is_concurrent
                     || self.is_replacement(other, selected)
                     || self.is_replacement(selected, other)
