@@ -90,7 +90,7 @@ PLACEMENTS = {
     "edge-half-cpu-spare": Placement((1, 2), 0, 4, 2, "all@oldest-half all"),
     "edge-join-burst": Placement((1,), 0, 4, 2, "join@burst"),
     "edge-link-configured": Placement((1,), 0, 2, 2, "all@established gbit"),
-    "edge-link-overload": Placement((1,), 2, 2, 5, "503@displaced"),
+    "edge-link-overload": Placement((1, 2), 0, 2, 5, "503@displaced"),
     "edge-overload": Placement((1, 2), 0, 6, 2, "first503@surge"),
     "edge-slow-links": Placement((1,), 0, 4, 2, "all@others"),
     **{

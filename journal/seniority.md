@@ -60,3 +60,35 @@ TCP's reaction to the losses had left the data in the sockets, so the queue was 
   So only a limited number are retained. In a larger shedding with no other edge, the stock players of the others still stop.
 - **Churn hid the result.** 5% of the group "oldest half" had been replaced by new viewers, which are rightly shed first. That group now has no churn.
 
+- **Serving overdue handshakes and retries by deadline, counting handshakes as the cost of refusals, and always delaying retries** (6ef6ada to c9f3c25) were meant to let HTTP/1.1 viewers
+  open connections in a surge. The refusals of `edge-overload` then took 1,425 ms at p99 instead of 983, and 15 to 60% of the established viewers
+  stalled in three surges, two of them on contended cores. They were undone.
+
+## Results
+
+`docs/resilience-edge.md` has the table. Its rows with three seeds, the long queue and the failed run of the short queue are from c9f3c25, with the
+changes that were undone. Those concern only refused clients. The other rows are from 7650109, which kept answering all shed viewers.
+
+**The capacity on `match` fell.** Five audiences ran side by side, alternately with e4783e0:
+
+| Viewers | e4783e0, seeds that pass | c9f3c25 | Its CPU time, cores | Its misses |
+|---|---|---|---|---|
+| 1,890 | 3 | 3 | 0.73, against 0.75 | |
+| 2,075 | 2 | 0 | 0.81, against 0.81 | 99.57 to 99.97% of the parts on time; joins of up to 3 s; 0 to 2 refused |
+| 2,260 | 0 | 0 | 0.88, against 0.86 | 92.5 to 99.6% never stall, against 100 |
+
+The cost per viewer is the same. The probable causes were not separated: joins now come last, and the old scan served the viewers with the least buffer first.
+
+**A failover with full handshakes is bounded by their cost.** On the Xeon VM a moved viewer took 300 µs for its ClientHello, 130 for its first requests and 120 for its first parts.
+1,300 connections then need 715 ms, or 1.2 s beside residents that take 40%, and a player has 667 to 1,000 ms. There, 17% of the moved viewers stalled,
+against 22% at e4783e0, and none when steering had opened their connections. The same bound left 65% of all viewers free of stalls in `edge-half-cpu-spare`.
+
+**Retries bound the audience of a surge.** 7,300 refused clients took 12% of the thread, so it served about 85% of its capacity, not 95%.
+Only a longer `Retry-After` or cheaper refusals can raise that.
+
+## Open
+
+- One run behind the short queue collapsed at 160% of the link. Its cores were contended, and the cause was not confirmed.
+- A link behind a proxy that terminates TCP is not detected. The deleted `measure_link` did detect it.
+- With 0.14 of a core for 1,100 or 1,500 viewers, even minimal turns do not fit, and the oldest stall (E1, E14).
+- No rendition is lowered on a full link.

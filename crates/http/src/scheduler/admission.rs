@@ -27,8 +27,8 @@ const MIN_REFUSAL_SPACING: Duration = Duration::from_secs(30);
 /// Answering a shed client in minimal turns costs a quarter of serving it, and refusing it a tenth. So the
 /// retained clients are at most this share of the admitted ones, or [`MIN_LIMIT`].
 const MAX_RETAINED_SHARE: f64 = 0.15;
-/// More waiting arrivals are a surge. A refusal costs a quarter of a join, so refusing new clients and
-/// retries is then the fastest way to answer all of them, and to reach those that resume.
+/// More waiting arrivals are a surge. A refusal costs a quarter of a join, so refusing new clients is
+/// then the fastest way to answer all of them, and to reach those that resume.
 const SURGE_ARRIVAL_COUNT: usize = 256;
 /// Refusing clears the backlog while clients keep arriving, so a surge outlasts it.
 const SURGE_HOLD_TIME: Duration = Duration::from_secs(1);
@@ -231,7 +231,6 @@ impl Scheduler {
             joining_count,
             ..
         } = self.admission;
-        let is_surge = now < self.admission.surge_until;
         let is_open = !self.has_shed_recently(now);
         match applicant {
             Applicant::Sibling(_) => true,
@@ -240,9 +239,7 @@ impl Scheduler {
                     true => RETURNING_CLIENT_UTILIZATION,
                     false => RESUMING_CLIENT_UTILIZATION,
                 });
-                is_open
-                    && !(is_retry && is_surge)
-                    && limit.is_none_or(|limit| admitted_count < limit)
+                is_open && limit.is_none_or(|limit| admitted_count < limit)
             }
             Applicant::New => {
                 let has_vacancy = |limit: usize| {
@@ -256,7 +253,7 @@ impl Scheduler {
                     admitted_count < limit && (joining_count as f64) < max_joining_count
                 };
                 let limit = self.meter.compute_limit(NEW_CLIENT_UTILIZATION);
-                is_open && !is_surge && limit.is_none_or(has_vacancy)
+                is_open && now >= self.admission.surge_until && limit.is_none_or(has_vacancy)
             }
         }
     }

@@ -30,9 +30,9 @@ const MAX_REFUSAL_SHARE: f64 = 0.3;
 pub enum Activity {
     /// An admitted connection that costs what it will cost from now on.
     Established,
-    /// Handshakes and answers for clients that are not admitted, which continue for as long as the thread is full.
+    /// Answers to clients that are not admitted, which continue for as long as the thread is full.
     Refusal,
-    /// Work that ends by itself or that only fills idle time: joins and catching up.
+    /// Work that ends by itself or that only fills idle time: handshakes, joins and catching up.
     Transient,
 }
 

@@ -41,8 +41,8 @@ const DEADLINE_INTERVAL_COUNT: u32 = 2;
 const MIN_DEADLINE_INTERVAL_COUNT: f64 = 1.35;
 /// Input gets at least a minimal turn after this time, so that every response starts within 1 s.
 const MAX_INPUT_WAIT: Duration = Duration::from_millis(800);
-/// A new client's retry waits this long, which nearly halves the cost of its retries.
-const MAX_RETRY_WAIT: Duration = Duration::from_millis(700);
+/// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
+const MAX_RETRY_WAIT: Duration = Duration::from_millis(850);
 /// A longer step of the event loop is a pause of the host, which no connection caused. It is left out of
 /// the waits and of the load, at most once per [`MIN_PAUSE_SPACING`]. More are a slower processor.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
@@ -288,25 +288,20 @@ impl Scheduler {
     pub fn get_wake_time(&self, now: Instant) -> Option<Instant> {
         let deadlines = self.deadlines.iter().chain([&self.bulk_deadlines]);
         let (deadline, _) = deadlines.filter_map(KeyedQueue::peek_first).min()?;
-        let resume_time = (self.has_work()).then(|| self.link.get_resume_time(now).unwrap_or(now));
-        Some(deadline.min(resume_time.unwrap_or(deadline)))
+        Some(deadline.min(self.link.get_resume_time(now).unwrap_or(now)))
     }
 
     /// Records that the thread slept from `start_time` until `now`. Call it before reporting the events.
     pub fn record_sleep(&mut self, start_time: Instant, now: Instant) {
         let loop_time = self.advance_clock(start_time);
         self.meter.record_loop_time(loop_time);
-        if !self.has_work() {
+        if self.queues.is_empty() && self.bulk_queue.peek_first().is_none() {
             self.meter.record_idle_time(now - self.clock);
             self.clock = now;
         } else {
             let link_time = self.advance_clock(now);
             self.meter.record_link_wait(self.link_activity, link_time);
         }
-    }
-
-    fn has_work(&self) -> bool {
-        self.queues.has_work() || self.bulk_queue.peek_first().is_some()
     }
 
     /// Queues the connection at `index` in the highest class that its status allows.
@@ -317,8 +312,7 @@ impl Scheduler {
             Status::Admitted(_) => (Class::Due, self.get_rank(index, now)),
             Status::AwaitingHello => (Class::Handshake, now),
             Status::Undecided => (Class::Arrival, now),
-            Status::Shed | Status::Interrupted => (Class::Retry, now),
-            Status::Refused => (Class::Backoff, now),
+            Status::Shed | Status::Interrupted | Status::Refused => (Class::Retry, now),
         };
         let ready_time = match client.class {
             Some(old_class) if old_class <= class => return self.update_deadline(index),

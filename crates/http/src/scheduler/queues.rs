@@ -16,10 +16,8 @@ pub enum Class {
     Arrival,
     /// A ClientHello, in arrival order.
     Handshake,
-    /// Work of a connection that was shed, or refused while it resumed, in arrival order.
+    /// Work of a connection whose admission was refused, in arrival order.
     Retry,
-    /// Work of a new client that was refused. It waits for its deadline even on an idle thread.
-    Backoff,
 }
 
 /// Connection indexes in the order of a key. An index is in at most one of the `N` queues.
@@ -30,7 +28,7 @@ pub struct KeyedQueues<const N: usize> {
 }
 
 /// One queue for each [`Class`].
-pub type RunQueues = KeyedQueues<{ Class::Backoff as usize + 1 }>;
+pub type RunQueues = KeyedQueues<{ Class::Retry as usize + 1 }>;
 
 /// A single queue, in which an index has at most one key.
 #[derive(Default)]
@@ -46,6 +44,10 @@ impl<const N: usize> Default for KeyedQueues<N> {
 }
 
 impl<const N: usize> KeyedQueues<N> {
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(BTreeSet::is_empty)
+    }
+
     pub fn remove(&mut self, index: usize) {
         if let Some((number, key)) = self.positions.get_mut(index).and_then(Option::take) {
             self.queues[number].remove(&(key, index));
@@ -70,13 +72,6 @@ impl RunQueues {
     /// Moves `index` to `class`, from whichever queue holds it.
     pub fn insert(&mut self, class: Class, key: Instant, index: usize) {
         self.insert_into(class as usize, key, index);
-    }
-
-    /// Whether any connection could use the thread now.
-    pub fn has_work(&self) -> bool {
-        !self.queues[..Class::Backoff as usize]
-            .iter()
-            .all(BTreeSet::is_empty)
     }
 
     pub fn count_members(&self, class: Class) -> usize {

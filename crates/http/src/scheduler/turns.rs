@@ -125,7 +125,7 @@ impl Scheduler {
     pub fn get_write_kind(&self, turn: Turn) -> TurnKind {
         match turn.kind {
             TurnKind::Normal | TurnKind::DueBulk if !self.clients[turn.index].is_admitted() => {
-                let has_other_work = self.queues.has_work()
+                let has_other_work = !self.queues.is_empty()
                     || (self.bulk_queue.peek_first()).is_some_and(|(_, index)| index != turn.index);
                 match has_other_work {
                     true => TurnKind::Minimal,
@@ -149,7 +149,6 @@ impl Scheduler {
             Status::Shed | Status::Interrupted | Status::Refused if turn.kind != TurnKind::Bulk => {
                 Activity::Refusal
             }
-            Status::Undecided if self.is_refusing(now) => Activity::Refusal,
             _ => Activity::Transient,
         };
         self.meter
@@ -271,13 +270,10 @@ impl Scheduler {
         }
     }
 
-    fn is_refusing(&self, now: Instant) -> bool {
-        (self.admission.refusal_time).is_some_and(|time| now < time + REFUSAL_HOLD_TIME)
-    }
-
     fn find_expired_handshake(&self, now: Instant) -> Option<usize> {
         let (arrival_time, index) = self.queues.peek_first(Class::Handshake)?;
-        let is_overloaded = self.is_refusing(now)
+        let refusal_time = self.admission.refusal_time;
+        let is_overloaded = refusal_time.is_some_and(|time| now < time + REFUSAL_HOLD_TIME)
             || self.queues.count_members(Class::Handshake) > MAX_FIFO_HANDSHAKES;
         let timeout = match is_overloaded {
             true => OVERLOAD_HANDSHAKE_TIMEOUT,
@@ -286,12 +282,14 @@ impl Scheduler {
         (now >= arrival_time + timeout).then_some(index)
     }
 
+    /// A handshake comes last, because the first request of an earlier one is more urgent.
     fn find_late_arrival(&self, now: Instant) -> Option<usize> {
-        let handshake = (self.queues.peek_first(Class::Handshake))
-            .and_then(|(time, _)| Some((time + MAX_HANDSHAKE_WAIT, self.select_handshake()?)));
-        let other = self.deadlines[Lane::Arriving as usize].peek_first();
-        let (deadline, index) = handshake.into_iter().chain(other).min()?;
-        (now >= deadline).then_some(index)
+        let deadlines = &self.deadlines[Lane::Arriving as usize];
+        deadlines.peek_expired(now).or_else(|| {
+            let (arrival_time, _) = self.queues.peek_first(Class::Handshake)?;
+            self.select_handshake()
+                .filter(|_| now >= arrival_time + MAX_HANDSHAKE_WAIT)
+        })
     }
 
     /// Promotes the connections that have waited long enough for idle time, and returns the first one

@@ -138,8 +138,7 @@ fn surge_to_three_times_the_capacity_disturbs_no_established_client() {
     ] {
         check_setup(&setup, |outcome| {
             assert_undisturbed(&outcome.groups[..2]);
-            // The limit is 92% of the thread, less 7% for the retries, and is approached from below.
-            assert_admitted_share(outcome, 32..36, 0.82);
+            assert_admitted_share(outcome, 32..36, 0.85);
         });
     }
 }
