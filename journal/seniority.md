@@ -88,7 +88,8 @@ Only a longer `Retry-After` or cheaper refusals can raise that.
 
 ## Open
 
-- One run behind the short queue collapsed at 160% of the link. Its cores were contended, and the cause was not confirmed.
+- One run behind the short queue collapsed at 160% of the link. Its log fits two overflows in a row being taken for losses of another cause,
+  which ended the pacing for a minute. That now takes five at the lowest rate. Only a unit test covers the change.
 - A link behind a proxy that terminates TCP is not detected. The deleted `measure_link` did detect it.
 - With 0.14 of a core for 1,100 or 1,500 viewers, even minimal turns do not fit, and the oldest stall (E1, E14).
 - No rendition is lowered on a full link.

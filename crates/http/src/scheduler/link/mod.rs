@@ -36,9 +36,12 @@ const SLOW_RATE_INCREASE: f64 = 1.005;
 /// [`MAX_RATE_GAIN`] times the rate that they achieve.
 const MIN_CONGESTED_SHARE: f64 = 0.1;
 const MAX_RATE_GAIN: f64 = 1.25;
-/// The link has carried the recent mean rate, so a queue cannot overflow at this share of it. Losses
-/// that would lower the estimate further have another cause, and are ignored for [`LOSS_HOLD_TIME`].
+/// The link has carried the recent mean rate, so a queue cannot overflow at this share of it, and the
+/// estimate stays above. Losses that continue there for [`MAX_FUTILE_COUNT`] overflows, each within
+/// [`FUTILE_SPACING`] of the last, have another cause, and are ignored for [`LOSS_HOLD_TIME`].
 const MIN_RATE_SHARE: f64 = 0.7;
+const MAX_FUTILE_COUNT: u32 = 5;
+const FUTILE_SPACING: Duration = Duration::from_secs(1);
 const LOSS_HOLD_TIME: Duration = Duration::from_secs(60);
 
 /// When the link will have carried everything that was written. The threads of a server share it.
@@ -64,6 +67,8 @@ pub struct LinkPacer {
     free_time: Instant,
     delay_probes: DelayProbes,
     loss_probes: LossProbes,
+    /// The consecutive overflows at the lowest estimate.
+    futile_count: u32,
     ignores_loss_until: Instant,
     probe_time: Instant,
     poll_time: Instant,
@@ -89,6 +94,7 @@ impl LinkPacer {
             free_time: now,
             delay_probes: DelayProbes::default(),
             loss_probes: LossProbes::new(now),
+            futile_count: 0,
             ignores_loss_until: now,
             probe_time: now,
             poll_time: now,
@@ -135,12 +141,19 @@ impl LinkPacer {
                 mean_rate,
                 busy_rate,
             } = self.write_rates;
+            let is_repeated =
+                self.overflow_times[0].is_some_and(|time| now < time + FUTILE_SPACING);
             self.overflow_times = [Some(now), self.overflow_times[0]];
             let rate = RATE_DECREASE * self.limit_estimate(busy_rate);
-            self.estimated_bytes_per_s =
-                Some(rate).filter(|&rate| rate > MIN_RATE_SHARE * mean_rate);
-            if self.estimated_bytes_per_s.is_none() && mean_rate > 0.0 {
-                self.ignores_loss_until = now + LOSS_HOLD_TIME;
+            let min_rate = MIN_RATE_SHARE * mean_rate;
+            self.futile_count = match is_repeated && rate < min_rate {
+                true => self.futile_count + 1,
+                false => 0,
+            };
+            self.estimated_bytes_per_s = Some(rate.max(min_rate)).filter(|&rate| rate > 0.0);
+            if self.futile_count >= MAX_FUTILE_COUNT {
+                (self.estimated_bytes_per_s, self.ignores_loss_until) =
+                    (None, now + LOSS_HOLD_TIME);
             }
         }
     }

@@ -51,6 +51,21 @@ fn overflows_lower_the_rate_to_that_of_the_link() {
 }
 
 #[test]
+fn losses_that_outlast_an_overflow_of_a_full_link_do_not_end_the_pacing() {
+    let lossy_count = std::cell::Cell::new(0_u32);
+    let rate = measure_rate(10, |rate| {
+        let is_overflow = rate > 1.05 * MEAN_RATE;
+        lossy_count.set(if is_overflow {
+            100
+        } else {
+            lossy_count.get().saturating_sub(1)
+        });
+        create_progress(lossy_count.get() > 0)
+    });
+    assert!(rate < 1.1 * MEAN_RATE, "rate={rate}");
+}
+
+#[test]
 fn losses_that_pacing_does_not_end_leave_the_rate_unlimited() {
     assert_eq!(measure_rate(10, |_| create_progress(true)), CPU_RATE);
 }
