@@ -137,7 +137,8 @@ impl Origins {
             };
             for part in &append.parts {
                 let index = recording.find_index_after(part.start_us).saturating_sub(1);
-                if (recording.parts.get(index)).is_some_and(|own| own.checksum == part.checksum) {
+                let stored = recording.parts.get(index);
+                if let Some(part) = stored.filter(|stored| stored.checksum == part.checksum) {
                     let recorded =
                         self.read_part((&request.source, &append.track), recording, part);
                     history.appends.push(RecordedPart {
