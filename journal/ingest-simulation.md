@@ -1,0 +1,84 @@
+# The simulation of ingest
+
+## The problem
+
+The old gateway had a simulation too, but testers kept finding losses that it missed. It could not see them: it accepted
+every loss that the documents listed, and its origins were a model. The new design promises six properties, which
+`docs/sources.md` lists. The test was written against those, by someone who wrote none of the gateway, the sequencer or
+the planner.
+
+## The design
+
+| Decision | Alternative | Why |
+|---|---|---|
+| Real CMAF goes in, and each sample's data is its run, index and capture time | Abstract fragments | The parser, the cutter and the choice of section are under test, and the checker needs no state of theirs. |
+| The origins are one log, with late, repeated and stale proposals | Three whole origins | Those have their own simulation, at about 900 ms for a seed. This one takes 22 ms. |
+| The random planner runs beside the real one | Instead of it | Random plans alone would rarely reach a state in which something is published. |
+| A seed draws its faults from three kinds | From all kinds | One kind then also occurs alone and repeatedly, so the simplest failing seed often has one fault or none. |
+| The checker computes which media is owed, from the arrivals alone | A list of accepted losses | A recording or a 409 excuses nothing. |
+
+A seed took 41 ms at first. The profile was flat, with no function above 7%, so the scenarios were shortened instead: the
+encoders now stop five segments and 2 s after the last possible fault.
+
+## What it found
+
+| Code | Failing seeds | Causes |
+|---|---|---|
+| Named runs, first planner | 148 of 4,000 | An encoder that uploads whole segments counted as overdue at every segment. A second encoder on the same gateway counted as a restart, and was replayed from its start. A switch between locked runs repeated audio. A source with fewer tracks was deselected and selected again for ever. Gaps replaced media that a gateway still held. The log let a random plan begin a period without a key frame. |
+| Named runs, after those fixes | 30 of 12,000 | Mostly the order of two runs whose arrivals a pause had merged |
+| No run names, first module | 192 of 2,000 | A locked encoder that restarted with another section was refused for good, without any fault. Media whose section was lost took the next run's. |
+| No run names, second module | 199 of 4,000 | A stale section was taken for a change of the running run's section. The two sources of one encoder on two gateways were not always recognized as copies. |
+
+## Seeds that nobody had debugged against
+
+Named runs, seeds 1,000,000 to 1,099,999, at commit a5a09da, in 37 CPU minutes. **103 seeds failed**, so the target of none
+is missed. One of them was an error of the checker, and is left out below. The others checked 127 million confirmed
+samples, 37 million that had to be published, 26,950 switches and 64,876 resumptions. 179 seeds with a reused name were exempt.
+
+| Property | Seeds | Notes |
+|---|---|---|
+| 1 | 4 | All reuse a run name across a gateway's restart. A fragment is dropped as stored although no fingerprint falls inside it. |
+| 2, chain | 2 | Both reuse a run name: the second run continues the first between key frames. |
+| 2, declarations | 4 | A skip without a gap or a discontinuity, or a duration that is up to 200 ms wrong |
+| 3, deletion | 2 | A gateway that was cut off while the cluster clock jumped forward; media that arrived before the deletion, and its section after it |
+| 3, order of two encoders | 52 | 25 locked and 27 unlocked. Of the eight simplest locked ones, seven have a forward jump of the cluster clock. |
+| 4 | 29 | On-time media is only recorded. |
+| 5 | 9 | |
+| 6 | 0 | |
+
+No sample was published twice, and no seed with unique run names lost a confirmed sample or broke a chain.
+
+FIXED_RESULT
+
+## Mutations
+
+`bench/origin/mutate_ingest.py` removes 22 rules of the gateway, the log and the planner, and 3 of the origin's server. Each
+made a test fail. The 250 default seeds catch 17 of the 22. The other five need up to seed 1,810.
+
+## Changes to the checker
+
+The first checker demanded some things that no implementation can give, or that the design does not promise. Each change
+followed a failing seed, so they are listed here.
+
+| First version | Now | Why |
+|---|---|---|
+| A skip has its discontinuity at once | It may come at the first segment that no track has begun | All tracks of a segment share one period. |
+| Each part's duration is exact | The error within a segment is at most one sample | A part is declared with at most the part target. |
+| Media is on time within 2 s of the other tracks | Not in the segment in which a track ends a silence of over 4 s | That segment may be a gap already. |
+| A gateway is connected around the arrival | Also at the end of an outage that follows | Otherwise the other gateway rightly goes ahead. |
+| A switch's delay difference is that of one track | That of the most delayed track | The new source starts after the last published part of any track. |
+| Unlocked runs are ordered within the network's latency | Within 100 ms, and not after a run that only arrived in bursts on the same gateway | The planner cannot know the latency, and the second case equals a restart with late requests. |
+| No run is published after a deletion | Without a name, a section that arrives later opens a run. The deletion of an ended stream counts from its end. | Both are documented behaviour. |
+
+The exemption for requests without a name is coarse: a seed that contains one of the listed sequences is checked only for
+lost samples if anything else fails in it. It can hide an unrelated fault in such a seed.
+
+## Wrong guesses
+
+- Long faults were expected to find the most. The largest groups of failures had no fault at all: two healthy encoders with
+  whole segments, or one plain restart.
+- Starting an origin's cluster clock at its wall clock was meant to cover a downtime of all origins. It also lets one wrong
+  wall clock move the clock of all nodes forward, which gateways learn at different times. Starting it from the log alone
+  would stamp a deletion too early after an idle time. Neither was measured against the other.
+- The simulation has no jumps of timestamps and at most six runs. Tests with real processes then found a freeze after a step
+  of an encoder's clock, and a planner whose cost grew with thousands of stopped runs.
