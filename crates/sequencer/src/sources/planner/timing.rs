@@ -48,6 +48,14 @@ impl Inputs<'_> {
         self.clocks.now_us - self.entry.reachable_at_us <= RECONNECTION_US
     }
 
+    /// Whether media that arrived at `time_us` waited out an outage that has only just ended. A
+    /// gateway that has never reported the stream may then hold what precedes it.
+    pub(super) fn awaits_unknown_gateway(&self, time_us: i64) -> bool {
+        let reachable_at_us = self.entry.reachable_at_us;
+        reachable_at_us - time_us > REPORT_TIMEOUT_US
+            && self.clocks.now_us - reachable_at_us <= REPORT_TIMEOUT_US
+    }
+
     /// Whether `duration_us` have passed since `time_us` at the gateways of `source`. If they are
     /// silent, the leader's clock decides, after a longer time.
     pub(super) fn has_waited(&self, source: &Source, time_us: i64, duration_us: i64) -> bool {
@@ -137,8 +145,20 @@ impl Source {
         let other_delays_us = other.tracks.values().filter_map(|track| {
             Some(track.estimate_end_capture(track.parts.len())? - track.parts.back()?.end_us)
         });
-        (own_delays_us.min().zip(other_delays_us.min()))
-            .is_some_and(|(own_us, other_us)| own_us - other_us > limit_us)
+        let Some((own_us, other_us)) = own_delays_us.min().zip(other_delays_us.min()) else {
+            return false;
+        };
+        let [end_us, other_end_us] = [self, other].map(|source| {
+            let newest = source
+                .tracks
+                .values()
+                .filter_map(|track| track.parts.back());
+            newest.map(|part| part.end_us).max().unwrap_or(0)
+        });
+        // Far different delays at nearly the same decode time come from a step of the cluster clock.
+        let is_clock_step =
+            own_us - other_us > 2 * STUCK_BACKLOG_US && other_end_us - end_us <= limit_us;
+        own_us - other_us > limit_us && !is_clock_step
     }
 
     /// Whether this run may have begun after `previous` had produced its last sample, as at a restart.
