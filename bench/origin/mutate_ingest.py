@@ -112,8 +112,8 @@ SIMULATED_MUTATIONS = [
     Mutation(
         "treat locked encoders as unrelated",
         "sequencer/src/sources/planner/switching.rs",
-        "Some(Overlap::Epoch) => true",
-        "Some(Overlap::Epoch) => false",
+        "!selected.trails_steadily(other, limit_us)",
+        "selected.trails_steadily(other, limit_us) && false",
     ),
     Mutation(
         "let a plan select a run that began before the deletion",
