@@ -66,8 +66,8 @@ TCP's reaction to the losses had left the data in the sockets, so the queue was 
 
 ## Results
 
-`docs/resilience-edge.md` has the table. Its rows with three seeds, the long queue and the failed run of the short queue are from c9f3c25, with the
-changes that were undone. Those concern only refused clients. The other rows are from 7650109, which kept answering all shed viewers.
+`docs/resilience-edge.md` has the table. Its rows with three seeds, and the long queue, are from c9f3c25, with the
+changes that were undone. Those concern only refused clients. The short queue is from 11616c9. The other rows are from 7650109, which kept answering all shed viewers.
 
 **The capacity on `match` fell.** Five audiences ran side by side, alternately with e4783e0:
 
@@ -89,7 +89,7 @@ Only a longer `Retry-After` or cheaper refusals can raise that.
 ## Open
 
 - One run behind the short queue collapsed at 160% of the link. Its log fits two overflows in a row being taken for losses of another cause,
-  which ended the pacing for a minute. That now takes five at the lowest rate. Only a unit test covers the change.
+  which ended the pacing for a minute. That now takes five at the lowest rate. That run kept 6% playing, with 624 violations; one after the change (11616c9) kept 99.3%, with 4.
 - A link behind a proxy that terminates TCP is not detected. The deleted `measure_link` did detect it.
 - With 0.14 of a core for 1,100 or 1,500 viewers, even minimal turns do not fit, and the oldest stall (E1, E14).
 - No rendition is lowered on a full link.
