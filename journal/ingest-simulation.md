@@ -49,7 +49,12 @@ samples, 37 million that had to be published, 26,950 switches and 64,876 resumpt
 No sample was published twice, and no seed with unique run names lost a confirmed sample or broke a chain.
 
 A later change verifies a fragment that lies inside a stored part, and three of the four losses pass since. The 100,000 seeds
-were not run again.
+were not run again. Instead 40,000 new ones, from 2,000,000, ran at commit 11616c9, and **40 failed**. They showed two new kinds,
+both with unique run names:
+
+- A sample is confirmed just after a deletion, and is in no recording (2032050, 2031338). Three more losses have a reused name.
+- A run gets a second source after a gateway's crash, and its media is published twice or out of order (2002918, 2012114,
+  2023443). These seeds pass at 8c56747, so one of the last changes to the gateway is the likely cause.
 
 Without run names, seeds 1,000,000 to 1,079,999, at commit 8c56747: **3,548 seeds failed**, or 4.4%. Another 2,929 were exempt.
 Two encoders on one URL do not explain that: 825 of the failures have one encoder and one gateway.
