@@ -30,7 +30,11 @@ struct TrackGeneration {
     previous: u32,
     /// A segment with a lower number belongs to the previous generation.
     first_segment_number: Option<u64>,
+    /// The numbers of the newest fragment. They are not stored with each one, and older values would
+    /// make a delayed request look like a step back, so a restart forgets them.
+    #[serde(skip)]
     max_segment_number: Option<u64>,
+    #[serde(skip)]
     max_sequence_number: u32,
 }
 
@@ -45,6 +49,16 @@ pub(crate) struct Order {
     pub is_behind_request: bool,
 }
 
+/// Where a fragment lies in its track's current generation.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Placement {
+    /// It starts after the newest sample.
+    Newest,
+    Repetition,
+    /// It is no repetition, and does not start after the newest sample.
+    Behind,
+}
+
 impl Generations {
     pub fn get_newest(&self) -> u32 {
         self.newest
@@ -54,13 +68,12 @@ impl Generations {
         self.tracks.get(track).map_or(0, |track| track.current)
     }
 
-    /// Returns the generation of a fragment of `track`. `is_behind` says that it is no repetition, and
-    /// does not start after the newest sample of the track's current generation.
+    /// Returns the generation of a fragment of `track`.
     pub fn assign_fragment(
         &mut self,
         track: &str,
         order: &Order,
-        is_behind: bool,
+        placement: Placement,
         context: &Context,
     ) -> u32 {
         let track = self.tracks.entry(track.into()).or_default();
@@ -71,7 +84,8 @@ impl Generations {
             .is_some_and(|(number, max_number)| number > max_number);
         let is_next = track.max_sequence_number > 0
             && order.sequence_number == track.max_sequence_number.wrapping_add(1);
-        let steps_back = is_behind && (has_new_number || is_next || order.is_behind_request);
+        let steps_back = placement == Placement::Behind
+            && (has_new_number || is_next || order.is_behind_request);
         if steps_back && track.current == self.newest {
             self.newest += 1;
             self.progress_us = Some((context.running_us, order.start_us));
@@ -82,13 +96,16 @@ impl Generations {
             context.running_us - began_at_us > target_us
                 && (order.start_us - time_us).abs() <= MAX_TRACK_DISTANCE * target_us
         });
-        if track.current < self.newest && (steps_back || is_left_behind) {
+        let changes_generation = track.current < self.newest && (steps_back || is_left_behind);
+        if changes_generation {
             (track.previous, track.current) = (track.current, self.newest);
             track.first_segment_number = order.segment_number.filter(|_| has_new_number);
             track.max_segment_number = None;
         }
-        track.max_segment_number = track.max_segment_number.max(order.segment_number);
-        track.max_sequence_number = track.max_sequence_number.max(order.sequence_number);
+        if placement == Placement::Newest || changes_generation {
+            track.max_segment_number = track.max_segment_number.max(order.segment_number);
+            track.max_sequence_number = track.max_sequence_number.max(order.sequence_number);
+        }
         if let Some((_, time_us)) = self
             .progress_us
             .as_mut()

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     clock::TimeShift,
-    generations::{Generations, Order, format_source},
+    generations::{Generations, Order, Placement, format_source},
     sources::Sources,
     spool::FragmentInfo,
     types::Context,
@@ -163,9 +163,9 @@ impl NamedRuns {
     ) -> String {
         let current = self.get_source(name, &info.track);
         let track = sources.find_track(&current, &info.track);
-        let is_behind = track.is_some_and(|track| track.is_behind(info));
+        let placement = track.map_or(Placement::Newest, |track| track.place_fragment(info));
         let generations = &mut self.get_run(name, context.now_us).generations;
-        let generation = generations.assign_fragment(&info.track, order, is_behind, context);
+        let generation = generations.assign_fragment(&info.track, order, placement, context);
         self.is_changed |= self.get_source(name, &info.track) != current;
         format_source(name, generation)
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     clock::TimeShift,
+    generations::Placement,
     spool::{FragmentId, FragmentInfo, Media, Spool},
 };
 
@@ -67,11 +68,15 @@ impl Track {
         }
     }
 
-    /// Whether `info` repeats no fragment, and does not start after the newest sample.
-    pub fn is_behind(&self, info: &FragmentInfo) -> bool {
-        (self.history.values().next_back())
-            .is_some_and(|newest| info.start_us <= newest.last_sample_us)
-            && !matches!(self.classify_fragment(info), Relation::Repeats(_))
+    pub fn place_fragment(&self, info: &FragmentInfo) -> Placement {
+        let newest = self.history.values().next_back();
+        if newest.is_none_or(|newest| info.start_us > newest.last_sample_us) {
+            Placement::Newest
+        } else if matches!(self.classify_fragment(info), Relation::Repeats(_)) {
+            Placement::Repetition
+        } else {
+            Placement::Behind
+        }
     }
 
     /// Returns the end of the fragment that `info` follows by the numbers in their `mfhd` boxes.

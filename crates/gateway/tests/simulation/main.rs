@@ -32,6 +32,14 @@ fn named_runs_keep_all_properties() {
 }
 
 #[test]
+fn delayed_request_after_a_gateway_restart_opens_no_source() {
+    for seed in [2_002_918, 2_012_114, 2_023_443] {
+        let violation = run_seed(seed, true, Scope::All, false).err();
+        assert_eq!(violation.map(|violation| violation.message), None, "{seed}");
+    }
+}
+
+#[test]
 fn runs_without_a_name_lose_no_confirmed_sample() {
     run_seeds(false, Scope::Retrieval);
 }
