@@ -110,11 +110,12 @@ impl Sender<'_> {
         let mut sections = self
             .list_sections()
             .filter(|section| section.time_us > first_us);
-        sections.any(|section| {
-            self.list_arrivals().any(|(fragment, receipt)| {
-                fragment.samples.start == 0 && receipt.time_us + JITTER_US >= section.time_us
+        !self.run.settings.has_manifest
+            && sections.any(|section| {
+                self.list_arrivals().any(|(fragment, receipt)| {
+                    fragment.samples.start == 0 && receipt.time_us + JITTER_US >= section.time_us
+                })
             })
-        })
     }
 
     fn is_kept(self, receipt: &Receipt, time_us: i64) -> bool {

@@ -147,12 +147,8 @@ impl<'a> Input<'a> {
             let samples = track.samples[fragment.samples.clone()].iter();
             let is_lost = samples.clone().any(|id| output.is_lost[*id]);
             let recorded_at_us = samples.map(get_record_time).max().unwrap();
-            // A gap can replace a segment as soon as another track has completed it.
-            let ends_segment = (track.fragments.get(index + 1))
-                .is_none_or(|next| next.segment_number != fragment.segment_number);
-            let is_late = |receipt: &Receipt| {
-                ends_segment || receipt.time_us > fragment.due_time_us + MAX_REORDERING_US
-            };
+            let is_late =
+                |receipt: &Receipt| receipt.time_us > fragment.due_time_us + MAX_REORDERING_US;
             let is_usable = |receipt: &Receipt| {
                 receipt.time_us <= deadlines_us[index]
                     && (self.find_loss(receipt)).is_none_or(|time_us| recorded_at_us < time_us)

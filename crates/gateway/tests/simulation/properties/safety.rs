@@ -165,7 +165,7 @@ impl Checker<'_> {
 
     /// Whether the input equals that of one encoder that has restarted while the requests of its old run
     /// were late. Property 4 then demands all of the new run. That needs a shared gateway, and an old
-    /// run without two separate and punctual uploads.
+    /// run that arrived first, without two separate and punctual uploads.
     fn may_be_restart(&self, previous: SampleId, next: SampleId) -> bool {
         let [old, new] = [previous, next].map(|id| &self.scenario.runs[id.run]);
         let fragments = old.tracks[previous.track].fragments.iter();
@@ -176,7 +176,14 @@ impl Checker<'_> {
         });
         let is_steady = (times_us.clone().min().zip(times_us.max()))
             .is_some_and(|(first_us, last_us)| last_us - first_us > CLOCK_TOLERANCE_US);
-        old.settings.gateways == new.settings.gateways && !is_steady
+        let find_first_arrival_us = |run: usize| {
+            let tracks = self.input.tracks[run].iter();
+            let receipts = tracks.flat_map(|track| track.fragments.iter().flatten());
+            receipts.map(|receipt| receipt.time_us).min()
+        };
+        old.settings.gateways == new.settings.gateways
+            && !is_steady
+            && find_first_arrival_us(previous.run) <= find_first_arrival_us(next.run)
     }
 
     /// Audio follows its run's video, so a part counts as arrived when the latest track's has.
