@@ -33,4 +33,8 @@ So they all stay. A Rust test that must judge real time is named `timed_*`.
 **The conformance suite** has `--untimed`. It judges no upper time limit, follows `Retry-After`, and leaves out the cases
 that expect a 503 or depend on a deadline. That keeps 116 cases, which take 90 s on 7 cores.
 
+**Browsers at an overloaded edge** blocked at first, and failed one of three runs: the edge refused Shaka's first request, just
+after the previous test's overload. Admission follows the load that the edge measures, so that file is timed too, and unchanged.
+Why the edge still refused then is not known.
+
 **Cost.** A change that breaks only a scenario can land. Run `scripts/test-timed` before a release.

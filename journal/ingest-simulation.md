@@ -55,6 +55,8 @@ both with unique run names:
 - A sample is confirmed just after a deletion, and is in no recording (2032050, 2031338). Three more losses have a reused name.
 - A run gets a second source after a gateway's crash, and its media is published twice or out of order (2002918, 2012114,
   2023443). These seeds pass at 8c56747, so one of the last changes to the gateway is the likely cause.
+  This is fixed: the stored segment and `mfhd` numbers were older than the spool, so a delayed request looked like a step back. They are no
+  longer stored, and only the newest fragment sets them. The cost is that a true step back at the gateway's restart goes unnoticed.
 
 Without run names, seeds 1,000,000 to 1,079,999, at commit 8c56747: **3,548 seeds failed**, or 4.4%. Another 2,929 were exempt.
 Two encoders on one URL do not explain that: 825 of the failures have one encoder and one gateway.
@@ -90,6 +92,9 @@ followed a failing seed, so they are listed here.
 | A switch's delay difference is that of one track | That of the most delayed track | The new source starts after the last published part of any track. |
 | Unlocked runs are ordered within the network's latency | Within 100 ms, and not after a run that only arrived in bursts on the same gateway | The planner cannot know the latency, and the second case equals a restart with late requests. |
 | No run is published after a deletion | Without a name, a section that arrives later opens a run. The deletion of an ended stream counts from its end. | Both are documented behaviour. |
+
+A review by a model that wrote none of this found three further exceptions without a reason, which are gone: a punctual last fragment
+of a segment, a standby that arrived before the run that it seemed to restart, and a repeated start with an MPD. The results above predate that.
 
 The exemption for requests without a name is coarse: a seed that contains one of the listed sequences is checked only for
 lost samples if anything else fails in it. It can hide an unrelated fault in such a seed.

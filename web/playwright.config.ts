@@ -24,6 +24,8 @@ export default defineConfig({
   projects: [
     // Judges behaviour only, so that it passes on a busy machine.
     { name: "test", testMatch: "*.spec.ts" },
+    // Depends on the load that an edge measures, so a busy machine can fail it.
+    { name: "timed", testMatch: "*.timed.ts" },
     // Judges stalls and latency, and needs idle cores.
     { name: "measure", testMatch: "*.measure.ts", timeout: 900_000 },
   ],

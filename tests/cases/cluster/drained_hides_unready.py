@@ -7,7 +7,7 @@ Expected: a line of `status` about that edge says "unready" or "not ready", as i
 
 import sys
 
-from operator_support import require_condition, run_case, wait_until
+from operator_support import require_condition, run_case, send_request, wait_until
 
 
 def find_violations(deployment):
@@ -15,7 +15,13 @@ def find_violations(deployment):
     if "--control" not in sys.argv:
         deployment.run_command("drain", "edge-1", "--config", deployment.config_path)
     deployment.stop_node(deployment.nodes["shield-1"])
-    require_condition(wait_until(lambda: not deployment.is_ready(deployment.nodes["edge-1"]), 30), "edge-1 stays ready")
+    edge = deployment.nodes["edge-1"]
+
+    def is_unready() -> bool:
+        # A drained edge that can serve fails /readyz too, with another body.
+        return b"not ready" in send_request(edge.host, edge.base_port + 4, "/readyz", timeout_s=1).body
+
+    require_condition(wait_until(is_unready, 30), "edge-1 stays ready")
     output = deployment.run_command("status", "--config", deployment.config_path, is_checked=False).stdout
     lines = [line for line in output.splitlines() if "edge-1" in line]
     require_condition(lines, "`status` does not list edge-1")
