@@ -30,12 +30,10 @@ struct TrackGeneration {
     previous: u32,
     /// A segment with a lower number belongs to the previous generation.
     first_segment_number: Option<u64>,
-    /// The numbers of the newest fragment. They are not stored with each one, and older values would
-    /// make a delayed request look like a step back, so a restart forgets them.
+    /// The number of the newest fragment's segment. It is not stored with each one, and an older value
+    /// would make a delayed request look like a step back, so a restart forgets it.
     #[serde(skip)]
     max_segment_number: Option<u64>,
-    #[serde(skip)]
-    max_sequence_number: u32,
 }
 
 /// What a fragment and its request say about its order.
@@ -56,7 +54,10 @@ pub(crate) enum Placement {
     Newest,
     Repetition,
     /// It is no repetition, and does not start after the newest sample.
-    Behind,
+    Behind {
+        /// From the `mfhd` box of the newest fragment, which a restart reads from the spool.
+        newest_sequence_number: u32,
+    },
 }
 
 impl Generations {
@@ -82,10 +83,16 @@ impl Generations {
         }
         let has_new_number = (order.segment_number.zip(track.max_segment_number))
             .is_some_and(|(number, max_number)| number > max_number);
-        let is_next = track.max_sequence_number > 0
-            && order.sequence_number == track.max_sequence_number.wrapping_add(1);
-        let steps_back = placement == Placement::Behind
-            && (has_new_number || is_next || order.is_behind_request);
+        let steps_back = match placement {
+            Placement::Behind {
+                newest_sequence_number,
+            } => {
+                let is_next = newest_sequence_number > 0
+                    && order.sequence_number == newest_sequence_number.wrapping_add(1);
+                has_new_number || is_next || order.is_behind_request
+            }
+            _ => false,
+        };
         if steps_back && track.current == self.newest {
             self.newest += 1;
             self.progress_us = Some((context.running_us, order.start_us));
@@ -104,7 +111,6 @@ impl Generations {
         }
         if placement == Placement::Newest || changes_generation {
             track.max_segment_number = track.max_segment_number.max(order.segment_number);
-            track.max_sequence_number = track.max_sequence_number.max(order.sequence_number);
         }
         if let Some((_, time_us)) = self
             .progress_us

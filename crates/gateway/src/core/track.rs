@@ -70,12 +70,14 @@ impl Track {
 
     pub fn place_fragment(&self, info: &FragmentInfo) -> Placement {
         let newest = self.history.values().next_back();
-        if newest.is_none_or(|newest| info.start_us > newest.last_sample_us) {
-            Placement::Newest
-        } else if matches!(self.classify_fragment(info), Relation::Repeats(_)) {
-            Placement::Repetition
-        } else {
-            Placement::Behind
+        match newest.filter(|newest| info.start_us <= newest.last_sample_us) {
+            None => Placement::Newest,
+            Some(_) if matches!(self.classify_fragment(info), Relation::Repeats(_)) => {
+                Placement::Repetition
+            }
+            Some(newest) => Placement::Behind {
+                newest_sequence_number: newest.sequence_number,
+            },
         }
     }
 

@@ -113,3 +113,25 @@ fn track_that_keeps_its_timestamps_follows_one_that_steps_back() {
     assert_eq!(list_start_times(&fixture, "video"), [[2], [0]]);
     assert_eq!(list_start_times(&fixture, "audio"), [[0], [0]]);
 }
+
+#[test]
+fn timestamps_that_go_back_across_a_restart_open_a_new_source() {
+    let mut fixture = Fixture::start();
+    fixture.is_reachable = false;
+    for (number, second) in [(1u32, 900), (2, 10)] {
+        let mut fragment = build_video(0, 30 * second..30 * second + 10, 10)[0].to_vec();
+        let offset = 8 + fragment
+            .windows(4)
+            .position(|name| name == b"mfhd")
+            .unwrap();
+        fragment[offset..offset + 4].copy_from_slice(&number.to_be_bytes());
+        let path = format!("run=a/video/{number}.m4s");
+        fixture.send_file(&path, [fragment.into()]).unwrap();
+        fixture.restart_gateway();
+    }
+    fixture.is_reachable = true;
+    fixture.advance_time(4_000_000);
+    let mut start_times = list_start_times(&fixture, "video");
+    start_times.sort();
+    assert_eq!(start_times, [[10], [900]]);
+}
