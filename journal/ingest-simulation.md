@@ -56,7 +56,11 @@ both with unique run names:
 - A run gets a second source after a gateway's crash, and its media is published twice or out of order (2002918, 2012114,
   2023443). These seeds pass at 8c56747, so one of the last changes to the gateway is the likely cause.
   This is fixed: the stored segment and `mfhd` numbers were older than the spool, so a delayed request looked like a step back. They are no
-  longer stored, and only the newest fragment sets them. The cost is that a true step back at the gateway's restart goes unnoticed.
+  longer stored, and only the newest fragment sets them. That first fix missed every true step back at the gateway's restart, so the
+  `mfhd` number now comes from the spool's newest fragment.
+
+After that fix, and with the narrower exceptions below, 100,000 new seeds from 6,000,000 ran at commit e0a592a, and **106 failed**: 3
+of property 1 (two with a reused name, one beside a deletion), 2 of property 2, 40 of 3, 49 of 4, 11 of 5 and 1 of 6.
 
 Without run names, seeds 1,000,000 to 1,079,999, at commit 8c56747: **3,548 seeds failed**, or 4.4%. Another 2,929 were exempt.
 Two encoders on one URL do not explain that: 825 of the failures have one encoder and one gateway.
@@ -94,7 +98,7 @@ followed a failing seed, so they are listed here.
 | No run is published after a deletion | Without a name, a section that arrives later opens a run. The deletion of an ended stream counts from its end. | Both are documented behaviour. |
 
 A review by a model that wrote none of this found three further exceptions without a reason, which are gone: a punctual last fragment
-of a segment, a standby that arrived before the run that it seemed to restart, and a repeated start with an MPD. The results above predate that.
+of a segment, a standby that arrived before the run that it seemed to restart, and a repeated start with an MPD. Only the run from 6,000,000 has that checker.
 
 The exemption for requests without a name is coarse: a seed that contains one of the listed sequences is checked only for
 lost samples if anything else fails in it. It can hide an unrelated fault in such a seed.
