@@ -160,8 +160,10 @@ async def check_corruption_while_running(case: Case) -> None:
 async def check_data_directory_emptied_before_kill(case: Case) -> None:
     cluster, stream = case.cluster, await case.create_stream()
     for msn, origin in enumerate(cluster.origins):
-        shutil.rmtree(origin.data_dir)
-        Path(origin.data_dir).mkdir()
+        # The origin writes a removed log again, so the directory could not be removed in place.
+        removed_directory = Path(origin.data_dir).rename(f"{origin.data_dir}.removed")
+        Path(origin.data_dir).mkdir(exist_ok=True)
+        shutil.rmtree(removed_directory)
         await stream.publish_segments(range(msn, msn + 1))
         await cluster.kill_nodes(origin)
         cluster.start_nodes(origin)
