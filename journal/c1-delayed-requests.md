@@ -95,6 +95,6 @@ connections caught some of these copies. Our own clients send the revision.
 
 **Cost.** A client that reuses a name, restarts or changes its section must send a header. `livetier stream end` and `delete` do it for the operator.
 
-**Tests.** `crates/sequencer/tests/commands/preconditions.rs` has each variant, on a state that has been through a snapshot.
+**Tests.** `crates/storage/sequencer/tests/commands/preconditions.rs` has each variant, on a state that has been through a snapshot.
 Each of six mutations, which removed one rule each, failed at least one of them.
 The two scripts that asserted the opposite of their twins, `--second-deletion` and `own-part`, now state a precondition, and so differ from them.

@@ -48,5 +48,5 @@ longer playlist too, and a restarted edge must first load the history for it.
 
 ## Test
 
-`crates/edge/tests/scripted/returning_viewers.rs`. `plain_reload_on_a_new_connection_continues_without_an_outage` shows
+`crates/roles/edge/tests/scripted/returning_viewers.rs`. `plain_reload_on_a_new_connection_continues_without_an_outage` shows
 the open case, and is expected to fail.

@@ -29,6 +29,6 @@ others: `shared_address_drops_returning_viewer.py`. Its second reload equals the
 A position for each connection was not built. It would not help a player with several connections, and would lower that number
 for the other viewers of a proxy's connection.
 
-**Test:** `crates/edge/tests/scripted/trailing_viewers.rs`.
+**Test:** `crates/roles/edge/tests/scripted/trailing_viewers.rs`.
 
 **Later:** [R41](r41-falling-media-sequence.md) replaced the position of the viewer that trails most with that of the foremost one.

@@ -11,6 +11,6 @@ So `version_1` freezes the old rules with the old types. An upgraded origin keep
 version 2, and all three convert at that entry. The price is a second copy of those rules, which also keeps their faults
 for old entries: an old entry that pads millions of gaps (S5) pads them again.
 
-**Tests.** `crates/sequencer/tests/version_1` replays 6,000 random commands. A program linked against the old release
+**Tests.** `crates/storage/sequencer/tests/version_1` replays 6,000 random commands. A program linked against the old release
 recorded, for each, whether it was accepted and a hash of the whole state. `crates/cli/tests/ingest/stored_formats.rs`
 opens data directories of the old release and compares the playlists.

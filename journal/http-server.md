@@ -16,7 +16,7 @@ and part interval. Machine A was compiling on its other cores throughout.
 |---|---|---|
 | Baseline | 77e32fb | hyper and tokio-rustls with defaults; see [baseline.md](baseline.md) |
 | Library | `experiments/http-library`, ran at ffcfbf9 | The `h2` crate, no task per request, a pooled coalescing writer on each side of TLS, and the same acceptor and ciphers as ours. It has no timeouts or admission. |
-| Ours | `crates/http` | Own HTTP/2, HPACK and TLS record framing |
+| Ours | `crates/transport/http` | Own HTTP/2, HPACK and TLS record framing |
 
 | Measure | Library | Ours | Ratio |
 |---|---|---|---|

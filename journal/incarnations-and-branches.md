@@ -88,7 +88,7 @@ that has committed nothing more. It also takes over that peer's commit index, wh
 
 ## Tests
 
-`crates/consensus/tests/simulation/{branches,restores}.rs`, `crates/origin/src/simulation/restores.rs`, the `incarnations` tests of the edge and the relay,
+`crates/storage/consensus/tests/simulation/{branches,restores}.rs`, `crates/roles/origin/src/simulation/restores.rs`, the `incarnations` tests of the edge and the relay,
 `web/tests/power-cut.measure.ts`, `scenarios/origin-power-cut.toml`, and `bench/origin/mutate_{consensus,incarnations}.py`.
 
 After the last fix, 9,000 schedules with restores passed, with 44,915 branches and 1,199 discarded histories, as did 6,000 of the older schedules.

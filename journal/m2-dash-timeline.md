@@ -45,5 +45,5 @@ player asks for, in time proportional to the window. dash.js no longer jumps to 
 
 ## Test
 
-`crates/manifest/tests/documents/dash.rs`, whose property test compares the manifest with the timeline after random
+`crates/media/manifest/tests/documents/dash.rs`, whose property test compares the manifest with the timeline after random
 gaps, restarts and expiry.

@@ -21,4 +21,4 @@ A multivariant playlist is compressed for each request.
 
 ## Test
 
-`crates/manifest/tests/documents/descriptions.rs`.
+`crates/media/manifest/tests/documents/descriptions.rs`.

@@ -73,5 +73,5 @@ outages counted as one, it fell 65 times.
 
 ## Tests
 
-`crates/edge/tests/scripted/trailing_viewers.rs`, and `plain_reload_after_steering_lowers_sequence.py`.
+`crates/roles/edge/tests/scripted/trailing_viewers.rs`, and `plain_reload_after_steering_lowers_sequence.py`.
 `plain_reload_from_another_edge_after_an_outage_keeps_its_media_sequence_number` is an expected failure.

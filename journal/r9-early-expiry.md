@@ -16,5 +16,5 @@ storage.
 **Cost.** With 2 s segments, a window under 56 s needs up to 26 s more disk, and an idle stream keeps its segments up to
 34 s longer.
 
-**Tests.** `crates/sequencer/tests/commands/expiry.rs`,
+**Tests.** `crates/storage/sequencer/tests/commands/expiry.rs`,
 `idle_stream_lists_no_segment_before_it_expires_or_after_the_stream_resumes`.

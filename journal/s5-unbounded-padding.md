@@ -20,4 +20,4 @@ the budget shrinks, to 16,384 at 64. That still allows one full batch for each t
 **Cost.** History beyond the budget must be written to all tracks together. Entries of [format
 version 1](format-versions.md) still replay without the limit.
 
-**Tests.** `crates/sequencer/tests/commands/limits.rs`.
+**Tests.** `crates/storage/sequencer/tests/commands/limits.rs`.

@@ -34,7 +34,7 @@ congestion control, and live connections get their fair share of a saturated lin
 
 ## Results
 
-`crates/shield/tests/scripted/load.rs` runs a real shield and real HTTP/2 over modelled paths, on a virtual
+`crates/roles/shield/tests/scripted/load.rs` runs a real shield and real HTTP/2 over modelled paths, on a virtual
 clock. The first design is commit 827a1f8.
 
 | Case | First design | Second |
@@ -163,7 +163,7 @@ requests of a connection that ended before it.
 
 ## The window
 
-`crates/relay/tests/admission.rs` puts the real logic in front of a processor-sharing bottleneck: 200
+`crates/transport/relay/tests/admission.rs` puts the real logic in front of a processor-sharing bottleneck: 200
 seeds, 5 to 500 MB/s, round trips of 0 to 160 ms, half load and then five times the capacity.
 
 | Rule | Result |

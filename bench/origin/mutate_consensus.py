@@ -311,7 +311,7 @@ BRANCH_MUTATIONS = [
     ),
 ]
 
-DIRECTORY = "crates/consensus/src"
+DIRECTORY = "crates/storage/consensus/src"
 TESTS = "-p livetier-consensus --tests --"
 
 if __name__ == "__main__":

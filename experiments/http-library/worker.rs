@@ -1,6 +1,6 @@
 //! A worker thread on tokio, tokio-rustls and the `h2` crate, tuned for fan-out.
 //!
-//! It replaces crates/http/src/worker.rs. Compared with the `baseline` tag it has no task per
+//! It replaces crates/transport/http/src/worker.rs. Compared with the `baseline` tag it has no task per
 //! request, and a coalescing writer on each side of TLS. It serves only HTTP/2 over TLS, and has no
 //! timeouts, backpressure or drain: every omission favours it in a comparison.
 

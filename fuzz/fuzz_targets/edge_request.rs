@@ -2,13 +2,13 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/edge/src/range.rs"]
+#[path = "../../crates/roles/edge/src/range.rs"]
 mod range;
-#[path = "../../crates/edge/src/refusal.rs"]
+#[path = "../../crates/roles/edge/src/refusal.rs"]
 mod refusal;
-#[path = "../../crates/edge/src/route.rs"]
+#[path = "../../crates/roles/edge/src/route.rs"]
 mod route;
-#[path = "../../crates/edge/src/rules.rs"]
+#[path = "../../crates/roles/edge/src/rules.rs"]
 mod rules;
 
 libfuzzer_sys::fuzz_target!(|input: (u64, &str)| {

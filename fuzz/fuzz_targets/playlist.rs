@@ -2,9 +2,9 @@
 #![no_main]
 #![allow(dead_code, unused_imports)]
 
-#[path = "../../crates/fleet/src/playlist/mod.rs"]
+#[path = "../../crates/testing/fleet/src/playlist/mod.rs"]
 mod playlist;
-#[path = "../../crates/fleet/src/site.rs"]
+#[path = "../../crates/testing/fleet/src/site.rs"]
 mod site;
 
 libfuzzer_sys::fuzz_target!(|lines: &str| {

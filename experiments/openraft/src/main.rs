@@ -1,4 +1,4 @@
-//! Measures openraft under the faults of `crates/consensus/tests/simulation/failover.rs`, in
+//! Measures openraft under the faults of `crates/storage/consensus/tests/simulation/failover.rs`, in
 //! virtual time. Run it with `cargo run` in this directory. See `journal/consensus.md`.
 //!
 //! The client finds the leader at no cost, which favours openraft by one round trip.

@@ -6,13 +6,13 @@ use livetier_node::{NodeContext, read_text_file};
 
 use crate::heads::{Caching, Response};
 
-const PAGE: &str = include_str!("../../../web/index.html");
+const PAGE: &str = include_str!("../../../../web/index.html");
 const PAGE_TYPE: &str = "text/html; charset=utf-8";
 const MODULES: [(&str, &str); 2] = [
-    ("/player/page.js", include_str!("../../../web/page.js")),
+    ("/player/page.js", include_str!("../../../../web/page.js")),
     (
         "/player/pathway-loader.js",
-        include_str!("../../../web/pathway-loader.js"),
+        include_str!("../../../../web/pathway-loader.js"),
     ),
 ];
 

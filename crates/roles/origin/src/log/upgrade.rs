@@ -92,9 +92,10 @@ mod tests {
     /// A live field whose tag differs from its old one would silently get its default value.
     #[test]
     fn conversion_keeps_every_value_whichever_snapshot_the_replay_starts_from() {
-        let steps: Vec<(u64, Bytes, u8)> =
-            postcard::from_bytes(include_bytes!("../../../upgrade/src/tests/version_2.bin"))
-                .unwrap();
+        let steps: Vec<(u64, Bytes, u8)> = postcard::from_bytes(include_bytes!(
+            "../../../../storage/upgrade/src/tests/version_2.bin"
+        ))
+        .unwrap();
         let mut states = [ReplicatedState::default(), ReplicatedState::default()];
         for (index, (term, payload, _)) in (1..).zip(steps) {
             let id = LogId { term, index };

@@ -1,5 +1,5 @@
 //! Wrote `version_2.bin`, as a program that depends on the crates of release 0.2.0 and on `rand`, and
-//! has that release's `crates/origin/src/log/{state,version_1}.rs` as modules.
+//! has that release's `crates/roles/origin/src/log/{state,version_1}.rs` as modules.
 //!
 //! Usage: generate SEED STEP_COUNT > version_2.bin
 

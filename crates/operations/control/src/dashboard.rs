@@ -34,32 +34,35 @@ pub fn add_dashboard(context: &NodeContext) -> Result<()> {
             "/",
             serve_asset(
                 "text/html",
-                include_str!("../../../web/dashboard/index.html"),
+                include_str!("../../../../web/dashboard/index.html"),
             ),
         )
         .route(
             "/dashboard/style.css",
-            serve_asset("text/css", include_str!("../../../web/dashboard/style.css")),
+            serve_asset(
+                "text/css",
+                include_str!("../../../../web/dashboard/style.css"),
+            ),
         )
         .route(
             "/dashboard/main.js",
             serve_asset(
                 "text/javascript",
-                include_str!("../../../web/dashboard/main.js"),
+                include_str!("../../../../web/dashboard/main.js"),
             ),
         )
         .route(
             "/dashboard/panels.js",
             serve_asset(
                 "text/javascript",
-                include_str!("../../../web/dashboard/panels.js"),
+                include_str!("../../../../web/dashboard/panels.js"),
             ),
         )
         .route(
             "/dashboard/elements.js",
             serve_asset(
                 "text/javascript",
-                include_str!("../../../web/dashboard/elements.js"),
+                include_str!("../../../../web/dashboard/elements.js"),
             ),
         )
         .route("/dashboard/report", get(get_report))

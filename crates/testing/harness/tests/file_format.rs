@@ -114,7 +114,7 @@ proptest! {
         index: prop::sample::Index,
         value in r#"-?[0-9]{1,20}|-?inf|nan|1e-?300|0|\[\]|\{\}|"[ -!#-\[]{0,8}""#,
     ) {
-        let text = concat!(include_str!("../../../scenarios/shield-overload.toml"), "[random]\nmean_gap_s = 1\nstart_s = 1");
+        let text = concat!(include_str!("../../../../scenarios/shield-overload.toml"), "[random]\nmean_gap_s = 1\nstart_s = 1");
         let assignments: Vec<_> = text.lines().filter(|line| line.contains(" = ")).collect();
         let line = *index.get(&assignments);
         let replacement = format!("{} = {value}", line.split_once(" = ").unwrap().0);
