@@ -141,6 +141,8 @@ fn summarize_report(report: &ClusterReport) -> Vec<String> {
                 .iter()
                 .map(|problem| format!("Problem on {}: {problem}", node.name)),
         );
+        let notes = node.status.iter().flat_map(|status| &status.notes);
+        lines.extend(notes.map(|note| format!("Note on {}: {note}", node.name)));
     }
     lines
 }

@@ -22,7 +22,8 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config, NodeConfig, Role, reload::NODE_ENTRY_SUBJECT, status::NodeStatus, tls::NodeTls,
+    Config, NodeConfig, Role, reload::NODE_ENTRY_SUBJECT, status::NodeStatus,
+    tcp_options::report_refused_options, tls::NodeTls,
 };
 
 /// The body of `/readyz` at a node that can serve, but is drained.
@@ -197,6 +198,7 @@ impl NodeContext {
         if let Err(error) = self.0.tls.check_https_name() {
             status.warnings.push(format!("Clients cannot use the advertised host: {error}. Set public_host or edge.provider_urls."));
         }
+        report_refused_options(&mut status);
         for source in self.0.status_sources.lock().iter() {
             source(&mut status);
         }

@@ -18,6 +18,7 @@ mod server;
 pub mod settings;
 mod socket;
 pub mod status;
+mod tcp_options;
 pub mod tls;
 mod tokens;
 
@@ -35,4 +36,5 @@ pub use process::{
     watch_termination_signals,
 };
 pub use server::{HttpServer, ServerLimits, build_error_response};
+pub use tcp_options::configure_node_socket;
 pub use tokens::{InvalidToken, Permission, TokenEntry, TokenScope, extract_token};

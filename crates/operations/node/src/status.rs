@@ -50,6 +50,9 @@ pub struct NodeStatus {
     pub encoders: Vec<EncoderStatus>,
     /// Conditions that need an operator, such as a full disk. One sentence each.
     pub warnings: Vec<String>,
+    /// Limits of the host that the node works around, and that do not fail `status --check`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
 }
 
 /// Whether a stream that has not ended advances.

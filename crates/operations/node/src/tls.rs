@@ -23,7 +23,9 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use crate::{Config, NodeConfig, Role, certificate::HttpsCertificate, read_text_file};
+use crate::{
+    Config, NodeConfig, Role, certificate::HttpsCertificate, configure_node_socket, read_text_file,
+};
 
 /// The time limit of a TLS handshake.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -87,7 +89,7 @@ impl NodeTls {
         stream: TcpStream,
         peer: &Identity,
     ) -> io::Result<client::TlsStream<TcpStream>> {
-        stream.set_nodelay(true)?;
+        configure_node_socket(&stream)?;
         let server_name = ServerName::try_from(peer.to_dns_name()).map_err(io::Error::other)?;
         let connector = TlsConnector::from(self.credentials.borrow().client.clone());
         timeout(HANDSHAKE_TIMEOUT, connector.connect(server_name, stream)).await?
@@ -100,7 +102,7 @@ impl NodeTls {
         stream: TcpStream,
         allowed_roles: &[Role],
     ) -> io::Result<(server::TlsStream<TcpStream>, Identity)> {
-        stream.set_nodelay(true)?;
+        configure_node_socket(&stream)?;
         let acceptor = TlsAcceptor::from(self.credentials.borrow().server.clone());
         let stream = tokio::select! {
             stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)) => stream??,
