@@ -96,14 +96,7 @@ pub async fn fetch_key(
     key: PartKey,
     priority: Priority,
 ) -> Result<Vec<u8>, FetchError> {
-    let fetch = connection.fetch_part(FetchRequest {
-        cluster: None,
-        key,
-        offset: 0,
-        priority,
-        timeout_ms: None,
-        lacks_origin: false,
-    });
+    let fetch = connection.fetch_part(FetchRequest::new(key, priority));
     let response = tokio::time::timeout(TEST_TIMEOUT, fetch)
         .await
         .unwrap()

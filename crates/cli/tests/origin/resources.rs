@@ -91,18 +91,12 @@ async fn unread_rewinds_take_bounded_memory_and_block_no_other_connection() {
     // The restart empties the cache, whose copy all responses would share.
     origins.kill_node(NAMES[0]).await.unwrap();
     origins.restart_node(NAMES[0]).await;
-    let request = FetchRequest {
-        cluster: None,
-        key: PartKey {
-            epoch: origins.epoch,
-            track: TrackId(0),
-            index: 0,
-        },
-        offset: 0,
-        priority: Priority::Rewind,
-        timeout_ms: None,
-        lacks_origin: false,
+    let key = PartKey {
+        epoch: origins.epoch,
+        track: TrackId(0),
+        index: 0,
     };
+    let request = FetchRequest::new(key, Priority::Rewind);
     let stalled = origins.connect_as_shield(NAMES[0]).await;
     let fetches = std::iter::repeat_n(stalled, 100);
     let _unread = JoinSet::from_iter(

@@ -43,10 +43,6 @@ pub enum Decision {
     WaitForMedia,
     /// Decide again when a probe is answered.
     WaitForProbe,
-    /// Decide again when a rewind fetch ends.
-    WaitForFetchSlot,
-    /// The request has been handed to the pacer.
-    WaitForTimer,
     Refuse(Refusal),
 }
 

@@ -51,14 +51,23 @@ impl RewindThreads {
         self.budgets.get_or_create(connection_id, Arc::default)
     }
 
-    /// Returns `None` if `copy` is bad, has moved, or is not read within [`READ_TIMEOUT`].
-    pub async fn read_copy(&self, copy: StoredCopy) -> Option<Bytes> {
+    /// Returns the joined bytes, or `None` if a copy is bad or has moved, or after [`READ_TIMEOUT`].
+    pub async fn read_copies(&self, copies: Vec<StoredCopy>) -> Option<Bytes> {
         let task = self.runtime.spawn_blocking(move || {
             lower_thread_priority();
-            copy.read_bytes()
+            let parts = copies.into_iter().map(|copy| copy.read_bytes().ok());
+            parts.collect::<Option<_>>().map(join_parts)
         });
         let result = timeout(READ_TIMEOUT, AbortOnDropHandle::new(task)).await;
-        result.ok()?.ok()?.ok()
+        result.ok()?.ok()?
+    }
+}
+
+/// Copies the bytes only if there are several `parts`.
+pub(crate) fn join_parts(parts: Vec<Bytes>) -> Bytes {
+    match <[Bytes; 1]>::try_from(parts) {
+        Ok([bytes]) => bytes,
+        Err(parts) => parts.concat().into(),
     }
 }
 

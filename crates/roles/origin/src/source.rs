@@ -3,6 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::try_join_all, stream};
 use livetier_timeline::{Part, Timeline};
 use livetier_wire::{
     AppliedPrefix, Backlog, Caller, ClusterId, Commit, Cursor, FetchError, FetchRequest, PartBody,
@@ -15,8 +16,11 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Origin, log::Operation, peers::Urgency, rewind::RewindThreads,
-    rewind_budget::find_large_segment,
+    Origin,
+    log::Operation,
+    peers::Urgency,
+    rewind::{RewindThreads, join_parts},
+    rewind_budget::split_into_batches,
 };
 
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,7 +42,7 @@ impl OriginSource {
     }
 
     /// Takes locks that ingest needs, so it must run on the main runtime.
-    async fn load_part(
+    async fn load_parts(
         self,
         caller: Caller,
         request: FetchRequest,
@@ -50,22 +54,78 @@ impl OriginSource {
                 return Err(FetchError::UNAVAILABLE);
             }
         };
-        let bytes = match request.priority {
-            Priority::Live | Priority::Join => self.read_any_copy(&part, Urgency::Live).await?,
-            Priority::Rewind => {
-                let large_segment = find_large_segment(
-                    self.origin.log.read_state().sequencer.timeline(),
-                    request.key,
-                );
-                let budget = self.rewinds.get_budget(caller.connection_id);
-                let reservation = budget.reserve_memory(part.length, large_segment).await;
-                reservation.attach_to_bytes(self.read_for_rewind(&part).await?)
+        if request.priority != Priority::Rewind {
+            let bytes = self.read_any_copy(&part, Urgency::Live).await?;
+            self.record_fetch(&caller, &part, request.offset);
+            return Ok(PartBody::from_bytes(&part, bytes));
+        }
+        let parts = self.read_timeline(|_, timeline| request.find_parts(timeline).to_vec());
+        let parts = parts.filter(|parts| parts.first() == Some(&part));
+        let parts = parts.unwrap_or_else(|| vec![part]);
+        let mut batches = split_into_batches(&parts).into_iter();
+        let first_batch = batches.next().unwrap_or_default();
+        let first_bytes = (self
+            .clone()
+            .read_batch(caller.clone(), first_batch, request.offset))
+        .await?;
+        let read_later_batch = move |batch| {
+            self.run_on_main_runtime(self.clone().read_batch(caller.clone(), batch, 0))
+        };
+        Ok(PartBody {
+            header: (&part).into(),
+            following_headers: parts[1..].iter().map(Into::into).collect(),
+            chunks: stream::iter([Ok(first_bytes)])
+                .chain(stream::iter(batches).then(read_later_batch))
+                .boxed(),
+        })
+    }
+
+    /// Returns the joined bytes of `parts`, of which `caller` already has `offset`. It must run on the
+    /// main runtime.
+    async fn read_batch(
+        self,
+        caller: Caller,
+        parts: Vec<Part>,
+        mut offset: u32,
+    ) -> Result<Bytes, FetchError> {
+        let budget = self.rewinds.get_budget(caller.connection_id);
+        let reservation = budget
+            .reserve_memory(parts.iter().map(|part| part.length).sum())
+            .await;
+        let find_copy = |part: &Part| self.origin.parts.store.find_copy(part.checksum);
+        let read_local_copies = async {
+            let copies = parts.iter().map(find_copy).collect::<Option<_>>()?;
+            self.rewinds.read_copies(copies).await
+        };
+        let bytes = match read_local_copies.await {
+            Some(bytes) => bytes,
+            None => {
+                let reads = parts
+                    .iter()
+                    .map(|part| self.read_any_copy(part, Urgency::Rewind));
+                join_parts(try_join_all(reads).await?)
             }
         };
-        self.origin
-            .metrics
-            .record_fetch(&caller.name, part.length.saturating_sub(request.offset));
-        Ok(PartBody::from_bytes(&part, bytes))
+        for part in &parts {
+            self.record_fetch(&caller, part, std::mem::take(&mut offset));
+        }
+        Ok(reservation.attach_to_bytes(bytes))
+    }
+
+    fn record_fetch(&self, caller: &Caller, part: &Part, offset: u32) {
+        let byte_count = part.length.saturating_sub(offset);
+        self.origin.metrics.record_fetch(&caller.name, byte_count);
+    }
+
+    fn run_on_main_runtime<
+        T: Send + 'static,
+        F: Future<Output = Result<T, FetchError>> + Send + 'static,
+    >(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<T, FetchError>> + use<T, F> {
+        AbortOnDropHandle::new(self.main_runtime.spawn(work))
+            .map(|result| result.unwrap_or(Err(FetchError::UNAVAILABLE)))
     }
 
     /// Without a quorum, no record will arrive, and another origin may have it.
@@ -74,15 +134,6 @@ impl OriginSource {
         while self.origin.log.has_quorum() {
             sleep(QUORUM_CHECK_INTERVAL).await;
         }
-    }
-
-    async fn read_for_rewind(&self, part: &Part) -> Result<Bytes, FetchError> {
-        if let Some(copy) = self.origin.parts.store.find_copy(part.checksum)
-            && let Some(bytes) = self.rewinds.read_copy(copy).await
-        {
-            return Ok(bytes);
-        }
-        self.read_any_copy(part, Urgency::Rewind).await
     }
 
     async fn read_any_copy(&self, part: &Part, urgency: Urgency) -> Result<Bytes, FetchError> {
@@ -142,9 +193,8 @@ impl Source for OriginSource {
         caller: &Caller,
         request: FetchRequest,
     ) -> Result<PartBody, FetchError> {
-        let load = self.clone().load_part(caller.clone(), request);
-        let task = AbortOnDropHandle::new(self.main_runtime.spawn(load));
-        task.await.unwrap_or(Err(FetchError::UNAVAILABLE))
+        self.run_on_main_runtime(self.clone().load_parts(caller.clone(), request))
+            .await
     }
 
     fn get_rewind_runtime(&self) -> Option<&Handle> {

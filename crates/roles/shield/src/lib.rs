@@ -1,8 +1,11 @@
 //! The shield role: a relay with a disk cache and admission control, served to edges and peers.
 
+pub mod admission;
+mod connection;
 mod disk;
 mod gate;
-mod resources;
+mod misses;
+mod schedule;
 mod source;
 
 use anyhow::Context;

@@ -6,25 +6,27 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future::OptionFuture};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use livetier_node::NodeContext;
 use livetier_relay::{
     Confirmation, Fill, FillError, Freshness, PathState, Relay, RelayState, Requester, read_clock,
 };
-use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
+use livetier_timeline::{Checksum, Part, PartKey, Timeline};
 use livetier_wire::{
-    AppliedPrefix, Backlog, Caller, CallerRole, ClusterId, Commit, FetchError, FetchRequest,
-    HistoryRequest, PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
+    AppliedPrefix, Backlog, Caller, CallerRole, ClusterId, Commit, ConnectionMap, FetchError,
+    FetchRequest, HistoryRequest, PartBody, Priority, ProbeError, Source, Tier, wait_for_record,
 };
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{
     runtime::Handle,
-    time::{sleep, sleep_until, timeout, timeout_at},
+    time::{sleep, timeout, timeout_at},
 };
 
 use crate::{
     DiskCache,
-    resources::{CONNECTION_WINDOW_BYTES, PartExtent, Resources, Ticket},
+    connection::{CONNECTION_WINDOW_BYTES, ConnectionQueue},
+    misses::MissQueues,
+    schedule::{MIN_QUEUE_DELAY, Schedule},
 };
 
 /// A request that has not started this long after its arrival gets 503, unless its part is known
@@ -34,19 +36,34 @@ pub(crate) const START_TIMEOUT: Duration = Duration::from_millis(1200);
 /// its part was uncommitted. The record itself may have been delayed.
 const HELD_START_TIMEOUT: Duration = Duration::from_millis(1350);
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(150);
-/// The admission cost of a part whose record is not loaded.
-const ASSUMED_PART_BYTES: u32 = 128 << 10;
+/// An upstream fetch that began later than this before the end of its request's wait would often be too late.
+const FETCH_ALLOWANCE: Duration = Duration::from_millis(200);
+/// Stands for a part whose record is not loaded, in the queues only.
+const ASSUMED_PART: Part = Part {
+    duration_us: 333_333,
+    length: 128 << 10,
+    checksum: Checksum([0; 16]),
+    independent: false,
+    last: false,
+};
 
 /// The [`Source`] of a shield.
 pub struct Shield {
     relay: Relay,
     disk: Option<Arc<DiskCache>>,
-    resources: Resources,
+    misses: MissQueues,
+    /// A queue without requests has no state, and is dropped.
+    connections: ConnectionMap<ConnectionQueue>,
     rewind_runtime: Option<Handle>,
     requests: Counter,
     unavailable_requests: Counter,
+    shed_requests: Counter,
     sent_bytes: Counter,
+    queued_bytes: Gauge,
 }
+
+/// Counts a request in a gauge until it is dropped.
+struct QueuedBytes<'a>(&'a Gauge, i64);
 
 impl Shield {
     /// `disk` is the disk in the options of `relay`. Connections that carry rewinds move to
@@ -59,11 +76,14 @@ impl Shield {
         Arc::new(Self {
             relay,
             disk,
-            resources: Resources::new(),
+            misses: MissQueues::new(),
+            connections: ConnectionMap::default(),
             rewind_runtime,
             requests: Counter::default(),
             unavailable_requests: Counter::default(),
+            shed_requests: Counter::default(),
             sent_bytes: Counter::default(),
+            queued_bytes: Gauge::default(),
         })
     }
 
@@ -71,7 +91,7 @@ impl Shield {
         for (counter, name, help) in [
             (&self.requests, "requests", "Fetches received"),
             (
-                &self.resources.shed_requests,
+                &self.shed_requests,
                 "shed_requests",
                 "Fetches refused by admission control",
             ),
@@ -87,7 +107,7 @@ impl Shield {
         context.register_metric(
             "shield_queued_bytes",
             "Bytes that wait for admission",
-            self.resources.queued_bytes.clone(),
+            self.queued_bytes.clone(),
         );
         context
             .register_metric(
@@ -99,78 +119,90 @@ impl Shield {
         let shield = self.clone();
         context.add_status_source(move |status| {
             status.requests = shield.requests.get();
-            status.shed_requests = shield.resources.shed_requests.get();
+            status.shed_requests = shield.shed_requests.get();
             status.sent_bytes = shield.sent_bytes.get();
         });
     }
 
-    /// Returns the part's fill. With a `ticket`, a new fill first waits for the disk or the upstream.
-    async fn open_fill(
+    /// Passes a request below live priority through the queues. `parts` are its loaded records.
+    async fn open_queued_body(
         &self,
+        caller: &Caller,
         request: FetchRequest,
         requester: Requester,
-        part: Option<Part>,
-        ticket: Option<&Ticket<'_>>,
-    ) -> Result<Arc<Fill>, FetchError> {
-        let is_miss = || self.relay.find_fill(request.key).is_none();
-        let start_fill = || {
-            self.relay
-                .get_part_for(request.key, request.priority, requester)
+        parts: &[Part],
+        deadline: Instant,
+    ) -> Result<PartBody, FetchError> {
+        let sizes = if parts.is_empty() {
+            &[ASSUMED_PART]
+        } else {
+            parts
         };
-        match ticket.filter(|_| is_miss()) {
-            None => Ok(start_fill()),
-            Some(ticket) if self.is_on_disk(part) => ticket.start_read(is_miss, start_fill).await,
-            Some(ticket) => ticket.start_fetch(is_miss, start_fill).await,
+        let schedule = Schedule::new(caller, request, sizes, read_clock());
+        self.queued_bytes.inc_by(schedule.length as i64);
+        let _queued_bytes = QueuedBytes(&self.queued_bytes, schedule.length as i64);
+        let connection =
+            (self.connections).get_or_create(caller.connection_id, ConnectionQueue::new);
+        let mut permit = None;
+        let missing_parts = self.list_missing_parts(request.key, sizes);
+        if !missing_parts.is_empty() {
+            let is_on_disk = missing_parts.iter().all(|part| self.is_on_disk(part));
+            let deadline = schedule.get_queue_deadline() - FETCH_ALLOWANCE;
+            if !connection.wait_for_turn(&schedule, deadline).await {
+                return Err(FetchError::OVERLOADED);
+            }
+            let acquired =
+                (self.misses).acquire_permit(&schedule, &missing_parts, is_on_disk, deadline);
+            // Another request may have started the same fills meanwhile.
+            permit = Some(acquired.await.ok_or(FetchError::OVERLOADED)?)
+                .filter(|_| !self.list_missing_parts(request.key, sizes).is_empty());
         }
+        let fills =
+            (self.relay).get_parts(request.key, sizes.len(), request.priority, requester, None);
+        if let Some(permit) = permit {
+            permit.hold_for_fills(fills.clone(), schedule.clone());
+        }
+        let deadline = schedule
+            .caller_deadline
+            .map_or(deadline, |caller_deadline| {
+                (caller_deadline - MIN_QUEUE_DELAY)
+                    .max(read_clock() + MIN_QUEUE_DELAY)
+                    .min(deadline)
+            });
+        let mut body = open_fills(fills, deadline).await?;
+        body.following_headers = sizes[1..].iter().map(Into::into).collect();
+        let chunks = connection.start_response(&schedule, body.chunks).await;
+        body.chunks = chunks.ok_or(FetchError::OVERLOADED)?;
+        Ok(body)
     }
 
-    fn find_extent(&self, key: PartKey) -> PartExtent {
-        let extent = self.relay.read_timeline(|_, timeline| {
-            let track = timeline.get_track(key.epoch, key.track)?;
-            let PartLookup::Found { position, part } = track.find_part(key.index) else {
-                return None;
-            };
-            let segment = track.get_segment(position.msn)?;
-            Some(PartExtent {
-                length: part.length,
-                segment_key: PartKey {
-                    index: segment.part_indices().start,
-                    ..key
-                },
-                segment_length: segment.length(),
-            })
-        });
-        extent.flatten().unwrap_or(PartExtent {
-            length: ASSUMED_PART_BYTES,
-            segment_key: key,
-            segment_length: ASSUMED_PART_BYTES.into(),
-        })
+    /// Returns those of `parts`, which begin at `key`, that are neither in memory nor in flight.
+    fn list_missing_parts(&self, key: PartKey, parts: &[Part]) -> Vec<Part> {
+        let is_missing = |index| self.relay.find_fill(PartKey { index, ..key }).is_none();
+        let parts = (key.index..).zip(parts);
+        parts
+            .filter_map(|(index, part)| is_missing(index).then_some(*part))
+            .collect()
     }
 
     fn has_origin(&self) -> bool {
         self.relay.get_state().direct_freshness.path != PathState::NoPath
     }
 
-    fn is_on_disk(&self, part: Option<Part>) -> bool {
-        part.zip(self.disk.as_ref())
-            .is_some_and(|(part, disk)| disk.contains(part.checksum))
+    fn is_on_disk(&self, part: &Part) -> bool {
+        (self.disk.as_ref()).is_some_and(|disk| disk.contains(part.checksum))
     }
 
-    /// Holds a request while probes confirm that its part is not committed. Returns the record, if
-    /// it is loaded, and the deadline for the first byte. A held request causes no upstream fetch.
-    async fn wait_for_commit(
-        &self,
-        caller: &Caller,
-        key: PartKey,
-    ) -> Result<(Option<Part>, Instant), FetchError> {
+    /// Holds a request while probes confirm that its part is not committed. Returns the deadline
+    /// for the first byte. A held request causes no upstream fetch.
+    async fn wait_for_commit(&self, caller: &Caller, key: PartKey) -> Result<Instant, FetchError> {
         let mut uncommitted_at = read_clock();
         loop {
             // Read first, so that a missing record is one that the confirmation lacks.
             let confirmation = select_freshness(&self.relay.get_state(), caller).confirmation;
             let (mut record, now) = (pin!(wait_for_record(self, key)), read_clock());
-            if let Some(record) = record.as_mut().now_or_never() {
-                let deadline = (now + START_TIMEOUT).min(uncommitted_at + HELD_START_TIMEOUT);
-                return Ok((record.ok(), deadline));
+            if record.as_mut().now_or_never().is_some() {
+                return Ok((now + START_TIMEOUT).min(uncommitted_at + HELD_START_TIMEOUT));
             }
             if let Some(Confirmation { sent_at, .. }) = confirmation {
                 uncommitted_at = uncommitted_at.max(sent_at);
@@ -200,10 +232,10 @@ impl Shield {
         caller: &Caller,
         request: FetchRequest,
     ) -> Result<PartBody, FetchError> {
-        let (part, deadline) = tokio::select! {
+        let deadline = tokio::select! {
             biased;
             result = self.wait_for_commit(caller, request.key) => result?,
-            () = self.wait_for_first_bytes(request.key) => (None, read_clock() + START_TIMEOUT),
+            () = self.wait_for_first_bytes(request.key) => read_clock() + START_TIMEOUT,
         };
         // A shield with an origin never sets `lacks_origin` itself, so fetches still form no cycle.
         let requester = match request.lacks_origin && self.has_origin() {
@@ -224,39 +256,25 @@ impl Shield {
         {
             return Err(FetchError::UNAVAILABLE);
         }
-        let ticket = (request.priority != Priority::Live)
-            .then(|| {
-                self.resources
-                    .create_ticket(caller, request, self.find_extent(request.key))
-            })
-            .transpose()?;
-        let fill = self
-            .open_fill(request, requester, part, ticket.as_ref())
-            .await?;
-        let mut reader = fill.create_reader();
-        tokio::select! {
-            biased;
-            result = reader.read_chunk() => result.map_err(convert_error)?,
-            () = sleep_until(deadline.into()) => return Err(FetchError::UNAVAILABLE),
-            Some(()) = OptionFuture::from(ticket.as_ref().map(Ticket::wait_for_expiry)) => {
-                return Err(FetchError::UNAVAILABLE);
-            }
+        let mut body = if request.priority == Priority::Live {
+            let fills = (self.relay).get_parts(request.key, 1, request.priority, requester, None);
+            open_fills(fills, deadline).await?
+        } else {
+            let parts = self.read_timeline(|_, timeline| request.find_parts(timeline).to_vec());
+            let parts = parts.unwrap_or_default();
+            self.open_queued_body(caller, request, requester, &parts, deadline)
+                .await?
         };
-        let header = fill.get_header().ok_or(FetchError::UNAVAILABLE)?;
-        let response = ticket.map(|ticket| ticket.start_response(header.length));
-        let flush_guard = OptionFuture::from(response).await.transpose()?;
         let sent_bytes = self.sent_bytes.clone();
-        let chunks = fill
-            .create_reader()
-            .map_err(convert_error)
-            .inspect_ok(move |chunk| {
-                sent_bytes.inc_by(chunk.len() as u64);
-            });
-        Ok(PartBody {
-            header,
-            chunks: chunks.boxed(),
-            flush_guard,
-        })
+        let count_chunk = move |chunk: &bytes::Bytes| _ = sent_bytes.inc_by(chunk.len() as u64);
+        body.chunks = body.chunks.inspect_ok(count_chunk).boxed();
+        Ok(body)
+    }
+}
+
+impl Drop for QueuedBytes<'_> {
+    fn drop(&mut self) {
+        self.0.dec_by(self.1);
     }
 }
 
@@ -277,15 +295,6 @@ impl Source for Shield {
 
     async fn load_history(&self, request: HistoryRequest) {
         let _ = timeout(START_TIMEOUT, self.relay.wait_for_history(request)).await;
-    }
-
-    fn check_admission(&self, caller: &Caller, priority: Priority) -> Result<(), FetchError> {
-        self.resources
-            .check_connection(caller, priority)
-            .inspect_err(|_| {
-                self.requests.inc();
-                self.unavailable_requests.inc();
-            })
     }
 
     async fn probe_commit(&self, caller: &Caller, urgent: bool) -> Commit {
@@ -326,8 +335,25 @@ impl Source for Shield {
         self.open_body(caller, request).await.inspect_err(|error| {
             self.unavailable_requests
                 .inc_by((*error != FetchError::Gone).into());
+            self.shed_requests
+                .inc_by((*error == FetchError::OVERLOADED).into());
         })
     }
+}
+
+/// Waits until `deadline` for the first bytes of `fills`, and returns all of their bytes in order.
+async fn open_fills(fills: Vec<Arc<Fill>>, deadline: Instant) -> Result<PartBody, FetchError> {
+    timeout_at(deadline.into(), fills[0].create_reader().read_chunk())
+        .await
+        .or(Err(FetchError::UNAVAILABLE))?
+        .map_err(convert_error)?;
+    Ok(PartBody {
+        header: fills[0].get_header().ok_or(FetchError::UNAVAILABLE)?,
+        following_headers: Vec::new(),
+        chunks: (stream::iter(fills).flat_map(|fill| fill.create_reader()))
+            .map_err(convert_error)
+            .boxed(),
+    })
 }
 
 fn select_freshness(state: &RelayState, caller: &Caller) -> Freshness {

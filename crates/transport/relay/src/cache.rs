@@ -24,6 +24,8 @@ const PROBATION_DIVISOR: u64 = 4;
 /// Slow readers keep evicted parts in memory. Rewind misses fail while those exceed the cache's
 /// limit, and also this.
 const MIN_EVICTED_BYTES_LIMIT: u64 = 1 << 30;
+/// Rewind misses also fail beyond this, which is within an upstream's limit of open requests.
+const MAX_PENDING_FILLS: usize = 1 << 17;
 
 pub(crate) type TrackKey = (Epoch, TrackId);
 
@@ -41,8 +43,6 @@ pub(crate) fn build_key_range(track: TrackKey, indices: Range<u64>) -> Range<Par
 
 pub(crate) struct Cache {
     pub(crate) capacity_bytes: u64,
-    /// While set, a rewind miss fails on the requester's thread and costs the engine nothing.
-    pub(crate) refuses_rewinds: bool,
     /// The size of all parts and streamed chunks in memory, evicted ones included.
     resident_bytes: Gauge,
     pending: HashMap<PartKey, PendingFill>,
@@ -90,7 +90,6 @@ impl Cache {
     pub(crate) fn new(capacity_bytes: u64, metrics: Metrics) -> Self {
         Self {
             capacity_bytes,
-            refuses_rewinds: false,
             resident_bytes: Gauge::default(),
             pending: HashMap::new(),
             entries: BTreeMap::new(),
@@ -211,7 +210,7 @@ impl Cache {
 
     fn can_fetch_rewind(&self) -> bool {
         let max_bytes = self.capacity_bytes + self.capacity_bytes.max(MIN_EVICTED_BYTES_LIMIT);
-        !self.refuses_rewinds && self.resident_bytes.get() as u64 <= max_bytes
+        self.pending.len() < MAX_PENDING_FILLS && self.resident_bytes.get() as u64 <= max_bytes
     }
 
     fn get_or_insert_pending(&mut self, key: PartKey) -> &mut PendingFill {

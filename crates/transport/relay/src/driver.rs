@@ -11,8 +11,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, future::BoxFuture};
 use livetier_node::status::UpstreamStatus;
+use livetier_timeline::PartKey;
 use livetier_wire::{
     FetchError, FetchRequest, HistoryRequest, PartHeader, Priority, client::Connection,
 };
@@ -92,7 +93,8 @@ pub(crate) struct Driver {
     connector: Connector,
     disk: Option<Arc<dyn PartDisk>>,
     links: HashMap<UpstreamId, Link>,
-    fetches: HashMap<AttemptId, AbortOnDropHandle<()>>,
+    /// The attempts of one request share its task.
+    fetches: HashMap<AttemptId, Arc<AbortOnDropHandle<()>>>,
     history_fetches: HashMap<HistoryRequest, Vec<AbortOnDropHandle<()>>>,
 }
 
@@ -222,19 +224,7 @@ impl Driver {
             Action::CloseHistoryFetches(request) => drop(self.history_fetches.remove(&request)),
             Action::StartFetch(attempt, id, request) => self.start_part_fetch(attempt, id, request),
             Action::CloseFetch(attempt) => drop(self.fetches.remove(&attempt)),
-            Action::ReadDisk(key, header, priority) => match self.disk.clone() {
-                None => self.channels.send_input(Input::DiskRead(key, header, None)),
-                Some(disk) => {
-                    let channels = self.channels.clone();
-                    tokio::spawn(async move {
-                        if let Ok(bytes) =
-                            timeout(DISK_TIMEOUT, disk.read_part(header, priority)).await
-                        {
-                            channels.send_input(Input::DiskRead(key, header, bytes));
-                        }
-                    });
-                }
-            },
+            Action::ReadDisk(key, header, priority) => self.start_disk_read(key, header, priority),
             Action::WriteDisk(header, bytes) => {
                 if let Some(disk) = &self.disk {
                     disk.write_part(header, bytes);
@@ -284,43 +274,76 @@ impl Driver {
         tasks.push(AbortOnDropHandle::new(task));
     }
 
+    /// A miss is reported at once, so that the fetches of a segment's parts start together.
+    fn start_disk_read(&self, key: PartKey, header: PartHeader, priority: Priority) {
+        let mut read = match self.disk.clone() {
+            Some(disk) => disk.read_part(header, priority),
+            None => std::future::ready(None).boxed(),
+        };
+        if let Some(bytes) = read.as_mut().now_or_never() {
+            return self
+                .channels
+                .send_input(Input::DiskRead(key, header, bytes));
+        }
+        let channels = self.channels.clone();
+        tokio::spawn(async move {
+            if let Ok(bytes) = timeout(DISK_TIMEOUT, read).await {
+                channels.send_input(Input::DiskRead(key, header, bytes));
+            }
+        });
+    }
+
     fn start_part_fetch(&mut self, attempt: AttemptId, id: UpstreamId, request: FetchRequest) {
         let (connection, channels) = (
             self.get_connection(id, request.priority),
             self.channels.clone(),
         );
-        let task = tokio::spawn(async move {
-            if let Err(error) = forward_part(connection, attempt, request, &channels).await {
-                channels.send_input(Input::FetchFailed(attempt, error));
+        let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
+            let mut rest = (attempt, request);
+            if let Err(error) = forward_parts(connection, &mut rest, &channels).await {
+                for index in 0..rest.1.part_count {
+                    channels.send_input(Input::FetchFailed(rest.0.skip_parts(index), error));
+                }
             }
-        });
-        self.fetches.insert(attempt, AbortOnDropHandle::new(task));
+        })));
+        let attempts = (0..request.part_count).map(|index| attempt.skip_parts(index));
+        self.fetches
+            .extend(attempts.map(|attempt| (attempt, task.clone())));
     }
 }
 
-/// The error is `None` for a reset or a lost connection.
-async fn forward_part(
+/// Advances `attempt` and `request` past each complete part. The error is `None` for a reset or a
+/// lost connection.
+async fn forward_parts(
     connection: Option<Connection>,
-    attempt: AttemptId,
-    request: FetchRequest,
+    (attempt, request): &mut (AttemptId, FetchRequest),
     channels: &Channels,
 ) -> Result<(), Option<FetchError>> {
-    let mut response = connection
-        .ok_or(None)?
-        .fetch_part(request)
-        .await
-        .or(Err(None))??;
-    let mut offset = request.offset as usize;
-    while offset < response.header.length as usize {
-        let chunk = response
-            .chunks
-            .next()
-            .await
-            .and_then(Result::ok)
-            .ok_or(None)?;
-        offset += chunk.len();
-        let input = Input::ChunkReceived(attempt, response.header, chunk);
-        channels.forward_input(input, request.priority).await;
+    let connection = connection.ok_or(None)?;
+    while request.part_count > 0 {
+        let mut response = connection.fetch_part(*request).await.or(Err(None))??;
+        let mut chunk = Bytes::new();
+        for header in response.headers {
+            let mut missing_bytes = (header.length - request.offset) as usize;
+            while missing_bytes > 0 {
+                if chunk.is_empty() {
+                    chunk = response
+                        .chunks
+                        .next()
+                        .await
+                        .and_then(Result::ok)
+                        .ok_or(None)?;
+                }
+                let bytes = chunk.split_to(missing_bytes.min(chunk.len()));
+                missing_bytes -= bytes.len();
+                let input = Input::ChunkReceived(*attempt, header, bytes);
+                channels.forward_input(input, request.priority).await;
+            }
+            *attempt = attempt.skip_parts(1);
+            request.key.index += 1;
+            request.part_count -= 1;
+            (request.offset, request.timeout_ms) = (0, None);
+        }
     }
     Ok(())
 }

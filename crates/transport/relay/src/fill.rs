@@ -92,6 +92,15 @@ impl Fill {
         }
     }
 
+    /// The bytes that can be read so far.
+    pub fn count_bytes(&self) -> usize {
+        match &self.inner.lock().state {
+            State::Streaming { byte_count, .. } => *byte_count,
+            State::Complete(bytes) => bytes.len(),
+            State::Aborted(_) => 0,
+        }
+    }
+
     /// Whether this shield has lost the part, has asked only peers for it, and has no byte yet.
     pub fn is_waiting_for_peers(&self) -> bool {
         let inner = self.inner.lock();

@@ -77,46 +77,31 @@ impl Relay {
     /// Returns the part's fill: complete, in progress, or started by this call. The fill of a live part
     /// that is not committed yet waits for it. Any other fill ends after 3 s without progress.
     pub fn get_part(&self, key: PartKey, priority: Priority) -> Arc<Fill> {
-        self.get_part_for(key, priority, Requester::Downstream)
+        let mut fills = self.get_parts(key, 1, priority, Requester::Downstream, None);
+        fills.swap_remove(0)
     }
 
-    /// Like [`Self::get_part`], on behalf of `requester`.
-    pub fn get_part_for(
+    /// Like [`Self::get_part`] for `part_count` parts from `key` on, on behalf of `requester`. The
+    /// missing rewind parts of a segment are fetched with one request. Below live priority, a shield
+    /// that cannot start that by `start_deadline` refuses it before then.
+    pub fn get_parts(
         &self,
         key: PartKey,
-        priority: Priority,
-        requester: Requester,
-    ) -> Arc<Fill> {
-        self.request_part(key, priority, requester, None)
-    }
-
-    /// Like [`Self::get_part`]. Below live priority, a shield that cannot start the part by
-    /// `start_deadline` refuses it before then.
-    pub fn get_part_by(
-        &self,
-        key: PartKey,
-        priority: Priority,
-        start_deadline: Instant,
-    ) -> Arc<Fill> {
-        let start_deadline = (priority != Priority::Live).then_some(start_deadline);
-        self.request_part(key, priority, Requester::Downstream, start_deadline)
-    }
-
-    fn request_part(
-        &self,
-        key: PartKey,
+        part_count: usize,
         priority: Priority,
         requester: Requester,
         start_deadline: Option<Instant>,
-    ) -> Arc<Fill> {
-        let (fill, demand) = self.shared.open_fill(key, priority, requester);
-        if let Some(deadline) = start_deadline {
-            fill.extend_start_deadline(deadline);
+    ) -> Vec<Arc<Fill>> {
+        let (fills, input) = self.shared.open_fills(key, part_count, priority, requester);
+        if let Some(deadline) = start_deadline.filter(|_| priority != Priority::Live) {
+            for fill in &fills {
+                fill.extend_start_deadline(deadline);
+            }
         }
-        if let Some(input) = demand {
+        if let Some(input) = input {
             self.channels.send_input(input);
         }
-        fill
+        fills
     }
 
     /// Prefetches the stream for the next 30 s, and loads its history before that of others.

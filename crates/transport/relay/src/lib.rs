@@ -4,7 +4,6 @@
 //! and fills a bounded cache. All decisions are made by [`engine::Engine`], which performs no I/O;
 //! one task drives it over the network. `docs/relay.md` describes the behaviour.
 
-pub mod admission;
 mod cache;
 mod driver;
 pub mod engine;

@@ -123,19 +123,26 @@ impl Shared {
         Input::CacheEvicted
     }
 
-    /// Returns the fill of `key`, and the input that the engine needs if this request changes it.
-    pub fn open_fill(
+    /// Returns the fills of `part_count` parts from `key` on, and the input that the engine needs if
+    /// this request changes some of them.
+    pub fn open_fills(
         &self,
         key: PartKey,
+        part_count: usize,
         priority: Priority,
         requester: Requester,
-    ) -> (Arc<Fill>, Option<Input>) {
-        let (fill, is_new_demand) = self.cache.lock().open_fill(key, priority, requester);
-        let input = is_new_demand.then(|| Input::PartRequested {
-            fill: fill.clone(),
+    ) -> (Vec<Arc<Fill>>, Option<Input>) {
+        let (mut cache, mut changed_fills) = (self.cache.lock(), Vec::new());
+        let fills = Vec::from_iter((key.index..).take(part_count).map(|index| {
+            let (fill, is_changed) = cache.open_fill(PartKey { index, ..key }, priority, requester);
+            changed_fills.extend(is_changed.then(|| fill.clone()));
+            fill
+        }));
+        let input = (!changed_fills.is_empty()).then_some(Input::PartsRequested {
+            fills: changed_fills,
             priority,
             requester,
         });
-        (fill, input)
+        (fills, input)
     }
 }

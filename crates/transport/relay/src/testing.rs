@@ -210,7 +210,7 @@ impl ScriptedUpstream {
             .push_back(Err(error));
     }
 
-    /// Returns every fetch received so far, held ones included.
+    /// Returns every fetch received so far, held ones included, with the `part_count` of its answer.
     pub fn get_fetches(&self) -> Vec<FetchRequest> {
         self.fetches.lock().clone()
     }
@@ -220,7 +220,14 @@ impl ScriptedUpstream {
         self.fetches
             .lock()
             .iter()
-            .filter(|request| request.key == key)
+            .filter(|request| {
+                let index = request.key.index + u64::from(request.part_count);
+                (request.key..PartKey {
+                    index,
+                    ..request.key
+                })
+                    .contains(&key)
+            })
             .count()
     }
 
@@ -292,9 +299,34 @@ impl Source for ScriptedUpstream {
     }
 
     async fn fetch_part(&self, _: &Caller, request: FetchRequest) -> Result<PartBody, FetchError> {
-        self.fetches.lock().push(request);
+        let parts = self.read_timeline(|_, timeline| request.find_parts(timeline).to_vec());
+        // A scripted part has a response of its own.
+        let is_unscripted = |&(index, _): &(u64, Part)| {
+            let key = PartKey {
+                index,
+                ..request.key
+            };
+            self.scripts.lock().get(&key).is_none_or(VecDeque::is_empty)
+        };
+        let parts = (request.key.index..).zip(parts.unwrap_or_default());
+        let following = Vec::from_iter(
+            parts
+                .take_while(is_unscripted)
+                .skip(1)
+                .map(|(_, part)| part),
+        );
+        self.fetches.lock().push(FetchRequest {
+            part_count: 1 + following.len() as u8,
+            ..request
+        });
         let part = wait_for_record(self, request.key).await?;
-        let mut body = PartBody::from_bytes(&part, self.parts.lock()[&part.checksum].clone());
+        let get_bytes = |part: &Part| Ok(self.parts.lock()[&part.checksum].clone());
+        let chunks = Vec::from_iter([&part].into_iter().chain(&following).map(get_bytes));
+        let mut body = PartBody {
+            header: (&part).into(),
+            following_headers: following.iter().map(Into::into).collect(),
+            chunks: futures::stream::iter(chunks).boxed(),
+        };
         if let Some(script) = self
             .scripts
             .lock()

@@ -162,7 +162,9 @@ async fn lost_part_is_refused_to_a_peer_at_once_and_fetched_again_when_no_peer_h
     // The refusals of 50 parts exceed the retry budget.
     for key in (0..50).map(|index| PartKey { index, ..oldest }) {
         let fetch_and_evict = async |requester| {
-            let fill = relay.get_part_for(key, Priority::Rewind, requester);
+            let fill = relay
+                .get_parts(key, 1, Priority::Rewind, requester, None)
+                .remove(0);
             let result = timeout(Duration::from_millis(10), fill.wait_for_result()).await;
             sleep(Duration::from_millis(1)).await;
             relay.evict_cache();

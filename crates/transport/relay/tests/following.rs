@@ -122,7 +122,8 @@ async fn rewinds_beyond_32_go_to_the_second_followed_upstream() {
     }
     let fetch_counts: [usize; 3] =
         upstreams.map(|upstream| keys.clone().map(|key| upstream.count_fetches(key)).sum());
-    assert_eq!(fetch_counts, [38, 32, 0]);
+    // The parts of a segment stay together.
+    assert_eq!(fetch_counts, [36, 34, 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -207,7 +208,7 @@ async fn starved_shield_leaves_a_silent_origin_promptly_after_a_slow_election() 
 #[tokio::test(start_paused = true)]
 async fn rewinds_are_spread_and_not_hedged_while_a_shield_sheds_load() {
     let (upstreams, relay, key) = start_edge_of_overloaded_shields().await;
-    let keys = (500..520).map(|index| PartKey { index, ..key });
+    let keys = (504..584).step_by(4).map(|index| PartKey { index, ..key });
     let _stalled_fills = Vec::from_iter(keys.clone().map(|key| {
         let scripts = upstreams
             .each_ref()
@@ -460,53 +461,6 @@ async fn refusals_are_retried_elsewhere_until_the_budget_is_spent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rewind_surge_is_bounded_upstream_and_does_not_delay_live_parts() {
-    let upstream = create_upstream(1, 0);
-    let newest = publish_parts(&upstream, 3000);
-    let relay = start_warm_edge(&[&upstream]).await;
-    let request_stalled_part = |index| {
-        let key = PartKey { index, ..newest };
-        (
-            upstream.script_fetch(key),
-            relay.get_part(key, Priority::Rewind),
-        )
-    };
-    let requests = Vec::from_iter((0..2000).map(request_stalled_part));
-    sleep(Duration::from_millis(500)).await;
-    assert_eq!(
-        request_stalled_part(2000).1.get_result(),
-        Some(Err(FillError::Unavailable))
-    );
-    assert_eq!(
-        upstream
-            .get_fetches()
-            .iter()
-            .filter(|fetch| fetch.priority == Priority::Rewind)
-            .count(),
-        256
-    );
-    let live_key = publish_parts(&upstream, 1);
-    sleep(Duration::from_millis(1)).await;
-    assert!(relay.contains_part(live_key));
-    sleep(Duration::from_millis(80)).await;
-    assert_eq!(
-        requests[1999].1.get_result(),
-        Some(Err(FillError::Unavailable))
-    );
-}
-
-#[tokio::test(start_paused = true)]
-async fn rewinds_beyond_the_limit_complete_after_the_earlier_ones() {
-    let upstream = create_upstream(1, 0);
-    let newest = publish_parts(&upstream, 3000);
-    let relay = start_warm_edge(&[&upstream]).await;
-    let request_part = |index| relay.get_part(PartKey { index, ..newest }, Priority::Rewind);
-    for fill in Vec::from_iter((0..600).map(request_part)) {
-        assert!(fill.wait_for_result().await.is_ok());
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn end_cancels_held_fills_and_deletion_drops_cached_parts() {
     let upstream = create_upstream(1, 0);
     let key = publish_parts(&upstream, 1);
@@ -605,8 +559,8 @@ async fn start_edge_of_overloaded_shields() -> ([Arc<ScriptedUpstream>; 2], Rela
     let relay = start_warm_edge(&upstreams.each_ref()).await;
     let _refused_fills = Vec::from_iter((0..500).map(|index| {
         let key = PartKey { index, ..key };
-        upstreams[0].script_refusal(key, FetchError::UNAVAILABLE);
-        upstreams[1].script_refusal(key, FetchError::UNAVAILABLE);
+        upstreams[0].script_refusal(key, FetchError::OVERLOADED);
+        upstreams[1].script_refusal(key, FetchError::OVERLOADED);
         relay.get_part(key, Priority::Rewind)
     }));
     sleep(Duration::from_millis(300)).await;

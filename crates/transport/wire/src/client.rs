@@ -10,7 +10,7 @@ use h2::{
 };
 use http::{Method, Request, Response, StatusCode};
 use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
-use livetier_timeline::{MAX_PART_BYTES, Segment};
+use livetier_timeline::Segment;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -19,8 +19,8 @@ use tokio::{
 use tokio_util::io::InspectReader;
 
 use crate::{
-    CHECKSUM_HEADER, Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, PartHeader,
-    Probe, ProbeAnswer, WireError,
+    Cursor, FeedMessage, FetchError, FetchRequest, HistoryRequest, OVERLOAD_HEADER, PARTS_HEADER,
+    PartHeader, Probe, ProbeAnswer, WireError,
     callers::MAX_REQUESTS,
     framing::{MAX_RESPONSE_BYTES, encode_message, read_chunks},
     progress::ProgressMonitor,
@@ -44,7 +44,8 @@ pub struct ProbeSender(SendStream<Bytes>);
 
 /// A successful response to a fetch.
 pub struct PartResponse {
-    pub header: PartHeader,
+    /// One for each part in `chunks`: at least one, and at most as many as were requested.
+    pub headers: Vec<PartHeader>,
     /// The unverified bytes from the request's offset on.
     pub chunks: BoxStream<'static, io::Result<Bytes>>,
 }
@@ -128,7 +129,7 @@ impl Connection {
             .await
     }
 
-    /// Requests a part. Dropping the future or the response cancels the request.
+    /// Requests parts. Dropping the future or the response cancels the request.
     pub async fn fetch_part(
         &self,
         request: FetchRequest,
@@ -143,23 +144,31 @@ impl Connection {
             StatusCode::SERVICE_UNAVAILABLE => {
                 let retry_after =
                     Duration::from_secs(parse_header::<u8>(&response, "retry-after")?.into());
-                return Ok(Err(FetchError::Unavailable { retry_after }));
+                return Ok(Err(
+                    match response.headers().contains_key(OVERLOAD_HEADER) {
+                        true => FetchError::Overloaded { retry_after },
+                        false => FetchError::Unavailable { retry_after },
+                    },
+                ));
             }
             _ => {}
         }
         let response = check_status(response).await?;
-        let length = request
-            .offset
-            .saturating_add(parse_header(&response, "content-length")?);
-        if length > MAX_PART_BYTES {
-            return Err(WireError::MissingHeader("content-length"));
-        }
-        let header = PartHeader {
-            length,
-            checksum: parse_header(&response, CHECKSUM_HEADER)?,
-        };
+        let headers = (response.headers().get(PARTS_HEADER))
+            .and_then(|value| {
+                value
+                    .to_str()
+                    .ok()?
+                    .split(',')
+                    .map(|text| text.parse().ok())
+                    .collect()
+            })
+            .filter(|headers: &Vec<PartHeader>| {
+                headers.len() <= request.part_count.into() && request.offset < headers[0].length
+            })
+            .ok_or(WireError::MissingHeader(PARTS_HEADER))?;
         Ok(Ok(PartResponse {
-            header,
+            headers,
             chunks: read_chunks(response.into_body()),
         }))
     }

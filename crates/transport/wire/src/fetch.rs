@@ -1,6 +1,6 @@
 //! The request and the response of a fetch.
 
-use std::{fmt, time::Duration};
+use std::{fmt, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -8,10 +8,13 @@ use futures::{
     stream::{self, BoxStream},
 };
 use http::Uri;
-use livetier_timeline::{Checksum, Part, PartKey, TrackId};
+use livetier_timeline::{Checksum, MAX_PART_BYTES, Part, PartKey, PartLookup, Timeline, TrackId};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterId;
+
+/// The limit of [`FetchRequest::part_count`].
+pub const MAX_FETCH_PARTS: u8 = 64;
 
 /// The order in which requests are served under overload, most important first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,13 +28,16 @@ pub enum Priority {
     Rewind,
 }
 
-/// Asks for one part. The source holds the request until the part is committed.
+/// Asks for consecutive parts of one segment. The source holds the request until the first is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FetchRequest {
+    /// That of the first part.
     pub key: PartKey,
+    /// At least 1. The source may answer with fewer parts, and the requester then asks for the rest.
+    pub part_count: u8,
     /// The cluster of the requester's timeline, if that lacks the part's checksum.
     pub cluster: Option<ClusterId>,
-    /// The number of leading bytes that the requester already has.
+    /// The number of leading bytes of the first part that the requester already has.
     pub offset: u32,
     pub priority: Priority,
     /// The requester needs the first byte or a refusal to be sent within this time.
@@ -50,15 +56,12 @@ pub struct PartHeader {
 /// A source's answer to a fetch.
 pub struct PartBody {
     pub header: PartHeader,
-    /// The whole part from byte 0; the server skips the request's offset. An error, or an end
-    /// before `header.length`, resets the response.
+    /// Those of the further parts in `chunks`.
+    pub following_headers: Vec<PartHeader>,
+    /// The whole parts from byte 0; the server skips the request's offset. An error, or an early
+    /// end, resets the response. A chunk is dropped once the connection has written it.
     pub chunks: BoxStream<'static, Result<Bytes, FetchError>>,
-    pub flush_guard: Option<FlushGuard>,
 }
-
-/// Dropped once the socket has accepted all bytes of the response that are available and within
-/// the requester's flow-control window. Until then, it is called after each blocked write.
-pub type FlushGuard = Box<dyn FnMut() + Send>;
 
 /// The reason for which a source does not supply a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +72,9 @@ pub enum FetchError {
     /// Status 503.
     #[error("the part is unavailable; retry after {retry_after:?}")]
     Unavailable { retry_after: Duration },
+    /// Status 503 from a shield's admission control.
+    #[error("the shield is overloaded; retry after {retry_after:?}")]
+    Overloaded { retry_after: Duration },
 }
 
 impl Priority {
@@ -83,9 +89,38 @@ impl Priority {
 }
 
 impl FetchRequest {
+    /// Asks for the whole of one part, without a timeout.
+    pub fn new(key: PartKey, priority: Priority) -> Self {
+        Self {
+            key,
+            part_count: 1,
+            cluster: None,
+            offset: 0,
+            priority,
+            timeout_ms: None,
+            lacks_origin: false,
+        }
+    }
+
+    /// Returns the records of the requested parts that are in the segment of the first one. It is
+    /// empty if `timeline` lacks that record.
+    pub fn find_parts<'a>(&self, timeline: &'a Timeline) -> &'a [Part] {
+        let find_remaining_parts = || {
+            let track = timeline.get_track(self.key.epoch, self.key.track)?;
+            let PartLookup::Found { position, .. } = track.find_part(self.key.index) else {
+                return None;
+            };
+            let segment = track.get_segment(position.msn)?;
+            segment.parts.get(position.part as usize..)
+        };
+        let parts = find_remaining_parts().unwrap_or_default();
+        &parts[..parts.len().min(self.part_count.into())]
+    }
+
     pub(crate) fn parse_uri(uri: &Uri) -> Option<Self> {
         #[derive(Deserialize)]
         struct Query {
+            count: Option<u8>,
             cluster: Option<ClusterId>,
             offset: u32,
             priority: Priority,
@@ -101,6 +136,7 @@ impl FetchRequest {
             index: fields.next()?.parse().ok()?,
         };
         let Query {
+            count,
             cluster,
             offset,
             priority,
@@ -109,6 +145,7 @@ impl FetchRequest {
         } = serde_urlencoded::from_str(uri.query()?).ok()?;
         Some(Self {
             key,
+            part_count: count.unwrap_or(1).clamp(1, MAX_FETCH_PARTS),
             cluster,
             offset,
             priority,
@@ -123,6 +160,7 @@ impl fmt::Display for FetchRequest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self {
             key,
+            part_count,
             cluster,
             offset,
             priority,
@@ -134,6 +172,9 @@ impl fmt::Display for FetchRequest {
             formatter,
             "/v1/parts/{key}?offset={offset}&priority={priority}"
         )?;
+        if *part_count > 1 {
+            write!(formatter, "&count={part_count}")?;
+        }
         if let Some(ClusterId(cluster)) = cluster {
             write!(formatter, "&cluster={cluster}")?;
         }
@@ -153,13 +194,36 @@ impl From<&Part> for PartHeader {
     }
 }
 
+/// Formats `LENGTH:CHECKSUM`.
+impl fmt::Display for PartHeader {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.length, self.checksum)
+    }
+}
+
+impl FromStr for PartHeader {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (length, checksum) = text.split_once(':').ok_or(())?;
+        let header = Self {
+            length: length.parse().or(Err(()))?,
+            checksum: checksum.parse().or(Err(()))?,
+        };
+        (1..=MAX_PART_BYTES)
+            .contains(&header.length)
+            .then_some(header)
+            .ok_or(())
+    }
+}
+
 impl PartBody {
     /// Wraps a part that is complete in memory.
     pub fn from_bytes(header: impl Into<PartHeader>, bytes: Bytes) -> Self {
         Self {
             header: header.into(),
+            following_headers: Vec::new(),
             chunks: stream::iter([Ok(bytes)]).boxed(),
-            flush_guard: None,
         }
     }
 }
@@ -167,6 +231,10 @@ impl PartBody {
 impl FetchError {
     /// [`Self::Unavailable`] with the shortest delay that `Retry-After` can express.
     pub const UNAVAILABLE: Self = Self::Unavailable {
+        retry_after: Duration::from_secs(1),
+    };
+    /// The same for [`Self::Overloaded`].
+    pub const OVERLOADED: Self = Self::Overloaded {
         retry_after: Duration::from_secs(1),
     };
 }
@@ -184,10 +252,11 @@ mod tests {
         #[test]
         fn request_round_trips_through_its_uri(
             cluster: Option<u64>, epoch: u64, track: u8, index: u64, offset: u32, timeout_ms: Option<u32>, lacks_origin: bool,
+            part_count in 1..=MAX_FETCH_PARTS,
             priority in select(vec![Priority::Live, Priority::Join, Priority::Rewind]),
         ) {
             let key = PartKey { epoch: Epoch(epoch), track: TrackId(track), index };
-            let request = FetchRequest { key, cluster: cluster.map(ClusterId), offset, priority, timeout_ms, lacks_origin };
+            let request = FetchRequest { key, part_count, cluster: cluster.map(ClusterId), offset, priority, timeout_ms, lacks_origin };
             let uri = request.to_string().parse().unwrap();
             prop_assert_eq!(FetchRequest::parse_uri(&uri), Some(request));
         }

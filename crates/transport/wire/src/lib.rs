@@ -8,7 +8,6 @@ mod callers;
 pub mod client;
 mod connection_map;
 mod fetch;
-mod flush;
 mod framing;
 mod load;
 mod message;
@@ -20,7 +19,7 @@ mod source;
 
 pub use backlog::Backlog;
 pub use connection_map::ConnectionMap;
-pub use fetch::{FetchError, FetchRequest, FlushGuard, PartBody, PartHeader, Priority};
+pub use fetch::{FetchError, FetchRequest, MAX_FETCH_PARTS, PartBody, PartHeader, Priority};
 pub use load::{LoadEntry, LoadReport, MAX_LOAD_REPORT_BYTES};
 pub use message::{
     AppliedPrefix, ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer,
@@ -29,7 +28,10 @@ pub use message::{
 pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
 
-const CHECKSUM_HEADER: &str = "livetier-checksum";
+/// The [`PartHeader`] of each part of a response, separated by commas.
+const PARTS_HEADER: &str = "livetier-parts";
+/// Marks a 503 as [`FetchError::Overloaded`].
+const OVERLOAD_HEADER: &str = "livetier-overloaded";
 
 /// The reason for which a request or a connection failed.
 #[derive(Debug, thiserror::Error)]

@@ -4,6 +4,7 @@
 //! for rewinds does not write while the socket for live parts is full.
 
 use std::{
+    io::{self, IoSlice},
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
@@ -11,7 +12,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::{Instant, Sleep, sleep},
+};
 
 use crate::Priority;
 
@@ -30,6 +34,12 @@ pub(crate) struct WriteGate {
     backlog: LiveBacklog,
     /// The end of the present pause at the latest, and the timer of its next check.
     pause: Option<(Instant, Pin<Box<Sleep>>)>,
+}
+
+/// A transport whose writes wait for `gate`.
+pub(crate) struct GatedTransport<T> {
+    pub(crate) transport: T,
+    pub(crate) gate: WriteGate,
 }
 
 impl WriteGate {
@@ -67,5 +77,53 @@ impl WriteGate {
         }
         self.pause = None;
         Poll::Ready(())
+    }
+}
+
+impl<T: AsyncRead + Unpin> AsyncRead for GatedTransport<T> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.transport).poll_read(context, buffer)
+    }
+}
+
+impl<T: AsyncWrite + Unpin> AsyncWrite for GatedTransport<T> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.gate.poll_ready(context));
+        let result = Pin::new(&mut self.transport).poll_write(context, bytes);
+        self.gate.record_write(result.is_pending());
+        result
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.gate.poll_ready(context));
+        let result = Pin::new(&mut self.transport).poll_write_vectored(context, slices);
+        self.gate.record_write(result.is_pending());
+        result
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.transport.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let result = Pin::new(&mut self.transport).poll_flush(context);
+        self.gate.record_write(result.is_pending());
+        result
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.transport).poll_shutdown(context)
     }
 }

@@ -19,10 +19,9 @@ use tokio_util::{
 use crate::{
     Caller, CallerRole, FetchRequest, Priority, Source, Tier, WireError,
     callers::{CallerRegistry, MAX_REQUESTS},
-    flush::{FlushMonitor, MonitoredTransport},
     load::LoadRegistry,
-    precedence::WriteGate,
-    session::{Session, send_fetch_error},
+    precedence::{GatedTransport, WriteGate},
+    session::Session,
 };
 
 /// Allows about 4,000 unread probes. The default closes the connection at about 130.
@@ -111,7 +110,6 @@ impl<S: Source> Server<S> {
         transport: impl AsyncRead + AsyncWrite + Unpin,
         caller: Caller,
     ) -> Result<(), WireError> {
-        let monitor = Arc::new(FlushMonitor::default());
         let gate = WriteGate::new(self.callers.lock().get_live_backlog(&caller.name));
         let connection_priority = gate.priority.clone();
         let mut connection = h2::server::Builder::new()
@@ -121,11 +119,7 @@ impl<S: Source> Server<S> {
             .data_frame_budget(SMALL_FRAME_BUDGET_BYTES)
             .max_header_list_size(4 << 10)
             .max_send_buffer_size(SEND_BUFFER_BYTES)
-            .handshake(MonitoredTransport {
-                transport,
-                monitor: monitor.clone(),
-                gate,
-            })
+            .handshake(GatedTransport { transport, gate })
             .await?;
         let ping_pong = connection.ping_pong().ok_or(WireError::Closed)?;
         let closed = CancellationToken::new();
@@ -137,7 +131,6 @@ impl<S: Source> Server<S> {
         let session = Arc::new(Session {
             server: self,
             caller,
-            flush_monitor: monitor.clone(),
             request_permits,
         });
         let requests = async {
@@ -145,8 +138,7 @@ impl<S: Source> Server<S> {
             let mut is_draining = false;
             while let Some(accepted) = poll_fn(|context| {
                 is_draining |= shutdown.as_mut().poll(context).is_ready();
-                let accepted =
-                    monitor.poll_connection(context, |context| connection.poll_accept(context));
+                let accepted = connection.poll_accept(context);
                 // Without GOAWAY, an idle connection would last until the drain timeout.
                 if is_draining && !connection.has_streams() {
                     is_draining = false;
@@ -157,7 +149,7 @@ impl<S: Source> Server<S> {
             })
             .await
             {
-                let (request, mut responder) = accepted?;
+                let (request, responder) = accepted?;
                 let fetch = FetchRequest::parse_uri(request.uri());
                 if let Some(FetchRequest { priority, .. }) = fetch {
                     if priority != Priority::Join {
@@ -165,12 +157,6 @@ impl<S: Source> Server<S> {
                     }
                     if let Some(token) = first_rewind.take_if(|_| priority == Priority::Rewind) {
                         token.cancel();
-                    }
-                    let source = &session.server.source;
-                    if let Err(error) = source.check_admission(&session.caller, priority) {
-                        // This fails only if the caller has cancelled the request.
-                        let _ = send_fetch_error(&mut responder, error);
-                        continue;
                     }
                 }
                 let session = session.clone();

@@ -1,6 +1,6 @@
 //! The handlers of one caller's requests.
 
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use std::{fmt::Write, future::poll_fn, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -11,9 +11,9 @@ use livetier_timeline::Segment;
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
-    CHECKSUM_HEADER, Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest,
-    MAX_LOAD_REPORT_BYTES, PartBody, Priority, Probe, ProbeAnswer, Server, Source, Tier, WireError,
-    flush::FlushMonitor,
+    Caller, CallerRole, Cursor, FetchError, FetchRequest, HistoryRequest, MAX_LOAD_REPORT_BYTES,
+    OVERLOAD_HEADER, PARTS_HEADER, PartBody, Priority, Probe, ProbeAnswer, Server, Source, Tier,
+    WireError,
     framing::{MAX_REQUEST_BYTES, MessageReader, encode_message, run_until_reset, send_bytes},
 };
 
@@ -31,7 +31,6 @@ pub(crate) struct Session<S> {
     pub(crate) server: Arc<Server<S>>,
     pub(crate) caller: Caller,
     pub(crate) request_permits: Arc<Semaphore>,
-    pub(crate) flush_monitor: Arc<FlushMonitor>,
 }
 
 impl<S: Source> Session<S> {
@@ -238,18 +237,17 @@ impl<S: Source> Session<S> {
             let message = format!("offset {offset} is not below the part's length {length}");
             return send_refusal(&mut responder, StatusCode::RANGE_NOT_SATISFIABLE, message);
         }
+        let (mut length, mut parts) = (length as usize, body.header.to_string());
+        for header in &body.following_headers {
+            length += header.length as usize;
+            let _ = write!(parts, ",{header}");
+        }
         let response = begin_response(version)
-            .header(header::CONTENT_LENGTH, length - offset)
-            .header(CHECKSUM_HEADER, body.header.checksum.to_string())
+            .header(header::CONTENT_LENGTH, length - offset as usize)
+            .header(PARTS_HEADER, parts)
             .body(())?;
         let mut stream = responder.send_response(response, false)?;
-        let flush_guard = body.flush_guard.take();
-        // The first poll of `send_part` queues the frames that the guard waits for.
-        let (result, ()) = tokio::join!(biased; send_part(&mut stream, &mut body, request), async {
-            if let Some(guard) = flush_guard {
-                self.flush_monitor.hold_until_flush(guard);
-            }
-        });
+        let result = send_body(&mut stream, &mut body, length, request).await;
         result.inspect_err(|_| stream.send_reset(Reason::INTERNAL_ERROR))
     }
 }
@@ -258,13 +256,14 @@ fn begin_response(version: u16) -> http::response::Builder {
     Response::builder().header(PROTOCOL_HEADER, version)
 }
 
-async fn send_part(
+async fn send_body(
     stream: &mut SendStream<Bytes>,
     body: &mut PartBody,
+    length: usize,
     request: FetchRequest,
 ) -> Result<(), WireError> {
     let offset = request.offset as usize;
-    let (mut position, length) = (0, body.header.length as usize);
+    let mut position = 0;
     while position < length {
         let Some(Ok(mut chunk)) = run_until_reset(stream, body.chunks.next()).await? else {
             return Err(WireError::Closed);
@@ -281,15 +280,18 @@ async fn send_part(
     Ok(())
 }
 
-pub(crate) fn send_fetch_error(
-    responder: &mut Responder,
-    error: FetchError,
-) -> Result<(), WireError> {
+fn send_fetch_error(responder: &mut Responder, error: FetchError) -> Result<(), WireError> {
+    let mut response = Response::builder();
+    if matches!(error, FetchError::Overloaded { .. }) {
+        response = response.header(OVERLOAD_HEADER, "1");
+    }
     let response = match error {
-        FetchError::Gone => Response::builder().status(StatusCode::GONE),
-        FetchError::Unavailable { retry_after } => Response::builder()
-            .status(StatusCode::SERVICE_UNAVAILABLE)
-            .header(header::RETRY_AFTER, retry_after.as_secs().max(1)),
+        FetchError::Gone => response.status(StatusCode::GONE),
+        FetchError::Unavailable { retry_after } | FetchError::Overloaded { retry_after } => {
+            response
+                .status(StatusCode::SERVICE_UNAVAILABLE)
+                .header(header::RETRY_AFTER, retry_after.as_secs().max(1))
+        }
     };
     responder.send_response(response.body(())?, true)?;
     Ok(())

@@ -12,7 +12,7 @@ use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 
 use crate::{
     AppliedPrefix, Backlog, ClusterId, Commit, FetchError, FetchRequest, HistoryRequest, PartBody,
-    Priority, ProbeError,
+    ProbeError,
 };
 
 /// An origin or a shield, as the next tier sees it. The server drops a returned future when the
@@ -41,7 +41,7 @@ pub trait Source: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Supplies a part, after waiting for as long as it is not committed: see [`wait_for_record`].
+    /// Supplies parts, after waiting for as long as the first is not committed: see [`wait_for_record`].
     fn fetch_part(
         &self,
         caller: &Caller,
@@ -51,11 +51,6 @@ pub trait Source: Send + Sync + 'static {
     /// Waits, for a limited time, until the timeline has the segments of `_request`.
     fn load_history(&self, _request: HistoryRequest) -> impl Future<Output = ()> + Send {
         async {}
-    }
-
-    /// Refuses a fetch before it gets a task, which makes the refusal cheaper. It must not block.
-    fn check_admission(&self, _caller: &Caller, _priority: Priority) -> Result<(), FetchError> {
-        Ok(())
     }
 
     /// The runtime to which a connection moves at its first rewind fetch, with all later requests.

@@ -13,11 +13,11 @@ use livetier_http::{Chunk, RequestId, Responder, ResponseHead};
 use livetier_relay::{Fill, FillError, FillReader};
 
 use super::{refusals::Refusals, tracks::TrackRequest};
-use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal};
+use crate::{heads::MediaHeaders, range::ByteRange, refusal::Refusal, rules::MEDIA_START_TIMEOUT};
 
 /// How long a thread keeps its references to a complete file.
 const RETENTION: Duration = Duration::from_secs(1);
-/// The head of an old segment waits this long for all its parts to start, so that a part that a
+/// The head of an old segment waits this long for its first missing part, so that a fetch that a
 /// shield sheds causes a 503 rather than a reset.
 const PART_START_TIMEOUT: Duration = Duration::from_millis(600);
 /// A last byte position from this value on asks for the rest of a growing segment (RFC 8673).
@@ -171,8 +171,8 @@ impl Assembly {
         self.is_waiting_for_parts = !self.is_live
             && self
                 .fills
-                .iter()
-                .any(|(fill, _)| fill.get_header().is_none())
+                .front()
+                .is_some_and(|(fill, _)| fill.get_header().is_none())
             && responder.now() < self.created_at + PART_START_TIMEOUT;
         let mut readers = std::mem::take(&mut self.readers);
         readers.retain_mut(|reader| self.advance_reader(reader, responder));
@@ -194,7 +194,6 @@ impl Assembly {
     pub fn handle_timeouts(
         &mut self,
         is_stale: bool,
-        start_timeout: Duration,
         now: Instant,
         responder: &mut dyn Responder,
     ) -> bool {
@@ -215,7 +214,7 @@ impl Assembly {
         let has_start_timeout = !self.is_live && !self.fills.is_empty();
         self.readers.retain(|reader| {
             if reader.unsent.is_none() {
-                if has_start_timeout && now >= reader.due_at + start_timeout {
+                if has_start_timeout && now >= reader.due_at + MEDIA_START_TIMEOUT {
                     self.refusals
                         .send(Refusal::UpstreamUnavailable, reader.id, responder);
                 } else if now >= reader.arrived_at + self.hold_timeout {
@@ -225,8 +224,8 @@ impl Assembly {
             }
             responder.is_open(reader.id)
         });
-        // A fill in progress keeps counting against the table's limit after its readers have left.
-        !self.readers.is_empty() || !self.fills.is_empty()
+        // The relay cancels the fills that have no reader.
+        !self.readers.is_empty()
     }
 
     fn append_chunk(&mut self, bytes: Bytes) {

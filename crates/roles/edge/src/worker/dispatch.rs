@@ -276,6 +276,5 @@ fn parse_track_request(
         target,
         may_request_probe: !(is_periodic_reload && context.is_thread_busy),
         held_ms: 0,
-        was_paced: false,
     })
 }

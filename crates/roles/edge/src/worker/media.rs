@@ -8,14 +8,14 @@ use std::{
     ops::Range,
     sync::Arc,
     task::{Wake, Waker},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use livetier_http::Responder;
 use livetier_manifest::{MediaFile, MediaName, NameStatus};
-use livetier_relay::{FillError, Priority, Relay};
+use livetier_relay::{FillError, Priority, Relay, Requester};
 use livetier_timeline::{Epoch, PartKey, PartLookup, StreamDefinition, Track, TrackId};
 
 use super::{
@@ -30,18 +30,9 @@ use crate::{
 
 /// The complete files are dropped from the table whenever it has gained this many bytes.
 const MAX_TABLE_GROWTH_BYTES: u64 = 64 << 20;
-/// One thread starts no rewind fetch while this many files, or files of this total length, are being
-/// fetched. That bounds their memory, and the work ahead of a live part in the relay and the shields.
-const MAX_REWIND_MISSES: usize = 512;
-const MAX_REWIND_MISS_BYTES: u64 = 24 << 20;
 /// A connection with this many unsent bytes starts no rewind fetch. Those bytes stay in memory after
 /// their eviction, and count against the limit of all viewers.
 const MAX_CONNECTION_QUEUED_BYTES: usize = 256 << 20;
-/// Replaces [`MEDIA_START_TIMEOUT`] while rewinds are being shed, because requests and their 503s
-/// then also queue in the sockets and the network.
-const OVERLOAD_START_TIMEOUT: Duration = Duration::from_millis(600);
-/// Rewinds count as being shed for this long after the relay has refused one.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct MediaKey {
@@ -61,13 +52,8 @@ pub enum MediaError {
     Cancelled,
     /// Its history is still loading.
     NotLoaded,
-    /// It is not cached, and too many rewind fetches are in progress.
-    Busy,
     /// It is not cached, and its connection has too many unsent bytes.
     Backlogged,
-    /// Rewinds are being shed, so they wait for the thread's timer. Their responses then share
-    /// writes, and refused players retry less often.
-    Paced,
 }
 
 pub struct MediaStore {
@@ -77,10 +63,6 @@ pub struct MediaStore {
     assemblies: HashMap<MediaKey, Assembly>,
     /// The segments in `assemblies` whose length is not known yet.
     growing: Vec<MediaKey>,
-    /// The rewind files in `assemblies` that are being fetched, with their lengths.
-    rewind_misses: HashMap<MediaKey, u64>,
-    rewind_miss_bytes: u64,
-    overloaded_until: Option<Instant>,
     table_growth_bytes: u64,
 }
 
@@ -109,16 +91,8 @@ impl MediaStore {
             refusals,
             assemblies: HashMap::default(),
             growing: Vec::new(),
-            rewind_misses: HashMap::default(),
-            rewind_miss_bytes: 0,
-            overloaded_until: None,
             table_growth_bytes: 0,
         }
-    }
-
-    pub fn can_fetch_rewind(&self) -> bool {
-        self.rewind_misses.len() < MAX_REWIND_MISSES
-            && self.rewind_miss_bytes < MAX_REWIND_MISS_BYTES
     }
 
     /// Sends the file called `name`, at once or as its bytes arrive.
@@ -135,12 +109,6 @@ impl MediaStore {
             track: request.track,
             name,
         };
-        if self.overloaded_until.is_some()
-            && !request.was_paced
-            && self.is_rewind_segment(stream, key)
-        {
-            return Err(MediaError::Paced);
-        }
         if let Some(assembly) = self.assemblies.get_mut(&key) {
             assembly.add_reader(request, range, responder);
             return Ok(());
@@ -156,14 +124,7 @@ impl MediaStore {
         let Entry::Occupied(mut entry) = self.assemblies.entry(key) else {
             return;
         };
-        let result = entry.get_mut().forward_bytes(responder);
-        if result == Err(FillError::Unavailable) && self.rewind_misses.contains_key(&key) {
-            self.overloaded_until = Some(responder.now() + OVERLOAD_DURATION);
-        }
-        if result.is_err() || entry.get().is_complete() {
-            self.rewind_miss_bytes -= self.rewind_misses.remove(&key).unwrap_or(0);
-        }
-        let refusal = match result {
+        let refusal = match entry.get_mut().forward_bytes(responder) {
             Ok(()) => return,
             Err(FillError::Gone) => Refusal::NotFound,
             Err(FillError::Unavailable | FillError::Corrupt) => Refusal::UpstreamUnavailable,
@@ -201,22 +162,9 @@ impl MediaStore {
 
     /// Drops the files that are no longer in use, and fails the readers that can wait no longer.
     pub fn handle_timeouts(&mut self, is_stale: bool, now: Instant, responder: &mut dyn Responder) {
-        self.overloaded_until.take_if(|until| now >= *until);
-        let start_timeout = self.get_start_timeout();
-        self.assemblies.retain(|_, assembly| {
-            assembly.handle_timeouts(is_stale, start_timeout, now, responder)
-        });
+        self.assemblies
+            .retain(|_, assembly| assembly.handle_timeouts(is_stale, now, responder));
         self.growing.retain(|key| self.assemblies.contains_key(key));
-        self.rewind_misses
-            .retain(|key, _| self.assemblies.contains_key(key));
-        self.rewind_miss_bytes = self.rewind_misses.values().sum();
-    }
-
-    fn get_start_timeout(&self) -> Duration {
-        match self.overloaded_until {
-            Some(_) => OVERLOAD_START_TIMEOUT,
-            None => MEDIA_START_TIMEOUT,
-        }
     }
 
     fn create_assembly(
@@ -226,17 +174,12 @@ impl MediaStore {
         request: &TrackRequest,
         responder: &dyn Responder,
     ) -> Result<&mut Assembly, MediaError> {
-        let start_deadline = request.get_due_time() + self.get_start_timeout();
+        let start_deadline = request.get_due_time() + MEDIA_START_TIMEOUT;
         let layout = self.read_layout(stream, key)?;
-        if let Some(length) = self.find_rewind_miss_length(&layout, key) {
-            if responder.count_queued_bytes(request.id) >= MAX_CONNECTION_QUEUED_BYTES {
-                return Err(MediaError::Backlogged);
-            }
-            if !self.can_fetch_rewind() {
-                return Err(MediaError::Busy);
-            }
-            self.rewind_misses.insert(key, length);
-            self.rewind_miss_bytes += length;
+        if responder.count_queued_bytes(request.id) >= MAX_CONNECTION_QUEUED_BYTES
+            && self.is_rewind_miss(&layout, key)
+        {
+            return Err(MediaError::Backlogged);
         }
         if self.table_growth_bytes > MAX_TABLE_GROWTH_BYTES {
             self.assemblies
@@ -294,33 +237,9 @@ impl MediaStore {
         layout.unwrap_or(Err(MediaError::NotLoaded))
     }
 
-    fn is_rewind_segment(&self, stream: &StreamView, key: MediaKey) -> bool {
-        matches!(key.name.file, MediaFile::Segment(_))
-            && matches!(
-                self.read_layout(stream, key),
-                Ok(Layout::Parts {
-                    priority: Priority::Rewind,
-                    ..
-                })
-            )
-    }
-
-    /// Returns the file's length if it is a rewind with a part that is not cached.
-    fn find_rewind_miss_length(&self, layout: &Layout, key: MediaKey) -> Option<u64> {
-        let Layout::Parts {
-            indices,
-            length,
-            priority: Priority::Rewind,
-        } = layout
-        else {
-            return None;
-        };
-        let is_miss = indices.clone().any(|index| {
-            self.relay
-                .get_complete_part(key.to_part_key(index))
-                .is_none()
-        });
-        is_miss.then(|| length.unwrap_or(0))
+    fn is_rewind_miss(&self, layout: &Layout, key: MediaKey) -> bool {
+        matches!(layout, Layout::Parts { indices, priority: Priority::Rewind, .. }
+            if (indices.clone()).any(|index| !self.relay.contains_part(key.to_part_key(index))))
     }
 }
 
@@ -404,9 +323,14 @@ fn apply_layout(
             length,
             priority,
         } => {
-            let open_fill =
-                |index| relay.get_part_by(key.to_part_key(index), priority, start_deadline);
-            let fills = indices.skip(assembly.part_count()).map(open_fill);
+            let first_index = indices.start + assembly.part_count() as u64;
+            let fills = relay.get_parts(
+                key.to_part_key(first_index),
+                indices.end.saturating_sub(first_index) as usize,
+                priority,
+                Requester::Downstream,
+                Some(start_deadline),
+            );
             assembly.append_parts(fills, length);
             assembly.is_live = priority == Priority::Live;
             assembly.is_bulk = match key.name.file {

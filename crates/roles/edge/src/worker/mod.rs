@@ -2,7 +2,6 @@
 
 mod access;
 mod admission;
-mod arrival_queue;
 mod assembly;
 mod completions;
 mod dispatch;
@@ -333,8 +332,6 @@ impl Handler for Worker {
         for key in updates.progressed_files {
             self.tracks.media.handle_progress(key, responder);
         }
-        self.tracks
-            .release_rewind_queue(&mut self.view, responder.now(), responder);
     }
 
     fn handle_timer(&mut self, responder: &mut dyn Responder) {
@@ -358,8 +355,6 @@ impl Handler for Worker {
         responder.set_link_rate(
             link_mbit_per_s.map(|rate| PAYLOAD_BYTES_PER_MBIT * f64::from(rate.get())),
         );
-        self.tracks
-            .release_paced_requests(&mut self.view, now, responder);
         self.tracks.handle_timeouts(&mut self.view, now, responder);
         self.retry_deferred(now, responder);
         *self.shared.reports[self.index].lock() = self.report;

@@ -8,7 +8,6 @@ use livetier_relay::Relay;
 use livetier_timeline::{Epoch, TrackId};
 
 use super::{
-    arrival_queue::ArrivalQueue,
     media::{MediaError, MediaStore},
     refusals::Refusals,
     view::{StreamView, View},
@@ -19,10 +18,6 @@ use crate::{
     rules::{Confirmation, Decision, Directive, MEDIA_START_TIMEOUT},
 };
 
-/// A rewind miss waits this long for its turn, which leaves its fetch the rest of [`MEDIA_START_TIMEOUT`].
-const REWIND_QUEUE_TIMEOUT: Duration = Duration::from_millis(600);
-const MAX_REWIND_QUEUE_LENGTH: usize = 16_384;
-const MAX_PACED_REQUESTS: usize = 16_384;
 /// The number of released requests whose cache misses overlap.
 const PREFETCH_BATCH_LENGTH: usize = 32;
 
@@ -37,8 +32,6 @@ pub struct TrackRequest {
     pub may_request_probe: bool,
     /// How long it was held until its media existed.
     pub held_ms: u32,
-    /// A rewind waits for the timer at most once.
-    pub was_paced: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,9 +57,6 @@ pub struct TrackService {
     relay: Relay,
     refusals: Refusals,
     probe_waiters: Vec<(Epoch, TrackRequest)>,
-    rewind_queue: ArrivalQueue<(Epoch, TrackRequest)>,
-    /// See [`MediaError::Paced`].
-    paced_requests: Vec<(Epoch, TrackRequest)>,
 }
 
 impl TrackRequest {
@@ -85,8 +75,6 @@ impl TrackService {
             relay,
             refusals,
             probe_waiters: Vec::new(),
-            rewind_queue: ArrivalQueue::new(),
-            paced_requests: Vec::new(),
         }
     }
 
@@ -100,10 +88,7 @@ impl TrackService {
         match self.try_answer(stream, &request, now, responder) {
             Decision::WaitForMedia => hold_for_media(stream, request, responder),
             Decision::WaitForProbe => self.hold_for_probe(stream, request, responder),
-            Decision::WaitForFetchSlot => self
-                .rewind_queue
-                .insert_request((stream.listing.epoch, request), request.get_due_time()),
-            Decision::Serve | Decision::Refuse(_) | Decision::WaitForTimer => {}
+            Decision::Serve | Decision::Refuse(_) => {}
         }
     }
 
@@ -142,32 +127,6 @@ impl TrackService {
         }
     }
 
-    /// Starts the queued rewind misses for which there is room, and refuses those that waited too long.
-    pub fn release_rewind_queue(
-        &mut self,
-        view: &mut View,
-        now: Instant,
-        responder: &mut dyn Responder,
-    ) {
-        while let Some(waiter) = self.rewind_queue.pop_oldest_if(|arrived_at| {
-            self.media.can_fetch_rewind() || now >= arrived_at + REWIND_QUEUE_TIMEOUT
-        }) {
-            self.retry_request(view, waiter, now, responder);
-        }
-    }
-
-    /// Decides again about the paced requests.
-    pub fn release_paced_requests(
-        &mut self,
-        view: &mut View,
-        now: Instant,
-        responder: &mut dyn Responder,
-    ) {
-        for waiter in std::mem::take(&mut self.paced_requests) {
-            self.retry_request(view, waiter, now, responder);
-        }
-    }
-
     /// Refuses the requests that can be held no longer.
     pub fn handle_timeouts(
         &mut self,
@@ -192,7 +151,6 @@ impl TrackService {
         self.release_probe_waiters(view, now, responder);
         self.media
             .handle_timeouts(self.confirmation.is_stale(now), now, responder);
-        self.release_rewind_queue(view, now, responder);
     }
 
     fn retry_request(
@@ -290,44 +248,23 @@ impl TrackService {
                 .serve_file(stream, request, name, range, responder)
             {
                 Ok(()) => Decision::Serve,
-                Err(MediaError::Paced) if self.paced_requests.len() < MAX_PACED_REQUESTS => {
-                    self.hold_for_timer(stream, request)
-                }
                 Err(MediaError::Gone) => Decision::Refuse(Refusal::NotFound),
                 Err(MediaError::Cancelled) => Decision::Refuse(Refusal::CancelledName),
                 Err(MediaError::Unknown) => situation.refuse_after_barrier(Refusal::NotFound),
-                Err(MediaError::Busy)
-                    if now < request.get_due_time() + REWIND_QUEUE_TIMEOUT
-                        && self.rewind_queue.count_requests() < MAX_REWIND_QUEUE_LENGTH =>
-                {
-                    Decision::WaitForFetchSlot
-                }
                 Err(MediaError::NotLoaded | MediaError::Backlogged)
                     if now < request.get_due_time() + MEDIA_START_TIMEOUT =>
                 {
                     Decision::WaitForProbe
                 }
-                Err(
-                    MediaError::Busy
-                    | MediaError::Backlogged
-                    | MediaError::NotLoaded
-                    | MediaError::Paced,
-                ) => Decision::Refuse(Refusal::UpstreamUnavailable),
+                Err(MediaError::NotLoaded | MediaError::Backlogged) => {
+                    Decision::Refuse(Refusal::UpstreamUnavailable)
+                }
             },
         };
         if let Decision::Refuse(refusal) = decision {
             self.refusals.send(refusal, id, responder);
         }
         decision
-    }
-
-    fn hold_for_timer(&mut self, stream: &StreamView, request: &TrackRequest) -> Decision {
-        let request = TrackRequest {
-            was_paced: true,
-            ..*request
-        };
-        self.paced_requests.push((stream.listing.epoch, request));
-        Decision::WaitForTimer
     }
 
     fn hold_for_probe(

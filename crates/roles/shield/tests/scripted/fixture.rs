@@ -121,14 +121,7 @@ pub async fn fetch_part(
     priority: Priority,
 ) -> Result<PartResponse, FetchError> {
     connection
-        .fetch_part(FetchRequest {
-            cluster: None,
-            key,
-            offset: 0,
-            priority,
-            timeout_ms: None,
-            lacks_origin: false,
-        })
+        .fetch_part(FetchRequest::new(key, priority))
         .await
         .unwrap()
 }

@@ -11,8 +11,8 @@ use livetier_relay::{
     },
 };
 use livetier_shield::Shield;
-use livetier_timeline::PartKey;
-use livetier_wire::{CallerRole, Server, client::Connection};
+use livetier_timeline::{PartKey, PartLookup, Timeline};
+use livetier_wire::{CallerRole, FetchRequest, Server, client::Connection};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     PROMISED_DELAY,
-    fixture::{fetch_part, open_connection},
+    fixture::open_connection,
     path::{Path, PathSpec},
 };
 
@@ -36,7 +36,7 @@ const OVERLOAD_MS: Range<u64> = 1000..5000;
 struct Load {
     origin_path: PathSpec,
     edge_path: PathSpec,
-    /// When the edge requests all parts of one further segment.
+    /// When the edge requests one further segment.
     segment_times_ms: Vec<u64>,
 }
 
@@ -242,6 +242,12 @@ async fn run_load(load: &Load) -> Vec<Transfer> {
     });
     let (relay, _) = Relay::start(options);
     wait_until("the shield is warm", || relay.get_state().is_warm).await;
+    let is_loaded =
+        |timeline: &Timeline| timeline.find_part(keys[0]) != Some(PartLookup::NotLoaded);
+    wait_until("the history is loaded", || {
+        relay.read_timeline(|_, timeline| is_loaded(timeline)) == Some(true)
+    })
+    .await;
     let server = Server::new(Shield::new(relay, None, None), Default::default());
     let transport = connect_in_memory(&server, CallerRole::Edge, Default::default());
     let connection = open_connection(paths[1].wrap_transport(transport)).await;
@@ -254,9 +260,7 @@ async fn run_load(load: &Load) -> Vec<Transfer> {
         .zip(keys.chunks(PARTS_PER_SEGMENT))
     {
         sleep_until(start + Duration::from_millis(time_ms)).await;
-        for &key in keys {
-            transfers.spawn(measure_transfer(connection.clone(), key, start));
-        }
+        transfers.spawn(measure_transfer(connection.clone(), keys[0], start));
     }
     transfers.join_all().await
 }
@@ -281,7 +285,12 @@ fn publish_segments(segment_count: usize) -> (Arc<ScriptedUpstream>, Vec<PartKey
 
 async fn measure_transfer(connection: Connection, key: PartKey, start: Instant) -> Transfer {
     let (sent_at, mut chunks) = (start.elapsed(), Vec::new());
-    if let Ok(mut response) = fetch_part(&connection, key, Priority::Rewind).await {
+    let request = FetchRequest {
+        part_count: PARTS_PER_SEGMENT as u8,
+        ..FetchRequest::new(key, Priority::Rewind)
+    };
+    if let Ok(mut response) = connection.fetch_part(request).await.unwrap() {
+        assert_eq!(response.headers.len(), PARTS_PER_SEGMENT);
         while let Some(chunk) = response.chunks.try_next().await.unwrap() {
             chunks.push((start.elapsed(), chunk.len()));
         }

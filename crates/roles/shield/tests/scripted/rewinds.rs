@@ -55,14 +55,15 @@ async fn lone_viewer_gets_a_large_segment_and_its_audio_on_any_link_that_carries
             tiers.request_segment(FIRST_MSN + 1);
             tiers.run_for(6000).await;
             let case = format!("part_length={part_length}, transfer_s={transfer_s}");
-            assert_eq!(tiers.shield.refusal_times.lock().len(), 0, "{case}");
             assert_eq!(
                 tiers.get_result(FIRST_MSN),
                 (Some(200), 6 * part_length),
                 "{case}"
             );
-            // On a slower link, the buffers of the sockets alone hold more than a second.
-            if bytes_per_s >= 1e6 {
+            // On a slower link, the buffers of the sockets alone hold more than a second, or the
+            // segments of 2 s overload it.
+            if bytes_per_s >= 1e6 && transfer_s <= 2.0 {
+                assert_eq!(tiers.shield.refusal_times.lock().len(), 0, "{case}");
                 assert_eq!(
                     tiers.get_result(FIRST_MSN + 1),
                     (Some(200), 6 * 4000),
@@ -89,14 +90,14 @@ async fn held_segment_that_is_committed_in_a_batch_is_served() {
 #[tokio::test(start_paused = true)]
 async fn overloaded_shield_refuses_before_the_edge_times_out() {
     for (part_length, bytes_per_s) in [(20_000, 1.7e6), (20_000, 2.5e6), (80_000, 5e6)] {
-        let mut tiers = Tiers::start(&[part_length; 40], 2, bytes_per_s).await;
-        (FIRST_MSN..FIRST_MSN + 40).for_each(|msn| tiers.request_segment(msn));
+        let mut tiers = Tiers::start(&[part_length; 140], 2, bytes_per_s).await;
+        (FIRST_MSN..FIRST_MSN + 140).for_each(|msn| tiers.request_segment(msn));
         let start = Instant::now();
         tiers.run_for(3000).await;
         let responses = tiers.responses.values();
         let refusals = responses.filter(|(response, _)| response.status == Some(503));
         let last_refusal_at = refusals.map(|(_, ended_at)| *ended_at).max().unwrap();
-        // The edge's own timeout is 850 ms, or 600 ms once a shield has refused a part.
+        // The edge's own timeout is 850 ms.
         let delay = last_refusal_at - start;
         assert!(
             delay < Duration::from_millis(850),

@@ -1,6 +1,10 @@
 //! Terminates the mutual TLS between two nodes, and records their fetches without changing a byte.
 
-use std::{collections::HashMap, io, sync::Arc};
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use livetier_checker::observation::{
@@ -37,9 +41,19 @@ pub(super) struct Observer {
     recorder: Recorder,
     request_decoder: FrameDecoder,
     response_decoder: FrameDecoder,
-    /// The `end_us` of an open transfer is the time of its latest body byte.
-    transfers: HashMap<u32, Transfer>,
+    fetches: HashMap<u32, Fetch>,
     traffic: Traffic,
+}
+
+/// An open request. Each of its parts is recorded as one transfer, with the response's first byte.
+struct Fetch {
+    /// That of the first unfinished part. Its `end_us` is the time of the latest body byte.
+    transfer: Transfer,
+    /// The number of unfinished parts.
+    part_count: usize,
+    /// The body bytes of each of those, once the response has listed them.
+    lengths: VecDeque<u64>,
+    offset: u64,
 }
 
 impl Keyring {
@@ -91,7 +105,7 @@ impl Observer {
             recorder,
             request_decoder: FrameDecoder::new(Flow::ToServer),
             response_decoder: FrameDecoder::new(Flow::ToClient),
-            transfers: HashMap::new(),
+            fetches: HashMap::new(),
             traffic: Traffic {
                 client,
                 server,
@@ -148,57 +162,92 @@ impl Observer {
         };
         let (part, priority) =
             parse_fetch(fetch).with_context(|| format!("invalid fetch path {path:?}"))?;
+        let find_number = |name| find_parameter(fetch, name)?.parse::<u64>().ok();
+        let offset = find_number("offset").unwrap_or(0);
         let transfer = Transfer {
             client: self.traffic.client.clone(),
             server: self.traffic.server.clone(),
             part,
             priority,
-            is_resumed: fetch
-                .split(['?', '&'])
-                .any(|pair| pair.starts_with("offset=") && pair != "offset=0"),
+            is_resumed: offset > 0,
             connection_us: self.traffic.start_us,
             arrival_us: get_unix_time_us(),
             ..Transfer::default()
         };
-        self.transfers.insert(stream_id, transfer);
+        let fetch = Fetch {
+            transfer,
+            part_count: find_number("count").unwrap_or(1) as usize,
+            lengths: VecDeque::new(),
+            offset,
+        };
+        self.fetches.insert(stream_id, fetch);
         Ok(())
     }
 
     fn handle_response(&mut self, stream_id: u32, headers: &[(Vec<u8>, Vec<u8>)]) {
-        let Some(transfer) = self.transfers.get_mut(&stream_id) else {
+        let Some(fetch) = self.fetches.get_mut(&stream_id) else {
             return;
         };
         let parse_number = |name| find_header(headers, name)?.parse::<u16>().ok();
-        transfer.status = transfer.status.or(parse_number(":status"));
-        transfer.has_retry_after |= parse_number("retry-after").is_some();
+        fetch.transfer.status = fetch.transfer.status.or(parse_number(":status"));
+        fetch.transfer.has_retry_after |= parse_number("retry-after").is_some();
+        if let Some(parts) = find_header(headers, "livetier-parts") {
+            let parse_length = |part: &str| part.split(':').next()?.parse::<u64>().ok();
+            let lengths = parts.split(',').filter_map(parse_length);
+            fetch.lengths = (lengths
+                .map(|length| length.saturating_sub(std::mem::take(&mut fetch.offset))))
+            .collect();
+            fetch.part_count = fetch.lengths.len();
+        }
     }
 
     fn handle_data(&mut self, stream_id: u32, length: u64) {
-        let transfer = self.transfers.get_mut(&stream_id);
-        let Some(transfer) = transfer.filter(|transfer| matches!(transfer.status, Some(200..300)))
+        let fetch = self.fetches.get_mut(&stream_id);
+        let Some(fetch) = fetch.filter(|fetch| matches!(fetch.transfer.status, Some(200..300)))
         else {
             return;
         };
+        let transfer = &mut fetch.transfer;
         record_progress(transfer);
         transfer.first_byte_us.get_or_insert(transfer.end_us);
         transfer.byte_count += length;
         self.traffic.media_bytes += length;
+        // The last part ends with its stream.
+        while fetch.lengths.len() > 1 && fetch.transfer.byte_count >= fetch.lengths[0] {
+            let byte_count = fetch.lengths.pop_front().unwrap_or_default();
+            fetch.finish_part(byte_count, TransferOutcome::Complete, &self.recorder);
+        }
     }
 
     fn finish_transfer(&mut self, stream_id: u32, outcome: TransferOutcome) {
-        if let Some(mut transfer) = self.transfers.remove(&stream_id) {
-            record_progress(&mut transfer);
-            self.recorder.record(Observation::Transfer(Transfer {
-                outcome,
-                ..transfer
-            }));
+        if let Some(mut fetch) = self.fetches.remove(&stream_id) {
+            record_progress(&mut fetch.transfer);
+            while fetch.part_count > 0 {
+                fetch.finish_part(fetch.transfer.byte_count, outcome, &self.recorder);
+            }
         }
     }
 
     fn finish_all(&mut self, outcome: TransferOutcome) {
-        for stream_id in Vec::from_iter(self.transfers.keys().copied()) {
+        for stream_id in Vec::from_iter(self.fetches.keys().copied()) {
             self.finish_transfer(stream_id, outcome);
         }
+    }
+}
+
+impl Fetch {
+    /// Records the first unfinished part with `byte_count` of the bytes that are not recorded yet.
+    fn finish_part(&mut self, byte_count: u64, outcome: TransferOutcome, recorder: &Recorder) {
+        let transfer = &mut self.transfer;
+        recorder.record(Observation::Transfer(Transfer {
+            byte_count,
+            outcome,
+            ..transfer.clone()
+        }));
+        transfer.part.index += 1;
+        transfer.byte_count -= byte_count;
+        (transfer.is_resumed, transfer.longest_pause_us) = (false, 0);
+        self.part_count -= 1;
     }
 }
 
@@ -232,16 +281,18 @@ fn find_header<'a>(headers: &'a [(Vec<u8>, Vec<u8>)], name: &str) -> Option<&'a 
     str::from_utf8(value).ok()
 }
 
+fn find_parameter<'a>(target: &'a str, name: &str) -> Option<&'a str> {
+    let mut pairs = target.split(['?', '&']);
+    pairs.find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
+}
+
 /// Parses `EPOCH/TRACK/INDEX?priority=PRIORITY`.
 fn parse_fetch(text: &str) -> Option<(PartId, Priority)> {
-    let (path, query) = text.split_once('?').unwrap_or((text, ""));
+    let (path, _) = text.split_once('?').unwrap_or((text, ""));
     let [epoch, track, index] = path.split('/').collect::<Vec<_>>()[..] else {
         return None;
     };
-    let priority = match query
-        .split('&')
-        .find_map(|pair| pair.strip_prefix("priority="))
-    {
+    let priority = match find_parameter(text, "priority") {
         None | Some("live") => Priority::Live,
         Some("join") => Priority::Join,
         Some(_) => Priority::Rewind,

@@ -9,6 +9,7 @@ use livetier_wire::{FetchRequest, PartHeader, Priority};
 
 use super::{
     Action, AttemptId, Environment, UpstreamId,
+    ranges::RangeProgress,
     upstream::{Health, Upstream},
     upstreams::Upstreams,
 };
@@ -25,6 +26,8 @@ pub(super) struct Job {
     pub(super) priority: Priority,
     /// From the record, or else from the first response.
     pub(super) header: Option<PartHeader>,
+    /// The record is known, and is not the first of its segment.
+    pub(super) continues_segment: bool,
     pub(super) received_bytes: u32,
     /// When the part was first known to be committed. Until then, no timeout runs.
     pub(super) due_at: Option<Instant>,
@@ -58,6 +61,7 @@ pub(super) struct Attempt {
     pub(super) started_at: Instant,
     /// The offset in the part of the attempt's next byte.
     pub(super) offset: u32,
+    pub(super) range_progress: RangeProgress,
     pub(super) checkpoint: Checkpoint,
     /// When the attempt had started and its part was committed.
     pub(super) transfer_start: Checkpoint,
@@ -108,6 +112,7 @@ impl Job {
             fill,
             priority,
             header: None,
+            continues_segment: false,
             received_bytes: 0,
             due_at: None,
             last_progress_at: now,
@@ -148,9 +153,27 @@ impl Job {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        if let Some(target) = self.choose_upstream(upstreams, environment) {
+        let target = (self.find_segment_upstream(upstreams, environment))
+            .or_else(|| self.choose_upstream(upstreams, environment));
+        if let Some(target) = target {
             self.start_attempt(target, upstreams, environment);
         }
+    }
+
+    /// Returns the parent whose request for the preceding parts a rewind's first attempt can extend.
+    fn find_segment_upstream(
+        &self,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) -> Option<UpstreamId> {
+        let (id, _) = environment.find_preceding_request(self.fill.key())?;
+        let is_first_attempt =
+            self.attempts.is_empty() && self.tried_upstreams.is_empty() && !self.has_used_origin;
+        (self.priority == Priority::Rewind
+            && self.continues_segment
+            && is_first_attempt
+            && !upstreams.get(id)?.spec.is_peer)
+            .then_some(id)
     }
 
     pub(super) fn start_attempt(
@@ -159,13 +182,20 @@ impl Job {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        environment.attempt_count += 1;
-        let (key, serial, offset, priority) = (
-            self.fill.key(),
-            environment.attempt_count,
-            self.received_bytes,
-            self.priority,
-        );
+        let (offset, priority) = (self.received_bytes, self.priority);
+        let request = FetchRequest {
+            cluster: environment.cluster.filter(|_| self.header.is_none()),
+            offset,
+            timeout_ms: self.compute_timeout_ms(upstream, upstreams, environment.now),
+            lacks_origin: environment.is_shield()
+                && priority != Priority::Live
+                && upstreams.get_path_state(false) == PathState::NoPath,
+            ..FetchRequest::new(self.fill.key(), priority)
+        };
+        // A peer may have lost only some parts of the segment, and refuses a request as a whole.
+        let continues_segment = self.continues_segment && !self.is_lost;
+        let (serial, range_progress) =
+            environment.start_fetch(upstream, request, continues_segment);
         let checkpoint = Checkpoint::new(offset, upstream, upstreams, environment.now);
         if self.is_lost
             && upstreams
@@ -184,28 +214,13 @@ impl Job {
             priority,
             started_at: environment.now,
             offset,
+            range_progress,
             checkpoint,
             transfer_start: checkpoint,
             last_activity_at: environment.now,
             is_redundant: false,
         });
         self.check_at = None;
-        environment.shared.metrics.fetches.inc();
-        let cluster = environment.cluster.filter(|_| self.header.is_none());
-        environment.push_action(Action::StartFetch(
-            AttemptId { key, serial },
-            upstream,
-            FetchRequest {
-                key,
-                cluster,
-                offset,
-                priority,
-                timeout_ms: self.compute_timeout_ms(upstream, upstreams, environment.now),
-                lacks_origin: environment.is_shield()
-                    && priority != Priority::Live
-                    && upstreams.get_path_state(false) == PathState::NoPath,
-            },
-        ));
     }
 
     /// Returns the time that `upstream` has to answer. A reader that is still there after its
@@ -398,6 +413,11 @@ impl Job {
             };
             let checkpoint = &attempt.checkpoint;
             let progress = attempt.offset - checkpoint.offset;
+            let range_progress_at = attempt.range_progress.get_time();
+            if attempt.priority == Priority::Rewind && range_progress_at > checkpoint.instant {
+                return !self.has_evidence_against(upstream)
+                    || now < range_progress_at + IMPAIRED_IDLE_TIMEOUT;
+            }
             if self.has_evidence_against(upstream)
                 && now >= self.last_progress_at + IMPAIRED_IDLE_TIMEOUT
             {

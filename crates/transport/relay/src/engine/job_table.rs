@@ -1,5 +1,5 @@
 //! The running jobs and their timers. A job is changed only while it is taken out of the table,
-//! which keeps the timers and the totals consistent.
+//! which keeps the timers consistent.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,34 +12,16 @@ use livetier_wire::Priority;
 
 use super::{AttemptId, job::Job};
 
-const MAX_DUE_JOBS: usize = 4096;
-
 #[derive(Default)]
 pub(super) struct JobTable {
     jobs: BTreeMap<PartKey, Job>,
     /// The `check_at` of every job.
     timers: BTreeSet<(Instant, PartKey)>,
-    /// The total length of the jobs whose length is known.
-    due_bytes: u64,
-    rewind_count: usize,
 }
 
 impl JobTable {
-    pub(super) fn rewind_count(&self) -> usize {
-        self.rewind_count
-    }
-
-    pub(super) fn contains_key(&self, key: PartKey) -> bool {
-        self.jobs.contains_key(&key)
-    }
-
     pub(super) fn get_next_timer(&self) -> Option<(Instant, PartKey)> {
         self.timers.first().copied()
-    }
-
-    /// Whether the fills of committed parts have reached `max_bytes` or their maximum count.
-    pub(super) fn is_full(&self, max_bytes: u64) -> bool {
-        self.timers.len() >= MAX_DUE_JOBS || self.due_bytes >= max_bytes
     }
 
     pub(super) fn iter_keys(
@@ -66,8 +48,6 @@ impl JobTable {
         let key = job.fill.key();
         self.timers
             .extend(job.check_at.map(|instant| (instant, key)));
-        self.rewind_count += usize::from(job.priority == Priority::Rewind);
-        self.due_bytes += job.header.map_or(0, |header| u64::from(header.length));
         self.jobs.insert(key, job);
     }
 
@@ -76,8 +56,6 @@ impl JobTable {
         if let Some(instant) = job.check_at {
             self.timers.remove(&(instant, key));
         }
-        self.rewind_count -= usize::from(job.priority == Priority::Rewind);
-        self.due_bytes -= job.header.map_or(0, |header| u64::from(header.length));
         Some(job)
     }
 

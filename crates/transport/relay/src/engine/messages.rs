@@ -42,6 +42,19 @@ pub struct AttemptId {
     pub(super) serial: u64,
 }
 
+impl AttemptId {
+    /// Returns the attempt that is `part_count` parts later in the same request.
+    pub fn skip_parts(self, part_count: u8) -> Self {
+        Self {
+            key: PartKey {
+                index: self.key.index + u64::from(part_count),
+                ..self.key
+            },
+            serial: self.serial + u64::from(part_count),
+        }
+    }
+}
+
 /// Something that happened outside the engine.
 #[derive(Debug)]
 pub enum Input {
@@ -65,8 +78,9 @@ pub enum Input {
     FetchFailed(AttemptId, Option<FetchError>),
     /// The verified bytes, if the disk has them.
     DiskRead(PartKey, PartHeader, Option<Bytes>),
-    PartRequested {
-        fill: Arc<Fill>,
+    /// The parts are in the order of their keys.
+    PartsRequested {
+        fills: Vec<Arc<Fill>>,
         priority: Priority,
         requester: Requester,
     },
@@ -94,8 +108,9 @@ pub enum Action {
     FetchHistory(UpstreamId, HistoryRequest),
     /// Ends the fetches of the page from all upstreams.
     CloseHistoryFetches(HistoryRequest),
+    /// Starts one attempt for each part of the request: see [`AttemptId::skip_parts`].
     StartFetch(AttemptId, UpstreamId, FetchRequest),
-    /// Follows every `StartFetch` once, also after the fetch has ended.
+    /// Follows every attempt once, also after it has ended. A request ends with its last attempt.
     CloseFetch(AttemptId),
     ReadDisk(PartKey, PartHeader, Priority),
     WriteDisk(PartHeader, Bytes),

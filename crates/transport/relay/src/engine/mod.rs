@@ -15,6 +15,7 @@ mod job_table;
 mod messages;
 mod overtaken;
 mod prefetch;
+mod ranges;
 mod retry_budget;
 mod routing;
 mod transfers;
@@ -35,6 +36,7 @@ use self::{
     follower::{FeedOutcome, Follower},
     history::HistoryLoader,
     prefetch::Prefetcher,
+    ranges::RangeProgress,
     transfers::Transfers,
     upstreams::Upstreams,
 };
@@ -75,6 +77,8 @@ struct Environment {
     shared: Arc<Shared>,
     actions: VecDeque<Action>,
     attempt_count: u64,
+    /// That of the newest attempt.
+    range_progress: RangeProgress,
     /// That of the timeline.
     cluster: Option<ClusterId>,
     /// This process recently missed a timer.
@@ -90,6 +94,7 @@ impl Engine {
                 shared,
                 actions: VecDeque::new(),
                 attempt_count: 0,
+                range_progress: RangeProgress::new(now),
                 cluster: None,
                 starved_until: now,
             },
@@ -148,11 +153,15 @@ impl Engine {
             Input::DiskRead(key, header, bytes) => {
                 transfers.handle_disk_read(key, header, bytes, upstreams, environment)
             }
-            Input::PartRequested {
-                fill,
+            Input::PartsRequested {
+                fills,
                 priority,
                 requester,
-            } => transfers.handle_request(fill, priority, requester, upstreams, environment),
+            } => {
+                for fill in fills {
+                    transfers.handle_request(fill, priority, requester, upstreams, environment);
+                }
+            }
             Input::StreamRequested(epoch) => self.prefetcher.handle_stream_request(epoch, now),
             Input::ProbeRequested => upstreams.request_urgent_probe(),
             Input::LoadReported(report) => upstreams.set_load_report(report),
@@ -198,7 +207,6 @@ impl Engine {
             transfers.handle_timeouts(upstreams, environment);
         }
         upstreams.send_urgent_probes(environment);
-        transfers.start_waiting_rewinds(upstreams, environment);
         if now >= self.next_tick_at {
             self.handle_tick();
         }

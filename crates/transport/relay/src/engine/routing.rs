@@ -66,16 +66,6 @@ impl Job {
         used.any(|upstream| upstream.health <= Health::Leaderless)
     }
 
-    /// Whether an edge refuses this rewind itself, because even its best shield has just refused one.
-    pub(super) fn is_throttled(&self, upstreams: &Upstreams, environment: &Environment) -> bool {
-        self.priority == Priority::Rewind
-            && !environment.is_shield()
-            && self
-                .choose_upstream(upstreams, environment)
-                .and_then(|id| upstreams.get(id))
-                .is_some_and(|upstream| environment.now < upstream.throttled_until)
-    }
-
     /// Chooses the upstream of a further attempt.
     pub(super) fn choose_upstream(
         &self,
@@ -124,7 +114,7 @@ impl Job {
                 self.tried_upstreams.contains(id) || upstream.health >= Health::Failing,
                 self.tried_upstreams.iter().position(|tried| tried == id),
                 prefers_peers && !has_peer_timed_out && !upstream.spec.is_peer,
-                is_spread.then(|| (now < upstream.throttled_until, upstream.count_rewinds())),
+                is_spread.then(|| upstream.count_rewinds()),
                 (self.priority != Priority::Live && !environment.is_shield())
                     .then(|| upstream.refuses_until.max(now)),
                 (self.priority == Priority::Rewind)

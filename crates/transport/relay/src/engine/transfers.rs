@@ -1,7 +1,7 @@
 //! Runs the fills: starts, hedges, resumes and ends their fetches.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -31,21 +31,8 @@ use crate::{
 const FILL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same while an origin fetch is open, which the next fill would have to repeat.
 const ORIGIN_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Requests below live priority are refused while fills exceed half of the cache, and also this.
-const MIN_DUE_BYTES_LIMIT: u64 = 64 << 20;
 /// How often an edge moves one held fetch, so that general slowness does not multiply requests.
 const MAX_EDGE_MOVES: u32 = 2;
-/// An edge runs this many rewind fills at once, which bounds their work ahead of a live part.
-const MAX_EDGE_REWINDS: usize = 256;
-/// Fills that wait for a distant origin do no work. So an edge adds as many as it needs for this
-/// rate, while all fills together stay below [`MAX_EXTRA_REWIND_BYTES`].
-const MAX_EDGE_REWINDS_PER_S: f64 = 12_000.0;
-const MAX_EXTRA_REWIND_BYTES: u64 = 16 << 20;
-/// Further rewinds wait at the edge. New ones are refused beyond this count or this wait.
-const MAX_WAITING_REWINDS: usize = 4096;
-const MAX_REWIND_WAIT: Duration = Duration::from_millis(400);
-/// A rewind that has waited this long fails, since it could no longer start within its viewer's 1 s.
-const REWIND_WAIT_TIMEOUT: Duration = Duration::from_millis(520);
 /// The period of the checks of a slow live fetch whose connection keeps up.
 const FLOW_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -53,8 +40,6 @@ const FLOW_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Transfers {
     jobs: JobTable,
     pub(super) overtaken_fetches: OvertakenFetches,
-    /// Each with its arrival time.
-    waiting_rewinds: VecDeque<(Arc<Fill>, Instant)>,
     /// The parts in the window that this shield has had, and so must not fetch from an origin.
     obtained_parts: BTreeMap<PartKey, PartHeader>,
     /// The keys of ended jobs, each with whether its fill is complete.
@@ -130,69 +115,11 @@ impl Transfers {
             }
             return self.store_job(job, upstreams, environment.now);
         }
-        if priority == Priority::Rewind && !environment.is_shield() {
-            return self.waiting_rewinds.push_back((fill, environment.now));
-        }
-        self.admit_job(
+        self.start_job(
             Job::new(fill, priority, may_use_peers, environment.now),
             upstreams,
             environment,
         );
-    }
-
-    pub(super) fn start_waiting_rewinds(
-        &mut self,
-        upstreams: &Upstreams,
-        environment: &mut Environment,
-    ) {
-        while self.has_rewind_capacity(upstreams)
-            && let Some((fill, _)) = self.waiting_rewinds.pop_front()
-        {
-            let is_handled = fill.get_result().is_some() || self.jobs.contains_key(fill.key());
-            if !is_handled && !environment.shared.cache.lock().remove_unread_fill(&fill) {
-                self.admit_job(
-                    Job::new(fill, Priority::Rewind, true, environment.now),
-                    upstreams,
-                    environment,
-                );
-            }
-        }
-        while let Some((fill, _)) = self
-            .waiting_rewinds
-            .pop_front_if(|(_, arrived_at)| environment.now >= *arrived_at + REWIND_WAIT_TIMEOUT)
-        {
-            if fill.get_result().is_none() && !self.jobs.contains_key(fill.key()) {
-                let job = Job::new(fill, Priority::Rewind, true, environment.now);
-                self.abort_job(job, FillError::Unavailable, environment);
-            }
-        }
-        let is_late = self
-            .waiting_rewinds
-            .front()
-            .is_some_and(|(_, arrived_at)| environment.now >= *arrived_at + MAX_REWIND_WAIT);
-        environment.shared.cache.lock().refuses_rewinds =
-            is_late || self.waiting_rewinds.len() >= MAX_WAITING_REWINDS;
-    }
-
-    fn has_rewind_capacity(&self, upstreams: &Upstreams) -> bool {
-        let Some(extra_count) = self.jobs.rewind_count().checked_sub(MAX_EDGE_REWINDS) else {
-            return true;
-        };
-        !self.jobs.is_full(MAX_EXTRA_REWIND_BYTES)
-            && upstreams.iter_ranked().next().is_some_and(|(_, best)| {
-                (extra_count as f64)
-                    < best.get_origin_round_trip().as_secs_f64() * MAX_EDGE_REWINDS_PER_S
-            })
-    }
-
-    fn admit_job(&mut self, job: Job, upstreams: &Upstreams, environment: &mut Environment) {
-        let byte_limit =
-            MIN_DUE_BYTES_LIMIT.max(environment.shared.cache.lock().capacity_bytes / 2);
-        let is_full = self.jobs.is_full(byte_limit);
-        if (job.priority != Priority::Live && is_full) || job.is_throttled(upstreams, environment) {
-            return self.abort_job(job, FillError::Unavailable, environment);
-        }
-        self.start_job(job, upstreams, environment);
     }
 
     /// Starts the timeouts of newly committed parts, and ends the jobs of parts that cannot arrive.
@@ -335,6 +262,7 @@ impl Transfers {
         job.mark_due(upstreams, now);
         let attempt = &mut job.attempts[index];
         attempt.last_activity_at = now;
+        attempt.range_progress.record_chunk(now);
         match upstreams.get_mut(attempt.upstream) {
             Some(upstream) if attempt.priority == Priority::Live => {
                 upstream.live_byte_count += chunk.len() as u64;
@@ -494,7 +422,9 @@ impl Transfers {
                         .is_some_and(|stream| stream.ended);
                 }
                 Some(PartLookup::NotLoaded) => {}
-                Some(PartLookup::Found { part, .. }) => job.header = Some(part.into()),
+                Some(PartLookup::Found { position, part }) => {
+                    (job.header, job.continues_segment) = (Some(part.into()), position.part > 0)
+                }
             }
             job.mark_due(upstreams, now);
             false
@@ -538,12 +468,16 @@ impl Transfers {
                     && !upstream.spec.is_peer
                     && upstream.health == Health::Leaderless
             });
+        let is_shed = matches!(error, Some(FetchError::Overloaded { .. }));
         match (error, upstream) {
             (Some(FetchError::Gone), _) => {
                 return self.abort_job(job, FillError::Gone, environment);
             }
             (Some(FetchError::Unavailable { retry_after }), Some(upstream)) => {
-                upstream.record_refusal(job.priority, retry_after, environment.now)
+                upstream.refuses_until = environment.now + retry_after
+            }
+            (Some(FetchError::Overloaded { retry_after }), Some(upstream)) => {
+                upstream.overloaded_until = environment.now + retry_after
             }
             (None, Some(upstream)) => {
                 job.has_used_origin |=
@@ -554,7 +488,13 @@ impl Transfers {
         if job.is_impaired(upstreams) {
             let target = job
                 .choose_upstream(upstreams, environment)
-                .filter(|id| !job.tried_upstreams.contains(id));
+                .filter(|id| !job.tried_upstreams.contains(id))
+                .filter(|id| {
+                    !(is_shed
+                        && upstreams
+                            .get(*id)
+                            .is_some_and(|target| environment.now < target.overloaded_until))
+                });
             if error.is_some()
                 && job.priority != Priority::Live
                 && job.attempts.is_empty()

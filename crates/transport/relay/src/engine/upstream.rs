@@ -7,7 +7,6 @@ use std::{
 };
 
 use livetier_node::status::UpstreamStatus;
-use livetier_wire::Priority;
 
 use super::{UpstreamSpec, estimator::Estimator};
 use crate::PathState;
@@ -24,19 +23,12 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// "No leader" counts as healthy for this long, so that an election changes no upstream.
 const ELECTION_GRACE: Duration = Duration::from_millis(320);
 const MAX_PENDING_PROBES: usize = 256;
-/// After a refused rewind, no new one is sent for this long. The whole `Retry-After` would let the
-/// shield's queue run empty.
-const THROTTLE_DURATION: Duration = Duration::from_millis(100);
-/// Fewer refusals than this come from a fault as well as from an overload.
-const MIN_THROTTLED_REFUSALS: u32 = 200;
 /// Below this round trip, neither a retransmission nor TCP slow start delays a part noticeably.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(30);
 /// An edge probes a followed shield every 100 ms, and the answer waits up to 50 ms for the shield's.
 const MAX_ANSWER_INTERVAL: Duration = Duration::from_millis(170);
 /// The time for which a paced burst of parts is on a long path, beyond its propagation delay.
 const BURST_DURATION: Duration = Duration::from_millis(80);
-/// An overload ends this long after its last refusal.
-const OVERLOAD_DURATION: Duration = Duration::from_millis(1500);
 /// A long path is penalized only when its fetches have been slow for this long. Under BBR, a
 /// healthy one stalls for 200 ms and a round trip every 10 to 20 s.
 const MIN_DISTANT_SLOW_DURATION: Duration = Duration::from_millis(600);
@@ -73,7 +65,7 @@ pub(super) struct Upstream {
     pub(super) is_reconnecting: bool,
     /// The end of its last `Retry-After`.
     pub(super) refuses_until: Instant,
-    pub(super) throttled_until: Instant,
+    /// The same for [`livetier_wire::FetchError::Overloaded`].
     pub(super) overloaded_until: Instant,
     /// Each open rewind fetch holds a clone.
     pub(super) rewind_token: Arc<()>,
@@ -100,8 +92,6 @@ pub(super) struct Upstream {
     link_round_trip: Estimator,
     /// The lowest on the current connection, and so without any queue.
     pub(super) min_round_trip: Option<Duration>,
-    /// The refusals since `refuses_until` last passed.
-    refusal_count: u32,
     /// The times of the first and the last of a series of slow fetches.
     slow_interval: Option<(Instant, Instant)>,
     penalty: Duration,
@@ -120,7 +110,6 @@ impl Upstream {
             is_followed: false,
             is_reconnecting: false,
             refuses_until: now,
-            throttled_until: now,
             overloaded_until: now,
             rewind_token: Arc::default(),
             next_report_at: now,
@@ -140,7 +129,6 @@ impl Upstream {
             path_round_trip: Estimator::default(),
             link_round_trip: Estimator::default(),
             min_round_trip: None,
-            refusal_count: 0,
             slow_interval: None,
             penalty: Duration::ZERO,
             penalized_until: now,
@@ -335,26 +323,6 @@ impl Upstream {
         let (health, since) = self.answered_health;
         self.is_silent_for(RECONNECT_AFTER, now)
             || (health >= Health::Failing && now >= since + RECONNECT_AFTER)
-    }
-
-    pub(super) fn record_refusal(
-        &mut self,
-        priority: Priority,
-        retry_after: Duration,
-        now: Instant,
-    ) {
-        self.refusal_count = if now < self.refuses_until {
-            self.refusal_count.saturating_add(1)
-        } else {
-            1
-        };
-        self.refuses_until = now + retry_after;
-        if priority == Priority::Rewind && self.refusal_count >= MIN_THROTTLED_REFUSALS {
-            self.throttled_until = now + THROTTLE_DURATION;
-        }
-        if now < self.throttled_until.max(self.overloaded_until) {
-            self.overloaded_until = now + OVERLOAD_DURATION;
-        }
     }
 
     pub(super) fn record_slow_fetch(&mut self, now: Instant) {

@@ -37,8 +37,7 @@ pub enum Rule {
     RefusalIs503,
     EdgeAdmitsItsCapacity,
     ShieldAdmitsByPriority,
-    ShieldShedsOnlyWhenFull,
-    ShieldDecidesInTime,
+    ShieldQueuesOnlyWhenFull,
 }
 
 #[derive(Debug, Default, PartialEq)]

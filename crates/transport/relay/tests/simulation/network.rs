@@ -24,7 +24,7 @@ pub enum Message {
     Request(Connection, Action),
     Response(Connection, Input),
     /// The client's acknowledgement of the last byte of an admitted request.
-    Delivered(livetier_relay::admission::PermitId),
+    Delivered(livetier_shield::admission::PermitId),
     Dial {
         server: usize,
     },

@@ -84,11 +84,11 @@ impl RelayNode {
         requester: Requester,
         now: Instant,
     ) -> Arc<Fill> {
-        let (fill, input) = self.shared.open_fill(key, priority, requester);
+        let (mut fills, input) = self.shared.open_fills(key, 1, priority, requester);
         if let Some(input) = input {
             self.engine.handle_input(input, now);
         }
-        fill
+        fills.remove(0)
     }
 
     pub fn handle_response(&mut self, connection: Connection, input: Input, now: Instant) {
@@ -144,9 +144,11 @@ impl RelayNode {
             if environment.is_traced {
                 println!("{now_ms} ms, node {}: {action:?}", self.node);
             }
-            if let Some(input) = self.perform_action(action, environment) {
-                self.engine.handle_input(input, now);
-                self.engine.advance_to(now);
+            for action in split_by_part(action) {
+                if let Some(input) = self.perform_action(action, environment) {
+                    self.engine.handle_input(input, now);
+                    self.engine.advance_to(now);
+                }
             }
         }
         let deadline_ms = environment
@@ -236,9 +238,9 @@ impl RelayNode {
                     .cloned();
                 if environment.defect == Some(Defect::UnverifiedDiskReads) {
                     bytes = Some(Bytes::from(vec![0; header.length as usize]));
-                    self.viewer_fills.push(
+                    self.viewer_fills.extend(
                         self.shared
-                            .open_fill(key, Priority::Live, Requester::Downstream)
+                            .open_fills(key, 1, Priority::Live, Requester::Downstream)
                             .0,
                     );
                 }
@@ -272,4 +274,18 @@ impl RelayNode {
         );
         None
     }
+}
+
+/// The modelled servers answer each part of a request by itself.
+fn split_by_part(action: Action) -> Vec<Action> {
+    let Action::StartFetch(attempt, upstream, request) = action else {
+        return vec![action];
+    };
+    Vec::from_iter((0..request.part_count).map(|index| {
+        let mut request = request;
+        request.key.index += u64::from(index);
+        request.offset *= u32::from(index == 0);
+        request.part_count = 1;
+        Action::StartFetch(attempt.skip_parts(index), upstream, request)
+    }))
 }

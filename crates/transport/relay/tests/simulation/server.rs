@@ -9,9 +9,9 @@ use std::{
 use bytes::{Buf, Bytes};
 use livetier_relay::{
     Fill, FillReader, PathState, Priority, Requester,
-    admission::{Decision, PermitId},
     engine::{Action, AttemptId, Input, UpstreamId},
 };
+use livetier_shield::admission::PermitId;
 use livetier_timeline::{Checksum, PartLookup, Record, Timeline, TrackChange};
 use livetier_wire::{
     ClusterId, Commit, Cursor, FeedMessage, FetchError, FetchRequest, PartHeader, ProbeAnswer,
@@ -22,7 +22,7 @@ use crate::{
     network::{Connection, Message},
     relay_node::RelayNode,
     schedule::{FaultKind, SHIELDS},
-    shedding::JudgedAdmission,
+    shedding::CheckedAdmission,
     world::{Defect, Environment},
 };
 
@@ -36,7 +36,7 @@ pub struct Server {
     feeds: BTreeMap<Connection, (UpstreamId, Option<Cursor>)>,
     probes: Vec<(Connection, UpstreamId, u64, Instant)>,
     fetches: BTreeMap<FetchId, Fetch>,
-    admission: JudgedAdmission,
+    admission: CheckedAdmission,
 }
 
 struct Fetch {
@@ -54,7 +54,7 @@ impl Server {
             feeds: BTreeMap::new(),
             probes: Vec::new(),
             fetches: BTreeMap::new(),
-            admission: JudgedAdmission::new(),
+            admission: CheckedAdmission::new(),
         }
     }
 
@@ -167,10 +167,10 @@ impl Server {
             });
         while let Some((id, decision)) = self.admission.poll_decision(environment) {
             match (self.fetches.get_mut(&id), decision) {
-                (Some(fetch), Decision::Admit(permit)) => fetch.permit = Some(permit),
-                (Some(fetch), Decision::Refuse) => fetch.deadline = now,
-                (None, Decision::Admit(permit)) => self.admission.complete_request(permit),
-                (None, Decision::Refuse) => {}
+                (Some(fetch), Some(permit)) => fetch.permit = Some(permit),
+                (Some(fetch), None) => fetch.deadline = now,
+                (None, Some(permit)) => self.admission.complete_request(permit),
+                (None, None) => {}
             }
         }
         self.fetches.retain(|&id, fetch| {

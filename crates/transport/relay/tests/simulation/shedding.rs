@@ -1,25 +1,23 @@
-//! Judges the decisions of a shield's real admission queue from outside.
+//! A shield's real admission queue, whose decisions are checked from outside.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use livetier_relay::{
-    Priority,
-    admission::{Admission, Decision, Demand, PermitId},
-};
+use livetier_relay::Priority;
+use livetier_shield::admission::{Admission, PermitId, PermitRequest};
 
 use crate::{checker::Rule, server::FetchId, world::Environment};
 
 const WINDOW: usize = 6;
 const MAX_QUEUE_DELAY_MS: u64 = 750;
 
-pub struct JudgedAdmission {
+pub struct CheckedAdmission {
     admission: Admission<FetchId>,
-    /// The priority and the deadline of each request without a decision.
-    waiting: BTreeMap<FetchId, (Priority, u64)>,
+    /// The priority, the deadline and the permit of each request without a decision.
+    waiting: BTreeMap<FetchId, (Priority, u64, PermitId)>,
     admitted: BTreeSet<PermitId>,
 }
 
-impl JudgedAdmission {
+impl CheckedAdmission {
     pub fn new() -> Self {
         Self {
             admission: Admission::new(WINDOW as u64),
@@ -29,16 +27,15 @@ impl JudgedAdmission {
     }
 
     pub fn submit_request(&mut self, id: FetchId, priority: Priority, environment: &Environment) {
-        let (now, now_ms) = (environment.network.read_clock(), environment.network.now_ms);
-        let demand = Demand {
+        let request = PermitRequest {
             caller: id.0.client.to_string().into(),
             priority,
             cost: 1,
-            deadline: now + std::time::Duration::from_millis(MAX_QUEUE_DELAY_MS),
+            due_at: environment.network.read_clock(),
         };
-        self.admission.submit_request(id, demand, now);
-        self.waiting
-            .insert(id, (priority, now_ms + MAX_QUEUE_DELAY_MS));
+        let permit = self.admission.submit_request(id, request);
+        let deadline_ms = environment.network.now_ms + MAX_QUEUE_DELAY_MS;
+        self.waiting.insert(id, (priority, deadline_ms, permit));
     }
 
     pub fn complete_request(&mut self, permit: PermitId) {
@@ -46,40 +43,29 @@ impl JudgedAdmission {
         self.admitted.remove(&permit);
     }
 
+    /// Returns the next request that is admitted, with its permit, or refused.
     pub fn poll_decision(
         &mut self,
         Environment {
             checker, network, ..
         }: &mut Environment,
-    ) -> Option<(FetchId, Decision)> {
-        let result = self.admission.poll_decision(network.read_clock());
+    ) -> Option<(FetchId, Option<PermitId>)> {
         let is_full = self.admitted.len() >= WINDOW;
-        let request = result.map(|(id, decision)| (self.waiting.remove(&id).unwrap(), decision));
-        let mut waiting = self.waiting.values();
-        let (rule, is_kept) = match request {
-            Some(((priority, _), Decision::Admit(permit))) => {
-                self.admitted.insert(permit);
-                (
-                    Rule::ShieldAdmitsByPriority,
-                    !is_full && waiting.all(|(other, _)| *other >= priority),
-                )
-            }
-            Some(((_, deadline_ms), Decision::Refuse)) => (
-                Rule::ShieldShedsOnlyWhenFull,
-                is_full || network.now_ms >= deadline_ms,
-            ),
-            None => (
-                Rule::ShieldDecidesInTime,
-                waiting.all(|(_, deadline_ms)| is_full && network.now_ms < *deadline_ms),
-            ),
-        };
-        checker.check_rule(rule, is_kept, || {
-            format!(
-                "{result:?} at {}, with {} waiting",
-                network.now_ms,
-                self.waiting.len()
-            )
-        });
-        result
+        let describe = || format!("is_full={is_full} at {}", network.now_ms);
+        if let Some(id) = self.admission.admit_request() {
+            let (priority, _, permit) = self.waiting.remove(&id).unwrap();
+            let is_first = self.waiting.values().all(|other| other.0 >= priority);
+            checker.check_rule(Rule::ShieldAdmitsByPriority, !is_full && is_first, describe);
+            self.admitted.insert(permit);
+            return Some((id, Some(permit)));
+        }
+        let is_kept = is_full || self.waiting.is_empty();
+        checker.check_rule(Rule::ShieldQueuesOnlyWhenFull, is_kept, describe);
+        let mut expired = self
+            .waiting
+            .extract_if(.., |_, request| network.now_ms >= request.1);
+        let (id, (_, _, permit)) = expired.next()?;
+        self.admission.complete_request(permit);
+        Some((id, None))
     }
 }

@@ -1,0 +1,85 @@
+//! Joins the fetches of a segment's rewind parts into one request.
+//!
+//! Each part keeps its own fill, job and attempt, so a part that is cached or in flight is never
+//! requested again. Only attempts that start together, at one upstream, share a request.
+
+use std::{sync::Arc, time::Instant};
+
+use livetier_timeline::PartKey;
+use livetier_wire::{FetchRequest, MAX_FETCH_PARTS, Priority};
+use parking_lot::Mutex;
+
+use super::{Action, AttemptId, Environment, UpstreamId};
+
+/// The request for the preceding part is among this many of the newest actions, or is not joined.
+const MAX_ACTION_DISTANCE: usize = 8;
+
+/// The time of a request's start or of its newest chunk. An attempt that waits behind earlier parts
+/// of its request is not slow while those arrive.
+#[derive(Clone)]
+pub(super) struct RangeProgress(Arc<Mutex<Instant>>);
+
+impl RangeProgress {
+    pub(super) fn new(now: Instant) -> Self {
+        Self(Arc::new(Mutex::new(now)))
+    }
+
+    pub(super) fn record_chunk(&self, now: Instant) {
+        *self.0.lock() = now;
+    }
+
+    pub(super) fn get_time(&self) -> Instant {
+        *self.0.lock()
+    }
+}
+
+impl Environment {
+    /// Returns the unsent rewind request that ends just before `key`, if it has the newest attempt.
+    pub(super) fn find_preceding_request(
+        &mut self,
+        key: PartKey,
+    ) -> Option<(UpstreamId, &mut FetchRequest)> {
+        let next_attempt = AttemptId {
+            key,
+            serial: self.attempt_count + 1,
+        };
+        let mut actions = self.actions.iter_mut().rev().take(MAX_ACTION_DISTANCE);
+        actions.find_map(|action| match action {
+            Action::StartFetch(first, upstream, request)
+                if request.priority == Priority::Rewind
+                    && request.part_count < MAX_FETCH_PARTS
+                    && first.skip_parts(request.part_count) == next_attempt =>
+            {
+                Some((*upstream, request))
+            }
+            _ => None,
+        })
+    }
+
+    /// Starts an attempt for the one part of `request`, and returns its serial. With
+    /// `continues_segment`, it may extend the request for the preceding part.
+    pub(super) fn start_fetch(
+        &mut self,
+        upstream: UpstreamId,
+        request: FetchRequest,
+        continues_segment: bool,
+    ) -> (u64, RangeProgress) {
+        let may_extend =
+            continues_segment && request.priority == Priority::Rewind && request.offset == 0;
+        let (key, serial) = (request.key, self.attempt_count + 1);
+        match self.find_preceding_request(key) {
+            Some((id, preceding)) if may_extend && id == upstream => preceding.part_count += 1,
+            _ => {
+                self.range_progress = RangeProgress::new(self.now);
+                self.push_action(Action::StartFetch(
+                    AttemptId { key, serial },
+                    upstream,
+                    request,
+                ));
+            }
+        }
+        self.attempt_count = serial;
+        self.shared.metrics.fetches.inc();
+        (serial, self.range_progress.clone())
+    }
+}

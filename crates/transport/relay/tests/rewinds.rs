@@ -1,0 +1,199 @@
+//! How a relay requests rewinds: whole segments, at once, and only while they have a reader.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use livetier_relay::{
+    Fill, FillError, Priority, Relay, RelayRole, Requester,
+    testing::{ScriptedUpstream, build_definition, build_relay_options},
+};
+use livetier_timeline::PartKey;
+use livetier_wire::FetchError;
+use tokio::time::sleep;
+
+const SEGMENT_PARTS: usize = 6;
+
+struct Fixture {
+    upstreams: [Arc<ScriptedUpstream>; 2],
+    relay: Relay,
+    first_key: PartKey,
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_segment_is_one_request() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let fixture = Fixture::start(role, 100).await;
+        let fills = Vec::from_iter((0..50).flat_map(|msn| fixture.request_segment(msn)));
+        assert_complete(fills).await;
+        let expected = Vec::from_iter((0..50).map(|msn| (6 * msn, 6)));
+        assert_eq!(fixture.list_requests(), expected, "{role:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn part_that_is_cached_or_in_flight_is_not_requested_again() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let fixture = Fixture::start(role, 100).await;
+        assert_complete(vec![fixture.request_part(1)]).await;
+        let script = fixture.upstreams[0].script_fetch(fixture.get_key(5));
+        let _fill = fixture.request_part(5);
+        sleep(Duration::from_millis(10)).await;
+        let fills = fixture.request_segment(0);
+        sleep(Duration::from_millis(10)).await;
+        script.send_chunk(build_part(5));
+        assert_complete(fills).await;
+        assert_eq!(
+            fixture.list_requests(),
+            [(0, 1), (1, 1), (2, 3), (5, 1)],
+            "{role:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_behind_a_slow_one_are_not_hedged_while_it_progresses() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let fixture = Fixture::start(role, 100).await;
+        let script = fixture.upstreams[0].script_fetch(fixture.get_key(0));
+        let fills = fixture.request_segment(0);
+        for byte in build_part(0) {
+            sleep(Duration::from_millis(500)).await;
+            script.send_chunk(vec![byte].into());
+        }
+        assert_complete(fills).await;
+        // The upstream has answered the first request with only the scripted part.
+        assert_eq!(fixture.list_requests(), [(0, 1), (1, 5)], "{role:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_segment_resumes_with_one_request_on_another_upstream() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        let fixture = Fixture::start(role, 100).await;
+        let script = fixture.upstreams[0].script_fetch(fixture.get_key(2));
+        let fills = fixture.request_segment(0);
+        script.send_chunk(build_part(2).slice(..3));
+        sleep(Duration::from_millis(10)).await;
+        drop(script);
+        assert_complete(fills).await;
+        let request = fixture.upstreams[1].get_fetches().pop().unwrap();
+        assert_eq!(
+            (request.key.index, request.part_count, request.offset),
+            (2, 4, 3),
+            "{role:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_refuses_no_rewind_of_a_surge_itself_and_delays_no_live_part() {
+    let fixture = Fixture::start(RelayRole::Edge, 2100).await;
+    let requests = Vec::from_iter((0..2000).map(|msn| {
+        let key = fixture.get_key(6 * msn);
+        let scripts = (fixture.upstreams.each_ref()).map(|upstream| upstream.script_fetch(key));
+        (scripts, fixture.request_segment(msn))
+    }));
+    sleep(Duration::from_millis(550)).await;
+    assert_eq!(fixture.list_requests().len(), 2000);
+    let live_key = publish_part(&fixture.upstreams, 6 * 2100);
+    sleep(Duration::from_millis(1)).await;
+    assert!(fixture.relay.contains_part(live_key));
+    for (scripts, fills) in &requests {
+        scripts
+            .iter()
+            .for_each(|script| script.send_chunk(build_part(fills[0].key().index)));
+    }
+    assert_complete(
+        requests
+            .iter()
+            .flat_map(|request| request.1.clone())
+            .collect(),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shed_segment_is_retried_only_at_a_shield_that_is_not_overloaded() {
+    let fixture = Fixture::start(RelayRole::Edge, 100).await;
+    for msn in [0, 1] {
+        for upstream in &fixture.upstreams {
+            upstream.script_refusal(fixture.get_key(6 * msn), FetchError::OVERLOADED);
+        }
+        for fill in fixture.request_segment(msn) {
+            assert_eq!(fill.wait_for_result().await, Err(FillError::Unavailable));
+        }
+    }
+    assert_eq!(fixture.list_requests(), [(0, 1), (0, 1), (6, 1)]);
+}
+
+impl Fixture {
+    async fn start(role: RelayRole, segment_count: u64) -> Self {
+        let upstreams = [(); 2].map(|()| ScriptedUpstream::new());
+        for upstream in &upstreams {
+            upstream.create_stream("final", build_definition(1));
+        }
+        let keys =
+            Vec::from_iter((0..6 * segment_count).map(|index| publish_part(&upstreams, index)));
+        let (relay, _) = Relay::start(build_relay_options(role, &upstreams));
+        sleep(Duration::from_secs(2)).await;
+        Self {
+            upstreams,
+            relay,
+            first_key: keys[0],
+        }
+    }
+
+    fn get_key(&self, index: u64) -> PartKey {
+        PartKey {
+            index,
+            ..self.first_key
+        }
+    }
+
+    fn request_part(&self, index: u64) -> Arc<Fill> {
+        self.relay.get_part(self.get_key(index), Priority::Rewind)
+    }
+
+    fn request_segment(&self, msn: u64) -> Vec<Arc<Fill>> {
+        let key = self.get_key(6 * msn);
+        (self.relay).get_parts(
+            key,
+            SEGMENT_PARTS,
+            Priority::Rewind,
+            Requester::Downstream,
+            None,
+        )
+    }
+
+    /// Returns the first index and the part count of each answer to a rewind, sorted.
+    fn list_requests(&self) -> Vec<(u64, u8)> {
+        let requests = self
+            .upstreams
+            .iter()
+            .flat_map(|upstream| upstream.get_fetches());
+        let rewinds = requests.filter(|request| request.priority == Priority::Rewind);
+        let mut requests =
+            Vec::from_iter(rewinds.map(|request| (request.key.index, request.part_count)));
+        requests.sort_unstable();
+        requests
+    }
+}
+
+fn build_part(index: u64) -> Bytes {
+    format!("part {index:05}").into()
+}
+
+fn publish_part(upstreams: &[Arc<ScriptedUpstream>; 2], index: u64) -> PartKey {
+    upstreams
+        .each_ref()
+        .map(|upstream| upstream.publish_next_part("final", "v0", build_part(index)))[0]
+}
+
+async fn assert_complete(fills: Vec<Arc<Fill>>) {
+    for fill in fills {
+        assert_eq!(
+            fill.wait_for_result().await,
+            Ok(build_part(fill.key().index))
+        );
+    }
+}
