@@ -1,9 +1,11 @@
 //! One test for each file in scenarios/: at a light load, every promise must hold.
 
-use std::{fs, io, path::Path, process::Command};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path, process::Command};
 
 use flate2::read::GzDecoder;
 use libtest_mimic::{Arguments, Failed, Trial};
+use livetier_checker::document::Document;
+use livetier_harness::scenario::Scenario;
 use serde_json::Value;
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
@@ -21,6 +23,7 @@ const MISSED_TIME_LIMITS: [&str; 4] = ["took over 1 s", " 1.5 s", "refused", "sh
 const STALL_BACKLOG_S: f64 = 2.5;
 
 fn main() {
+    let is_root = fs::metadata("/proc/self").unwrap().uid() == 0;
     let paths = fs::read_dir(SCENARIO_DIRECTORY)
         .unwrap()
         .map(|entry| entry.unwrap().path());
@@ -30,7 +33,9 @@ fn main() {
             .to_str()?
             .strip_suffix(".toml")?
             .to_owned();
-        Some(Trial::test(name, move || run_at_light_load(&path)))
+        let needs_root = Scenario::load(&path).unwrap().topology.packets.is_some();
+        let trial = Trial::test(name, move || run_at_light_load(&path));
+        Some(trial.with_ignored_flag(needs_root && !is_root))
     });
     // cargo-nextest runs several of these processes, as the cores allow.
     let arguments = Arguments {

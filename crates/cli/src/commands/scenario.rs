@@ -5,7 +5,7 @@ use std::{num::NonZeroUsize, path::PathBuf};
 use anyhow::{Result, anyhow, ensure};
 use clap::value_parser;
 use livetier_checker::document::{Document, KeyError};
-use livetier_harness::{RunOptions, run_scenario, scenario::Scenario};
+use livetier_harness::{RunOptions, enter_private_network, run_scenario, scenario::Scenario};
 use tokio_util::sync::CancellationToken;
 
 use super::{Outcome, check::report_verdict};
@@ -62,6 +62,9 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
     if arguments.dry_run {
         print_line(scenario.describe_schedule())?;
         return Ok(Outcome::Success);
+    }
+    if scenario.topology.packets.is_some() {
+        enter_private_network()?;
     }
     let program = std::env::current_exe()?;
     let default_directory =

@@ -44,6 +44,11 @@ impl ProcessSpec {
         self.spawn_command(Command::new(&self.program), Stdio::null())
     }
 
+    /// Like [`Self::spawn`], but standard input is a pipe that stays open.
+    pub fn spawn_with_open_input(&self) -> Result<Process> {
+        self.spawn_command(Command::new(&self.program), Stdio::piped())
+    }
+
     /// Like [`Self::spawn`], but the program starts only at [`Process::release`]. A fork stalls a large
     /// parent for milliseconds, so many programs cannot otherwise start together.
     pub fn spawn_suspended(&self) -> Result<Process> {

@@ -57,7 +57,9 @@ impl<'a> Availability<'a> {
     /// Evaluates the faults of `run` that pass `filter`, for tracks that total `ladder_mbit_per_s`.
     pub fn new(run: &'a Run, ladder_mbit_per_s: f64, filter: fn(&&Fault) -> bool) -> Self {
         let resolve = |fault| ResolvedFault::new(fault, run, ladder_mbit_per_s);
-        let faults: Vec<_> = run.faults.iter().filter(filter).map(resolve).collect();
+        // TCP repairs packet loss, so it excuses nothing.
+        let faults = (run.faults.iter()).filter(|fault| fault.kind != FaultKind::Loss);
+        let faults: Vec<_> = faults.filter(filter).map(resolve).collect();
         let change_times: BTreeSet<u64> = faults
             .iter()
             .flat_map(|fault| {

@@ -86,6 +86,7 @@ define_metrics! {
     EdgeReadyMs, AtMost, None, "Longest time from an edge's start to its readiness";
     OriginReadyMs, AtMost, None, "Longest time from an origin's start to its readiness, repair included";
     OriginFetchesPerPart, AtMost, None, "Most origin fetches of one part in one shield lifetime, retries included";
+    OriginBytesPerMediaByte, AtMost, None, "Most bytes that one shield received from the origins on packet links, over the published media";
     EmptyOriginRequestsPerS, AtMost, None, "Fetches at the origins that carried no media";
     ControlRequestsPerS, AtMost, None, "Requests other than fetches on tapped links";
     ControlMbitPerS, AtMost, None, "Traffic other than media on tapped links";

@@ -86,7 +86,7 @@ pub enum TransferOutcome {
     Interrupted,
 }
 
-/// The totals of one tapped connection.
+/// The totals of one connection between nodes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
     pub client: String,
@@ -99,6 +99,9 @@ pub struct Traffic {
     pub total_bytes: u64,
     /// The bytes of parts among them.
     pub media_bytes: u64,
+    /// Nothing decrypted the connection. Then only `total_bytes` is set, to what the client received.
+    #[serde(default)]
+    pub is_opaque: bool,
 }
 
 /// The result of reading acknowledged media back through an edge.

@@ -124,6 +124,7 @@ pub enum FaultKind {
     FailingFsync,
     Reset,
     Drop,
+    Loss,
     Delay,
     RateCap,
     Evict,
@@ -258,7 +259,10 @@ impl FaultKind {
 
     /// Whether the fault acts on links.
     pub fn affects_links(self) -> bool {
-        matches!(self, Self::Reset | Self::Drop | Self::Delay | Self::RateCap)
+        matches!(
+            self,
+            Self::Reset | Self::Drop | Self::Loss | Self::Delay | Self::RateCap
+        )
     }
 
     /// Whether the fault destroys data that the target has stored.

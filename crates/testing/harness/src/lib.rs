@@ -8,6 +8,7 @@ mod ingest;
 pub mod link;
 mod monitor;
 mod network;
+mod packets;
 mod recorder;
 mod runner;
 pub mod scenario;
@@ -15,5 +16,6 @@ mod testbed;
 mod workload;
 
 pub use audit::{AuditOptions, audit_publication};
+pub use packets::enter_private_network;
 pub use recorder::Recorder;
 pub use runner::{RunOptions, run_scenario};

@@ -15,13 +15,14 @@ use livetier_checker::{
 use livetier_cluster::{Signal, write_config};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     AuditOptions, audit_publication,
     faults::{resolve_selector, run_schedule},
     monitor::Monitors,
     network::NamedLink,
+    packets::record_byte_counts,
     scenario::Scenario,
     testbed::{Testbed, get_unix_time_s},
     workload::{Client, LEAD_S},
@@ -100,6 +101,19 @@ async fn run_phases(
     interrupt: &CancellationToken,
 ) -> Result<()> {
     const INTERRUPTED: &str = "interrupted before the players started";
+    let origins = testbed.list_names(Role::Origin);
+    let (tier_links, counting) = (
+        testbed.network.lock().list_tier_links(&origins),
+        CancellationToken::new(),
+    );
+    let byte_counts = (!tier_links.is_empty()).then(|| {
+        let recorder = testbed.recorder.clone();
+        AbortOnDropHandle::new(tokio::spawn(record_byte_counts(
+            tier_links,
+            recorder,
+            counting.clone(),
+        )))
+    });
     interrupt
         .run_until_cancelled(start_nodes(testbed))
         .await
@@ -120,15 +134,18 @@ async fn run_phases(
         ingest.stop_encoders(testbed).await?;
     }
     // The origins keep the proxies between them. The audit's traffic must pass no tap.
-    let origins = testbed.list_names(Role::Origin);
-    let is_tapped = |link: &mut NamedLink| !origins.contains(&link.client);
+    let is_tapped = |link: &mut NamedLink<_>| !origins.contains(&link.client);
     let links: Vec<_> = testbed
         .network
         .lock()
-        .links
+        .proxies
         .extract_if(.., is_tapped)
         .collect();
     join_all(links.into_iter().map(|link| link.link.stop())).await;
+    counting.cancel();
+    if let Some(byte_counts) = byte_counts {
+        byte_counts.await??;
+    }
     monitors.stop().await?;
     if let Some(ingest) = &testbed.ingest {
         ingest.audit_stream(testbed)?;

@@ -98,7 +98,7 @@ impl Testbed {
                 &scenario.stream,
                 options,
                 &mut cluster,
-                &network.client_config,
+                &network.ingest_configs,
             )
         };
         Ok(Self {

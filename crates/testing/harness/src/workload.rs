@@ -34,7 +34,7 @@ impl Client {
             .map(Into::into)
             .into();
         arguments.push(testbed.cluster.config_path().into());
-        let config = testbed.network.lock().client_config.clone();
+        let config = testbed.network.lock().ingest_configs[0].clone();
         let origin_urls = config
             .nodes_with_role(Role::Origin)
             .filter_map(NodeConfig::https_url);
@@ -78,7 +78,7 @@ impl Client {
             provider: edge.provider.clone().unwrap_or_default(),
             region: edge.region.clone(),
         };
-        let config = testbed.network.lock().client_config.clone();
+        let config = testbed.network.lock().viewer_config.clone();
         let audience = FleetConfig {
             endpoints: config
                 .nodes_with_role(Role::Edge)

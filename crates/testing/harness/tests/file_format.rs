@@ -79,6 +79,22 @@ fn mistake_names_its_line_and_key() {
         ),
         ("name = ", "line 4"),
         (
+            "[topology]\ningest_regions = ['asia']",
+            "line 5, key `topology.ingest_regions`: \"asia\"",
+        ),
+        (
+            "[topology.packets]\nsysctls = { 'vm.swappiness' = '1' }",
+            "line 5, key `topology.packets.sysctls`",
+        ),
+        (
+            "[[fault]]\nat_s = 1\nkind = 'loss'\ntarget = 'shields'\nloss_percent = 2",
+            "line 6, key `fault[0].kind`: a loss fault needs [topology.packets]",
+        ),
+        (
+            "[topology.packets]\n[[fault]]\nat_s = 1\nkind = 'reset'\ntarget = 'shields'",
+            "line 7, key `fault[0].kind`: a reset fault applies only to `viewers`",
+        ),
+        (
             "[[fault]]\nat_s = 1\nkind = 'pause'\ntarget = 'origins !leader'",
             "line 7, key `fault[0].target`: `leader` cannot be negated",
         ),
@@ -92,6 +108,34 @@ fn mistake_names_its_line_and_key() {
             .unwrap_err()
             .to_string();
         assert!(message.starts_with(expected), "{text:?} gave {message:?}");
+    }
+}
+
+#[test]
+fn origin_delay_is_that_of_the_most_distant_origin() {
+    let regions = "regions = [
+        { name = 'europe', round_trip_ms = 4, shields = 1, edges = 1 },
+        { name = 'americas', round_trip_ms = 80, shields = 1, edges = 0 },
+        { name = 'asia', round_trip_ms = 160, shields = 0, edges = 0 },
+    ]";
+    for (origins, expected) in [
+        ("", [2.0, 40.0]),
+        (
+            "origin_regions = ['europe', 'americas', 'americas']",
+            [40.0, 40.0],
+        ),
+        (
+            "origin_regions = ['americas', 'americas', 'americas']",
+            [40.0, 0.0],
+        ),
+        (
+            "origin_regions = ['europe', 'americas', 'asia']",
+            [80.0, 80.0],
+        ),
+    ] {
+        let scenario = Scenario::parse(&format!("{HEADER}[topology]\n{regions}\n{origins}"));
+        let nodes = scenario.unwrap().topology.list_nodes();
+        assert_eq!([3, 4].map(|index| nodes[index].origin_delay_ms), expected);
     }
 }
 

@@ -6,13 +6,14 @@ use super::{Candidates, to_milliseconds};
 use crate::{
     gates::Metric,
     observation::{Priority, Transfer, TransferOutcome},
-    predicates::{Context, group_origin_fetches},
+    predicates::{Context, group_origin_fetches, list_opaque_loads},
     run::{FaultKind, Role},
     time::{Interval, SECOND, convert_to_seconds},
 };
 
 pub(super) fn measure_upstream(context: &Context) -> Candidates {
-    let traffic = &context.evidence.traffic;
+    let traffic = context.evidence.traffic.iter();
+    let traffic = Vec::from_iter(traffic.filter(|connection| !connection.is_opaque));
     let start_us = traffic.iter().map(|connection| connection.start_us).min();
     let end_us = traffic.iter().map(|connection| connection.end_us).max();
     let tapped_s = start_us
@@ -36,7 +37,14 @@ pub(super) fn measure_upstream(context: &Context) -> Candidates {
     let count_empty = |transfer: &Transfer| f64::from(transfer.byte_count == 0);
     let count_megabits = |transfer: &Transfer| to_megabits(transfer.byte_count);
     let most_fetches = group_origin_fetches(context).iter().map(Vec::len).max();
+    let byte_ratios = list_opaque_loads(context)
+        .into_iter()
+        .map(|load| load.compute_ratio());
     vec![
+        (
+            Metric::OriginBytesPerMediaByte,
+            byte_ratios.reduce(f64::max),
+        ),
         (
             Metric::OriginFetchesPerPart,
             most_fetches.map(|count| count as f64),

@@ -6,6 +6,7 @@ mod content;
 mod durability;
 mod freshness;
 mod holdings;
+mod opaque_links;
 mod refusals;
 mod requests;
 mod shedding;
@@ -19,7 +20,8 @@ use std::{
 use livetier_history::{Predicate, RequestRecord, Violation, Violations};
 
 pub(crate) use self::{
-    audience::find_worst_window, freshness::measure_largest_trail, upstream::group_origin_fetches,
+    audience::find_worst_window, freshness::measure_largest_trail, opaque_links::list_opaque_loads,
+    upstream::group_origin_fetches,
 };
 use crate::{
     Evidence,
@@ -84,6 +86,7 @@ pub(crate) fn check_predicates(context: &Context) -> Findings {
     freshness::check_freshness(context, &mut findings);
     durability::check_durability(context, &mut findings);
     upstream::check_upstream_load(context, &mut findings);
+    opaque_links::check_opaque_links(context, &mut findings);
     shedding::check_shedding(context, &mut findings);
     audience::check_audience(context, &mut findings);
     findings

@@ -1,5 +1,5 @@
 use livetier_checker::{
-    observation::{Priority, TransferOutcome},
+    observation::{Priority, Traffic, TransferOutcome},
     run::FaultKind,
     selector::Selector,
 };
@@ -21,6 +21,44 @@ fn second_origin_fetch_needs_a_restart_or_an_interrupted_transfer() {
         fixture.add_transfer("shield-1", "origin-1", [700, 1010, 1020]);
         fixture.add_transfer("shield-1", "origin-2", [8000, 8010, 8020]);
         fixture.add_fault(kind, target, times_ms);
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn packet_loss_allows_no_second_fetch() {
+    let mut fixture = Fixture::new();
+    fixture.add_transfer("shield-1", "origin-1", [700, 1010, 1500]);
+    fixture.add_transfer("shield-1", "origin-2", [8000, 8010, 8020]);
+    fixture.add_fault(FaultKind::Loss, "shield-1", [0, 9000]);
+    fixture.assert_broken(&[P5a]);
+}
+
+#[test]
+fn opaque_links_limit_the_bytes_of_each_shield_from_all_origins() {
+    const PART_LENGTH: u64 = 1_000_000;
+    for (second_client, percent, expected) in [
+        ("shield-1", 9, &[][..]),
+        ("shield-1", 15, &[P5a]),
+        ("shield-2", 100, &[]),
+    ] {
+        let mut fixture = Fixture::new();
+        let tracks = fixture.evidence.publication.tracks.values_mut();
+        let parts = tracks.flat_map(|track| &mut track.parts);
+        let bodies = parts.flat_map(|part| &mut part.acknowledged_bodies);
+        let media_bytes = bodies.map(|body| body.length = PART_LENGTH).count() as u64 * PART_LENGTH;
+        for (client, server, total_bytes) in [
+            ("shield-1", "origin-1", media_bytes),
+            (second_client, "origin-2", media_bytes * percent / 100),
+        ] {
+            fixture.evidence.traffic.push(Traffic {
+                client: client.into(),
+                server: server.into(),
+                total_bytes,
+                is_opaque: true,
+                ..Traffic::default()
+            });
+        }
         fixture.assert_broken(expected);
     }
 }

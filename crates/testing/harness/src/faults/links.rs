@@ -1,4 +1,4 @@
-//! Applies link faults to the proxies.
+//! Applies link faults to the proxies and the packet links.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use super::{Injection, resolve_selector};
 use crate::{
     link::{Flow, Impairment, RateLimiter},
-    network::NamedLink,
+    network::{NamedLink, Network},
     scenario::Direction,
 };
 
@@ -44,16 +44,14 @@ impl Injection<'_> {
             "no link joins {:?} and {peers:?}",
             self.targets
         );
-        self.remove_impairments_at_end(fault_id).await;
-        Ok(())
+        self.keep_impairments_until_end(fault_id).await
     }
 
     /// Drops the origins' replies to the publisher, which therefore repeats committed uploads.
     pub(super) async fn withhold_acknowledgements(&self) -> Result<()> {
         let fault_id = self.record_start();
         self.add_impairments(fault_id, PUBLISHER, Direction::Inbound, |_| true);
-        self.remove_impairments_at_end(fault_id).await;
-        Ok(())
+        self.keep_impairments_until_end(fault_id).await
     }
 
     /// Impairs one direction of the links between `target` and its peers, and returns their number.
@@ -70,33 +68,65 @@ impl Injection<'_> {
             (.., Some(mbit_per_s)) => Impairment::RateCap(RateLimiter::new(mbit_per_s)),
             _ => Impairment::Drop,
         };
+        let find_flow = |client: &String, server: &String| {
+            let is_client = client == target && is_peer(server);
+            let is_to_server = is_client == (direction == Direction::Outbound);
+            (is_client || (server == target && is_peer(client))).then_some(match is_to_server {
+                true => Flow::ToServer,
+                false => Flow::ToClient,
+            })
+        };
+        let Network {
+            proxies,
+            packet_links,
+            packets,
+            ..
+        } = &mut *self.testbed.network.lock();
         let mut link_count = 0;
         for NamedLink {
             client,
             server,
             link,
-        } in &self.testbed.network.lock().links
+        } in proxies
         {
-            let is_client = client == target && is_peer(server);
-            if is_client || (server == target && is_peer(client)) {
-                let is_to_server = is_client == (direction == Direction::Outbound);
-                let flow = if is_to_server {
-                    Flow::ToServer
-                } else {
-                    Flow::ToClient
-                };
+            if let Some(flow) = find_flow(client, server) {
                 link.add_impairment(fault_id, flow, impairment.clone());
+                link_count += 1;
+            }
+        }
+        for NamedLink {
+            client,
+            server,
+            link,
+        } in packet_links
+        {
+            if let Some((flow, packets)) = find_flow(client, server).zip(packets.as_mut()) {
+                packets.add_loss(
+                    fault_id,
+                    *link,
+                    flow,
+                    self.spec.loss_percent.unwrap_or(100.0),
+                );
                 link_count += 1;
             }
         }
         link_count
     }
 
-    async fn remove_impairments_at_end(&self, fault_id: usize) {
+    async fn keep_impairments_until_end(&self, fault_id: usize) -> Result<()> {
+        if let Some(packets) = &self.testbed.network.lock().packets {
+            packets.apply_losses()?;
+        }
         self.wait_for_end().await;
-        for NamedLink { link, .. } in &self.testbed.network.lock().links {
+        let mut network = self.testbed.network.lock();
+        for NamedLink { link, .. } in &network.proxies {
             link.remove_impairments(fault_id);
         }
+        if let Some(packets) = &mut network.packets {
+            packets.remove_losses(fault_id);
+            packets.apply_losses()?;
+        }
         self.record_end(fault_id);
+        Ok(())
     }
 }

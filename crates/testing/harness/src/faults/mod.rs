@@ -107,7 +107,7 @@ async fn inject_fault(
         OldDisk => injection.revert_disks().await,
         CorruptFile => injection.corrupt_disks(rng).await,
         SlowDisk | FullDisk | FailingFsync => injection.impair_disks().await,
-        Reset | Drop | Delay | RateCap => injection.impair_links(rng).await,
+        Reset | Drop | Loss | Delay | RateCap => injection.impair_links(rng).await,
         EncoderRetry => injection.withhold_acknowledgements().await,
         Evict => injection.evict_caches().await,
         Steer => injection.steer_viewers().await,

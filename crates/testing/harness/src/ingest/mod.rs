@@ -55,13 +55,13 @@ pub struct Ingest {
 }
 
 impl Ingest {
-    /// Starts a tap in front of each origin of `client_config`, and directs the gateways to those.
+    /// Starts a tap in front of each origin in each gateway's `ingest_configs`, and directs the gateway to those.
     pub fn create(
         spec: &IngestSpec,
         stream: &Stream,
         options: &RunOptions,
         cluster: &mut LocalCluster,
-        client_config: &Config,
+        ingest_configs: &[Config],
     ) -> Result<Self> {
         let ingest = Self {
             spec: spec.clone(),
@@ -74,10 +74,9 @@ impl Ingest {
             killed_pids: Mutex::default(),
             taps: CancellationToken::new().drop_guard(),
         };
-        let config = start_upload_taps(&ingest, client_config)?;
         start_timeline_taps(&ingest, cluster.config())?;
-        for name in &ingest.gateways {
-            cluster.set_node_config(name, &config)?;
+        for (name, config) in ingest.gateways.iter().zip(ingest_configs) {
+            cluster.set_node_config(name, &start_upload_taps(&ingest, config)?)?;
             cluster.spec_mut(name)?.log_path = options.build_log_path(name);
         }
         Ok(ingest)

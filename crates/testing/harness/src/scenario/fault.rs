@@ -48,6 +48,8 @@ pub struct FaultSpec {
     pub read_delay_ms: Option<f64>,
     /// The rate that all affected links of one target share, in each direction.
     pub mbit_per_s: Option<f64>,
+    /// The share of the packets that each affected link loses, in each direction.
+    pub loss_percent: Option<f64>,
     /// The fraction of the time for which a CPU-limited node runs.
     pub cpu_share: Option<f64>,
     /// Instead, the CPU time per second that the node may use.
@@ -109,6 +111,7 @@ impl FaultSpec {
             delay_ms: None,
             read_delay_ms: None,
             mbit_per_s: None,
+            loss_percent: None,
             cpu_share: None,
             cpu_cores: None,
             age_s: None,
@@ -146,6 +149,7 @@ impl FaultSpec {
             self.read_delay_ms
                 .map(|delay| format!("{delay} ms per read")),
             self.mbit_per_s.map(|rate| format!("{rate:.2} Mbit/s")),
+            self.loss_percent.map(|percent| format!("{percent}% lost")),
             self.cpu_share.map(|share| format!("{share} of the time")),
             self.cpu_cores.map(|count| format!("{count} cores")),
             self.age_s.map(|age| format!("{age} s old")),
@@ -203,6 +207,7 @@ impl FaultSpec {
         require_range("delay_ms", self.delay_ms, 0.0..=60_000.0)?;
         require_range("read_delay_ms", self.read_delay_ms, 0.0..=60_000.0)?;
         require_range("mbit_per_s", self.mbit_per_s, 0.001..=1e6)?;
+        require_range("loss_percent", self.loss_percent, 0.001..=100.0)?;
         require_range("cpu_share", self.cpu_share, MIN_CPU_SHARE..=1.0)?;
         require_range("cpu_cores", self.cpu_cores, 0.02..=1024.0)?;
         require_range("age_s", self.age_s, 0.0..=self.at_s)?;
@@ -217,7 +222,38 @@ impl FaultSpec {
             )?;
         }
         self.validate_presence()?;
+        self.validate_link_type(scenario)?;
         self.validate_selectors(scenario, nodes)
+    }
+
+    /// Checks that the links that the fault acts on can inject it.
+    fn validate_link_type(&self, scenario: &Scenario) -> Result<(), KeyError> {
+        let has_packets = scenario.topology.packets.is_some();
+        let (is_supported, message) = match self.kind {
+            FaultKind::Loss => (
+                has_packets && !self.affects_viewer_links(),
+                "needs [topology.packets], and does not apply to `viewers`",
+            ),
+            FaultKind::Reset | FaultKind::Delay | FaultKind::RateCap => (
+                !has_packets || self.affects_only_viewer_links(),
+                "applies only to `viewers` with [topology.packets]",
+            ),
+            _ => return Ok(()),
+        };
+        require(
+            is_supported,
+            "kind",
+            format!("a {} fault {message}", self.kind),
+        )
+    }
+
+    fn affects_only_viewer_links(&self) -> bool {
+        let mut selectors = self.peers.iter().chain([&self.target]);
+        selectors.any(|selector| {
+            selector
+                .split_alternatives()
+                .all(|terms| terms == [VIEWERS])
+        })
     }
 
     /// Checks that the table has the keys that its kind needs, and none that it would ignore.
@@ -288,6 +324,12 @@ impl FaultSpec {
                 "mbit_per_s",
                 self.mbit_per_s.is_some(),
                 kind == FaultKind::RateCap,
+                false,
+            ),
+            (
+                "loss_percent",
+                self.loss_percent.is_some(),
+                kind == FaultKind::Loss,
                 false,
             ),
             (

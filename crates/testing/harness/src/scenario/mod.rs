@@ -24,7 +24,7 @@ pub use self::{
     ingest::{IngestFault, IngestFaultKind, IngestSpec},
     random::RandomFaults,
     stream::{BitrateStep, Stream},
-    topology::{Region, Topology},
+    topology::{PacketSpec, Region, Topology},
 };
 
 /// The limit of every time in a scenario: a week.
@@ -312,6 +312,11 @@ impl Document for Scenario {
                 })?;
         }
         self.random.iter().try_for_each(RandomFaults::validate)?;
+        require(
+            self.random.is_none() || self.topology.packets.is_none(),
+            "random",
+            "cannot be combined with [topology.packets]",
+        )?;
         let mut ports = 1..u16::MAX;
         let config = self.topology.build_config(self.ingest.as_ref(), || {
             Ok(ports.next().unwrap_or_default())

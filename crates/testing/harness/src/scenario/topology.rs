@@ -1,6 +1,9 @@
 //! The `[topology]` table.
 
-use std::{collections::BTreeSet, num::NonZeroUsize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroUsize,
+};
 
 use anyhow::Result;
 use livetier_checker::{
@@ -18,9 +21,12 @@ const PROVIDERS: [&str; 2] = ["a", "b"];
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Topology {
-    /// The origins are in the first.
     pub regions: Vec<Region>,
-    /// The round-trip time between two origins.
+    /// The region of each origin. The default is the first region.
+    pub origin_regions: Option<[String; ORIGIN_COUNT]>,
+    /// The region of the publisher, or of each encoder and its gateway. The default is the first region.
+    pub ingest_regions: Vec<String>,
+    /// The round-trip time between two origins of one region.
     pub origin_round_trip_ms: f64,
     /// The playback threads of each edge.
     pub edge_threads: NonZeroUsize,
@@ -29,6 +35,18 @@ pub struct Topology {
     /// How many edges, spread evenly, have proxies on their links. Each proxied link costs seven
     /// file descriptors. The other edges have no delay, tap or link fault.
     pub proxied_edges: usize,
+    /// Replaces the proxies between nodes with links that delay and lose single packets.
+    pub packets: Option<PacketSpec>,
+}
+
+/// The `[topology.packets]` table.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PacketSpec {
+    /// Each packet is delayed by a random further time of up to this, on every link and each way.
+    pub jitter_ms: f64,
+    /// Settings of the scenario's network namespace, such as `net.ipv4.tcp_congestion_control`.
+    pub sysctls: BTreeMap<String, String>,
 }
 
 /// Shields and edges with no delay between them.
@@ -36,7 +54,7 @@ pub struct Topology {
 #[serde(deny_unknown_fields)]
 pub struct Region {
     pub name: String,
-    /// The round-trip time to the origins. Between two regions it is the larger of theirs.
+    /// The round-trip time to the origins of the first region. Between two regions it is the larger of theirs.
     #[serde(default)]
     pub round_trip_ms: f64,
     pub shields: usize,
@@ -47,35 +65,39 @@ impl Topology {
     /// Returns the nodes, numbered by role in the order of the regions. Edges alternate between
     /// the providers `a` and `b`.
     pub fn list_nodes(&self) -> Vec<Node> {
+        let origin_regions = match &self.origin_regions {
+            Some(names) => names.iter().collect(),
+            None => vec![&self.regions[0].name; ORIGIN_COUNT],
+        };
+        let list_regions = |get_count: fn(&Region) -> usize| -> Vec<_> {
+            let regions = self.regions.iter();
+            regions
+                .flat_map(|region| std::iter::repeat_n(&region.name, get_count(region)))
+                .collect()
+        };
         let mut nodes = Vec::new();
-        for role in [Role::Origin, Role::Shield, Role::Edge] {
-            let regions = self.regions.iter().enumerate().flat_map(|(index, region)| {
-                let count = match role {
-                    Role::Origin => ORIGIN_COUNT * usize::from(index == 0),
-                    Role::Shield => region.shields,
-                    Role::Edge => region.edges,
-                };
-                std::iter::repeat_n(region, count)
-            });
-            nodes.extend(regions.enumerate().map(|(index, region)| {
-                Node {
+        for (role, regions) in [
+            (Role::Origin, origin_regions),
+            (Role::Shield, list_regions(|region| region.shields)),
+            (Role::Edge, list_regions(|region| region.edges)),
+        ] {
+            for (index, region) in regions.into_iter().enumerate() {
+                let provider = (role == Role::Edge).then_some(PROVIDERS[index % PROVIDERS.len()]);
+                let mut node = Node {
                     name: format!("{}-{}", role.as_str(), index + 1),
                     role,
-                    region: region.name.clone(),
-                    provider: if role == Role::Edge {
-                        PROVIDERS[index % PROVIDERS.len()]
-                    } else {
-                        ""
-                    }
-                    .into(),
+                    region: region.clone(),
+                    provider: provider.unwrap_or_default().into(),
                     addresses: Vec::new(),
-                    origin_delay_ms: if role == Role::Origin {
-                        0.0
-                    } else {
-                        region.round_trip_ms / 2.0
-                    },
+                    origin_delay_ms: 0.0,
+                };
+                if role != Role::Origin {
+                    let origins = nodes[..ORIGIN_COUNT].iter();
+                    let delays = origins.map(|origin| self.compute_delay_ms(origin, &node));
+                    node.origin_delay_ms = delays.fold(0.0, f64::max);
                 }
-            }));
+                nodes.push(node);
+            }
         }
         nodes
     }
@@ -92,11 +114,35 @@ impl Topology {
 
     /// Returns the one-way delay between two nodes.
     pub(crate) fn compute_delay_ms(&self, left: &Node, right: &Node) -> f64 {
+        let is_in_first_region = left.region == self.regions[0].name;
         match [left.role, right.role].map(|role| role == Role::Origin) {
+            _ if left.region != right.region => {
+                self.compute_region_delay_ms(&left.region, &right.region)
+            }
             [true, true] => self.origin_round_trip_ms / 2.0,
-            [false, false] if left.region == right.region => 0.0,
-            _ => left.origin_delay_ms.max(right.origin_delay_ms),
+            [true, false] | [false, true] if is_in_first_region => {
+                self.regions[0].round_trip_ms / 2.0
+            }
+            _ => 0.0,
         }
+    }
+
+    /// Returns the one-way delay between the publisher, or the encoder `index`, and `origin`.
+    pub(crate) fn compute_ingest_delay_ms(&self, index: usize, origin: &Node) -> f64 {
+        self.compute_region_delay_ms(self.get_ingest_region(index), &origin.region)
+    }
+
+    fn compute_region_delay_ms(&self, left: &str, right: &str) -> f64 {
+        let regions = self.regions.iter();
+        let ends = regions.filter(|region| left != right && [left, right].contains(&&*region.name));
+        ends.map(|region| region.round_trip_ms / 2.0)
+            .fold(0.0, f64::max)
+    }
+
+    fn get_ingest_region(&self, index: usize) -> &str {
+        self.ingest_regions
+            .get(index)
+            .unwrap_or(&self.regions[0].name)
     }
 
     /// Builds the cluster's configuration, on loopback ports from `allocate_port`.
@@ -116,10 +162,10 @@ impl Topology {
             region: node.region,
         };
         let gateways = ingest.into_iter().flat_map(|ingest| ingest.list_gateways());
-        let gateways = gateways.map(|name| NodeSpec {
+        let gateways = gateways.enumerate().map(|(index, name)| NodeSpec {
             name,
             role: livetier_node::Role::Gateway,
-            region: self.regions[0].name.clone(),
+            region: self.get_ingest_region(index).to_owned(),
             provider: None,
         });
         let nodes = self.list_nodes().into_iter().map(to_spec);
@@ -157,6 +203,20 @@ impl Topology {
             require_range(key("shields"), region.shields as f64, 0.0..=32.0)?;
             require_range(key("edges"), region.edges as f64, 0.0..=1000.0)?;
         }
+        let origin_regions = self
+            .origin_regions
+            .iter()
+            .flatten()
+            .map(|name| ("origin_regions", name));
+        let ingest_regions = self
+            .ingest_regions
+            .iter()
+            .map(|name| ("ingest_regions", name));
+        for (key, name) in origin_regions.chain(ingest_regions) {
+            let message = format!("{name:?} is not the name of a region");
+            require(names.contains(name), format!("topology.{key}"), message)?;
+        }
+        self.packets.iter().try_for_each(PacketSpec::validate)?;
         let has_shield = self.regions.iter().any(|region| region.shields > 0);
         let has_edge = self.regions.iter().any(|region| region.edges > 0);
         require(
@@ -164,6 +224,20 @@ impl Topology {
             "topology.regions",
             "at least one shield and one edge are required",
         )
+    }
+}
+
+impl PacketSpec {
+    fn validate(&self) -> Result<(), KeyError> {
+        require_range("topology.packets.jitter_ms", self.jitter_ms, 0.0..=1000.0)?;
+        self.sysctls.iter().try_for_each(|(name, value)| {
+            let has_control_character = name.chars().chain(value.chars()).any(char::is_control);
+            require(
+                name.starts_with("net.ipv4.tcp_") && !name.contains('/') && !has_control_character,
+                "topology.packets.sysctls",
+                format!("{name:?} must start with net.ipv4.tcp_, and have a value of one line"),
+            )
+        })
     }
 }
 
@@ -176,10 +250,13 @@ impl Default for Topology {
                 shields: 2,
                 edges: 2,
             }],
+            origin_regions: None,
+            ingest_regions: Vec::new(),
             origin_round_trip_ms: 0.0,
             edge_threads: NonZeroUsize::MIN,
             edge_tls: true,
             proxied_edges: 128,
+            packets: None,
         }
     }
 }
