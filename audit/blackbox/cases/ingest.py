@@ -36,15 +36,18 @@ async def check_preconditions(case: Case) -> None:
     async def expect_precondition(name: str, method: str, suffix: str, body: bytes = b"") -> None:
         case.expect_error(await send_once(method, suffix, body), 428)
         state = await send_once("GET", "")
-        value = json.loads(state.body)["epoch"] if name == "livetier-epoch" else state.headers[name]
-        case.expect_status(await send_once(method, suffix, body, {name: value}), 200, 201)
+        epoch = {"livetier-epoch": json.loads(state.body).get("epoch")}
+        if name == "livetier-revision" and state.status == 200:
+            case.expect_error(await send_once(method, suffix, body, epoch), 428)
+        headers = epoch if name == "livetier-epoch" else {name: state.headers[name]}
+        case.expect_status(await send_once(method, suffix, body, headers), 200, 201)
 
     case.expect_status(await send_once("PUT", "/tracks/v0/parts/0/0?duration_us=1000", b"first"), 201)
-    await expect_precondition("livetier-epoch", "PUT", "/tracks/v0/init", b"second section")
+    await expect_precondition("livetier-revision", "PUT", "/tracks/v0/init", b"second section")
     for _ in range(2):
         case.expect_status(await send_once("POST", "/discontinuity"), 200)
     await expect_precondition("livetier-revision", "PUT", "/tracks/v0/parts/1/0?duration_us=1000", b"second")
-    await expect_precondition("livetier-epoch", "POST", "/end")
+    await expect_precondition("livetier-revision", "POST", "/end")
     case.expect_status(await send_once("DELETE", ""), 200)
     await expect_precondition("livetier-revision", "PUT", "", definition)
     await expect_precondition("livetier-epoch", "DELETE", "")

@@ -12,13 +12,12 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     ClusterReport, NodeReport,
-    origins::{REQUEST_TIMEOUT, require_success},
+    origins::{REQUEST_TIMEOUT, copy_revision, require_success},
 };
 
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Edges run at outside providers, so the size of their replies is not trusted.
 const MAX_REPLY_BYTES: usize = 1 << 20;
-const REVISION_HEADER: &str = "livetier-revision";
 
 /// A client of one cluster.
 #[derive(Clone)]
@@ -50,14 +49,8 @@ impl ControlClient {
     /// Commits `update` through any origin, after checking its names against the configuration.
     pub async fn update_steering(&self, update: &SteeringUpdate, admin_token: &str) -> Result<()> {
         self.validate_update(update)?;
-        // An update states the revision of a read, so that a delayed copy of it cannot be applied
-        // after a later update.
         let send_update = async |read: Response| {
-            let mut request = self.http.put(read.url().clone()).json(update);
-            if let Some(revision) = read.headers().get(REVISION_HEADER) {
-                request = request.header(REVISION_HEADER, revision);
-            }
-            request
+            copy_revision(&read, self.http.put(read.url().clone()).json(update))
                 .bearer_auth(admin_token)
                 .timeout(REQUEST_TIMEOUT)
                 .send()

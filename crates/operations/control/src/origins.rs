@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use livetier_node::{NodeConfig, Role};
-use reqwest::{Response, StatusCode};
+use reqwest::{RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use crate::{ControlClient, client::read_json};
@@ -14,6 +14,7 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a request is retried, which covers an election.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const REVISION_HEADER: &str = "livetier-revision";
 
 impl ControlClient {
     /// Reads `path` from all origins, and passes each reply to `send_request` as it arrives, until
@@ -60,6 +61,14 @@ impl ControlClient {
             );
             sleep(RETRY_DELAY).await;
         }
+    }
+}
+
+/// Gives `request` the revision of `read`, so that a delayed copy of it cannot undo a later change.
+pub(crate) fn copy_revision(read: &Response, request: RequestBuilder) -> RequestBuilder {
+    match read.headers().get(REVISION_HEADER) {
+        Some(revision) => request.header(REVISION_HEADER, revision),
+        None => request,
     }
 }
 

@@ -10,7 +10,7 @@ use serde_json::{Map, Value};
 
 use crate::{
     ControlClient,
-    origins::{REQUEST_TIMEOUT, require_success},
+    origins::{REQUEST_TIMEOUT, copy_revision, require_success},
 };
 
 const EPOCH_HEADER: &str = "livetier-epoch";
@@ -88,6 +88,7 @@ impl ControlClient {
                 .http
                 .request(method.clone(), format!("{}{suffix}", read.url()));
             let request = request.header(EPOCH_HEADER, &stream.original_epoch);
+            let request = copy_revision(&read, request);
             request.bearer_auth(token).timeout(timeout).send()
         };
         let reply = self.call_any_origin(&path, token, send_request).await?;

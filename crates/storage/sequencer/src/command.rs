@@ -176,11 +176,10 @@ pub enum Rejection {
     )]
     StaleRequest,
     #[error(
-        "the request could be a delayed copy that was meant for an earlier {1} of {0:?}; to apply \
-         it, send the header Livetier-Revision with its value in this or any later reply, or, if \
-         the stream exists, Livetier-Epoch with the field epoch of GET /v1/streams/{0}"
+        "the request could be a delayed copy that was meant for an earlier {0}; to apply it, send \
+         the header Livetier-Revision with its value in this or any later reply"
     )]
-    PreconditionRequired(String, Predecessor),
+    PreconditionRequired(Predecessor),
     /// `next` is the track's lowest free position.
     #[error("{conflict}; the next position is {next}")]
     Conflict { conflict: Conflict, next: Position },
@@ -189,12 +188,16 @@ pub enum Rejection {
 /// What a request without a precondition could have been meant for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Predecessor {
-    #[error("stream")]
+    #[error("stream of this name")]
     Stream,
     #[error("writer")]
     Writer,
     #[error("initialization section")]
     Section,
+    #[error("description of this track")]
+    Description,
+    #[error("steering policy")]
+    SteeringPolicy,
 }
 
 /// What remains of a stream after its deletion or expiry.

@@ -1,8 +1,8 @@
 //! Keeps a delayed copy of a request from reaching a later stream, writer or section.
 //!
 //! The *revision* counts the requests that the sequencer has applied. A request that states one is
-//! stale if its target has changed since. A request that states neither a revision nor an epoch
-//! could have been sent at any time, so it is refused if its target has had a predecessor.
+//! stale if its target has changed since. A request that states none could have been sent at any time,
+//! so it is refused if its target has had a predecessor. An epoch tells only streams apart.
 
 use livetier_timeline::{Epoch, Record, Stream, validate_name};
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,7 @@ impl Sequencer {
             self.check_name(name, command, precondition)?;
             let access = self.describe_access(name, command);
             if !access.is_harmless {
-                self.check_access(name, &access, precondition)?;
+                self.check_access(name, &access, precondition.revision)?;
             }
             self.names.revision += 1;
             let result = self.apply_command(command, records);
@@ -119,10 +119,9 @@ impl Sequencer {
             entry.deletion.is_some() || entry.has_early_removal && is_removal(command);
         let is_unbound = can_apply && epoch.is_none();
         match revision {
-            None if is_unbound && has_predecessor => Err(Rejection::PreconditionRequired(
-                name.into(),
-                Predecessor::Stream,
-            )),
+            None if is_unbound && has_predecessor => {
+                Err(Rejection::PreconditionRequired(Predecessor::Stream))
+            }
             Some(revision)
                 if revision < self.names.generation_start
                     || is_unbound
@@ -140,20 +139,18 @@ impl Sequencer {
         &self,
         name: &str,
         access: &Access,
-        precondition: Precondition,
+        revision: Option<u64>,
     ) -> Result<(), Rejection> {
         let entry = self.names.get_entry(name);
         let writer = entry.get_write(&Target::Writer);
         let section =
             (access.section.as_ref()).map_or(Write::default(), |target| entry.get_write(target));
-        if let Some(revision) = precondition.revision {
-            let overwritten = access
-                .overwrites
-                .as_ref()
-                .map(|target| entry.get_write(target));
+        let overwritten =
+            (access.overwrites.as_ref()).map_or(Write::default(), |target| entry.get_write(target));
+        if let Some(revision) = revision {
             let is_stale = access.needs_writer && writer.written_at > revision
                 || section.replaced_at > revision
-                || overwritten.is_some_and(|write| write.written_at > revision);
+                || overwritten.written_at > revision;
             return if is_stale {
                 Err(Rejection::StaleRequest)
             } else {
@@ -165,13 +162,15 @@ impl Sequencer {
             writer.replaced_at > 0
                 || stream.is_some_and(|stream| self.streams[&stream.epoch].has_restarted())
         };
-        let replaces_section = access.is_replacement && access.overwrites != Some(Target::Writer);
-        let predecessor = match precondition.epoch {
-            None if access.needs_writer && has_earlier_writer() => Predecessor::Writer,
-            None if replaces_section || section.replaced_at > 0 => Predecessor::Section,
+        let predecessor = match access.overwrites {
+            _ if access.needs_writer && has_earlier_writer() => Predecessor::Writer,
+            _ if section.replaced_at > 0 => Predecessor::Section,
+            Some(Target::Section { .. }) if access.is_replacement => Predecessor::Section,
+            Some(Target::Description(_)) if overwritten.written_at > 0 => Predecessor::Description,
+            Some(Target::Steering) if overwritten.written_at > 0 => Predecessor::SteeringPolicy,
             _ => return Ok(()),
         };
-        Err(Rejection::PreconditionRequired(name.into(), predecessor))
+        Err(Rejection::PreconditionRequired(predecessor))
     }
 
     fn describe_access(&self, name: &str, command: &Command) -> Access {

@@ -33,7 +33,8 @@ impl Fixture {
     }
 
     /// Asserts that each of `copies` is refused without a precondition and with `earlier`, and
-    /// accepted with the current revision or epoch. The state is taken from a snapshot.
+    /// accepted with the current revision. The epoch suffices only if `predecessor` is a stream.
+    /// The state is taken from a snapshot.
     fn assert_refusals(&self, copies: &[Command], earlier: Precondition, predecessor: Predecessor) {
         let snapshot = livetier_encoding::encode(&self.sequencer);
         let epoch = self
@@ -41,13 +42,14 @@ impl Fixture {
             .timeline()
             .find_stream(STREAM)
             .map(|stream| stream.epoch);
-        let required = Rejection::PreconditionRequired(STREAM.into(), predecessor);
+        let required = Rejection::PreconditionRequired(predecessor);
         let mut cases = vec![
-            (NONE, Some(required)),
+            (NONE, Some(required.clone())),
             (earlier, Some(Rejection::StaleRequest)),
             (self.read_revision(), None),
         ];
-        cases.extend(epoch.map(|_| (Precondition { epoch, ..NONE }, None)));
+        let epoch_rejection = (predecessor != Predecessor::Stream).then_some(required);
+        cases.extend(epoch.map(|_| (Precondition { epoch, ..NONE }, epoch_rejection)));
         for copy in copies {
             for (precondition, expected) in &cases {
                 let sequencer = livetier_encoding::decode(&snapshot).unwrap();
@@ -154,11 +156,15 @@ fn copy_neither_revives_a_deleted_stream_nor_reaches_the_next_one() {
     let copies = [
         create_deletion(STREAM),
         create_end(),
-        create_init("first"),
         create_part(0, 0),
         create_discontinuity(None, None),
     ];
     fixture.assert_refusals(&copies, earlier, Predecessor::Stream);
+    let required = Rejection::PreconditionRequired(Predecessor::Stream);
+    for (precondition, expected) in [(NONE, required), (earlier, Rejection::StaleRequest)] {
+        let result = fixture.send_request(precondition, &create_init("first"));
+        assert_eq!(result, Err(expected));
+    }
 }
 
 #[test]
@@ -260,7 +266,7 @@ fn request_that_changes_nothing_gets_its_usual_reply() {
 #[test]
 fn copy_neither_restores_an_earlier_section_nor_gets_a_later_one() {
     let (mut fixture, earlier) = start_stream(2);
-    let required = Rejection::PreconditionRequired(STREAM.into(), Predecessor::Section);
+    let required = Rejection::PreconditionRequired(Predecessor::Section);
     assert_eq!(
         fixture.send_request(NONE, &create_init("second")),
         Err(required)
@@ -284,4 +290,40 @@ fn request_without_an_effect_overrides_an_older_one_in_flight() {
         fixture.send_request(earlier, &create_init("delayed")),
         Err(Rejection::StaleRequest)
     );
+}
+
+#[test]
+fn copy_does_not_restore_an_earlier_description() {
+    let (mut fixture, earlier) = start_stream(1);
+    let stream = fixture.sequencer.timeline().find_stream(STREAM).unwrap();
+    let [first, second] = [1000, 2000].map(|bandwidth| {
+        let mut description = Box::new(stream.definition.tracks[0].clone());
+        description.bandwidth = bandwidth;
+        Command::PutTrack {
+            stream: STREAM.into(),
+            description,
+            from_msn: None,
+            writer: "".into(),
+        }
+    });
+    for _repetition in 0..2 {
+        fixture.send_request(NONE, &first).unwrap();
+    }
+    fixture.commit_requests(&[second]);
+    fixture.assert_refusals(&[first], earlier, Predecessor::Description);
+}
+
+#[test]
+fn copy_does_not_restore_an_earlier_steering_policy() {
+    let (mut fixture, earlier) = start_stream(0);
+    let [first, second] = ["a", "b"].map(|provider| Command::Steer {
+        update: SteeringUpdate {
+            weights: Some([(provider.into(), 1)].into()),
+            ..SteeringUpdate::default()
+        },
+        providers: Default::default(),
+    });
+    fixture.send_request(NONE, &first).unwrap();
+    fixture.commit_requests(&[second]);
+    fixture.assert_refusals(&[first], earlier, Predecessor::SteeringPolicy);
 }

@@ -1,10 +1,11 @@
 //! Evicts, steers and drains through the public admin API, as an operator does.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::try_join_all;
-use livetier_node::{NodeConfig, Role, TokenScope};
+use livetier_control::ControlClient;
+use livetier_node::{Config, TokenScope};
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -59,27 +60,12 @@ impl Injection<'_> {
         Ok(())
     }
 
-    /// Asks one origin at a time, because a duplicate that arrived late would undo a later update.
     async fn update_steering(&self, update: Value) -> Result<()> {
-        let cluster = &self.testbed.cluster;
-        let is_running = |node: &&NodeConfig| {
-            !self
-                .testbed
-                .has_hold(&node.name, &[Hold::Stopped, Hold::Paused])
-        };
-        let mut origins = cluster.config().nodes_with_role(Role::Origin).cycle();
-        retry_request(|| {
-            let url = origins
-                .next()
-                .filter(is_running)
-                .and_then(NodeConfig::https_url);
-            let request = url.map(|url| cluster.client().put(url + "/v1/steering").json(&update));
-            async {
-                self.send_request(request.context("the origin is not running")?)
-                    .await
-            }
-        })
-        .await
+        let config = self.testbed.cluster.config();
+        let client = ControlClient::new(Arc::new(Config::clone(config)))?;
+        let token = config.read_token(TokenScope::Admin)?;
+        let update = serde_json::from_value(update)?;
+        retry_request(|| client.update_steering(&update, &token)).await
     }
 
     async fn send_request(&self, request: RequestBuilder) -> Result<()> {
