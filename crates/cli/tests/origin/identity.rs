@@ -44,7 +44,9 @@ async fn fetch_reason(request: RequestBuilder) -> (u16, Value) {
         let body: Value = response.json().await.unwrap();
         if status == 428 {
             let error = body["error"].as_str().unwrap();
-            assert!(error.contains("Livetier-Revision") && error.contains("GET /v1/streams/test"));
+            assert!(
+                error.contains("Livetier-Revision") && error.contains("in this or any later reply")
+            );
         }
         if status != 503 || body["reason"].is_string() {
             return (status, body["reason"].clone());
