@@ -1,12 +1,15 @@
 //! One test for each file in scenarios/: at a light load, every promise must hold.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command};
 
 use libtest_mimic::{Arguments, Failed, Trial};
+use livetier_checker::document::Document;
+use livetier_harness::scenario::Scenario;
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
 
 fn main() {
+    let is_root = fs::metadata("/proc/self").unwrap().uid() == 0;
     let paths = fs::read_dir(SCENARIO_DIRECTORY)
         .unwrap()
         .map(|entry| entry.unwrap().path());
@@ -16,7 +19,9 @@ fn main() {
             .to_str()?
             .strip_suffix(".toml")?
             .to_owned();
-        Some(Trial::test(name, move || run_at_light_load(&path)))
+        let needs_root = Scenario::load(&path).unwrap().topology.packets.is_some();
+        let trial = Trial::test(name, move || run_at_light_load(&path));
+        Some(trial.with_ignored_flag(needs_root && !is_root))
     });
     // cargo-nextest runs several of these processes, as the cores allow.
     let arguments = Arguments {
