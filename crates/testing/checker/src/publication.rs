@@ -43,6 +43,7 @@ pub struct Track {
 pub struct Part {
     pub position: Position,
     pub duration_us: u64,
+    pub decode_time_us: Option<i64>,
     pub is_prefill: bool,
     pub scheduled_us: u64,
     /// When the first upload began.
@@ -263,6 +264,7 @@ impl Track {
             let part = Part {
                 position,
                 duration_us: upload.duration_us.into(),
+                decode_time_us: upload.decode_time_us,
                 is_prefill: upload.prefill,
                 scheduled_us: upload.scheduled_us,
                 first_sent_us: upload.first_byte_us,

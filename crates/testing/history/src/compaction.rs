@@ -50,8 +50,8 @@ impl FailureKey {
         matches!(self.class, RequestClass::Named | RequestClass::Rewind)
     }
 
-    /// Whether a single 503 for such a request breaks no predicate, but lasting refusals do.
-    pub fn may_be_refused_briefly(&self) -> bool {
+    /// Whether the requests were for a hint, a multivariant playlist, or media that another edge had named.
+    pub fn is_unnamed_request(&self) -> bool {
         use RequestClass::{Hint, Multivariant, NamedElsewhere};
         matches!(self.class, Hint | NamedElsewhere | Multivariant)
     }
@@ -68,7 +68,7 @@ impl FailureKey {
                     && example.first_byte_us.is_none()
                     && example.end_us > example.sent_us + Self::START_LIMIT_US
             }
-            FailureKind::Refused => self.is_named_media() || self.may_be_refused_briefly(),
+            FailureKind::Refused => self.is_named_media() || self.is_unnamed_request(),
             FailureKind::StalledBody
             | FailureKind::ResetAfterHeaders
             | FailureKind::Connection

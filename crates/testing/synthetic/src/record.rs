@@ -90,6 +90,9 @@ pub struct Upload {
     /// The part's position in the encoder's order for its track. Contiguous within one run.
     pub index: u64,
     pub duration_us: u32,
+    /// The decode time of a CMAF part's first sample, if something other than the publisher chose its position.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decode_time_us: Option<i64>,
     pub independent: bool,
     /// The part is the last one of its segment.
     pub last: bool,

@@ -71,6 +71,13 @@ fn check_timeliness(context: &Context, groups: &BTreeMap<&str, Cohort>, findings
             }
         }
     }
+    // Players that never skip stay late after a total outage. It can delay the parts of the second before it.
+    if let Some(outage_us) = context
+        .find_total_outage_us()
+        .filter(|_| context.is_waived(Predicate::D3))
+    {
+        seconds.retain(|second, _| (second + 2) * SECOND <= outage_us);
+    }
     if let Some((percent, start)) = find_worst_window(&seconds)
         && percent < MIN_TIMELY_PERCENT
     {
@@ -154,7 +161,7 @@ fn check_provider_independence(context: &Context, findings: &mut Findings) {
                 .chain(findings.timing_violations.proofs.values());
             let broken = proofs.flatten().find(|proof| {
                 (outage.start_us..=outage.end_us).contains(&proof.time_us)
-                    && !context.is_waived(proof.predicate)
+                    && (proof.predicate == Predicate::D3 || !context.is_waived(proof.predicate))
             });
             if let Some(proof) = broken {
                 let message = format!(

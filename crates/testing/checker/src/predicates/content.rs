@@ -19,7 +19,8 @@ const DURATION_TOLERANCE_US: u64 = MILLISECOND;
 
 pub fn check_content(context: &Context, findings: &mut Findings) {
     check_acknowledgements(context, findings);
-    check_rendition_alignment(context, findings);
+    check_rendition_dates(context, findings);
+    check_rendition_media_times(context, findings);
     // Only synthetic media states its scheduled time, and players verify every byte of it.
     let mut cohorts = context.evidence.history.cohorts.values();
     let is_self_verifying =
@@ -100,7 +101,30 @@ fn check_agreement(id: &TrackId, key: ObjectKey, object: &ObjectEvidence, findin
     }
 }
 
-fn check_rendition_alignment(context: &Context, findings: &mut Findings) {
+/// P1a ties each number to the published bytes, so their decode times are what viewers get.
+fn check_rendition_media_times(context: &Context, findings: &mut Findings) {
+    let mut starts = BTreeMap::new();
+    let tracks = context.evidence.publication.tracks.iter();
+    for (id, track) in tracks.filter(|(id, _)| id.kind == MediaKind::Video) {
+        for part in track.parts.iter().filter(|part| part.position.part == 0) {
+            let Some((start_us, ack_us)) = part.decode_time_us.zip(part.ack_us) else {
+                continue;
+            };
+            findings.count_checks(Predicate::P2b, 1);
+            let msn = part.position.msn;
+            let (other_id, other_us) = *starts.entry((&id.stream, msn)).or_insert((id, start_us));
+            let difference_us = start_us.abs_diff(other_us);
+            if difference_us > Listing::DATE_TOLERANCE_US {
+                let message = format!(
+                    "the media times of segment {msn} in {other_id} and {id} differ by {difference_us} µs"
+                );
+                findings.add_violation(Predicate::P2b, ack_us, message);
+            }
+        }
+    }
+}
+
+fn check_rendition_dates(context: &Context, findings: &mut Findings) {
     let mut dates = BTreeMap::new();
     let tracks = context.evidence.history.tracks.iter();
     for (id, evidence) in tracks.filter(|(id, _)| id.kind == MediaKind::Video) {

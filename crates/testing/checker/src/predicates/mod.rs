@@ -82,7 +82,7 @@ pub(crate) fn check_predicates(context: &Context) -> Findings {
     };
     content::check_content(context, &mut findings);
     requests::check_requests(context, &mut findings);
-    refusals::check_lasting_refusals(context, &mut findings);
+    refusals::check_refusals(context, &mut findings);
     freshness::check_freshness(context, &mut findings);
     durability::check_durability(context, &mut findings);
     upstream::check_upstream_load(context, &mut findings);
@@ -234,18 +234,22 @@ impl<'a> Context<'a> {
         nodes.filter(|node| node.role == Role::Edge)
     }
 
-    /// Whether the run file waives the predicate or gate `name`, and a fault stopped ingest or every
-    /// edge at once, so that no system could keep its viewers on time.
+    /// Whether the run file waives the predicate or gate `name`, and the run had a total outage.
     pub fn is_waived(&self, name: impl Display) -> bool {
-        let has_total_outage = || {
-            let serving_times: IntervalSet = self
-                .list_edges()
-                .flat_map(|edge| self.find_edge_outages(&edge.name).find_gaps(self.span))
-                .collect();
-            self.availability.no_ingest.overlaps(self.span)
-                || !serving_times.find_gaps(self.span).is_empty()
-        };
-        self.evidence.run.gates.is_waived(name) && has_total_outage()
+        self.evidence.run.gates.is_waived(name) && self.find_total_outage_us().is_some()
+    }
+
+    /// Returns when a fault first stopped ingest or every edge at once, so that no system could keep
+    /// its viewers on time.
+    fn find_total_outage_us(&self) -> Option<u64> {
+        let serving_times: IntervalSet = self
+            .list_edges()
+            .flat_map(|edge| self.find_edge_outages(&edge.name).find_gaps(self.span))
+            .collect();
+        let ingest_outages = self.availability.no_ingest.iter();
+        let outages = ingest_outages.filter(|outage| outage.overlaps(self.span));
+        let outages = outages.chain(serving_times.find_gaps(self.span));
+        outages.map(|outage| outage.start_us).min()
     }
 
     /// Returns when an overload was scheduled on the node `key`, or on any node of a tier above it.

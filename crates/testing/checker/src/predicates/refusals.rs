@@ -1,58 +1,105 @@
-//! P3a and P3b: an edge with a path does not keep refusing hints, moved viewers or joins.
+//! P3a and P3b: an edge with a path refuses no hint or join, and a moved viewer only briefly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use livetier_history::{FailureKey, FailureKind, Failures, Predicate, RequestClass};
 
-use super::{Context, Findings, GRACE_US, create_violation};
-use crate::time::{Interval, IntervalSet};
+use super::{Context, DELAY_ALLOWANCE_US, Findings, GRACE_US, create_violation};
+use crate::{
+    run::Role,
+    time::{Interval, IntervalSet, SECOND},
+};
 
-/// Refusals in this many consecutive seconds last longer than the 3 s that P4a allows for retries.
-const LASTING_SECOND_COUNT: usize = 5;
+/// P4a allows retries for this long, for media that the edge itself has not named.
+const RETRY_PERIOD_US: u64 = 3 * SECOND;
 
-pub fn check_lasting_refusals(context: &Context, findings: &mut Findings) {
+pub fn check_refusals(context: &Context, findings: &mut Findings) {
     if context.evidence.run.nodes.is_empty() {
         return;
     }
-    let mut excuses_by_edge = BTreeMap::new();
+    let acknowledgements = index_acknowledgements(context);
+    let mut exemptions_by_edge = BTreeMap::new();
     let mut refusals = BTreeMap::<_, BTreeMap<u64, &Failures>>::new();
     for (key, failures) in &context.evidence.history.failures {
-        if key.kind != FailureKind::Refused || !key.may_be_refused_briefly() {
+        if key.kind != FailureKind::Refused || !key.is_unnamed_request() {
             continue;
         }
-        let excuses = excuses_by_edge
+        let exemptions = exemptions_by_edge
             .entry(&key.edge)
-            .or_insert_with(|| find_excused_times(context, &key.edge));
+            .or_insert_with(|| find_exempt_times(context, &key.edge));
         let request = Interval::new(failures.example.sent_us, failures.example.end_us);
-        // The hint of an idle track is held, and then refused.
-        let was_held =
-            key.class == RequestClass::Hint && request.length_us() > FailureKey::START_LIMIT_US;
-        if !was_held && !excuses.overlaps(request) {
+        let ack_us = acknowledgements.get(failures.example.url.as_str()).copied();
+        let is_unanswerable =
+            key.class == RequestClass::Hint && lacks_hinted_part(context, key, request, ack_us);
+        if !is_unanswerable && !exemptions.overlaps(request) {
             let seconds = refusals.entry((&key.edge, key.class)).or_default();
             seconds.insert(key.second, failures);
         }
     }
     for ((edge, class), seconds) in refusals {
-        let (predicate, subject) = match class {
-            RequestClass::Multivariant => (Predicate::P3b, "multivariant playlists"),
-            RequestClass::Hint => (Predicate::P3a, "hints"),
-            _ => (Predicate::P3a, "media that another edge had named"),
+        let (predicate, subject, allowed_us) = match class {
+            RequestClass::Multivariant => (Predicate::P3b, "multivariant playlists", None),
+            RequestClass::Hint => (Predicate::P3a, "hints", None),
+            _ => (
+                Predicate::P3a,
+                "media that another edge had named",
+                Some(RETRY_PERIOD_US),
+            ),
         };
         let seconds = Vec::from_iter(seconds);
-        let periods = seconds.chunk_by(|earlier, later| earlier.0 + 1 == later.0);
-        for period in periods.filter(|period| period.len() >= LASTING_SECOND_COUNT) {
+        for period in seconds.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
+            let (first, last) = (period[0].1, period[period.len() - 1].1);
+            let duration_us = last.last_sent_us.saturating_sub(first.first_end_us);
+            if Some(duration_us) <= allowed_us {
+                continue;
+            }
+            let count: u64 = period.iter().map(|(_, failures)| failures.count).sum();
             let message = format!(
-                "{edge} refused {subject} in {} consecutive seconds, with a path and no scheduled overload",
+                "{edge} refused {subject} {count} times in {} s, with a path and no scheduled overload",
                 period.len()
             );
-            let example = &period[0].1.example;
+            let example = &first.example;
             let violation = create_violation(predicate, example.end_us, message, Some(example));
             findings.timing_violations.record(violation);
         }
     }
 }
 
-fn find_excused_times(context: &Context, edge: &str) -> IntervalSet {
+/// Returns when each part was acknowledged, by its playback path.
+fn index_acknowledgements<'a>(context: &Context<'a>) -> HashMap<&'a str, u64> {
+    let parts = context.parts.values();
+    parts
+        .flat_map(|published| {
+            let paths = published.part.locations.iter();
+            paths.map(|path| (path.as_str(), published.ack_us))
+        })
+        .collect()
+}
+
+/// Whether the edge held the hint of an idle track in vain, or a restart of origins had cancelled its name.
+fn lacks_hinted_part(
+    context: &Context,
+    key: &FailureKey,
+    request: Interval,
+    ack_us: Option<u64>,
+) -> bool {
+    let delay_us =
+        context.get_origin_delay_us(&key.edge) + DELAY_ALLOWANCE_US + context.clock_error_us;
+    let was_held = request.length_us() > FailureKey::START_LIMIT_US;
+    let follows_restart = || {
+        context.availability.list_faults().any(|fault| {
+            fault.fault.kind.ends_process()
+                && fault.interval.start_us < request.end_us
+                && (fault.targets.iter()).any(|name| context.has_role(name, Role::Origin))
+        })
+    };
+    match ack_us {
+        Some(ack_us) => was_held && request.end_us < ack_us + delay_us,
+        None => was_held || follows_restart(),
+    }
+}
+
+fn find_exempt_times(context: &Context, edge: &str) -> IntervalSet {
     let outages = context.widen_intervals(context.find_edge_outages(edge).iter(), GRACE_US);
     let overloads = context.widen_intervals(context.find_overload_times(edge).iter(), 0);
     outages.iter().chain(overloads.iter()).collect()

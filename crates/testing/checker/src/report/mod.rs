@@ -253,11 +253,13 @@ fn judge_promise(
         text: violation.to_string(),
     });
     let run = &context.evidence.run;
+    // The waiver of D3 covers only the time from the outage on, which has produced no violation.
+    let is_waived = id != Predicate::D3 && context.is_waived(id);
     PromiseResult {
         id,
         title,
         status,
-        required: id < Predicate::D1 || !(run.promises_only || context.is_waived(id)),
+        required: id < Predicate::D1 || !(run.promises_only || is_waived),
         check_count,
         violation_count: certain_count + timing_count,
         proofs: proofs.collect(),

@@ -178,15 +178,18 @@ impl Fixture {
     }
 
     pub fn list_events(&self) -> Vec<UploadEvent> {
+        let uploaded_names = self.uploads.iter().map(|upload| upload.track.as_str());
+        let track_names = std::collections::BTreeSet::from_iter(uploaded_names.chain(["v0"]));
+        let create_track = |name: &str| TrackRecord {
+            name: name.into(),
+            is_video: true,
+            bandwidth: 24_000,
+        };
         let stream = UploadEvent::Stream(StreamRecord {
             stream: "final".into(),
             part_target_s: 0.334,
             window_s: 7200,
-            tracks: vec![TrackRecord {
-                name: "v0".into(),
-                is_video: true,
-                bandwidth: 24_000,
-            }],
+            tracks: track_names.into_iter().map(create_track).collect(),
             ..StreamRecord::default()
         });
         let uploads = self.uploads.iter().cloned().map(UploadEvent::Upload);

@@ -390,18 +390,21 @@ fn stalled_body_of_named_media_needs_a_lost_path() {
 }
 
 #[test]
-fn edge_with_a_path_must_not_refuse_hints_or_joins_in_five_consecutive_seconds() {
-    for (class, predicate) in [
-        (RequestClass::Hint, P3a),
-        (RequestClass::NamedElsewhere, P3a),
-        (RequestClass::Multivariant, P3b),
+fn edge_with_a_path_refuses_no_hint_or_join_and_a_moved_viewer_for_at_most_three_seconds() {
+    for (class, predicate, allowed_count) in [
+        (RequestClass::Hint, P3a, 0),
+        (RequestClass::NamedElsewhere, P3a, 4),
+        (RequestClass::Multivariant, P3b, 0),
     ] {
         for (second_count, kind, target, expected) in [
-            (4, FaultKind::Kill, "shield-1", &[][..]),
-            (5, FaultKind::Kill, "shield-1", &[predicate]),
+            (allowed_count, FaultKind::Kill, "shield-1", &[][..]),
+            (allowed_count + 1, FaultKind::Kill, "shield-1", &[predicate]),
             (5, FaultKind::Kill, "shields", &[]),
             (5, FaultKind::Overload, "edge-1", &[]),
         ] {
+            if second_count == 0 {
+                continue;
+            }
             let mut fixture = Fixture::new();
             fixture.add_failure(class, FailureKind::Refused, 16);
             let all_failures = &mut fixture.evidence.history.failures;
@@ -410,10 +413,39 @@ fn edge_with_a_path_must_not_refuse_hints_or_joins_in_five_consecutive_seconds()
                 key.second += 1;
                 failures.example.sent_us += 1_000_000;
                 failures.example.end_us += 1_000_000;
+                failures.first_end_us += 1_000_000;
+                failures.last_sent_us += 1_000_000;
                 all_failures.insert(key, failures);
             }
             fixture.add_fault(kind, target, [4000, 10_000]);
             fixture.assert_broken(expected);
         }
+    }
+}
+
+#[test]
+fn held_hint_may_be_refused_only_before_its_part_can_arrive() {
+    for (index, expected) in [(10, &[P3a][..]), (20, &[])] {
+        let mut fixture = Fixture::new();
+        fixture.add_failure(RequestClass::Hint, FailureKind::Refused, index);
+        let failures = fixture.evidence.history.failures.values_mut().next();
+        let request = &mut failures.unwrap().example;
+        request.sent_us = to_time_us(3000);
+        request.url = fixture.uploads[index as usize].location.clone().unwrap();
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
+fn segment_number_has_one_media_time_in_all_video_renditions() {
+    for (offset_us, expected) in [(0, &[][..]), (33_333, &[P2b])] {
+        let mut fixture = Fixture::new();
+        fixture.uploads[6].decode_time_us = Some(2_000_000);
+        let mut other = fixture.uploads[6].clone();
+        other.track = "v1".into();
+        other.location = other.location.map(|path| path.replace("/v0/", "/v1/"));
+        other.decode_time_us = Some(2_000_000 + offset_us);
+        fixture.uploads.push(other);
+        fixture.assert_broken(expected);
     }
 }

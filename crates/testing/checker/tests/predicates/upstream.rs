@@ -36,17 +36,17 @@ fn packet_loss_allows_no_second_fetch() {
 
 #[test]
 fn opaque_links_limit_the_bytes_of_each_shield_from_all_origins() {
-    const PART_LENGTH: u64 = 1_000_000;
+    const PART_LENGTH: u32 = 1_000_000;
     for (second_client, percent, expected) in [
         ("shield-1", 9, &[][..]),
         ("shield-1", 15, &[P5a]),
         ("shield-2", 100, &[]),
     ] {
         let mut fixture = Fixture::new();
-        let tracks = fixture.evidence.publication.tracks.values_mut();
-        let parts = tracks.flat_map(|track| &mut track.parts);
-        let bodies = parts.flat_map(|part| &mut part.acknowledged_bodies);
-        let media_bytes = bodies.map(|body| body.length = PART_LENGTH).count() as u64 * PART_LENGTH;
+        for upload in &mut fixture.uploads {
+            upload.length = PART_LENGTH;
+        }
+        let media_bytes = fixture.uploads.len() as u64 * u64::from(PART_LENGTH);
         for (client, server, total_bytes) in [
             ("shield-1", "origin-1", media_bytes),
             (second_client, "origin-2", media_bytes * percent / 100),

@@ -445,17 +445,18 @@ fn add_late_part(cohort: &mut Cohort) {
 }
 
 #[test]
-fn waiver_of_d3_needs_an_outage_of_ingest_or_of_every_edge() {
-    for (kind, target, expected) in [
-        (FaultKind::Kill, "shield-1", Status::Failed),
-        (FaultKind::Kill, "edge-1", Status::Failed),
-        (FaultKind::Kill, "edges", Status::Passed),
-        (FaultKind::Kill, "shields", Status::Passed),
-        (FaultKind::EncoderStall, "", Status::Passed),
+fn waiver_of_d3_starts_at_an_outage_of_ingest_or_of_every_edge() {
+    for (kind, target, start_ms, expected) in [
+        (FaultKind::Kill, "shield-1", 3000, Status::Failed),
+        (FaultKind::Kill, "edge-1", 3000, Status::Failed),
+        (FaultKind::Kill, "edges", 3000, Status::Passed),
+        (FaultKind::Kill, "edges", 6000, Status::Failed),
+        (FaultKind::Kill, "shields", 3000, Status::Passed),
+        (FaultKind::EncoderStall, "", 3000, Status::Passed),
     ] {
         let mut fixture = Fixture::new();
         add_late_part(add_cohort(&mut fixture, "all", None, 100));
-        fixture.add_fault(kind, target, [3000, 4000]);
+        fixture.add_fault(kind, target, [start_ms, start_ms + 1000]);
         fixture.evidence.run.gates.waive = vec!["D3".into(), "on_time_percent".into()];
         assert_eq!(fixture.build_report().verdict, expected, "{kind} {target}");
     }

@@ -49,6 +49,7 @@ pub struct AppendedPart {
     /// Leaves out an initialization section that the gateway has prepended.
     pub fragment_hash: u64,
     pub length: u32,
+    pub decode_time_us: Option<i64>,
     pub section: InitId,
     pub sent_us: u64,
     pub reply_us: Option<u64>,

@@ -149,6 +149,7 @@ impl TimelineTap {
             msn,
             part: number,
             duration_us: part.duration_us,
+            decode_time_us: appended.decode_time_us,
             independent: part.independent,
             last: part.last,
             length: appended.length,

@@ -11,7 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use livetier_cmaf::{Item, Splitter};
+use livetier_cmaf::{Fragment, InitSection, Item, Splitter};
 use livetier_node::{Config, Role, tls::NodeTls};
 use livetier_sequencer::sources::AppendRequest;
 use livetier_synthetic::{compute_hash, get_unix_time_us};
@@ -55,6 +55,11 @@ pub fn start_upload_taps(ingest: &Ingest, config: &Config) -> Result<Config> {
     Ok(tapped_config)
 }
 
+fn read_decode_time_us(section: &[u8], part: &[u8]) -> Option<i64> {
+    let fragments = Fragment::parse_all(part, &InitSection::parse(section).ok()?).ok()?;
+    Some(fragments.first()?.start_us)
+}
+
 /// The reply is recorded even if the gateway dies first.
 async fn handle_request(State(tap): State<Arc<UploadTap>>, request: Request) -> Response {
     match tokio::spawn(async move { tap.record_request(request).await }).await {
@@ -94,11 +99,15 @@ impl UploadTap {
                     [Item::Init(_), Item::Fragment(fragment)] => compute_hash(fragment),
                     _ => compute_hash(&bytes),
                 };
+                let section = record.sections.get(&part.section);
+                let decode_time_us =
+                    section.and_then(|section| read_decode_time_us(section, &bytes));
                 let checksum = Checksum::compute(&bytes);
                 record.appended.entry(checksum).or_insert(AppendedPart {
                     hash: compute_hash(&bytes),
                     fragment_hash,
                     length: bytes.len() as u32,
+                    decode_time_us,
                     section: part.section,
                     sent_us: get_unix_time_us(),
                     reply_us: None,
