@@ -22,7 +22,7 @@ mod status;
 use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
-use clock::OriginClock;
+use clock::SharedClock;
 use encoders::EncoderMonitor;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
@@ -88,7 +88,7 @@ struct Origin {
     peers: Peers,
     metrics: Metrics,
     encoders: EncoderMonitor,
-    clock: OriginClock,
+    clock: SharedClock,
     planner: PlannerQueue,
 }
 
@@ -133,7 +133,7 @@ impl Origin {
             peers,
             metrics: Metrics::register(&context),
             encoders: EncoderMonitor::default(),
-            clock: OriginClock::start(),
+            clock: SharedClock::start(),
             planner: PlannerQueue::default(),
             context,
             host,
@@ -156,12 +156,13 @@ impl Origin {
         }
     }
 
-    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 6] {
+    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 7] {
         [
             peers::stream_messages(self.clone()).boxed(),
             parts::repair_parts(self.clone()).boxed(),
             parts::scrub_parts(self.clone()).boxed(),
             parts::collect_garbage(self.clone()).boxed(),
+            clock::share_cluster_time(self.clone()).boxed(),
             planner::run_planner(self.clone()).boxed(),
             status::update_readiness(self.clone()).boxed(),
         ]

@@ -76,7 +76,7 @@ pub(crate) async fn run_planner(origin: Arc<Origin>) {
 
 fn create_plan(origin: &Origin, name: &str) -> Option<Plan> {
     let input = PlannerInput {
-        now_us: origin.read_cluster_time_us(),
+        now_us: origin.read_cluster_time_us()?,
         wall_us: Timestamp::now().as_microsecond(),
         random: origin.log.generate_proposal_id().nonce,
     };

@@ -182,6 +182,7 @@ impl Forwarder {
         {
             source.status_call = Some(id);
             (source.state, source.boundary_us) = (status.state, status.boundary_us);
+            source.deleted_at_us = status.deleted_at_us;
             source.refusals = (status.tracks.iter())
                 .filter_map(|(name, track)| Some((name.clone(), track.refusal.clone()?)))
                 .collect();

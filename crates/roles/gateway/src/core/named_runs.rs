@@ -172,15 +172,13 @@ impl NamedRuns {
 
     /// Returns the track and the section of the segment at `file`, or `Wait` if the run has none.
     pub fn assign_segment(&mut self, name: &str, file: &str, now_us: i64) -> Assignment {
-        let Some(run) = self.runs.get_mut(name) else {
-            return Assignment::Wait;
-        };
+        // A segment that precedes its section starts the run too.
+        let run = self.get_run(name, now_us);
         let Some((track, _)) = paths::find_segment_track(file, |track| run.find_location(track))
         else {
             return Assignment::Wait;
         };
         let section = &run.sections[&track];
-        run.used_at_us = now_us;
         match InitSection::parse(&section.bytes) {
             Ok(_) if section.is_ambiguous => Assignment::Refuse(describe_reuse(name, &track)),
             Ok(init) => Assignment::Run {

@@ -42,6 +42,7 @@ pub(crate) struct Source {
     /// The following fields are from the reply to this call, which is the latest that has one.
     pub status_call: Option<CallId>,
     pub state: SourceState,
+    pub deleted_at_us: Option<i64>,
     pub boundary_us: Option<i64>,
     /// Why the stream cannot take a track.
     pub refusals: BTreeMap<String, String>,
@@ -154,14 +155,14 @@ impl Sources {
                     Ok(count) => stored_count += count,
                     Err(mismatch) => {
                         let ids = detach_mismatch(track, &self.spool, mismatch);
-                        mismatches.push((ids, mismatch, source.state));
+                        mismatches.push((ids, mismatch, source.deleted_at_us));
                     }
                 }
             }
         }
-        for (ids, mismatch, state) in mismatches {
+        for (ids, mismatch, deleted_at_us) in mismatches {
             for id in ids {
-                self.resolve_mismatch(id, mismatch, state, context);
+                self.resolve_mismatch(id, mismatch, deleted_at_us, context);
             }
         }
         stored_count
@@ -223,7 +224,7 @@ impl Sources {
         &mut self,
         id: FragmentId,
         mismatch: Mismatch,
-        state: SourceState,
+        deleted_at_us: Option<i64>,
         context: &Context,
     ) {
         let Some(fragment) = self.spool.find_fragment_mut(id) else {
@@ -231,11 +232,16 @@ impl Sources {
         };
         let (info, settings) = (&mut fragment.info, context.settings);
         let window_us = i64::from(settings.source.window_s) * 1_000_000;
-        let is_deleted = state == SourceState::Deleted;
-        let is_obsolete = mismatch == Mismatch::Expired
-            && (is_deleted || context.now_us - info.arrived_at_us > window_us);
+        let is_deleted = deleted_at_us.is_some();
+        let is_obsolete = match mismatch {
+            Mismatch::OtherSamples => false,
+            Mismatch::Expired if is_deleted => true,
+            _ => context.now_us - info.arrived_at_us > window_us,
+        };
         if fragment.is_confirmed && !is_obsolete {
             info.source = derive_source_id(&info.source, &settings.gateway);
+            // Another gateway may have seen the run before the deletion.
+            info.started_at_us = deleted_at_us.map_or(info.started_at_us, |at_us| at_us.min(info.started_at_us));
             fragment.pending_from_us = info.start_us;
             return self.attach_fragment(id, &settings.gateway);
         }

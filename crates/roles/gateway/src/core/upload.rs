@@ -72,6 +72,8 @@ pub(crate) enum Mismatch {
     OtherSamples,
     /// The recording has passed its time, and no longer has the samples there.
     Expired,
+    /// The same, but it has never had them.
+    ExpiredHole,
 }
 
 pub(crate) struct Upload {
@@ -112,6 +114,10 @@ impl Uploader {
         while let Some(head) = track.get_head().and_then(|id| spool.find_fragment_mut(id))
             && let Some(status) = self.get_status(head)
         {
+            let mut holes_us = status.expired_holes_us.iter();
+            if holes_us.any(|hole_us| hole_us.contains(&head.info.last_sample_us)) {
+                return Err(Mismatch::ExpiredHole);
+            }
             if status.expired_until_us >= Some(head.info.end_us) && !self.is_attempted(head) {
                 return Err(Mismatch::Expired);
             }

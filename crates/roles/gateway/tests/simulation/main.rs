@@ -24,7 +24,7 @@ use scenario::Scenario;
 const DEFAULT_SEEDS: Range<u64> = 0..250;
 const SEEDS_VARIABLE: &str = "LIVETIER_SIMULATION_SEEDS";
 /// The number of seeds that the report lists for each kind of violation.
-const MAX_LISTED_SEEDS: usize = 8;
+const MAX_LISTED_SEEDS: usize = 32;
 
 #[test]
 fn named_runs_keep_all_properties() {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use livetier_sequencer::{
     Command, Outcome, Rejection, Sequencer,
     sources::{
-        AppendRequest, ClusterClock, PlannerInput, Recording, SourceCommand, SourcePart,
+        AppendRequest, LocalTime, OriginClock, PlannerInput, Recording, SourceCommand, SourcePart,
         SourceStatus,
     },
 };
@@ -24,7 +24,10 @@ pub struct Origins {
     pub sequencer: Sequencer,
     pub wall_offset_us: i64,
     is_traced: bool,
-    clock: ClusterClock,
+    /// That of the leader, which also serves all requests.
+    clock: OriginClock,
+    /// That of a follower.
+    peer_clock: OriginClock,
     parts: HashMap<Checksum, Bytes>,
     backup: Option<Backup>,
 }
@@ -42,19 +45,36 @@ impl Origins {
             sequencer: Sequencer::default(),
             wall_offset_us: START_UNIX_TIME_US,
             is_traced,
-            clock: ClusterClock::default(),
+            clock: OriginClock::default(),
+            peer_clock: OriginClock::default(),
             parts: HashMap::new(),
             backup: None,
         };
-        origins.restart_origin(0);
+        origins.share_cluster_time(0);
         origins
     }
 
-    /// An origin starts its cluster clock at its wall clock, and its state from a snapshot.
-    pub fn restart_origin(&mut self, now_us: i64) {
-        self.clock.raise(now_us, now_us + self.wall_offset_us);
+    /// The origin that restarts loses its clock, takes its state from a snapshot, and then leads.
+    pub fn restart_origin(&mut self) {
+        self.clock = OriginClock::default();
         let snapshot = livetier_encoding::encode(&self.sequencer);
         self.sequencer = livetier_encoding::decode(&snapshot).unwrap();
+    }
+
+    /// No origin keeps its clock.
+    pub fn restart_all_origins(&mut self) {
+        self.peer_clock = OriginClock::default();
+        self.restart_origin();
+    }
+
+    pub fn share_cluster_time(&mut self, now_us: i64) {
+        let time = self.read_local_time(now_us);
+        for (clock, is_leader) in [(&mut self.clock, true), (&mut self.peer_clock, false)] {
+            if let Some(command) = clock.poll_command(&self.sequencer, time, is_leader) {
+                let command = Command::Source(Box::new(command));
+                (self.sequencer.apply_command(&command, &mut Vec::new())).unwrap();
+            }
+        }
     }
 
     pub fn save_backup(&mut self, history: &History) {
@@ -93,17 +113,24 @@ impl Origins {
         }
     }
 
-    pub fn read_cluster_time_us(&mut self, now_us: i64) -> i64 {
-        (self.clock).raise(now_us, self.sequencer.get_cluster_time_us());
-        self.clock.get_time_us(now_us).unwrap()
+    fn read_local_time(&self, now_us: i64) -> LocalTime {
+        LocalTime {
+            monotonic_us: now_us,
+            wall_us: now_us + self.wall_offset_us,
+        }
     }
 
-    pub fn create_planner_input(&mut self, now_us: i64, random: u64) -> PlannerInput {
-        PlannerInput {
-            now_us: self.read_cluster_time_us(now_us),
+    pub fn read_cluster_time_us(&mut self, now_us: i64) -> Option<i64> {
+        let time = self.read_local_time(now_us);
+        self.clock.read_time_us(&self.sequencer, time)
+    }
+
+    pub fn create_planner_input(&mut self, now_us: i64, random: u64) -> Option<PlannerInput> {
+        Some(PlannerInput {
+            now_us: self.read_cluster_time_us(now_us)?,
             wall_us: now_us + self.wall_offset_us,
             random,
-        }
+        })
     }
 
     pub fn commit_append(
@@ -124,7 +151,7 @@ impl Origins {
         let checksums = parts.iter().map(|part| part.checksum);
         self.parts.extend(checksums.zip(bodies.iter().cloned()));
 
-        let received_at_us = self.read_cluster_time_us(now_us);
+        let received_at_us = self.read_cluster_time_us(now_us).unwrap_or(0);
         let command = Command::Source(Box::new(SourceCommand::Append {
             request: request.clone(),
             received_at_us,
@@ -148,7 +175,7 @@ impl Origins {
                 }
             }
         }
-        let cluster_time_us = self.read_cluster_time_us(now_us);
+        let cluster_time_us = self.read_cluster_time_us(now_us).unwrap_or(0);
         Ok(self.sequencer.get_source_status(request, cluster_time_us))
     }
 
@@ -161,7 +188,8 @@ impl Origins {
     ) -> bool {
         let stream = STREAM_NAME.into();
         let clock = Command::Source(Box::new(SourceCommand::AdvanceClock {
-            now_us: self.read_cluster_time_us(now_us),
+            now_us: (self.read_cluster_time_us(now_us)).expect("the caller waits for the clock"),
+            wall_us: None,
         }));
         let command = match kind {
             OperationKind::Discontinuity => Command::Discontinuity {

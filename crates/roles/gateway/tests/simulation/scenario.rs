@@ -467,14 +467,7 @@ impl Fault {
 
     /// Whether a gateway's cluster clock can trail that of the origins because of this fault.
     pub fn delays_clock(&self) -> bool {
-        matches!(
-            self.kind,
-            FaultKind::Crash { .. }
-                | FaultKind::ClockJump {
-                    restarts_origin: true,
-                    ..
-                }
-        )
+        matches!(self.kind, FaultKind::Crash { .. })
     }
 
     pub fn overlaps(&self, interval_us: &Range<i64>) -> bool {

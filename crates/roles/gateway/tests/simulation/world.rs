@@ -173,6 +173,9 @@ impl World<'_> {
             Event::Attempt(call, caller) => self.handle_attempt(call, caller),
             Event::PlannerTimer => {
                 self.schedule_event(self.now_us + PLANNER_TIMER_US, Event::PlannerTimer);
+                if self.find_fault_end(FaultKind::Outage).is_none() {
+                    self.origins.share_cluster_time(self.now_us);
+                }
                 self.run_planner();
                 self.run_faulty_planners();
             }
@@ -242,7 +245,7 @@ impl World<'_> {
             } => {
                 self.origins.wall_offset_us += offset_us;
                 if restarts_origin {
-                    self.origins.restart_origin(self.now_us);
+                    self.origins.restart_origin();
                 }
             }
             FaultKind::Operation(kind) => {
@@ -263,7 +266,7 @@ impl World<'_> {
         match fault.kind {
             FaultKind::Crash { gateway, .. } => self.start_gateway(gateway),
             FaultKind::DelayedProposals => self.stale_sequencer = None,
-            FaultKind::Outage => self.origins.restart_origin(self.now_us),
+            FaultKind::Outage => self.origins.restart_all_origins(),
             _ => {}
         }
     }
@@ -276,8 +279,11 @@ impl World<'_> {
         {
             return;
         }
-        let received_at_us =
-            received_at_us.unwrap_or_else(|| self.origins.read_cluster_time_us(now_us));
+        let Some(cluster_time_us) = self.origins.read_cluster_time_us(now_us) else {
+            let event = Event::Operation(operation, received_at_us);
+            return self.schedule_event(now_us + PLANNER_TIMER_US, event);
+        };
+        let received_at_us = received_at_us.unwrap_or(cluster_time_us);
         let backlog = (self.origins.sequencer).find_backlog(STREAM_NAME, received_at_us);
         if kind == OperationKind::End && backlog.is_some() {
             let event = Event::Operation(operation, Some(received_at_us));
@@ -446,6 +452,13 @@ impl World<'_> {
         };
         let is_reply_lost = is_partitioned(true);
         let is_lost = is_partitioned(false) || self.find_fault_end(FaultKind::Outage).is_some();
+        if !is_lost
+            && !call.request.is_synchronized()
+            && self.origins.read_cluster_time_us(self.now_us).is_none()
+        {
+            let time_us = self.now_us + PLANNER_TIMER_US;
+            return self.schedule_event(time_us, Event::Attempt(call, caller));
+        }
         let result = (!is_lost).then(|| self.commit_call(&call));
         let Some(caller) = caller else {
             return;
@@ -486,7 +499,7 @@ impl World<'_> {
             return;
         }
         let input = (self.origins).create_planner_input(self.now_us, self.random.random());
-        if let Some(plan) = plan_stream(&self.origins.sequencer, STREAM_NAME, &input) {
+        if let Some(input) = input && let Some(plan) = plan_stream(&self.origins.sequencer, STREAM_NAME, &input) {
             self.is_plan_pending = true;
             let is_awaited = true;
             self.send_event(Event::Plan { plan, is_awaited });
@@ -499,7 +512,7 @@ impl World<'_> {
             && let Some(end_us) = self.find_fault_end(FaultKind::DelayedProposals)
         {
             let input = (self.origins).create_planner_input(self.now_us, self.random.random());
-            if let Some(plan) = plan_stream(sequencer, STREAM_NAME, &input) {
+            if let Some(input) = input && let Some(plan) = plan_stream(sequencer, STREAM_NAME, &input) {
                 let time_us = self.random.random_range(self.now_us..end_us);
                 self.schedule_event(time_us, Event::Plan { plan, is_awaited });
             }

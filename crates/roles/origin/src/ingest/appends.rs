@@ -43,11 +43,14 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
     let id = origin
         .require_quorum(origin.log.create_proposal_id())
         .await?;
+    if !append.is_synchronized() {
+        (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
+    }
     check_clock(origin, &append)?;
     let commit = async {
         let command = Command::Source(Box::new(SourceCommand::Append {
             request: append.clone(),
-            received_at_us: origin.read_cluster_time_us(),
+            received_at_us: origin.read_minimum_time_us(),
         }));
         let operation = Operation::Command(command);
         let commit = origin.log.commit_proposal(Proposal { id, operation });
@@ -67,13 +70,13 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
         let latency_s = start.elapsed().as_secs_f64();
         origin.metrics.acknowledgement_seconds.observe(latency_s);
     }
-    let now_us = origin.read_cluster_time_us();
+    let now_us = origin.read_minimum_time_us();
     let sequencer = &origin.log.read_state().sequencer;
     Ok(Json(sequencer.get_source_status(&append, now_us)))
 }
 
 fn check_clock(origin: &Origin, append: &AppendRequest) -> IngestResult<()> {
-    let now_us = origin.read_cluster_time_us();
+    let now_us = origin.read_minimum_time_us();
     // The bound follows the wall clock where it can, so that requests cannot raise it step by step.
     let max_time_us =
         (Timestamp::now().as_microsecond() + MAX_CLOCK_LEAD_US).max(now_us + 1_000_000);

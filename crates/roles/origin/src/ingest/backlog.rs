@@ -25,7 +25,7 @@ pub(super) async fn wait_for_backlog(
     is_forced: bool,
 ) -> IngestResult<()> {
     origin.require_current_state().await?;
-    let requested_at_us = origin.read_cluster_time_us();
+    let requested_at_us = (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
     let (mut previous, mut progressed_at) = (None, Instant::now());
     while let Some(backlog) = find_backlog(origin, stream, requested_at_us, is_forced)? {
         if previous.as_ref() != Some(&backlog) {
@@ -49,7 +49,7 @@ fn find_backlog(
     requested_at_us: i64,
     is_forced: bool,
 ) -> IngestResult<Option<Backlog>> {
-    let silent_before_us = origin.read_cluster_time_us() - REPORT_TIMEOUT_US;
+    let silent_before_us = origin.read_minimum_time_us() - REPORT_TIMEOUT_US;
     let sequencer = &origin.log.read_state().sequencer;
     let is_silent =
         |report: &GatewayReport| report.received_at_us.max(requested_at_us) < silent_before_us;
@@ -68,7 +68,7 @@ fn find_backlog(
 }
 
 /// Returns the command that gives the later commands of its request their cluster time.
-pub(super) fn create_clock_command(origin: &Origin) -> Command {
-    let now_us = origin.read_cluster_time_us();
-    Command::Source(Box::new(SourceCommand::AdvanceClock { now_us }))
+pub(super) async fn create_clock_command(origin: &Origin) -> IngestResult<Command> {
+    let now_us = (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
+    Ok(Command::Source(Box::new(SourceCommand::AdvanceClock { now_us, wall_us: None })))
 }

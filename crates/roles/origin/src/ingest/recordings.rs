@@ -119,7 +119,7 @@ fn list_chunks(recording: &Recording, range_us: Range<i64>) -> (Vec<Chunk>, u64)
 
 /// Takes time in proportion to the window, so it reads copies of the sources without the lock.
 fn describe_sources(origin: &Origin, name: &str) -> Result<Value, Rejection> {
-    let now_us = origin.read_cluster_time_us();
+    let now_us = origin.read_minimum_time_us();
     let (mut sources, gateways) = {
         let sequencer = &origin.log.read_state().sequencer;
         let copy_source = |(id, source): (&str, &Source)| {

@@ -121,7 +121,7 @@ pub(super) async fn insert_discontinuity(mut request: IngestRequest) -> IngestRe
         explicit_gaps,
         end_date_us,
     } = request.parse_query()?;
-    let mut commands = vec![create_clock_command(&request.origin)];
+    let mut commands = vec![create_clock_command(&request.origin).await?];
     commands.extend(end_date_us.map(|end_date_us| Command::CheckEndDate {
         stream: stream.clone(),
         end_date_us,
@@ -198,7 +198,7 @@ pub(super) async fn end_stream(mut request: IngestRequest) -> IngestResult<Json<
     let EndQuery { force } = request.parse_query()?;
     request.discard_body();
     wait_for_backlog(&request.origin, &stream, force).await?;
-    let clock = create_clock_command(&request.origin);
+    let clock = create_clock_command(&request.origin).await?;
     request
         .commit_request(vec![clock, Command::EndStream { stream }])
         .await
@@ -213,7 +213,7 @@ pub(super) async fn delete_stream(mut request: IngestRequest) -> IngestResult<Js
         stream: stream.clone(),
         time_us: jiff::Timestamp::now().as_microsecond(),
     };
-    let clock = create_clock_command(&request.origin);
+    let clock = create_clock_command(&request.origin).await?;
     request
         .commit_request(vec![clock, time, Command::DeleteStream { stream }])
         .await

@@ -47,6 +47,10 @@ impl Sequencer {
             if request.tracks.iter().any(|append| !append.parts.is_empty()) {
                 source.started_at_us = source.started_at_us.min(request.started_at_us);
             }
+            // A gateway that loses its disk must still learn that the run was deleted.
+            if Some(source.started_at_us) <= deleted_at_us {
+                source.appended_at_ms = self.clock_ms;
+            }
             source.continues_stream |= request.continues_stream;
             if !source.gateways.contains(&request.gateway) {
                 source.gateways.insert(request.gateway.clone());
@@ -160,6 +164,12 @@ impl StreamSources {
 }
 
 impl AppendRequest {
+    /// Whether `sent_at_us` continues a time that an origin has sent. Any other request must wait
+    /// until its origin knows the cluster time, because the reply sets the sender's clock.
+    pub fn is_synchronized(&self) -> bool {
+        self.complete_at_us > 0
+    }
+
     /// Checks everything that does not depend on the log's state.
     pub fn validate(&self) -> Result<(), Rejection> {
         validate_name("stream name", &self.stream)?;

@@ -18,7 +18,7 @@ mod retention;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use clock::ClusterClock;
+pub use clock::{ClusterClock, LocalTime, OriginClock};
 use livetier_timeline::{InitId, Record, Stream, StreamDefinition};
 pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
 pub use planner::{Backlog, PlannerInput, plan_stream};
@@ -43,6 +43,8 @@ use crate::{Outcome, Rejection, Sequencer, editor::StreamEditor};
 pub(crate) struct SourceTable {
     /// The highest cluster time in the log.
     clock_us: i64,
+    /// Added to the latest leader's wall clock, it gives the cluster time.
+    wall_offset_us: i64,
     /// By name, because a source precedes its stream and can outlive it.
     streams: BTreeMap<String, StreamSources>,
     /// For each name, the time after which a run must have begun to be published.
@@ -164,6 +166,9 @@ impl Sequencer {
         SourceStatus {
             sent_at_us: now_us.max(self.sources.clock_us),
             state: self.get_source_state(&request.stream, &request.source, request.started_at_us),
+            deleted_at_us: self.get_deleted_at_us(&request.stream).filter(|&time_us| {
+                time_us >= source.map_or(request.started_at_us, |source| source.started_at_us)
+            }),
             limits: stream.map(|stream| StreamLimits::from(&*stream.definition)),
             boundary_us: boundary_us.or_else(|| source?.find_key_frame_us()),
             published_sections: stream.map(list_published_sections).unwrap_or_default(),
@@ -207,8 +212,11 @@ impl Sequencer {
                 self.publish_source(&request.stream, records);
                 Ok(Outcome::Applied)
             }
-            SourceCommand::AdvanceClock { now_us } => {
+            SourceCommand::AdvanceClock { now_us, wall_us } => {
                 self.sources.raise_clock(*now_us);
+                if let Some(wall_us) = wall_us {
+                    self.sources.wall_offset_us = now_us.saturating_sub(*wall_us);
+                }
                 Ok(Outcome::Unchanged)
             }
             SourceCommand::Plan(plan) => self.apply_plan(plan, records),

@@ -11,12 +11,16 @@ pub enum SourceCommand {
     /// Must be proposed only after the bytes of the request's parts are synced on a quorum.
     Append {
         request: AppendRequest,
-        /// The proposer's cluster clock.
+        /// The proposer's cluster clock, or a lower bound of it.
         received_at_us: i64,
     },
-    /// Precedes a deletion, an end or a discontinuity in its request, which then has this time.
+    /// Keeps the log's time current. It also precedes a deletion, an end or a discontinuity in its
+    /// request, which then has this time.
     AdvanceClock {
         now_us: i64,
+        /// The leader's wall clock at `now_us`.
+        #[serde(default)]
+        wall_us: Option<i64>,
     },
     Plan(Plan),
 }

@@ -122,6 +122,8 @@ pub struct SourceStatus {
     /// The origin's cluster clock.
     pub sent_at_us: i64,
     pub state: SourceState,
+    /// The time of the deletion or the end that keeps the source from being published.
+    pub deleted_at_us: Option<i64>,
     /// `None` while the stream does not exist.
     pub limits: Option<StreamLimits>,
     /// The decode time of a recent segment boundary. Later ones are expected at multiples of
@@ -168,6 +170,9 @@ pub struct TrackStatus {
     pub fingerprints: Vec<Fingerprint>,
     /// The decode time before which the recording has expired or was deleted.
     pub expired_until_us: Option<i64>,
+    /// The holes before `expired_until_us` that end after `pending_from_us`. Their samples were
+    /// never stored, and only another source can take them.
+    pub expired_holes_us: Vec<Range<i64>>,
     pub section_ids: Vec<InitId>,
     /// The initialization section of the newest part.
     pub section: Option<Bytes>,

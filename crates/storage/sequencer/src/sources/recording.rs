@@ -14,6 +14,7 @@ use super::{SourcePart, SourceSettings, TrackAppend, TrackStatus};
 /// Two decode times within this distance are equal but for rounding.
 pub(super) const ROUNDING_TOLERANCE_US: i64 = 1000;
 const MAX_FINGERPRINTS: usize = 16;
+const MAX_REMOVED_HOLES: usize = 64;
 const MAX_RECENT_PARTS: usize = 64;
 /// Parts that are appended within this fraction of the retention time expire together.
 const EXPIRY_STEP_COUNT: u64 = 256;
@@ -51,6 +52,8 @@ pub struct Recording {
     range_starts_us: BTreeSet<i64>,
     /// The newest part that has expired or was deleted.
     last_removed: Option<SourcePart>,
+    /// The holes before `last_removed`, oldest first. The oldest may span several.
+    removed_holes_us: VecDeque<Range<i64>>,
     /// Oldest first.
     expiry_steps: VecDeque<ExpiryStep>,
 }
@@ -195,6 +198,9 @@ impl Recording {
             let count = self
                 .parts
                 .partition_point(|part| part.end_us <= step.end_us);
+            for index in 0..count {
+                self.record_removed_hole(index);
+            }
             self.last_removed = self.get_predecessor(count).copied();
             self.parts.remove_front(count);
             let first_us = self.parts.front().map_or(i64::MAX, |part| part.start_us);
@@ -203,6 +209,19 @@ impl Recording {
             let newest = self.last_removed.map(|part| part.section);
             (self.sections)
                 .retain(|id, section| section.end_us > step.end_us || Some(*id) == newest);
+        }
+    }
+
+    fn record_removed_hole(&mut self, index: usize) {
+        let part = self.parts[index];
+        if part.follows_hole {
+            let start_us = (self.get_predecessor(index)).map_or(0, |previous| previous.end_us);
+            let holes_us = &mut self.removed_holes_us;
+            holes_us.push_back(start_us..part.start_us);
+            if holes_us.len() > MAX_REMOVED_HOLES {
+                holes_us[1].start = holes_us[0].start;
+                holes_us.pop_front();
+            }
         }
     }
 
@@ -222,6 +241,10 @@ impl Recording {
             ranges: self.list_ranges(from_us),
             fingerprints,
             expired_until_us: self.last_removed.map(|part| part.end_us),
+            expired_holes_us: (self.removed_holes_us.iter())
+                .filter(|hole_us| hole_us.end > from_us)
+                .cloned()
+                .collect(),
             section_ids: self.sections.keys().copied().collect(),
             section: section.filter(|_| has_section).cloned(),
             description: self.description.clone(),
