@@ -316,7 +316,7 @@ impl Request {
                 let (fixed, context) = (&mut target.runs.fixed, target.context.to_fixed_url());
                 fixed.record_fragment(self.id, &fragment, arrival_us.0, &context);
             }
-            (self.accept_fragment(fragment, target))
+            (self.accept_fragment(fragment, arrival_us.0, target))
                 .or_else(|failure| self.handle_refusal(failure, target))
         }))
     }
@@ -373,7 +373,7 @@ impl Request {
         });
     }
 
-    fn accept_fragment(&mut self, fragment: Fragment, target: &mut Target) -> Result<(), Failure> {
+    fn accept_fragment(&mut self, fragment: Fragment, arrived_at_us: i64, target: &mut Target) -> Result<(), Failure> {
         let (binding, context) = (self.binding.as_mut(), target.context);
         let binding = binding.expect("a fragment is read with its binding");
         let media = Media {
@@ -384,7 +384,7 @@ impl Request {
         let mut info = FragmentInfo {
             track: binding.track.clone(),
             started_at_us: binding.started_at_us,
-            arrived_at_us: context.now_us,
+            arrived_at_us,
             previous_end_us: (binding.latest_us.map(|(_, end_us)| end_us))
                 .filter(|_| was_continuous),
             ..FragmentInfo::describe_media(&media)

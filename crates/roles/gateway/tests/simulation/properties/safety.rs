@@ -155,7 +155,7 @@ impl Checker<'_> {
             let later_us = self.get_part_arrival_us(sample);
             require!(
                 later_us + CLOCK_TOLERANCE_US >= earlier_us
-                    || self.may_be_restart(previous.id, sample.id),
+                    || self.may_be_restart(previous.id, sample),
                 "3: runs out of order",
                 "{sample:?} arrived at {later_us}, and follows {previous:?}, which arrived at {earlier_us}"
             );
@@ -163,27 +163,48 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// Whether the input equals that of one encoder that has restarted while the requests of its old run
-    /// were late. Property 4 then demands all of the new run. That needs a shared gateway, and an old
-    /// run that arrived first, without two separate and punctual uploads.
-    fn may_be_restart(&self, previous: SampleId, next: SampleId) -> bool {
-        let [old, new] = [previous, next].map(|id| &self.scenario.runs[id.run]);
-        let fragments = old.tracks[previous.track].fragments.iter();
-        let arrivals = fragments.zip(&self.input.tracks[previous.run][previous.track].fragments);
-        let times_us = arrivals.filter_map(|(fragment, receipts)| {
-            let time_us = receipts.first()?.time_us;
-            (time_us - fragment.due_time_us <= CLOCK_TOLERANCE_US).then_some(time_us)
+    /// Whether the input up to the switch to `next` equals that of one encoder that has restarted while
+    /// the requests of its old run were late. Property 4 then demands all of the new run. That needs a
+    /// shared gateway, an old run that began first, and no punctual uploads that show an overlap.
+    fn may_be_restart(&self, previous: SampleId, next: &PublishedSample) -> bool {
+        let [old, new] = [previous, next.id].map(|id| &self.scenario.runs[id.run]);
+        let find_start_us = |run: usize| {
+            let sections = self.input.tracks[run].iter().flat_map(|track| &track.section);
+            let receipts = self.input.list_receipts(run).chain(sections);
+            receipts.map(|receipt| receipt.time_us).min().unwrap()
+        };
+        let first_arrival_us = self.input.get_receipts(next.id)[0].time_us;
+        let [(is_old_steady, _), (is_new_steady, delay_us)] =
+            [previous, next.id].map(|id| self.measure_uploads(id, next.time_us));
+        let mut latest_start_us = next.id.capture_time_us + new.settings.input_delay_us + delay_us;
+        if !is_new_steady {
+            latest_start_us = latest_start_us.max(first_arrival_us);
+        }
+        let end_us = previous.capture_time_us + old.settings.input_delay_us;
+        let tolerance_us = CLOCK_TOLERANCE_US + self.get_clock_error_us();
+        old.settings.gateways == new.settings.gateways
+            && find_start_us(previous.run) <= first_arrival_us + CLOCK_TOLERANCE_US
+            && (!is_old_steady || end_us <= latest_start_us + tolerance_us)
+    }
+
+    /// Returns whether the track of `id` has had two separate and punctual uploads that were recorded
+    /// before `until_us`, and the least delay of any upload.
+    fn measure_uploads(&self, id: SampleId, until_us: i64) -> (bool, i64) {
+        let track = self.scenario.get_track(id);
+        let uploads = track.fragments.iter().filter_map(|fragment| {
+            let id = track.samples[fragment.samples.end - 1];
+            let recorded_at_us = self.output.recorded_at_us[id].filter(|&at_us| at_us <= until_us)?;
+            let mut receipts = self.input.get_receipts(id).iter();
+            let receipt = receipts.find(|receipt| {
+                (self.input.find_loss(receipt)).is_none_or(|time_us| recorded_at_us < time_us)
+            })?;
+            Some((receipt.time_us, receipt.time_us - fragment.due_time_us))
         });
+        let punctual = (uploads.clone()).filter(|&(_, delay_us)| delay_us <= CLOCK_TOLERANCE_US);
+        let times_us = punctual.map(|(time_us, _)| time_us);
         let is_steady = (times_us.clone().min().zip(times_us.max()))
             .is_some_and(|(first_us, last_us)| last_us - first_us > CLOCK_TOLERANCE_US);
-        let find_first_arrival_us = |run: usize| {
-            let tracks = self.input.tracks[run].iter();
-            let receipts = tracks.flat_map(|track| track.fragments.iter().flatten());
-            receipts.map(|receipt| receipt.time_us).min()
-        };
-        old.settings.gateways == new.settings.gateways
-            && !is_steady
-            && find_first_arrival_us(previous.run) <= find_first_arrival_us(next.run)
+        (is_steady, uploads.map(|(_, delay_us)| delay_us).min().unwrap_or(0))
     }
 
     /// Audio follows its run's video, so a part counts as arrived when the latest track's has.

@@ -220,8 +220,12 @@ impl Planner<'_> {
         let is_video = recording.description.kind == TrackKind::Video;
         let is_follower = is_video && grid.has_attached_video();
         let is_first = next_msn == publication.first_msn;
+        let source = &self.inputs.entry.sources[&publication.source];
+        let mut leading_parts = source.find_leading_track()?.1.parts.iter();
+        let is_start_of_run = (leading_parts.find(|part| part.independent))
+            .is_none_or(|part| part.start_us >= publication.start_us);
         let earliest_us = match recording.parts.front() {
-            Some(first) if publication.start_us - first.start_us <= MAX_AUDIO_LEAD_US => 0,
+            Some(first) if is_start_of_run && publication.start_us - first.start_us <= MAX_AUDIO_LEAD_US => 0,
             _ => publication.start_us - AUDIO_TOLERANCE_US,
         };
         let passed_us = [

@@ -13,7 +13,9 @@ pub(super) const STUCK_BACKLOG_US: i64 = 30_000_000;
 const CLOCK_TOLERANCE_US: i64 = 100_000;
 const MAX_REQUEST_DELAY_US: i64 = 1_000_000;
 const MAX_BURST_PARTS: usize = 128;
-/// A capture time is estimated from the arrivals of this many parts.
+/// The requests that show a capture time are sought among this many parts.
+const MAX_SEARCHED_PARTS: usize = 1024;
+/// A capture time is estimated from the arrivals of this many parts or requests.
 const ESTIMATION_PART_COUNT: usize = 16;
 
 impl Inputs<'_> {
@@ -165,10 +167,15 @@ impl Source {
     /// Any request of either run can be late, so only steady arrivals prove an overlap.
     pub(super) fn is_restart_of(&self, previous: &Source) -> bool {
         let recordings = self.tracks.values().filter(|track| !track.parts.is_empty());
-        let captured_at_us = recordings
-            .map(|track| track.estimate_start_capture(0))
-            .min();
-        let started_at_us = self.started_at_us.max(captured_at_us.unwrap_or(0));
+        let captured_at_us = (recordings.clone())
+            .map(|track| track.estimate_capture(0, MAX_SEARCHED_PARTS))
+            .min()
+            .unwrap_or(0);
+        // An encoder can begin with a burst, so only steady arrivals show that its first request was late.
+        let is_steady = Some(self.started_at_us) < previous.get_last_arrival_us()
+            && (recordings.clone()).any(|track| track.find_steady_capture(self.started_at_us).is_some());
+        let started_at_us = self.started_at_us.max(captured_at_us);
+        let began_at_us = if is_steady { captured_at_us } else { started_at_us };
         let steady_at_us = previous
             .tracks
             .values()
@@ -178,16 +185,20 @@ impl Source {
         let is_later = started_at_us > previous.started_at_us
             || (started_at_us + MAX_REQUEST_DELAY_US > previous.started_at_us
                 && self.get_last_arrival_us() > previous.get_last_arrival_us());
-        is_later && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
+        is_later && Some(began_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
     }
 }
 
 impl Recording {
     /// Estimates when the first sample of the part at `index` would have arrived without any delay.
     pub(super) fn estimate_start_capture(&self, index: usize) -> i64 {
+        self.estimate_capture(index, ESTIMATION_PART_COUNT)
+    }
+
+    fn estimate_capture(&self, index: usize, part_count: usize) -> i64 {
         let start_us = self.parts[index].start_us;
         let mut end_us = start_us;
-        let parts = self.parts.range(index..).take(ESTIMATION_PART_COUNT);
+        let parts = self.parts.range(index..).take(part_count);
         // A jump of the decode times need not be a pause.
         let parts = parts.take_while(|part| {
             part.start_us - std::mem::replace(&mut end_us, part.end_us) <= FRAME_TOLERANCE_US
@@ -207,14 +218,14 @@ impl Recording {
             .map(|part| (part.arrived_at_us, part.end_us));
         let arrivals = arrivals
             .chain([(started_at_us, self.parts[0].start_us)])
-            .take(ESTIMATION_PART_COUNT);
+            .take(MAX_SEARCHED_PARTS);
         // Of the parts that arrived together, only the last one can have been punctual.
         let mut later_us = i64::MAX;
         let requests = arrivals.filter(|&(arrived_at_us, _)| {
             std::mem::replace(&mut later_us, arrived_at_us) - arrived_at_us > CLOCK_TOLERANCE_US
         });
         let estimates_us = Vec::from_iter(
-            requests.map(|(arrived_at_us, time_us)| arrived_at_us + (end_us - time_us)),
+            requests.take(ESTIMATION_PART_COUNT).map(|(arrived_at_us, time_us)| arrived_at_us + (end_us - time_us)),
         );
         estimates_us
             .iter()
