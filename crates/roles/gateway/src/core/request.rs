@@ -373,7 +373,12 @@ impl Request {
         });
     }
 
-    fn accept_fragment(&mut self, fragment: Fragment, arrived_at_us: i64, target: &mut Target) -> Result<(), Failure> {
+    fn accept_fragment(
+        &mut self,
+        fragment: Fragment,
+        arrived_at_us: i64,
+        target: &mut Target,
+    ) -> Result<(), Failure> {
         let (binding, context) = (self.binding.as_mut(), target.context);
         let binding = binding.expect("a fragment is read with its binding");
         let media = Media {

@@ -241,7 +241,8 @@ impl Sources {
         if fragment.is_confirmed && !is_obsolete {
             info.source = derive_source_id(&info.source, &settings.gateway);
             // Another gateway may have seen the run before the deletion.
-            info.started_at_us = deleted_at_us.map_or(info.started_at_us, |at_us| at_us.min(info.started_at_us));
+            info.started_at_us =
+                deleted_at_us.map_or(info.started_at_us, |at_us| at_us.min(info.started_at_us));
             fragment.pending_from_us = info.start_us;
             return self.attach_fragment(id, &settings.gateway);
         }

@@ -43,7 +43,7 @@ fn create_random_action(sequencer: &Sequencer, random: &mut SmallRng) -> Option<
         awaits_video: random.random(),
         follows_scene_cuts: random.random(),
     };
-    Some(match random.random_range(0..12) {
+    Some(match random.random_range(0..13) {
         0 | 1 => Action::Select {
             source: id.into(),
             start: PeriodStart {
@@ -70,6 +70,10 @@ fn create_random_action(sequencer: &Sequencer, random: &mut SmallRng) -> Option<
             next_msn: msn,
         },
         7 => Action::SetRules(rules),
+        8 => Action::AppendGap {
+            track,
+            duration_us: rules.duration_us,
+        },
         _ => Action::Attach {
             track,
             source_track: source_track.clone(),

@@ -499,7 +499,9 @@ impl World<'_> {
             return;
         }
         let input = (self.origins).create_planner_input(self.now_us, self.random.random());
-        if let Some(input) = input && let Some(plan) = plan_stream(&self.origins.sequencer, STREAM_NAME, &input) {
+        if let Some(input) = input
+            && let Some(plan) = plan_stream(&self.origins.sequencer, STREAM_NAME, &input)
+        {
             self.is_plan_pending = true;
             let is_awaited = true;
             self.send_event(Event::Plan { plan, is_awaited });
@@ -512,7 +514,9 @@ impl World<'_> {
             && let Some(end_us) = self.find_fault_end(FaultKind::DelayedProposals)
         {
             let input = (self.origins).create_planner_input(self.now_us, self.random.random());
-            if let Some(input) = input && let Some(plan) = plan_stream(sequencer, STREAM_NAME, &input) {
+            if let Some(input) = input
+                && let Some(plan) = plan_stream(sequencer, STREAM_NAME, &input)
+            {
                 let time_us = self.random.random_range(self.now_us..end_us);
                 self.schedule_event(time_us, Event::Plan { plan, is_awaited });
             }

@@ -70,5 +70,8 @@ fn find_backlog(
 /// Returns the command that gives the later commands of its request their cluster time.
 pub(super) async fn create_clock_command(origin: &Origin) -> IngestResult<Command> {
     let now_us = (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
-    Ok(Command::Source(Box::new(SourceCommand::AdvanceClock { now_us, wall_us: None })))
+    Ok(Command::Source(Box::new(SourceCommand::AdvanceClock {
+        now_us,
+        wall_us: None,
+    })))
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use livetier_timeline::{Record, StreamDefinition, TrackDefinition, TrackId};
+use livetier_timeline::{Record, Segment, StreamDefinition, TrackDefinition, TrackId};
 
 use super::{
     Action, PeriodStart, SegmentRules, Source, StreamLimits,
@@ -97,6 +97,11 @@ impl<'a> StreamEditor<'a> {
                 }
                 self.get_publisher(candidates.sources)?.detach_track(track);
                 self.pad_track(track, *next_msn);
+            }
+            Action::AppendGap { track, duration_us } => {
+                let track = self.find_track(track)?;
+                let mut publisher = self.get_publisher(candidates.sources)?;
+                publisher.append_gap(track, *duration_us)?;
             }
             Action::ShiftDates { offset_us } => {
                 let mut publisher = self.get_publisher(candidates.sources)?;
@@ -278,6 +283,11 @@ impl Publisher<'_, '_> {
         } else if !(next_msn..=self.editor.get_next_common_msn()).contains(&msn) {
             Err(reject("the track cannot begin segment msn"))
         } else {
+            let newest = self.editor.get_newest_segment(track);
+            let has_gap = msn > next_msn || newest.is_some_and(Segment::is_gap);
+            if published_us.is_some() && !is_continuous && !has_gap {
+                self.insert_discontinuity(track);
+            }
             self.publish_part(track, source_track.into(), part, Some(msn))
         }
     }

@@ -9,6 +9,8 @@ const AGREEMENT_TOLERANCE_US: i64 = 150_000;
 const MIN_AGREEMENT_US: i64 = 350_000;
 /// The leader commits its time once the log's is this old, and a follower at 1.5 times that age.
 const MAX_LOG_TIME_AGE_US: i64 = 400_000;
+/// A longer step of the log's time is an outage of the origins.
+pub(super) const MIN_OUTAGE_US: i64 = 2 * MAX_LOG_TIME_AGE_US;
 /// A leader without a clock waits this long for a node that has one.
 const SYNCHRONIZATION_TIMEOUT_US: i64 = 1_500_000;
 

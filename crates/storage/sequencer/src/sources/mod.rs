@@ -43,6 +43,8 @@ use crate::{Outcome, Rejection, Sequencer, editor::StreamEditor};
 pub(crate) struct SourceTable {
     /// The highest cluster time in the log.
     clock_us: i64,
+    /// The first cluster time after the latest outage of the origins.
+    resumed_at_us: i64,
     /// Added to the latest leader's wall clock, it gives the cluster time.
     wall_offset_us: i64,
     /// By name, because a source precedes its stream and can outlive it.
@@ -299,6 +301,9 @@ impl Sequencer {
 impl SourceTable {
     /// Returns the new value of the clock.
     fn raise_clock(&mut self, time_us: i64) -> i64 {
+        if time_us - self.clock_us > clock::MIN_OUTAGE_US {
+            self.resumed_at_us = time_us;
+        }
         self.clock_us = self.clock_us.max(time_us);
         self.clock_us
     }

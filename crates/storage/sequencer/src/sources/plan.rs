@@ -93,7 +93,11 @@ pub enum Action {
         track: String,
         next_msn: u64,
     },
-
+    /// Detaches the track, and declares `duration_us` after its newest segment as one gap.
+    AppendGap {
+        track: String,
+        duration_us: u32,
+    },
     SetRules(SegmentRules),
     /// The first segment that no track has begun starts a period, whose HLS dates are shifted.
     ShiftDates {

@@ -13,6 +13,7 @@ use crate::{
     Rejection,
     dates::DATE_RANGE_US,
     editor::{Period, StreamEditor},
+    parts::validate_size,
 };
 
 /// Bounds the work of one command. The next append or tick continues.
@@ -99,6 +100,34 @@ impl Publisher<'_, '_> {
         if let Some(cursor) = self.get_publication_mut().cursors.get_mut(&track) {
             cursor.is_attached = false;
         }
+    }
+
+    /// Detaches `track`, and adds a gap that starts where its newest segment ends.
+    pub fn append_gap(&mut self, track: TrackId, duration_us: u32) -> Result<(), Rejection> {
+        let max_duration_us = self.editor.stream().definition.max_segment_duration_us();
+        validate_size("duration_us", duration_us.into(), max_duration_us)?;
+        let previous = (self.editor.get_newest_segment(track))
+            .filter(|segment| !segment.is_gap() && segment.header.msn < crate::MAX_MSN)
+            .ok_or_else(|| Rejection::Invalid("the track does not end with media".into()))?;
+        let mut header = SegmentHeader {
+            msn: previous.header.msn + 1,
+            date_us: previous.end_date_us(),
+            decode_time_us: (previous.header.decode_time_us)
+                .map(|time_us| time_us + u64::from(previous.duration_us)),
+            ..previous.header
+        };
+        (header.discontinuity_sequence, header.program_date_offset_us) =
+            self.resolve_period(header.msn, header.date_us, false);
+        self.detach_track(track);
+        (self.editor).emit_change(
+            track,
+            TrackChange::GapAdded {
+                header,
+                duration_us,
+            },
+        );
+        self.editor.record_segment_time(track);
+        Ok(())
     }
 
     /// Adds `part` to the open segment of `track`, or begins segment `msn` with it.

@@ -87,8 +87,11 @@ impl Fixture {
     /// Applies an operator's `command`, as an origin does.
     pub fn apply_request(&mut self, command: Command) -> Outcome {
         let now_us = ORIGIN_US + self.time_us;
-        self.apply_source_command(SourceCommand::AdvanceClock { now_us, wall_us: None })
-            .unwrap();
+        self.apply_source_command(SourceCommand::AdvanceClock {
+            now_us,
+            wall_us: None,
+        })
+        .unwrap();
         self.apply(command).unwrap()
     }
 

@@ -169,7 +169,9 @@ impl Checker<'_> {
     fn may_be_restart(&self, previous: SampleId, next: &PublishedSample) -> bool {
         let [old, new] = [previous, next.id].map(|id| &self.scenario.runs[id.run]);
         let find_start_us = |run: usize| {
-            let sections = self.input.tracks[run].iter().flat_map(|track| &track.section);
+            let sections = self.input.tracks[run]
+                .iter()
+                .flat_map(|track| &track.section);
             let receipts = self.input.list_receipts(run).chain(sections);
             receipts.map(|receipt| receipt.time_us).min().unwrap()
         };
@@ -193,7 +195,8 @@ impl Checker<'_> {
         let track = self.scenario.get_track(id);
         let uploads = track.fragments.iter().filter_map(|fragment| {
             let id = track.samples[fragment.samples.end - 1];
-            let recorded_at_us = self.output.recorded_at_us[id].filter(|&at_us| at_us <= until_us)?;
+            let recorded_at_us =
+                self.output.recorded_at_us[id].filter(|&at_us| at_us <= until_us)?;
             let mut receipts = self.input.get_receipts(id).iter();
             let receipt = receipts.find(|receipt| {
                 (self.input.find_loss(receipt)).is_none_or(|time_us| recorded_at_us < time_us)
@@ -204,7 +207,10 @@ impl Checker<'_> {
         let times_us = punctual.map(|(time_us, _)| time_us);
         let is_steady = (times_us.clone().min().zip(times_us.max()))
             .is_some_and(|(first_us, last_us)| last_us - first_us > CLOCK_TOLERANCE_US);
-        (is_steady, uploads.map(|(_, delay_us)| delay_us).min().unwrap_or(0))
+        (
+            is_steady,
+            uploads.map(|(_, delay_us)| delay_us).min().unwrap_or(0),
+        )
     }
 
     /// Audio follows its run's video, so a part counts as arrived when the latest track's has.

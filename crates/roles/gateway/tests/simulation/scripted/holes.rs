@@ -80,7 +80,9 @@ fn jump_inside_one_request_is_a_dropout_that_needs_no_wait() {
 #[test]
 fn watermark_stays_before_media_that_waits_behind_a_hole() {
     let mut fixture = start_with_one_part();
-    let arrived_at_us = (fixture.origins).read_cluster_time_us(fixture.time.monotonic_us).unwrap();
+    let arrived_at_us = (fixture.origins)
+        .read_cluster_time_us(fixture.time.monotonic_us)
+        .unwrap();
     fixture.calls.clear();
     fixture.open_request("run=a/video/3.m4s", build_video(0, 30..40, 10));
     fixture.advance_time(280_000);

@@ -65,7 +65,9 @@ fn backlog_is_uploaded_in_batches_with_the_times_of_its_arrival() {
     fixture.restart_gateway();
     fixture.is_reachable = false;
     fixture.advance_time(5_000_000);
-    let arrived_at_us = (fixture.origins).read_cluster_time_us(fixture.time.monotonic_us).unwrap();
+    let arrived_at_us = (fixture.origins)
+        .read_cluster_time_us(fixture.time.monotonic_us)
+        .unwrap();
     fixture.send_video(0..320).unwrap();
     fixture.advance_time(5_000_000);
     fixture.is_reachable = true;
@@ -86,7 +88,9 @@ fn arrival_before_the_first_contact_keeps_its_time_across_a_restart() {
     let mut fixture = Fixture::start();
     (fixture.disk, fixture.is_reachable) = (TestDisk::default(), false);
     fixture.restart_gateway();
-    let arrived_at_us = (fixture.origins).read_cluster_time_us(fixture.time.monotonic_us).unwrap();
+    let arrived_at_us = (fixture.origins)
+        .read_cluster_time_us(fixture.time.monotonic_us)
+        .unwrap();
     let items = [vec![build_section(true, 0)], build_video(0, 0..10, 10)];
     fixture
         .send_file("run=a/video.mp4", items.concat())

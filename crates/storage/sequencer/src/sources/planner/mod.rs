@@ -2,6 +2,7 @@
 
 mod dates;
 mod limits;
+mod locked_switch;
 mod mapping;
 mod repair;
 mod selection;

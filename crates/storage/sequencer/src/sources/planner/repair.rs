@@ -28,17 +28,17 @@ type MappedTracks<'a> = BTreeMap<TrackId, (&'a str, &'a Recording)>;
 
 impl Planner<'_> {
     pub(super) fn plan_repairs(&self, grid: Grid, source: &Source) -> Option<Decision> {
-        let has_begun = get_next_common_msn(self.stream) > grid.publication.first_msn;
-        if has_begun
-            && grid
-                .publication
-                .cursors
-                .values()
-                .all(|cursor| !cursor.is_attached)
+        let next_msn = get_next_common_msn(self.stream);
+        let tracks = self.list_mapped_tracks(source, Some(grid.publication));
+        let has_earlier_media = |(&track, (_, recording)): (&TrackId, &(&str, &Recording))| {
+            (self.find_resumption(grid, track, recording)).is_some_and(|(_, msn)| msn < next_msn)
+        };
+        if next_msn > grid.publication.first_msn
+            && (grid.publication.cursors.values()).all(|cursor| !cursor.is_attached)
+            && !tracks.iter().any(has_earlier_media)
         {
             return self.plan_selection(&|_| true);
         }
-        let tracks = self.list_mapped_tracks(source, Some(grid.publication));
         // Whether one track or all have a hole is known only once each has been detached at its own.
         let (mut breaks, mut decision) = (Decision::default(), Decision::default());
         let mut ids = Vec::from_iter(self.stream.definition.track_ids());
@@ -225,7 +225,12 @@ impl Planner<'_> {
         let is_start_of_run = (leading_parts.find(|part| part.independent))
             .is_none_or(|part| part.start_us >= publication.start_us);
         let earliest_us = match recording.parts.front() {
-            Some(first) if is_start_of_run && publication.start_us - first.start_us <= MAX_AUDIO_LEAD_US => 0,
+            Some(first)
+                if is_start_of_run
+                    && publication.start_us - first.start_us <= MAX_AUDIO_LEAD_US =>
+            {
+                0
+            }
             _ => publication.start_us - AUDIO_TOLERANCE_US,
         };
         let passed_us = [
@@ -251,11 +256,7 @@ impl Planner<'_> {
                 (false, _) => part.start_us + part.duration_us().min(duration_us) / 2,
             };
             let msn = find_msn(grid, time_us, next_msn.saturating_sub(1));
-            let is_aligned = part.start_us - grid.get_boundary(msn) < duration_us / 2;
-            let is_placed = match msn >= next_msn {
-                true => is_aligned || !is_key_frame || !is_follower,
-                false => is_first || (is_after_media && !is_follower),
-            };
+            let is_placed = msn >= next_msn || is_first || (is_after_media && !is_follower);
             let is_decodable = part.independent
                 || (continuing == Some((part, true))
                     && msn == next_msn

@@ -47,6 +47,8 @@ struct Start<'a> {
     key_frame_us: i64,
     /// The estimated time at which the earliest media began to reach the gateway.
     captured_at_us: i64,
+    /// When the first part of any track arrived.
+    arrived_at_us: i64,
 }
 
 impl<'a> Planner<'a> {
@@ -94,13 +96,22 @@ impl<'a> Planner<'a> {
                     id != start.id && filter(other) && self.has_more_tracks(other, start.source)
                 })
             });
-        let start = starts.min_by(compare_starts)?;
+        let mut start = starts.min_by(compare_starts)?;
+        if let Some((grid, source)) = selected.filter(|_| start.relation == Relation::Restart)
+            && let Some(rest) = self.find_source_start(&grid.publication.source, source)
+            && Some(rest.arrived_at_us) <= start.source.get_first_arrival_us()
+        {
+            start = rest;
+        }
         if let Some((grid, _)) = selected
             && grid.publication.source != start.id
             && start.relation == Relation::SameTimeline
-            && continues_any_track(grid, start.source)
+            && let Some(decision) =
+                (self.plan_locked_switch(grid, start.id, start.source)).or_else(|| {
+                    continues_any_track(grid, start.source).then(|| continue_with(grid, start.id))
+                })
         {
-            return Some(continue_with(grid, start.id));
+            return Some(decision);
         }
         if !self.is_ready(&start) {
             return None;
@@ -212,6 +223,7 @@ impl<'a> Planner<'a> {
                 Some((
                     recording.parts[index].start_us,
                     recording.estimate_start_capture(index),
+                    recording.parts[index].arrived_at_us,
                 ))
             });
             starts.min()
@@ -220,14 +232,14 @@ impl<'a> Planner<'a> {
             find_earliest(TrackKind::Video),
             find_earliest(TrackKind::Audio),
         );
-        let (key_frame_us, captured_at_us) = match video {
+        let (key_frame_us, captured_at_us, arrived_at_us) = match video {
             Some(video) => video,
             None if self.expects_key_frame(source, relation) => return None,
             None => audio?,
         };
         // At a switch between two running encoders, audio without a picture is not worth a gap.
         let audio = audio.filter(|_| relation != Relation::Standby);
-        let start_us = audio.map_or(key_frame_us, |(start_us, _)| start_us.min(key_frame_us));
+        let start_us = audio.map_or(key_frame_us, |(start_us, ..)| start_us.min(key_frame_us));
         Some(Start {
             id,
             source,
@@ -235,6 +247,7 @@ impl<'a> Planner<'a> {
             start_us,
             key_frame_us,
             captured_at_us: captured_at_us - (key_frame_us - start_us),
+            arrived_at_us: audio.map_or(arrived_at_us, |(.., at_us)| at_us.min(arrived_at_us)),
         })
     }
 

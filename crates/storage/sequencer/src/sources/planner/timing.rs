@@ -50,12 +50,14 @@ impl Inputs<'_> {
         self.clocks.now_us - self.entry.reachable_at_us <= RECONNECTION_US
     }
 
-    /// Whether media that arrived at `time_us` waited out an outage that has only just ended. A
-    /// gateway that has never reported the stream may then hold what precedes it.
+    /// Whether the origins have only just returned, or media that arrived at `time_us` waited out a
+    /// partition that has only just ended. A gateway that has never reported the stream may then hold
+    /// what precedes it.
     pub(super) fn awaits_unknown_gateway(&self, time_us: i64) -> bool {
         let reachable_at_us = self.entry.reachable_at_us;
-        reachable_at_us - time_us > REPORT_TIMEOUT_US
-            && self.clocks.now_us - reachable_at_us <= REPORT_TIMEOUT_US
+        let is_recent = |time_us| self.clocks.now_us - time_us <= REPORT_TIMEOUT_US;
+        is_recent(self.sequencer.sources.resumed_at_us)
+            || (reachable_at_us - time_us > REPORT_TIMEOUT_US && is_recent(reachable_at_us))
     }
 
     /// Whether `duration_us` have passed since `time_us` at the gateways of `source`. If they are
@@ -173,9 +175,14 @@ impl Source {
             .unwrap_or(0);
         // An encoder can begin with a burst, so only steady arrivals show that its first request was late.
         let is_steady = Some(self.started_at_us) < previous.get_last_arrival_us()
-            && (recordings.clone()).any(|track| track.find_steady_capture(self.started_at_us).is_some());
+            && (recordings.clone())
+                .any(|track| track.find_steady_capture(self.started_at_us).is_some());
         let started_at_us = self.started_at_us.max(captured_at_us);
-        let began_at_us = if is_steady { captured_at_us } else { started_at_us };
+        let began_at_us = if is_steady {
+            captured_at_us
+        } else {
+            started_at_us
+        };
         let steady_at_us = previous
             .tracks
             .values()
@@ -225,7 +232,9 @@ impl Recording {
             std::mem::replace(&mut later_us, arrived_at_us) - arrived_at_us > CLOCK_TOLERANCE_US
         });
         let estimates_us = Vec::from_iter(
-            requests.take(ESTIMATION_PART_COUNT).map(|(arrived_at_us, time_us)| arrived_at_us + (end_us - time_us)),
+            requests
+                .take(ESTIMATION_PART_COUNT)
+                .map(|(arrived_at_us, time_us)| arrived_at_us + (end_us - time_us)),
         );
         estimates_us
             .iter()

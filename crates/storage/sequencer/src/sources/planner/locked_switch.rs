@@ -1,0 +1,71 @@
+//! Switches to a locked encoder without a discontinuity when the selected one stops inside a segment.
+
+use livetier_timeline::TrackKind;
+
+use super::{Decision, Planner, switching::continue_with};
+use crate::sources::{
+    Action, Source,
+    publication::{FRAME_TOLERANCE_US, Grid, get_next_common_msn, get_next_msn},
+    recording::ROUNDING_TOLERANCE_US,
+};
+
+impl Planner<'_> {
+    /// Continues the period with the source `id`, whose video needs its own key frame. The time up to
+    /// that is one short gap in each rendition, and one short segment in each audio track.
+    pub(super) fn plan_locked_switch(
+        &self,
+        grid: Grid,
+        id: &str,
+        source: &Source,
+    ) -> Option<Decision> {
+        let gap_msn = get_next_common_msn(self.stream);
+        let (mut gaps, mut attachments, mut key_frames_us) = (Vec::new(), Vec::new(), Vec::new());
+        for track in self.stream.definition.track_ids() {
+            let cursor = grid.publication.cursors.get(&track);
+            let Some(cursor) = cursor.filter(|cursor| cursor.is_attached) else {
+                continue;
+            };
+            let recording = source.tracks.get(&cursor.source_track)?;
+            let (mut part, is_continuous) = cursor.find_next_part(recording)?;
+            let (name, is_video) = (
+                self.get_track_name(track),
+                grid.get_kind(track) == TrackKind::Video,
+            );
+            if is_video {
+                let index = recording.find_index_after(part.start_us - 1);
+                part = (recording.parts.range(index..)).find(|part| part.independent)?;
+                let duration_us = part.start_us - cursor.last.end_us;
+                if !(ROUNDING_TOLERANCE_US..=self.inputs.max_segment_us).contains(&duration_us) {
+                    return None;
+                }
+                key_frames_us.push(part.start_us);
+                gaps.push(Action::AppendGap {
+                    track: name.clone(),
+                    duration_us: duration_us as u32,
+                });
+            }
+            if !(is_video || is_continuous)
+                || get_next_msn(self.stream, track) != gap_msn
+                || part.section != cursor.last.section
+                || grid.is_too_long(part)
+            {
+                return None;
+            }
+            let action = Action::Attach {
+                track: name,
+                source_track: cursor.source_track.clone(),
+                start_us: part.start_us,
+                msn: gap_msn + u64::from(is_video),
+            };
+            // Audio follows the boundary that the video sets.
+            attachments.insert(if is_video { 0 } else { attachments.len() }, action);
+        }
+        if key_frames_us.iter().max()? - key_frames_us.iter().min()? > FRAME_TOLERANCE_US {
+            return None;
+        }
+        Some(Decision {
+            actions: [continue_with(grid, id).actions, gaps, attachments].concat(),
+            track_mask: u64::MAX,
+        })
+    }
+}
