@@ -8,6 +8,9 @@ use super::types::Time;
 /// The origins count as reachable for this long after a reply. It exceeds the heartbeat interval.
 const REACHABLE_US: i64 = 400_000;
 
+/// The time in a slower reply may be that much too early, as after a pause of the gateway.
+const MAX_ROUND_TRIP_US: i64 = 400_000;
+
 /// Until an origin has answered, the clock continues from its highest stored value. That is a lower
 /// bound, which the first reply corrects by a [`TimeShift`].
 pub(crate) struct StreamClock {
@@ -17,6 +20,8 @@ pub(crate) struct StreamClock {
     /// The first reading that earlier processes have left uncorrected, and for how long the wall
     /// clock says that the gateway was down after them.
     inherited_estimate: Option<(i64, i64)>,
+    /// A reply was too slow to correct the estimates. The next one does, however slow.
+    has_slow_reply: bool,
     replied_at_running_us: Option<i64>,
     /// The reachable time up to the latest reply.
     reachable_us: i64,
@@ -50,6 +55,7 @@ impl StreamClock {
             clock,
             estimated_from_us: Some(start_us),
             inherited_estimate: stored.estimated_from_us.zip(Some(downtime_us.max(0))),
+            has_slow_reply: false,
             replied_at_running_us: None,
             reachable_us: 0,
         }
@@ -85,10 +91,21 @@ impl StreamClock {
     }
 
     /// Applies an origin's clock. Returns the correction of the estimated readings, if there are any.
-    pub fn record_reply(&mut self, sent_at_us: i64, time: Time) -> Option<TimeShift> {
+    pub fn record_reply(
+        &mut self,
+        called_at_us: i64,
+        sent_at_us: i64,
+        time: Time,
+    ) -> Option<TimeShift> {
         self.reachable_us = self.get_reachable_us(time);
         self.replied_at_running_us = Some(time.running_us);
         let previous_us = self.get_time_us(time);
+        self.has_slow_reply = !self.is_synchronized()
+            && !self.has_slow_reply
+            && previous_us - called_at_us > MAX_ROUND_TRIP_US;
+        if self.has_slow_reply {
+            return None;
+        }
         self.clock.raise(time.monotonic_us, sent_at_us);
         Some(TimeShift {
             from_us: self.estimated_from_us.take()?,

@@ -41,6 +41,7 @@ pub(crate) struct Forwarder {
 pub(crate) struct Call {
     pub source: String,
     pub kind: CallKind,
+    sent_at_us: i64,
 }
 
 pub(crate) enum CallKind {
@@ -59,6 +60,11 @@ pub(crate) trait Inputs {
 impl Forwarder {
     pub fn get_limits(&self) -> Option<StreamLimits> {
         self.limits
+    }
+
+    /// Returns the cluster time at which the call `id` began.
+    pub fn get_call_time_us(&self, id: CallId) -> Option<i64> {
+        Some(self.calls.get(&id)?.sent_at_us)
     }
 
     /// Returns the uploads that are due.
@@ -205,7 +211,14 @@ impl Forwarder {
         let (id, source) = (self.next_call, request.source.clone());
         self.next_call += 1;
         self.is_registered = true;
-        self.calls.insert(id, Call { source, kind });
+        self.calls.insert(
+            id,
+            Call {
+                source,
+                kind,
+                sent_at_us: request.sent_at_us,
+            },
+        );
         Action::CallOrigin(id, Box::new(request), bodies)
     }
 }

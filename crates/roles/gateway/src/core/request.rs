@@ -22,6 +22,9 @@ use crate::{
 const MAX_MANIFEST_BYTES: usize = 16 << 20;
 /// How long a segment of a named run waits for an initialization section on another connection.
 const SECTION_TIMEOUT_US: i64 = 2_000_000;
+/// The origins may have the section, so they must have been reachable for this long too.
+const SECTION_LOOKUP_US: i64 = 1_500_000;
+const MAX_SECTION_WAIT_US: i64 = 15_000_000;
 /// A request with its own section is ended by a refusal only within this time. Ending it later could
 /// stop an encoder that a supervisor then restarts as a new run.
 const EARLY_REFUSAL_US: i64 = 2_000_000;
@@ -33,6 +36,7 @@ pub(crate) struct Request {
     /// On the cluster clock, and in running time.
     opened_at_us: i64,
     opened_at_running_us: i64,
+    opened_at_reachable_us: i64,
     /// The start of the body, if that is the encoder's manifest or another file without media.
     manifest: Option<Vec<u8>>,
     splitter: Splitter,
@@ -91,6 +95,7 @@ impl Request {
             file: file.into(),
             opened_at_us: context.now_us,
             opened_at_running_us: context.running_us,
+            opened_at_reachable_us: context.reachable_us,
             manifest: paths::is_auxiliary_file(file).then(Vec::new),
             splitter: Splitter::default(),
             buffered_bytes: 0,
@@ -337,9 +342,13 @@ impl Request {
                 &context,
             );
         };
+        let waited_us = context.running_us - arrived_at_running_us;
         match runs.named.assign_segment(run, &self.file, context.now_us) {
             Assignment::Wait
-                if context.running_us - arrived_at_running_us >= SECTION_TIMEOUT_US =>
+                if waited_us >= MAX_SECTION_WAIT_US
+                    || (waited_us >= SECTION_TIMEOUT_US
+                        && context.reachable_us - self.opened_at_reachable_us
+                            >= SECTION_LOOKUP_US) =>
             {
                 Assignment::Refuse(runs.named.describe_missing_section(run, &self.file))
             }

@@ -86,7 +86,7 @@ impl Sources {
         match track.classify_fragment(&info) {
             Relation::Repeats(id) => return Ok(id),
             Relation::Conflicts => {
-                track.conflict_end_us = Some(info.end_us);
+                track.record_conflict(&info);
                 return Err(describe_conflict(&info));
             }
             Relation::New => {}
@@ -296,7 +296,7 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
         let info = &spool.get_fragment(id).info;
         track.forget_fragment(id, info);
         if mismatch == Mismatch::OtherSamples {
-            track.conflict_end_us = Some(info.end_us);
+            track.record_conflict(info);
         }
     }
     ids

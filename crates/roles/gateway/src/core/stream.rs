@@ -166,7 +166,10 @@ impl Stream {
         time: Time,
     ) {
         if let Ok(status) = &result
-            && let Some(shift) = self.clock.record_reply(status.sent_at_us, time)
+            && let Some(called_at_us) = self.forwarder.get_call_time_us(id)
+            && let Some(shift) = self
+                .clock
+                .record_reply(called_at_us, status.sent_at_us, time)
         {
             self.shift_times(shift);
         }

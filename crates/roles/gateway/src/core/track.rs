@@ -1,6 +1,6 @@
 //! The fragments of one track of one source, in decode order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{
     clock::TimeShift,
@@ -10,6 +10,7 @@ use super::{
 
 /// Repetitions and conflicts are recognized without the origins for this long.
 const HISTORY_US: i64 = 120_000_000;
+const MAX_CONFLICT_ENDS: usize = 8;
 const MAX_HISTORY_LENGTH: usize = 8192;
 /// Consecutive `mfhd` numbers prove a dropout of up to this long. They can repeat after a longer one.
 const MAX_NUMBERED_DROPOUT_US: i64 = 1_000_000;
@@ -21,8 +22,8 @@ pub(crate) struct Track {
     pending_ids: BTreeSet<FragmentId>,
     /// The spooled fragments and the latest earlier ones, by their start.
     history: BTreeMap<i64, KnownFragment>,
-    /// The end of the latest fragment that was refused as a conflict.
-    pub conflict_end_us: Option<i64>,
+    /// The ends of the latest fragments that were refused as conflicts, oldest first.
+    conflict_ends_us: VecDeque<i64>,
     pub has_marks: bool,
     /// The duration of the latest sample, in ticks.
     pub sample_duration: Option<u32>,
@@ -63,9 +64,20 @@ impl Track {
                 Relation::Repeats(known.id)
             }
             Some((_, known)) if known.last_sample_us >= info.start_us => Relation::Conflicts,
-            _ if self.conflict_end_us == Some(info.start_us) => Relation::Conflicts,
+            _ if self.conflict_ends_us.contains(&info.start_us) => Relation::Conflicts,
             _ => Relation::New,
         }
+    }
+
+    /// Makes the fragment that continues `info` a conflict too. Those of `info`'s encoder that arrive
+    /// late must not hide that.
+    pub fn record_conflict(&mut self, info: &FragmentInfo) {
+        let ends_us = &mut self.conflict_ends_us;
+        ends_us.retain(|&end_us| end_us != info.start_us && end_us != info.end_us);
+        if ends_us.len() == MAX_CONFLICT_ENDS {
+            ends_us.pop_front();
+        }
+        ends_us.push_back(info.end_us);
     }
 
     pub fn place_fragment(&self, info: &FragmentInfo) -> Placement {

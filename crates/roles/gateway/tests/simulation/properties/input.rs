@@ -8,7 +8,7 @@ use super::output::Output;
 use crate::{
     encoder::{Content, Run, Track},
     gateway::REORDER_TIMEOUT_US,
-    history::History,
+    history::{History, OperationKind},
     media::{SECOND_US, SampleId},
     scenario::{FaultKind, Scenario},
 };
@@ -23,6 +23,9 @@ const MAX_TRACK_LAG_US: i64 = 2 * SECOND_US;
 /// A track that is silent for less than this must not get gaps. The origins wait for 6 s, less the
 /// interval between two uploads.
 const MIN_SILENCE_US: i64 = 4 * SECOND_US;
+
+/// A gateway reports a stream as idle after three target durations without input.
+const IDLE_US: i64 = 6 * SECOND_US;
 
 pub struct Input<'a> {
     scenario: &'a Scenario,
@@ -110,7 +113,7 @@ impl<'a> Input<'a> {
     }
 
     /// Lists the arrivals of all fragments of `run`.
-    pub fn list_receipts(&self, run: usize) -> impl Iterator<Item = &Receipt> {
+    pub fn list_receipts(&self, run: usize) -> impl Iterator<Item = &Receipt> + Clone {
         (self.tracks[run].iter()).flat_map(|track| track.fragments.iter().flatten())
     }
 
@@ -146,6 +149,10 @@ impl<'a> Input<'a> {
         for (index, fragment) in track.fragments.iter().enumerate() {
             let samples = track.samples[fragment.samples.clone()].iter();
             let is_lost = samples.clone().any(|id| output.is_lost[*id]);
+            let is_lost = is_lost
+                || samples
+                    .clone()
+                    .any(|id| self.expires_during_fault(output.expired_at_us[*id]));
             let recorded_at_us = samples.map(get_record_time).max().unwrap();
             let is_late =
                 |receipt: &Receipt| receipt.time_us > fragment.due_time_us + MAX_REORDERING_US;
@@ -157,6 +164,8 @@ impl<'a> Input<'a> {
                     && !(is_late(receipt)
                         && self.ends_silence(run.settings.id, track_index, receipt))
                     && !self.is_rightly_refused(receipt, run)
+                    && (track.samples[fragment.samples.start].is_key_frame
+                        || !self.follows_idle_discontinuity(run.settings.id, receipt))
             };
             let has_predecessors = index == 0
                 || flags[index - 1]
@@ -249,6 +258,38 @@ impl<'a> Input<'a> {
             (track.fragments.iter().flatten()).any(|other| interval_us.contains(&other.time_us))
         };
         !has_input(&self.tracks[run][track_index]) && self.tracks[run].iter().any(has_input)
+    }
+
+    /// Whether media expires while a gateway that may hold what precedes it has been cut off for most of
+    /// the window.
+    fn expires_during_fault(&self, expired_at_us: Option<i64>) -> bool {
+        let Some(expired_at_us) = expired_at_us else {
+            return false;
+        };
+        let window_s = i64::from(self.scenario.window_s);
+        let disconnected_s = (1..=window_s).filter(|age_s| {
+            let time_us = expired_at_us - age_s * SECOND_US;
+            self.scenario.faults.iter().any(|fault| {
+                (fault.get_gateway().is_some() || fault.kind == FaultKind::Outage)
+                    && fault.interval_us.contains(&time_us)
+            })
+        });
+        2 * disconnected_s.count() as i64 > window_s
+    }
+
+    /// Whether an operator has closed the segments while `run` was idle, and `receipt` ends that pause.
+    fn follows_idle_discontinuity(&self, run: usize, receipt: &Receipt) -> bool {
+        self.scenario.faults.iter().any(|fault| {
+            let time_us = fault.interval_us.start;
+            let interval_us = time_us - IDLE_US..time_us;
+            let mut arrivals_us = self.list_receipts(run).map(|other| other.time_us);
+            fault.kind == FaultKind::Operation(OperationKind::Discontinuity)
+                && time_us < receipt.time_us + REACTION_US
+                && !(arrivals_us.clone()).any(|at_us| {
+                    (interval_us.start..receipt.time_us - REACTION_US).contains(&at_us)
+                })
+                && arrivals_us.any(|at_us| at_us < interval_us.start)
+        })
     }
 
     /// A request may be refused while the disk fails, and one without a run name also while its

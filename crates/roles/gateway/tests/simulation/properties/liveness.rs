@@ -76,8 +76,9 @@ impl Checker<'_> {
             }
             switch_count += 1;
             let (last, end_us) = self.find_newest_sample(first);
-            let delay_difference_us =
-                self.find_largest_delay_us(first) - self.get_delay_us(first.id);
+            // A late request of the new source does not make its media newer.
+            let delay_difference_us = self.find_largest_delay_us(first)
+                - self.scenario.runs[first.id.run].settings.input_delay_us;
             let limit_us =
                 self.scenario.segment_us + delay_difference_us.max(0) + self.get_clock_error_us();
             let earlier = &self.scenario.get_track(first.id).samples[..first.id.index];

@@ -35,6 +35,7 @@ pub struct Output {
     pub published_at_us: SampleTable<Option<i64>>,
     /// When a recording first had the sample.
     pub recorded_at_us: SampleTable<Option<i64>>,
+    pub expired_at_us: SampleTable<Option<i64>>,
     /// Whether a recovery has removed the sample.
     pub is_lost: SampleTable<bool>,
     /// Whether a recording has the sample at the end, or has had it for the whole window.
@@ -58,6 +59,7 @@ impl Output {
             tracks: Vec::new(),
             published_at_us: SampleTable::new(scenario),
             recorded_at_us: SampleTable::new(scenario),
+            expired_at_us: SampleTable::new(scenario),
             is_lost: SampleTable::new(scenario),
             is_retrievable: SampleTable::new(scenario),
         };
@@ -83,6 +85,7 @@ impl Output {
         for part in &history.appends {
             for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
                 output.recorded_at_us[id].get_or_insert(part.time_us);
+                output.expired_at_us[id] = part.removed_at_us;
                 let expiry_us = part.time_us + i64::from(scenario.window_s) * SECOND_US;
                 output.is_retrievable[id] |= part.removed_at_us >= Some(expiry_us);
             }

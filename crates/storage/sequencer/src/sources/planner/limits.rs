@@ -282,7 +282,9 @@ fn measure_segment_duration(
 }
 
 fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {
-    let min_duration_us = (duration_us * 19 / 20) as u32;
+    let min_duration_us = (duration_us * 19 / 20)
+        .min(duration_us - FRAME_TOLERANCE_US)
+        .max(0) as u32;
     let recordings = source
         .tracks
         .values()

@@ -199,9 +199,8 @@ impl Planner<'_> {
     /// Returns the segment at which a track that the stream lacks would start.
     pub(super) fn find_first_msn(&self, grid: Grid, recording: &Recording) -> Option<u64> {
         let limit_msn = self.get_gap_limit(grid, recording.description.kind);
-        let period_msn = self.state.period.map_or(0, |period| period.first_msn);
-        let first_msn = (grid.publication.first_msn.max(period_msn))
-            .max(limit_msn.saturating_sub(MAX_TRAILING_SEGMENTS));
+        let first_msn =
+            (grid.publication.first_msn).max(limit_msn.saturating_sub(MAX_TRAILING_SEGMENTS));
         let (_, msn) = self.find_start(grid, recording, None, first_msn, [false; 2])?;
         Some(msn.min(limit_msn))
     }

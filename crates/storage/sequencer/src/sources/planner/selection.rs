@@ -24,8 +24,6 @@ use crate::{
 /// Decode times from the Unix epoch are used as DASH dates only this close to the leader's clock.
 const MAX_EPOCH_OFFSET_US: i64 = 10_000_000;
 
-const SIMULTANEOUS_US: i64 = 10_000;
-
 /// How a source relates to the published media.
 #[derive(Clone, Copy, PartialEq)]
 enum Relation {
@@ -97,7 +95,7 @@ impl<'a> Planner<'a> {
                 })
             });
         let mut start = starts.min_by(compare_starts)?;
-        if let Some((grid, source)) = selected.filter(|_| start.relation == Relation::Restart)
+        if let Some((grid, source)) = selected
             && let Some(rest) = self.find_source_start(&grid.publication.source, source)
             && Some(rest.arrived_at_us) <= start.source.get_first_arrival_us()
         {
@@ -327,7 +325,9 @@ impl<'a> Planner<'a> {
         };
         match relation {
             Relation::Standby => {
-                source.get_last_arrival_us() < Some(arrived_at_us + MIN_SILENCE_US)
+                let watermark_us = self.inputs.get_watermark_us(source);
+                source.get_last_arrival_us().min(Some(watermark_us))
+                    < Some(arrived_at_us + MIN_SILENCE_US)
             }
             _ => !self.inputs.has_waited(
                 source,
@@ -397,22 +397,16 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// Consecutive runs are ordered by their starts, because a burst or a delay distorts capture times.
-/// A gateway that was paused has seen several runs start at once, and the last of them continues.
 fn compare_starts(left: &Start, right: &Start) -> Ordering {
+    if [left.relation, right.relation] == [Relation::Restart; 2] {
+        return left.source.compare_order(right.source);
+    }
     let get_rank = |start: &Start| match start.relation {
         Relation::SameTimeline if start.start_us >= MIN_EPOCH_TIME_US => (0, start.start_us),
         Relation::Restart => (1, start.source.started_at_us),
         _ => (1, start.captured_at_us),
     };
-    let [left_us, right_us] = [left, right].map(|start| start.source.get_last_arrival_us());
-    let is_simultaneous = [left.relation, right.relation] == [Relation::Restart; 2]
-        && (left.source.started_at_us - right.source.started_at_us).abs() <= SIMULTANEOUS_US
-        && !left.source.gateways.is_disjoint(&right.source.gateways);
-    match is_simultaneous {
-        true => left_us.cmp(&right_us),
-        false => get_rank(left).cmp(&get_rank(right)),
-    }
+    get_rank(left).cmp(&get_rank(right))
 }
 
 fn continues_any_track(grid: Grid, source: &Source) -> bool {

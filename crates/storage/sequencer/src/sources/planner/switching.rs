@@ -154,7 +154,11 @@ impl<'a> Planner<'a> {
     /// Whether `other` runs beside `source`, and has every track that `source` still delivers, and more.
     pub(super) fn has_more_tracks(&self, other: &Source, source: &Source) -> bool {
         let is_starting = source.get_first_arrival_us() > Some(self.get_live_since_us(source));
-        if !self.inputs.is_running(other) || is_starting || other.is_restart_of(source) {
+        if !self.inputs.is_running(other)
+            || is_starting
+            || other.is_restart_of(source)
+            || (!source.gateways.is_disjoint(&other.gateways) && source.is_restart_of(other))
+        {
             return false;
         }
         let [more, fewer] = [other, source].map(|source| self.list_live_tracks(source));

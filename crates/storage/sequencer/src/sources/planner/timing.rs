@@ -1,5 +1,7 @@
 //! What the arrival times of parts and the gateways' watermarks say about a source.
 
+use std::cmp::Ordering;
+
 use super::{Inputs, MAX_SEGMENT_US};
 use crate::sources::{GatewayReport, Recording, Source, publication::FRAME_TOLERANCE_US};
 
@@ -12,6 +14,8 @@ pub(super) const STUCK_BACKLOG_US: i64 = 30_000_000;
 /// The cluster clocks of two gateways differ by less than this.
 const CLOCK_TOLERANCE_US: i64 = 100_000;
 const MAX_REQUEST_DELAY_US: i64 = 1_000_000;
+/// A gateway that was paused reads all waiting requests within this time.
+const SIMULTANEOUS_US: i64 = 10_000;
 const MAX_BURST_PARTS: usize = 128;
 /// The requests that show a capture time are sought among this many parts.
 const MAX_SEARCHED_PARTS: usize = 1024;
@@ -136,20 +140,45 @@ impl Source {
         parts.map(|part| part.arrived_at_us).max()
     }
 
+    /// Orders two runs by the majority of their first requests, their first parts and their last parts,
+    /// because any one of those can be late. The last parts break a tie.
+    pub(super) fn compare_order(&self, other: &Self) -> Ordering {
+        let tolerance_us = SIMULTANEOUS_US * i64::from(!self.gateways.is_disjoint(&other.gateways));
+        let [own_us, other_us] = [self, other].map(|source| {
+            [Some(source.started_at_us), source.get_first_arrival_us()]
+                .map(Option::unwrap_or_default)
+        });
+        let differences_us = own_us
+            .iter()
+            .zip(other_us)
+            .map(|(own_us, other_us)| own_us - other_us);
+        let votes = differences_us
+            .filter(|time_us| time_us.abs() > tolerance_us)
+            .map(i64::signum);
+        (votes.sum::<i64>().cmp(&0))
+            .then_with(|| self.get_last_arrival_us().cmp(&other.get_last_arrival_us()))
+    }
+
     pub(super) fn get_takeover_delay_us(&self) -> i64 {
         i64::from(self.settings.takeover_delay_ms) * 1000
+    }
+
+    /// Returns the least difference between arrival and decode time on which two requests agree.
+    fn measure_steady_delay(&self) -> Option<i64> {
+        let delays_us = self.tracks.values().filter_map(|track| {
+            Some(track.find_steady_capture(self.started_at_us)? - track.parts.back()?.end_us)
+        });
+        delays_us.min()
     }
 
     /// Whether the same decode time arrives over `limit_us` later in this run than in `other`, and a
     /// backlog is not the cause.
     pub(super) fn trails_steadily(&self, other: &Source, limit_us: i64) -> bool {
-        let own_delays_us = self.tracks.values().filter_map(|track| {
-            Some(track.find_steady_capture(self.started_at_us)? - track.parts.back()?.end_us)
-        });
         let other_delays_us = other.tracks.values().filter_map(|track| {
             Some(track.estimate_end_capture(track.parts.len())? - track.parts.back()?.end_us)
         });
-        let Some((own_us, other_us)) = own_delays_us.min().zip(other_delays_us.min()) else {
+        let Some((own_us, other_us)) = self.measure_steady_delay().zip(other_delays_us.min())
+        else {
             return false;
         };
         let [end_us, other_end_us] = [self, other].map(|source| {
@@ -169,25 +198,24 @@ impl Source {
     /// Any request of either run can be late, so only steady arrivals prove an overlap.
     pub(super) fn is_restart_of(&self, previous: &Source) -> bool {
         let recordings = self.tracks.values().filter(|track| !track.parts.is_empty());
-        let captured_at_us = (recordings.clone())
+        let captured_at_us = recordings
             .map(|track| track.estimate_capture(0, MAX_SEARCHED_PARTS))
             .min()
             .unwrap_or(0);
         // An encoder can begin with a burst, so only steady arrivals show that its first request was late.
         let is_steady = Some(self.started_at_us) < previous.get_last_arrival_us()
-            && (recordings.clone())
-                .any(|track| track.find_steady_capture(self.started_at_us).is_some());
+            && self.measure_steady_delay().is_some();
         let started_at_us = self.started_at_us.max(captured_at_us);
         let began_at_us = if is_steady {
             captured_at_us
         } else {
             started_at_us
         };
-        let steady_at_us = previous
-            .tracks
-            .values()
-            .filter_map(|track| track.find_steady_capture(previous.started_at_us))
+        let end_us = (previous.tracks.values())
+            .filter_map(|track| Some(track.parts.back()?.end_us))
             .max();
+        let steady_at_us = (previous.measure_steady_delay().zip(end_us))
+            .map(|(delay_us, end_us)| delay_us + end_us);
         // The request that starts a run can be late too.
         let is_later = started_at_us > previous.started_at_us
             || (started_at_us + MAX_REQUEST_DELAY_US > previous.started_at_us
