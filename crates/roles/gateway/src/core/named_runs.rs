@@ -192,6 +192,11 @@ impl NamedRuns {
         }
     }
 
+    pub fn has_ambiguous_section(&self) -> bool {
+        let mut sections = self.runs.values().flat_map(|run| run.sections.values());
+        sections.any(|section| section.is_ambiguous)
+    }
+
     pub fn describe_missing_section(&self, name: &str, file: &str) -> Failure {
         let tracks = self
             .runs

@@ -116,6 +116,11 @@ impl Runs {
         (named.into_iter()).chain(self.fixed_file.start_write(&self.fixed, running_us))
     }
 
+    /// Whether an earlier version of the file `name` has only sections that are still true.
+    pub fn is_old_file_harmless(&self, name: &str) -> bool {
+        name == NAMED_FILE && !self.named.has_ambiguous_section()
+    }
+
     pub fn find_file(&mut self, name: &str) -> Option<&mut StateFile> {
         let files = [&mut self.named_file, &mut self.fixed_file];
         files.into_iter().find(|file| file.name == name)

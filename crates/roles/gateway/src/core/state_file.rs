@@ -75,13 +75,14 @@ impl StateFile {
         Some(self.create_request(DiskOperation::Write(disk::encode_file(value, Vec::new()))))
     }
 
-    /// Returns the failure of a write, and the removal that must follow it: after a restart, the
-    /// previous value could pair an encoder's media with another's initialization section.
+    /// Returns the failure of a write, and the removal that must follow it unless `is_harmless`: after a
+    /// restart, the previous value could pair an encoder's media with another's initialization section.
     pub fn handle_reply(
         &mut self,
         result: io::Result<()>,
+        is_harmless: bool,
         running_us: i64,
-    ) -> Option<(Failure, DiskRequest)> {
+    ) -> Option<(Failure, Option<DiskRequest>)> {
         let Operation::Write(version) = self.operation.take()? else {
             return None;
         };
@@ -90,9 +91,12 @@ impl StateFile {
         });
         self.written = (version, result.clone());
         let failure = result.err()?;
-        self.operation = Some(Operation::Remove);
+        self.operation = (!is_harmless).then_some(Operation::Remove);
         self.retry_at_us = running_us + RETRY_INTERVAL_US;
-        Some((failure, self.create_request(DiskOperation::Remove)))
+        Some((
+            failure,
+            (!is_harmless).then(|| self.create_request(DiskOperation::Remove)),
+        ))
     }
 
     fn create_request(&self, operation: DiskOperation) -> DiskRequest {

@@ -191,12 +191,13 @@ impl Stream {
     }
 
     pub fn handle_disk_reply(&mut self, reply: DiskReply, time: Time) {
+        let is_harmless = self.runs.is_old_file_harmless(&reply.name);
         let clock_file = Some(&mut self.clock_file).filter(|file| file.name == reply.name);
         if let Some(file) = clock_file.or(self.runs.find_file(&reply.name)) {
             if let Some((failure, removal)) =
-                file.handle_reply(reply.result.map(drop), time.running_us)
+                file.handle_reply(reply.result.map(drop), is_harmless, time.running_us)
             {
-                self.actions.push_back(Action::Disk(removal));
+                self.actions.extend(removal.map(Action::Disk));
                 self.report_failure(failure);
             }
         } else if let Err(failure) = self.sources.spool.handle_reply(reply, time.running_us) {

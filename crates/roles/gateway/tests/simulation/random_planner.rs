@@ -72,6 +72,7 @@ fn create_random_action(sequencer: &Sequencer, random: &mut SmallRng) -> Option<
         7 => Action::SetRules(rules),
         8 => Action::AppendGap {
             track,
+            start_us: part.start_us,
             duration_us: rules.duration_us,
         },
         _ => Action::Attach {

@@ -98,10 +98,15 @@ impl<'a> StreamEditor<'a> {
                 self.get_publisher(candidates.sources)?.detach_track(track);
                 self.pad_track(track, *next_msn);
             }
-            Action::AppendGap { track, duration_us } => {
+            Action::AppendGap {
+                track,
+                start_us,
+                duration_us,
+            } => {
+                validate_time("start_us", *start_us)?;
                 let track = self.find_track(track)?;
                 let mut publisher = self.get_publisher(candidates.sources)?;
-                publisher.append_gap(track, *duration_us)?;
+                publisher.append_gap(track, *start_us, *duration_us)?;
             }
             Action::ShiftDates { offset_us } => {
                 let mut publisher = self.get_publisher(candidates.sources)?;

@@ -93,9 +93,10 @@ pub enum Action {
         track: String,
         next_msn: u64,
     },
-    /// Detaches the track, and declares `duration_us` after its newest segment as one gap.
+    /// Detaches the track, and declares `duration_us` from the decode time `start_us` as one gap.
     AppendGap {
         track: String,
+        start_us: i64,
         duration_us: u32,
     },
     SetRules(SegmentRules),

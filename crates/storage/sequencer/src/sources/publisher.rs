@@ -102,8 +102,13 @@ impl Publisher<'_, '_> {
         }
     }
 
-    /// Detaches `track`, and adds a gap that starts where its newest segment ends.
-    pub fn append_gap(&mut self, track: TrackId, duration_us: u32) -> Result<(), Rejection> {
+    /// Detaches `track`, and adds a gap that starts at the decode time `start_us`.
+    pub fn append_gap(
+        &mut self,
+        track: TrackId,
+        start_us: i64,
+        duration_us: u32,
+    ) -> Result<(), Rejection> {
         let max_duration_us = self.editor.stream().definition.max_segment_duration_us();
         validate_size("duration_us", duration_us.into(), max_duration_us)?;
         let previous = (self.editor.get_newest_segment(track))
@@ -111,9 +116,10 @@ impl Publisher<'_, '_> {
             .ok_or_else(|| Rejection::Invalid("the track does not end with media".into()))?;
         let mut header = SegmentHeader {
             msn: previous.header.msn + 1,
-            date_us: previous.end_date_us(),
-            decode_time_us: (previous.header.decode_time_us)
-                .map(|time_us| time_us + u64::from(previous.duration_us)),
+            date_us: (start_us + self.get_grid().publication.date_offset_us)
+                .min(DATE_RANGE_US.end)
+                .max(previous.header.date_us + 1),
+            decode_time_us: Some(start_us as u64),
             ..previous.header
         };
         (header.discontinuity_sequence, header.program_date_offset_us) =

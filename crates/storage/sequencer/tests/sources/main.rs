@@ -1,5 +1,6 @@
 //! Sources and the planner, with models of encoders and gateways.
 
+mod clock;
 mod encoder;
 mod fixture;
 mod holes;

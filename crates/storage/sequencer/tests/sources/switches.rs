@@ -193,7 +193,16 @@ fn locked_encoder_needs_its_own_key_frame() {
     );
     assert_eq!(
         fixture.describe_track("v0"),
-        "A0-20 A20-40 A40-60 A60-68 | B80-100 B100-120"
+        "A0-20 A20-40 A40-60 A60-68 - B80-100 B100-120"
+    );
+    let gap = fixture.get_track("v1").get_segment(4).unwrap();
+    assert_eq!(
+        (gap.header.decode_time_us, gap.duration_us),
+        (Some(ORIGIN_US as u64 + 6_800_000), 1_200_000)
+    );
+    assert_eq!(
+        fixture.describe_track("a0"),
+        "A0-20 A20-40 A40-61 A61-68 B68-81 B81-98 B98-119"
     );
     assert_eq!(measure_skip_us(&fixture, "a0"), 0);
 }
@@ -364,4 +373,51 @@ fn copy_that_arrives_in_bursts_on_another_gateway_repeats_nothing() {
         fixture.describe_track("v0"),
         "A0-20 A20-40 A40-60 B60-80 B80-100 B100-120"
     );
+}
+
+#[test]
+fn standby_without_video_repeats_none_of_its_first_parts() {
+    let encoders = [
+        create_encoder("A", "g1", 0..6800),
+        create_encoder("B", "g2", 6400..12_000),
+    ];
+    let encoders = encoders.map(|mut encoder| {
+        encoder
+            .tracks
+            .retain(|track| track.description.name == "a0");
+        encoder
+    });
+    let fixture = run_encoders(&encoders, 13);
+    assert!(fixture.describe_track("a0").contains("| B3-"));
+    measure_skip_us(&fixture, "a0");
+}
+
+#[test]
+fn standby_on_the_same_gateway_is_no_restart_after_a_long_burst() {
+    let encoders = [
+        create_encoder("A", "g1", 0..16_000),
+        create_encoder("B", "g1", 3000..24_000),
+    ];
+    let mut fixture = Fixture::new(&encoders);
+    // The gateway is paused from 7 s to 18 s.
+    fixture.delay_uploads(|upload| match upload.part.arrived_at_us - ORIGIN_US {
+        time_us @ 7_000_000..18_000_000 => 18 * SECOND - time_us,
+        _ => 0,
+    });
+    fixture.run_until(25 * SECOND);
+    assert!(fixture.describe_track("v0").contains("A140-160 | B1"));
+    measure_skip_us(&fixture, "v0");
+}
+
+#[test]
+fn media_after_a_hole_precedes_a_restart_that_waited_in_the_same_backlog() {
+    let first = create_encoder("A", "g1", 0..4000)
+        .edit_tracks("v0", |track| track.holes.push(2 * SECOND..i64::MAX))
+        .edit_tracks("a0", |track| track.holes.push(2 * SECOND..i64::MAX))
+        .edit_tracks("v1", |track| track.holes.push(0..2 * SECOND))
+        .edit_tracks("v", |track| track.key_frame_intervals_us = vec![2 * SECOND]);
+    let mut fixture = Fixture::new(&[first, create_encoder("B", "g1", 4100..10_100)]);
+    fixture.outages.push(("g1", 0..8 * SECOND));
+    fixture.run_until(12 * SECOND);
+    assert_eq!(fixture.count_unpublished(), 0);
 }

@@ -136,8 +136,11 @@ impl<'a> Input<'a> {
         let has_section = |fragment: &Receipt| {
             input.section.iter().any(|section| {
                 // The origins return the section of a named run.
-                let is_recorded =
-                    |time_us| run.settings.has_name && first_record_us < Some(time_us);
+                let is_recorded = |time_us| {
+                    run.settings.has_name
+                        && first_record_us < Some(time_us)
+                        && self.can_look_up_section(fragment)
+                };
                 section.gateway == fragment.gateway
                     && section.time_us <= fragment.time_us
                     && !self.is_rightly_refused(section, run)
@@ -258,6 +261,22 @@ impl<'a> Input<'a> {
             (track.fragments.iter().flatten()).any(|other| interval_us.contains(&other.time_us))
         };
         !has_input(&self.tracks[run][track_index]) && self.tracks[run].iter().any(has_input)
+    }
+
+    /// A fragment waits in memory for a section from the origins, so a crash before their reply loses it.
+    fn can_look_up_section(&self, fragment: &Receipt) -> bool {
+        let mut time_us = fragment.time_us;
+        while let Some(end_us) = (self.scenario.faults.iter())
+            .filter(|fault| {
+                fault.get_gateway() == Some(fragment.gateway) || fault.kind == FaultKind::Outage
+            })
+            .filter(|fault| fault.interval_us.start < time_us + REACTION_US)
+            .map(|fault| fault.interval_us.end)
+            .find(|&end_us| end_us > time_us)
+        {
+            time_us = end_us;
+        }
+        !self.has_crash(fragment.gateway, fragment.time_us..time_us + REACTION_US)
     }
 
     /// Whether media expires while a gateway that may hold what precedes it has been cut off for most of

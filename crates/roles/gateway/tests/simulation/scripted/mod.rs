@@ -1,6 +1,7 @@
 //! Scripted exchanges between one gateway's core and the real recordings, without a planner.
 
 mod conflicts;
+mod deletions;
 mod holes;
 mod parts;
 mod spool;

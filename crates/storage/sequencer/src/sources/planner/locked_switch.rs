@@ -19,7 +19,9 @@ impl Planner<'_> {
         source: &Source,
     ) -> Option<Decision> {
         let gap_msn = get_next_common_msn(self.stream);
-        let (mut gaps, mut attachments, mut key_frames_us) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut renditions, mut attachments, mut key_frames_us) =
+            (Vec::new(), Vec::new(), Vec::new());
+        let mut start_us = 0;
         for track in self.stream.definition.track_ids() {
             let cursor = grid.publication.cursors.get(&track);
             let Some(cursor) = cursor.filter(|cursor| cursor.is_attached) else {
@@ -34,15 +36,9 @@ impl Planner<'_> {
             if is_video {
                 let index = recording.find_index_after(part.start_us - 1);
                 part = (recording.parts.range(index..)).find(|part| part.independent)?;
-                let duration_us = part.start_us - cursor.last.end_us;
-                if !(ROUNDING_TOLERANCE_US..=self.inputs.max_segment_us).contains(&duration_us) {
-                    return None;
-                }
                 key_frames_us.push(part.start_us);
-                gaps.push(Action::AppendGap {
-                    track: name.clone(),
-                    duration_us: duration_us as u32,
-                });
+                start_us = start_us.max(cursor.last.end_us);
+                renditions.push(name.clone());
             }
             if !(is_video || is_continuous)
                 || get_next_msn(self.stream, track) != gap_msn
@@ -60,9 +56,17 @@ impl Planner<'_> {
             // Audio follows the boundary that the video sets.
             attachments.insert(if is_video { 0 } else { attachments.len() }, action);
         }
-        if key_frames_us.iter().max()? - key_frames_us.iter().min()? > FRAME_TOLERANCE_US {
+        let (end_us, latest_us) = (*key_frames_us.iter().min()?, *key_frames_us.iter().max()?);
+        if latest_us - end_us > FRAME_TOLERANCE_US
+            || !(ROUNDING_TOLERANCE_US..=self.inputs.max_segment_us).contains(&(end_us - start_us))
+        {
             return None;
         }
+        let gaps = Vec::from_iter(renditions.into_iter().map(|track| Action::AppendGap {
+            track,
+            start_us,
+            duration_us: (end_us - start_us) as u32,
+        }));
         Some(Decision {
             actions: [continue_with(grid, id).actions, gaps, attachments].concat(),
             track_mask: u64::MAX,

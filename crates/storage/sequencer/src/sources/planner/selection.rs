@@ -8,7 +8,7 @@ use super::{
     Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks,
     repair::{AUDIO_TOLERANCE_US, MIN_SILENCE_US, release_track},
     switching::continue_with,
-    timing::STUCK_BACKLOG_US,
+    timing::{SIMULTANEOUS_US, STUCK_BACKLOG_US},
 };
 use crate::{
     dates::DATE_RANGE_US,
@@ -143,7 +143,19 @@ impl<'a> Planner<'a> {
             || (inputs.clocks.now_us - first_at_us.max(inputs.entry.reachable_at_us)
                 > STUCK_BACKLOG_US
                 && earlier_sources.all(is_stuck));
+        // Only the run that continues shows the order of those that a paused gateway has read at once.
+        let last_at_us = source.get_last_arrival_us().unwrap_or(0);
+        let is_tied = start.relation == Relation::Restart
+            && self.recent_sources.values().any(|&other| {
+                !std::ptr::eq(other, source)
+                    && other.is_unpublished()
+                    && (other.get_last_arrival_us())
+                        .is_some_and(|time_us| (time_us - last_at_us).abs() <= SIMULTANEOUS_US)
+                    && last_at_us - first_at_us <= SIMULTANEOUS_US
+            });
         is_forwarded
+            && (!is_tied
+                || inputs.has_waited(source, last_at_us, inputs.get_timeout_us(source, source)))
             && !inputs.awaits_unknown_gateway(first_at_us)
             && (is_complete || inputs.has_waited(source, first_at_us, TRACK_DISCOVERY_US))
     }
@@ -350,7 +362,13 @@ impl<'a> Planner<'a> {
     /// Returns when the end of the published media arrived.
     fn get_published_at_us(&self, source: &Source) -> i64 {
         if !self.has_direct_parts() {
-            return (self.state.publication.as_ref()).map_or(0, |old| old.published_at_us);
+            // A part inside the published media can have arrived after its end.
+            return (self.state.publication.as_ref()).map_or(0, |old| {
+                let times_us = old.cursors.values().map(|cursor| cursor.last.arrived_at_us);
+                (times_us.max())
+                    .filter(|_| old.cursors.len() == self.stream.tracks.len())
+                    .unwrap_or(old.published_at_us)
+            });
         }
         let time_us = self.inputs.sequencer.sources.clock_us - self.get_idle_us();
         // The replicated clock stood still while the cluster was being upgraded.

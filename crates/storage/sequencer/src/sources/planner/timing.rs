@@ -3,7 +3,10 @@
 use std::cmp::Ordering;
 
 use super::{Inputs, MAX_SEGMENT_US};
-use crate::sources::{GatewayReport, Recording, Source, publication::FRAME_TOLERANCE_US};
+use crate::sources::{
+    GatewayReport, Recording, Source, continuation::MIN_EPOCH_TIME_US,
+    publication::FRAME_TOLERANCE_US,
+};
 
 /// After an outage, a gateway may still be waiting for a failed origin for this long.
 const RECONNECTION_US: i64 = 3_000_000;
@@ -15,7 +18,9 @@ pub(super) const STUCK_BACKLOG_US: i64 = 30_000_000;
 const CLOCK_TOLERANCE_US: i64 = 100_000;
 const MAX_REQUEST_DELAY_US: i64 = 1_000_000;
 /// A gateway that was paused reads all waiting requests within this time.
-const SIMULTANEOUS_US: i64 = 10_000;
+pub(super) const SIMULTANEOUS_US: i64 = 10_000;
+/// A run whose timestamps count from 0 has its first sample before this time.
+const MAX_FIRST_SAMPLE_US: i64 = 250_000;
 const MAX_BURST_PARTS: usize = 128;
 /// The requests that show a capture time are sought among this many parts.
 const MAX_SEARCHED_PARTS: usize = 1024;
@@ -216,6 +221,9 @@ impl Source {
             .max();
         let steady_at_us = (previous.measure_steady_delay().zip(end_us))
             .map(|(delay_us, end_us)| delay_us + end_us);
+        // The requests that were steady may have expired.
+        let has_expired = (previous.tracks.values()).any(|track| track.get_removed_us().is_some());
+        let steady_at_us = steady_at_us.or(has_expired.then_some(previous.indexed_at_us));
         // The request that starts a run can be late too.
         let is_later = started_at_us > previous.started_at_us
             || (started_at_us + MAX_REQUEST_DELAY_US > previous.started_at_us
@@ -242,17 +250,15 @@ impl Recording {
         times_us.min().expect("the part at index passes the filter")
     }
 
-    /// Returns when the newest sample was captured, by the latest two requests that agree on that.
-    /// The one that started the run at `started_at_us` counts too.
+    /// Returns when the newest sample was captured, by the latest requests that agree on that. The one
+    /// that started the run at `started_at_us` counts too, if the recording has the run's start.
     fn find_steady_capture(&self, started_at_us: i64) -> Option<i64> {
-        let end_us = self.parts.back()?.end_us;
-        let arrivals = self
-            .parts
-            .iter()
-            .rev()
-            .map(|part| (part.arrived_at_us, part.end_us));
-        let arrivals = arrivals
-            .chain([(started_at_us, self.parts[0].start_us)])
+        let (start_us, end_us) = (self.parts.front()?.start_us, self.parts.back()?.end_us);
+        let has_start = !(MAX_FIRST_SAMPLE_US..MIN_EPOCH_TIME_US).contains(&start_us)
+            && self.get_removed_us().is_none();
+        let arrivals = (self.parts.iter().rev())
+            .map(|part| (part.arrived_at_us, part.end_us))
+            .chain(has_start.then_some((started_at_us, start_us)))
             .take(MAX_SEARCHED_PARTS);
         // Of the parts that arrived together, only the last one can have been punctual.
         let mut later_us = i64::MAX;
@@ -260,23 +266,23 @@ impl Recording {
             std::mem::replace(&mut later_us, arrived_at_us) - arrived_at_us > CLOCK_TOLERANCE_US
         });
         let estimates_us = Vec::from_iter(
-            requests
-                .take(ESTIMATION_PART_COUNT)
+            (requests.take(ESTIMATION_PART_COUNT))
                 .map(|(arrived_at_us, time_us)| arrived_at_us + (end_us - time_us)),
         );
-        estimates_us
-            .iter()
-            .enumerate()
-            .find_map(|(index, &time_us)| {
-                let mut earlier_us = estimates_us[index + 1..].iter();
-                let other_us = earlier_us
-                    .find(|&&other_us| (time_us - other_us).abs() <= CLOCK_TOLERANCE_US)?;
-                // A slightly earlier estimate shows that both were late, and a much earlier one a pause.
-                let close_us = estimates_us
-                    .iter()
-                    .filter(|&&close_us| time_us - close_us <= MAX_REQUEST_DELAY_US);
-                close_us.chain([other_us]).min().copied()
-            })
+        estimates_us.iter().find_map(|&time_us| {
+            let others_us = estimates_us.iter().copied();
+            let agrees = |other_us: &i64| (time_us - other_us).abs() <= CLOCK_TOLERANCE_US;
+            // A slightly earlier estimate shows that these were late. A much earlier one shows a pause
+            // of the encoder, unless two late requests agree by chance.
+            let is_close = |other_us: &i64| time_us - other_us <= MAX_REQUEST_DELAY_US;
+            let min_count = if estimates_us.iter().all(is_close) {
+                2
+            } else {
+                3
+            };
+            (others_us.clone().filter(agrees).count() >= min_count)
+                .then(|| others_us.filter(is_close).min())?
+        })
     }
 
     /// Estimates when the end of the first `count` parts was captured. It is too early if the encoder has

@@ -1,0 +1,65 @@
+//! Media that reaches a gateway around the deletion of its stream.
+
+use livetier_sequencer::{
+    Command,
+    sources::{SourceCommand, SourceState, plan_stream},
+};
+
+use super::*;
+use crate::history::OperationKind;
+
+/// Creates the stream from what is recorded, and deletes it.
+fn delete_stream(fixture: &mut Fixture) {
+    fixture.advance_time(6_000_000);
+    let (origins, now_us) = (&mut fixture.origins, fixture.time.monotonic_us);
+    let input = origins.create_planner_input(now_us, 1).unwrap();
+    let plan = plan_stream(&origins.sequencer, STREAM_NAME, &input).unwrap();
+    let (command, history) = (
+        Command::Source(Box::new(SourceCommand::Plan(plan))),
+        &mut History::default(),
+    );
+    origins.commit_command(&command, now_us, history).unwrap();
+    assert!(origins.commit_operation(OperationKind::Delete, now_us, history));
+}
+
+fn list_states(fixture: &Fixture) -> Vec<SourceState> {
+    let sequencer = &fixture.origins.sequencer;
+    let sources = sequencer.list_sources(STREAM_NAME);
+    Vec::from_iter(sources.map(|(id, _)| sequencer.get_source_state(STREAM_NAME, id, 0)))
+}
+
+#[test]
+fn confirmed_media_of_a_hole_in_a_deleted_recording_is_recorded() {
+    let mut fixture = Fixture::start();
+    fixture.send_video(0..60).unwrap();
+    fixture.send_video(120..180).unwrap();
+    delete_stream(&mut fixture);
+    fixture.is_reachable = false;
+    fixture.restart_gateway();
+    fixture.send_video(0..120).unwrap();
+    fixture.is_reachable = true;
+    fixture.advance_time(4_000_000);
+    let parts = fixture.origins.list_recorded_parts();
+    let starts_us = parts.iter().map(|part| part.start_us);
+    assert_eq!(
+        (starts_us.clone().min(), starts_us.count()),
+        (Some(2_000_000), 6)
+    );
+    assert_eq!(list_states(&fixture), [SourceState::Deleted; 2]);
+}
+
+#[test]
+fn segment_that_precedes_a_deletion_and_its_section_is_not_published() {
+    let mut fixture = Fixture::start();
+    fixture.send_video(0..180).unwrap();
+    fixture.is_reachable = false;
+    fixture.advance_time(1_000_000);
+    let segment = fixture.open_request("run=b/video/1.m4s", build_video(1, 0..60, 10));
+    delete_stream(&mut fixture);
+    fixture.advance_time(100_000);
+    (fixture.send_file("run=b/video/init.mp4", [build_section(true, 0)])).unwrap();
+    fixture.is_reachable = true;
+    fixture.finish_request(segment).ok();
+    fixture.advance_time(1_000_000);
+    assert_eq!(list_states(&fixture), [SourceState::Deleted; 2]);
+}
