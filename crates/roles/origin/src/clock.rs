@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use jiff::Timestamp;
 use livetier_consensus::Phase;
 use livetier_sequencer::{
     Command,
@@ -27,21 +26,21 @@ impl SharedClock {
             clock: Mutex::default(),
         }
     }
-
-    fn read_local_time(&self) -> LocalTime {
-        LocalTime {
-            monotonic_us: self.started_at.elapsed().as_micros() as i64,
-            wall_us: Timestamp::now().as_microsecond(),
-        }
-    }
 }
 
 impl Origin {
+    fn read_local_time(&self) -> LocalTime {
+        LocalTime {
+            monotonic_us: self.clock.started_at.elapsed().as_micros() as i64,
+            wall_us: self.host.get_unix_time_us(),
+        }
+    }
+
     /// Returns the cluster time, or `None` until it is known after a start. It locks the state.
     pub(crate) fn read_cluster_time_us(&self) -> Option<i64> {
         let sequencer = &self.log.read_state().sequencer;
         let mut clock = self.clock.clock.lock();
-        clock.read_time_us(sequencer, self.clock.read_local_time())
+        clock.read_time_us(sequencer, self.read_local_time())
     }
 
     /// Returns the cluster time, or the log's while that is unknown. It locks the state.
@@ -70,7 +69,7 @@ pub(crate) async fn share_cluster_time(origin: Arc<Origin>) {
         let command = {
             let sequencer = &origin.log.read_state().sequencer;
             let mut clock = origin.clock.clock.lock();
-            clock.poll_command(sequencer, origin.clock.read_local_time(), is_leader)
+            clock.poll_command(sequencer, origin.read_local_time(), is_leader)
         };
         if let Some(command) = command.filter(|_| is_writable) {
             let operation = Operation::Command(Command::Source(Box::new(command)));

@@ -16,7 +16,11 @@ pub(crate) trait Host: Send + Sync {
 
     fn generate_seed(&self) -> u64;
 
-    fn get_unix_time_s(&self) -> u32;
+    fn get_unix_time_us(&self) -> i64;
+
+    fn get_unix_time_s(&self) -> u32 {
+        (self.get_unix_time_us() / 1_000_000) as u32
+    }
 
     /// A directory in memory, which outlives the process but not the machine.
     fn get_runtime_directory(&self) -> PathBuf;
@@ -35,8 +39,8 @@ impl Host for NodeContext {
         rand::random()
     }
 
-    fn get_unix_time_s(&self) -> u32 {
-        jiff::Timestamp::now().as_second() as u32
+    fn get_unix_time_us(&self) -> i64 {
+        jiff::Timestamp::now().as_microsecond()
     }
 
     fn get_runtime_directory(&self) -> PathBuf {

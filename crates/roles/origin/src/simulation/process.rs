@@ -89,8 +89,8 @@ impl Host for SimulatedHost {
         self.random.lock().random()
     }
 
-    fn get_unix_time_s(&self) -> u32 {
-        self.epoch.elapsed().as_secs() as u32 + self.clock_error_s
+    fn get_unix_time_us(&self) -> i64 {
+        self.epoch.elapsed().as_micros() as i64 + i64::from(self.clock_error_s) * 1_000_000
     }
 
     fn get_runtime_directory(&self) -> PathBuf {

@@ -400,12 +400,14 @@ fn standby_on_the_same_gateway_is_no_restart_after_a_long_burst() {
     ];
     let mut fixture = Fixture::new(&encoders);
     // The gateway is paused from 7 s to 18 s.
+    fixture.outages.push(("g1", 7 * SECOND..18 * SECOND));
     fixture.delay_uploads(|upload| match upload.part.arrived_at_us - ORIGIN_US {
         time_us @ 7_000_000..18_000_000 => 18 * SECOND - time_us,
         _ => 0,
     });
     fixture.run_until(25 * SECOND);
-    assert!(fixture.describe_track("v0").contains("A140-160 | B1"));
+    let description = fixture.describe_track("v0");
+    assert!(description.contains("A140-160 | B1"), "{description}");
     measure_skip_us(&fixture, "v0");
 }
 

@@ -5,6 +5,8 @@ use crate::{history::OperationKind, media::SampleId};
 
 /// The planner cannot know the error of a gateway's clock, and allows for this much.
 const CLOCK_TOLERANCE_US: i64 = 100_000;
+/// Short fragments are joined up to this duration, and the log has one arrival for all of them.
+const JOINED_PART_US: i64 = 334_000;
 
 impl Checker<'_> {
     /// Property 1: every confirmed sample is retrievable, unless it expired, was deleted or lost its disks.
@@ -205,8 +207,10 @@ impl Checker<'_> {
         });
         let punctual = (uploads.clone()).filter(|&(_, delay_us)| delay_us <= CLOCK_TOLERANCE_US);
         let times_us = punctual.map(|(time_us, _)| time_us);
-        let is_steady = (times_us.clone().min().zip(times_us.max()))
-            .is_some_and(|(first_us, last_us)| last_us - first_us > CLOCK_TOLERANCE_US);
+        let is_steady =
+            (times_us.clone().min().zip(times_us.max())).is_some_and(|(first_us, last_us)| {
+                last_us - first_us > CLOCK_TOLERANCE_US + JOINED_PART_US
+            });
         (
             is_steady,
             uploads.map(|(_, delay_us)| delay_us).min().unwrap_or(0),

@@ -18,6 +18,9 @@ impl Planner<'_> {
         id: &str,
         source: &Source,
     ) -> Option<Decision> {
+        if self.state.discontinuity_pending {
+            return None;
+        }
         let gap_msn = get_next_common_msn(self.stream);
         let (mut renditions, mut attachments, mut key_frames_us) =
             (Vec::new(), Vec::new(), Vec::new());
@@ -40,8 +43,9 @@ impl Planner<'_> {
                 start_us = start_us.max(cursor.last.end_us);
                 renditions.push(name.clone());
             }
+            let next_msn = get_next_msn(self.stream, track);
             if !(is_video || is_continuous)
-                || get_next_msn(self.stream, track) != gap_msn
+                || next_msn + u64::from(!is_video) < gap_msn
                 || part.section != cursor.last.section
                 || grid.is_too_long(part)
             {
@@ -51,7 +55,7 @@ impl Planner<'_> {
                 track: name,
                 source_track: cursor.source_track.clone(),
                 start_us: part.start_us,
-                msn: gap_msn + u64::from(is_video),
+                msn: next_msn + u64::from(is_video),
             };
             // Audio follows the boundary that the video sets.
             attachments.insert(if is_video { 0 } else { attachments.len() }, action);

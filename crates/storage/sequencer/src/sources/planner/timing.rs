@@ -145,10 +145,12 @@ impl Source {
         parts.map(|part| part.arrived_at_us).max()
     }
 
-    /// Orders two runs by the majority of their first requests, their first parts and their last parts,
+    /// Orders two runs of one gateway by the majority of their first requests, their first parts and their last parts,
     /// because any one of those can be late. The last parts break a tie.
     pub(super) fn compare_order(&self, other: &Self) -> Ordering {
-        let tolerance_us = SIMULTANEOUS_US * i64::from(!self.gateways.is_disjoint(&other.gateways));
+        if self.gateways.is_disjoint(&other.gateways) {
+            return self.started_at_us.cmp(&other.started_at_us);
+        }
         let [own_us, other_us] = [self, other].map(|source| {
             [Some(source.started_at_us), source.get_first_arrival_us()]
                 .map(Option::unwrap_or_default)
@@ -158,7 +160,7 @@ impl Source {
             .zip(other_us)
             .map(|(own_us, other_us)| own_us - other_us);
         let votes = differences_us
-            .filter(|time_us| time_us.abs() > tolerance_us)
+            .filter(|time_us| time_us.abs() > SIMULTANEOUS_US)
             .map(i64::signum);
         (votes.sum::<i64>().cmp(&0))
             .then_with(|| self.get_last_arrival_us().cmp(&other.get_last_arrival_us()))
@@ -168,12 +170,26 @@ impl Source {
         i64::from(self.settings.takeover_delay_ms) * 1000
     }
 
-    /// Returns the least difference between arrival and decode time on which two requests agree.
+    /// Returns the difference between arrival and decode time on which the latest requests of a track agree.
     fn measure_steady_delay(&self) -> Option<i64> {
-        let delays_us = self.tracks.values().filter_map(|track| {
-            Some(track.find_steady_capture(self.started_at_us)? - track.parts.back()?.end_us)
+        let tracks = Vec::from_iter(
+            self.tracks
+                .values()
+                .map(|track| track.list_delays(self.started_at_us)),
+        );
+        let all_delays_us = tracks.iter().flatten().copied();
+        let steady_delays_us = tracks.iter().filter_map(|delays_us| {
+            delays_us.iter().find_map(|&delay_us| {
+                let agrees = |other_us: &&i64| (delay_us - **other_us).abs() <= CLOCK_TOLERANCE_US;
+                // A slightly lower delay shows that these requests were late. A much lower one shows a
+                // pause of the encoder, unless two late requests agree by chance.
+                let is_close = |other_us: &i64| delay_us - other_us <= MAX_REQUEST_DELAY_US;
+                let has_pause = (all_delays_us.clone()).any(|other_us| !is_close(&other_us));
+                (delays_us.iter().filter(agrees).count() >= 2 + usize::from(has_pause))
+                    .then(|| all_delays_us.clone().filter(is_close).min())?
+            })
         });
-        delays_us.min()
+        steady_delays_us.min()
     }
 
     /// Whether the same decode time arrives over `limit_us` later in this run than in `other`, and a
@@ -250,39 +266,29 @@ impl Recording {
         times_us.min().expect("the part at index passes the filter")
     }
 
-    /// Returns when the newest sample was captured, by the latest requests that agree on that. The one
+    /// Lists the differences between arrival and decode time of the latest requests, newest first. The one
     /// that started the run at `started_at_us` counts too, if the recording has the run's start.
-    fn find_steady_capture(&self, started_at_us: i64) -> Option<i64> {
-        let (start_us, end_us) = (self.parts.front()?.start_us, self.parts.back()?.end_us);
-        let has_start = !(MAX_FIRST_SAMPLE_US..MIN_EPOCH_TIME_US).contains(&start_us)
-            && self.get_removed_us().is_none();
+    fn list_delays(&self, started_at_us: i64) -> Vec<i64> {
+        let start_us = self
+            .parts
+            .front()
+            .map(|part| part.start_us)
+            .filter(|start_us| {
+                !(MAX_FIRST_SAMPLE_US..MIN_EPOCH_TIME_US).contains(start_us)
+                    && self.get_removed_us().is_none()
+            });
         let arrivals = (self.parts.iter().rev())
             .map(|part| (part.arrived_at_us, part.end_us))
-            .chain(has_start.then_some((started_at_us, start_us)))
+            .chain(start_us.map(|start_us| (started_at_us, start_us)))
             .take(MAX_SEARCHED_PARTS);
         // Of the parts that arrived together, only the last one can have been punctual.
         let mut later_us = i64::MAX;
         let requests = arrivals.filter(|&(arrived_at_us, _)| {
             std::mem::replace(&mut later_us, arrived_at_us) - arrived_at_us > CLOCK_TOLERANCE_US
         });
-        let estimates_us = Vec::from_iter(
-            (requests.take(ESTIMATION_PART_COUNT))
-                .map(|(arrived_at_us, time_us)| arrived_at_us + (end_us - time_us)),
-        );
-        estimates_us.iter().find_map(|&time_us| {
-            let others_us = estimates_us.iter().copied();
-            let agrees = |other_us: &i64| (time_us - other_us).abs() <= CLOCK_TOLERANCE_US;
-            // A slightly earlier estimate shows that these were late. A much earlier one shows a pause
-            // of the encoder, unless two late requests agree by chance.
-            let is_close = |other_us: &i64| time_us - other_us <= MAX_REQUEST_DELAY_US;
-            let min_count = if estimates_us.iter().all(is_close) {
-                2
-            } else {
-                3
-            };
-            (others_us.clone().filter(agrees).count() >= min_count)
-                .then(|| others_us.filter(is_close).min())?
-        })
+        (requests.take(ESTIMATION_PART_COUNT))
+            .map(|(arrived_at_us, time_us)| arrived_at_us - time_us)
+            .collect()
     }
 
     /// Estimates when the end of the first `count` parts was captured. It is too early if the encoder has
