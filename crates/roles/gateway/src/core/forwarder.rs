@@ -41,6 +41,7 @@ pub(crate) struct Forwarder {
 pub(crate) struct Call {
     pub source: String,
     pub kind: CallKind,
+    sent_at_us: i64,
 }
 
 pub(crate) enum CallKind {
@@ -59,6 +60,11 @@ pub(crate) trait Inputs {
 impl Forwarder {
     pub fn get_limits(&self) -> Option<StreamLimits> {
         self.limits
+    }
+
+    /// Returns the cluster time at which the call `id` began.
+    pub fn get_call_time_us(&self, id: CallId) -> Option<i64> {
+        Some(self.calls.get(&id)?.sent_at_us)
     }
 
     /// Returns the uploads that are due.
@@ -182,6 +188,7 @@ impl Forwarder {
         {
             source.status_call = Some(id);
             (source.state, source.boundary_us) = (status.state, status.boundary_us);
+            source.deleted_at_us = status.deleted_at_us;
             source.refusals = (status.tracks.iter())
                 .filter_map(|(name, track)| Some((name.clone(), track.refusal.clone()?)))
                 .collect();
@@ -204,7 +211,14 @@ impl Forwarder {
         let (id, source) = (self.next_call, request.source.clone());
         self.next_call += 1;
         self.is_registered = true;
-        self.calls.insert(id, Call { source, kind });
+        self.calls.insert(
+            id,
+            Call {
+                source,
+                kind,
+                sent_at_us: request.sent_at_us,
+            },
+        );
         Action::CallOrigin(id, Box::new(request), bodies)
     }
 }

@@ -11,12 +11,16 @@ pub enum SourceCommand {
     /// Must be proposed only after the bytes of the request's parts are synced on a quorum.
     Append {
         request: AppendRequest,
-        /// The proposer's cluster clock.
+        /// The proposer's cluster clock, or a lower bound of it.
         received_at_us: i64,
     },
-    /// Precedes a deletion, an end or a discontinuity in its request, which then has this time.
+    /// Keeps the log's time current. It also precedes a deletion, an end or a discontinuity in its
+    /// request, which then has this time.
     AdvanceClock {
         now_us: i64,
+        /// The leader's wall clock at `now_us`.
+        #[serde(default)]
+        wall_us: Option<i64>,
     },
     Plan(Plan),
 }
@@ -89,7 +93,12 @@ pub enum Action {
         track: String,
         next_msn: u64,
     },
-
+    /// Detaches the track, and declares `duration_us` from the decode time `start_us` as one gap.
+    AppendGap {
+        track: String,
+        start_us: i64,
+        duration_us: u32,
+    },
     SetRules(SegmentRules),
     /// The first segment that no track has begun starts a period, whose HLS dates are shifted.
     ShiftDates {
