@@ -4,6 +4,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use livetier_cmaf::{CmafError, Fragment, FragmentReader, InitSection, Item, Splitter};
+use livetier_sequencer::sources::Fingerprint;
 
 use super::{
     generations::Order,
@@ -71,6 +72,7 @@ struct Binding {
     reader: FragmentReader,
     /// The start of the latest fragment's last sample, and its end.
     latest_us: Option<(i64, i64)>,
+    latest_sample: Option<Fingerprint>,
     /// The latest fragment was accepted, so the next one follows it without a loss.
     is_continuous: bool,
 }
@@ -378,6 +380,7 @@ impl Request {
             shift_us,
             reader: (sample_duration.map(FragmentReader::with_sample_duration)).unwrap_or_default(),
             latest_us: None,
+            latest_sample: None,
             is_continuous: false,
         });
     }
@@ -404,6 +407,10 @@ impl Request {
             ..FragmentInfo::describe_media(&media)
         };
         if let Some(run) = &self.run {
+            let is_adjacent =
+                (binding.latest_us).is_some_and(|(_, end_us)| end_us == info.start_us);
+            let previous_sample = binding.latest_sample.replace(info.get_last_sample());
+            info.previous_sample = previous_sample.filter(|_| is_adjacent);
             let order = Order {
                 start_us: info.start_us,
                 segment_number: (paths::split_segment_number(&self.file).1)

@@ -283,9 +283,11 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
     let mut ids: Vec<FragmentId> = Vec::new();
     for id in track.list_pending() {
         let continues_previous = ids.last().is_none_or(|&previous| {
+            let [earlier, later] = [previous, id].map(|id| &spool.get_fragment(id).info);
             mismatch == Mismatch::OtherSamples
                 && previous < id
-                && spool.get_fragment(previous).info.end_us == spool.get_fragment(id).info.start_us
+                && earlier.end_us == later.start_us
+                && !later.has_other_predecessor(earlier.get_last_sample())
         });
         if !continues_previous {
             break;

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use livetier_cmaf::{Fragment, InitSection};
+use livetier_sequencer::sources::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use super::disk::{self, Disk, DiskOperation, DiskReply, DiskRequest};
@@ -83,6 +84,10 @@ pub(crate) struct FragmentInfo {
     pub sequence_number: u32,
     /// The end of the fragment that the encoder produced just before this one, if that is known.
     pub previous_end_us: Option<i64>,
+    /// The hash of the last sample's [`Fingerprint`].
+    pub last_sample_hash: u64,
+    /// The sample that preceded the fragment in its request, if that has a run name.
+    pub previous_sample: Option<Fingerprint>,
     /// The encoder starts the track's segments with `styp` boxes.
     pub has_marks: bool,
     /// The longest time between two key frames of the track so far.
@@ -396,14 +401,26 @@ impl SpooledFragment {
 }
 
 impl FragmentInfo {
+    pub fn get_last_sample(&self) -> Fingerprint {
+        Fingerprint {
+            time_us: self.last_sample_us,
+            hash: self.last_sample_hash,
+        }
+    }
+
+    /// Whether the fragment's request had another sample than `sample` just before it.
+    pub fn has_other_predecessor(&self, sample: Fingerprint) -> bool {
+        (self.previous_sample).is_some_and(|previous| previous != sample)
+    }
+
     /// Returns the fields that follow from `media` alone.
     pub fn describe_media(Media { init, fragment }: &Media) -> Self {
-        let last_sample = fragment.samples.last();
+        let last = &fragment.samples[fragment.samples.len() - 1];
+        let last_sample = Fingerprint::compute(init.convert_to_us(last.decode_time), &last.data);
         Self {
             start_us: fragment.start_us,
-            last_sample_us: (last_sample).map_or(fragment.start_us, |last| {
-                init.convert_to_us(last.decode_time)
-            }),
+            last_sample_us: last_sample.time_us,
+            last_sample_hash: last_sample.hash,
             end_us: fragment.end_us,
             length: fragment.bytes.len(),
             hash: disk::compute_hash(fragment.samples.iter().map(|sample| &sample.data[..])),

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use livetier_cmaf::Fragment;
 use livetier_sequencer::sources::{Fingerprint, TrackAppend, TrackStatus};
 
 use livetier_timeline::{InitId, MAX_PART_BYTES};
@@ -48,6 +49,10 @@ pub(crate) struct Uploader {
     attempt: Option<(i64, Option<i64>)>,
     /// How often the same append was sent and rejected before.
     rejection_count: u32,
+    /// The head lies inside a stored part, whose bytes are needed to compare its samples.
+    needs_part: bool,
+    /// The start and the last sample of each part of the latest append.
+    sent_parts: Vec<(i64, Fingerprint)>,
     describer: Describer,
 }
 
@@ -74,6 +79,15 @@ pub(crate) enum Mismatch {
     Expired,
     /// The same, but it has never had them.
     ExpiredHole,
+}
+
+/// What is known about a head whose decode times are all in the recording.
+#[derive(PartialEq, Eq)]
+enum Evidence {
+    Verified,
+    /// A later fragment of its request may verify it.
+    Awaited,
+    NeedsPart,
 }
 
 pub(crate) struct Upload {
@@ -111,6 +125,7 @@ impl Uploader {
         running_us: i64,
     ) -> Result<usize, Mismatch> {
         let mut removed_count = 0;
+        self.needs_part = false;
         while let Some(head) = track.get_head().and_then(|id| spool.find_fragment_mut(id))
             && let Some(status) = self.get_status(head)
         {
@@ -122,6 +137,7 @@ impl Uploader {
                 return Err(Mismatch::Expired);
             }
             if !skip_stored_samples(status, head)? {
+                check_predecessor(status, head)?;
                 if self.rejection_count >= MAX_REJECTIONS
                     && !self.is_calling()
                     && (self.attempt).is_some_and(|(start_us, _)| start_us == head.pending_from_us)
@@ -131,7 +147,12 @@ impl Uploader {
                 }
                 break;
             }
-            if !verify_head(status, track, spool, running_us)? {
+            let evidence = match self.has_appended(status, head) {
+                true => Evidence::Verified,
+                false => verify_head(status, track, spool, running_us)?,
+            };
+            if evidence != Evidence::Verified {
+                self.needs_part = evidence == Evidence::NeedsPart;
                 break;
             }
             track.remove_stored_head(spool);
@@ -156,16 +177,23 @@ impl Uploader {
         }
         let head = spool.get_fragment(head);
         // A stored head waits for `verify_head`.
-        let from_us = Some(head.pending_from_us).filter(|&time_us| time_us < head.info.end_us)?;
+        let is_in_range = head.pending_from_us >= head.info.end_us;
+        if is_in_range && !self.needs_part {
+            return None;
+        }
+        let from_us = head.pending_from_us.min(head.info.last_sample_us);
         let mut upload = Upload {
             append: TrackAppend {
                 track: context.track.into(),
                 pending_from_us: Some(from_us),
+                include_part: is_in_range,
                 ..TrackAppend::default()
             },
             bodies: Vec::new(),
         };
-        if let Some(status) = self.get_status(head) {
+        if is_in_range {
+            self.retry_at_us = running_us + RETRY_INTERVAL_US;
+        } else if let Some(status) = self.get_status(head) {
             let media = head.media.as_ref()?;
             if !is_stored(status, media, media.find_sample(from_us)) {
                 self.add_parts(&mut upload, track, spool, context)?;
@@ -185,6 +213,14 @@ impl Uploader {
     /// and deleted since.
     fn is_attempted(&self, head: &SpooledFragment) -> bool {
         (self.attempt).is_some_and(|(start_us, _)| start_us <= head.pending_from_us)
+    }
+
+    /// Whether the recording has a part that the latest append has cut from the end of `head`.
+    fn has_appended(&self, status: &TrackStatus, head: &SpooledFragment) -> bool {
+        self.sent_parts.iter().any(|(start_us, last)| {
+            (*start_us..=last.time_us).contains(&head.info.last_sample_us)
+                && status.fingerprints.contains(last)
+        })
     }
 
     /// Adds the parts from the head on, which the recording lacks. Returns `None` if none is ready.
@@ -232,6 +268,8 @@ impl Uploader {
         }
         append.parts.first()?;
         append.previous_end_us = previous_end_us;
+        self.sent_parts =
+            Vec::from_iter((append.parts.iter()).map(|part| (part.start_us, part.last_sample)));
         let stored = Some(&status.description).filter(|_| !status.ranges.is_empty());
         append.description =
             (self.describer).update_description(context.track, context.declaration, stored);
@@ -307,35 +345,84 @@ fn skip_stored_samples(status: &TrackStatus, head: &mut SpooledFragment) -> Resu
     Ok(pending_index.is_none())
 }
 
-/// A head that ends inside a stored part has no fingerprint of its own, so the fragment that
-/// continues it to the part's end must match. Returns `false` while that fragment is awaited. If it
-/// never comes, only the run's name identifies the samples.
+/// Fails if `head` would continue a stored part that another encoder has produced.
+fn check_predecessor(status: &TrackStatus, head: &SpooledFragment) -> Result<(), Mismatch> {
+    let info = &head.info;
+    let mut stored = status.previous_sample.iter().chain(&status.fingerprints);
+    let previous = stored.rfind(|stored| stored.time_us < info.start_us);
+    let is_adjacent = |range: &Range<i64>| {
+        // A status lacks the fingerprints of some parts, but never that of the newest.
+        let is_last_sample = Some(range) == status.ranges.last()
+            || previous.map(|sample| sample.time_us) >= info.previous_sample.map(|own| own.time_us);
+        range.end <= info.start_us
+            && head.pending_from_us == info.start_us
+            && is_contiguous(range.end, head)
+            && is_last_sample
+    };
+    match previous.is_some_and(|&previous| info.has_other_predecessor(previous))
+        && status.ranges.iter().any(is_adjacent)
+    {
+        true => Err(Mismatch::OtherSamples),
+        false => Ok(()),
+    }
+}
+
+/// Compares a head whose decode times are all in the recording with the samples there.
+///
+/// A status has only the last sample of each part. It verifies the fragment that contains it, and
+/// those before that one in the same request. Any other head needs the part's bytes.
 fn verify_head(
     status: &TrackStatus,
     track: &Track,
     spool: &mut Spool,
     running_us: i64,
-) -> Result<bool, Mismatch> {
-    let mut previous: Option<&SpooledFragment> = None;
-    let head_us = (track.get_head()).map_or(0, |id| spool.get_fragment(id).info.last_sample_us);
-    let Some(stored) = (status.fingerprints.iter()).find(|stored| stored.time_us >= head_us) else {
-        return Ok(true);
-    };
-    for id in track.list_pending() {
-        let fragment = spool.get_fragment(id);
-        if previous.is_some_and(|previous| !is_contiguous(previous.info.end_us, fragment)) {
-            break;
-        }
-        if fragment.info.last_sample_us >= stored.time_us {
-            let Some(media) = &fragment.media else {
-                spool.start_read(id, running_us);
-                return Ok(false);
-            };
-            return (has_sample(media, stored).then_some(true)).ok_or(Mismatch::OtherSamples);
-        }
-        previous = Some(fragment);
+) -> Result<Evidence, Mismatch> {
+    let head = spool.get_fragment(track.get_head().expect("the caller has found it"));
+    let (info, media) = (
+        &head.info,
+        head.media.as_ref().expect("the caller has read it"),
+    );
+    let mut fingerprints = status.previous_sample.iter().chain(&status.fingerprints);
+    if fingerprints.any(|stored| has_sample(media, stored))
+        || status.expired_until_us > Some(info.last_sample_us)
+    {
+        return Ok(Evidence::Verified);
     }
-    Ok(previous.is_none_or(|last| last.flush_at_us <= running_us))
+    let mut fingerprints = status.fingerprints.iter();
+    let stored = fingerprints.find(|stored| stored.time_us >= info.last_sample_us);
+    let stored = stored.ok_or(Mismatch::OtherSamples)?;
+    if let Some(part) = (status.part.as_ref()).filter(|_| status.fingerprints[0] == *stored) {
+        let fragments = Fragment::parse_all(part, &media.init).unwrap_or_default();
+        let mut samples = fragments.iter().flat_map(|fragment| &fragment.samples);
+        let last = &media.fragment.samples[media.fragment.samples.len() - 1];
+        let is_equal = samples
+            .any(|sample| (sample.decode_time, &sample.data) == (last.decode_time, &last.data));
+        return (is_equal.then_some(Evidence::Verified)).ok_or(Mismatch::OtherSamples);
+    }
+    let mut previous = head;
+    for id in track.list_pending().skip(1) {
+        let next = spool.get_fragment(id);
+        if next.info.previous_end_us != Some(previous.info.end_us)
+            || next
+                .info
+                .has_other_predecessor(previous.info.get_last_sample())
+        {
+            return Ok(Evidence::NeedsPart);
+        }
+        if next.info.last_sample_us >= stored.time_us {
+            let Some(media) = &next.media else {
+                spool.start_read(id, running_us);
+                return Ok(Evidence::Awaited);
+            };
+            let is_equal = has_sample(media, stored);
+            return (is_equal.then_some(Evidence::Verified)).ok_or(Mismatch::OtherSamples);
+        }
+        previous = next;
+    }
+    Ok(match previous.flush_at_us <= running_us {
+        true => Evidence::NeedsPart,
+        false => Evidence::Awaited,
+    })
 }
 
 fn has_sample(media: &Media, stored: &Fingerprint) -> bool {
@@ -369,10 +456,14 @@ fn cut_parts(
     let mut previous: Option<FragmentId> = None;
     for id in track.list_pending() {
         let fragment = spool.get_fragment(id);
-        let previous_end_us = previous.map(|id| spool.get_fragment(id).info.end_us);
-        if fragment.pending_from_us >= until_us
-            || previous_end_us.is_some_and(|end_us| !is_contiguous(end_us, fragment))
-        {
+        let is_separate = previous.is_some_and(|id| {
+            let previous = &spool.get_fragment(id).info;
+            !is_contiguous(previous.end_us, fragment)
+                || fragment
+                    .info
+                    .has_other_predecessor(previous.get_last_sample())
+        });
+        if fragment.pending_from_us >= until_us || is_separate {
             break;
         }
         let byte_count: usize = cutter.parts.iter().map(Part::count_bytes).sum();

@@ -176,7 +176,11 @@ impl Origins {
             }
         }
         let cluster_time_us = self.read_cluster_time_us(now_us).unwrap_or(0);
-        Ok(self.sequencer.get_source_status(request, cluster_time_us))
+        let mut status = self.sequencer.get_source_status(request, cluster_time_us);
+        if let Some((track, checksum)) = self.sequencer.find_requested_part(request) {
+            status.tracks.entry(track).or_default().part = self.parts.get(&checksum).cloned();
+        }
+        Ok(status)
     }
 
     /// Returns whether the request was accepted.

@@ -20,6 +20,7 @@ use super::{
 use crate::{
     Origin,
     log::{Operation, Proposal},
+    peers::Urgency,
 };
 
 /// Holds the largest initialization section, which takes up to four characters for each byte.
@@ -71,8 +72,16 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
         origin.metrics.acknowledgement_seconds.observe(latency_s);
     }
     let now_us = origin.read_minimum_time_us();
-    let sequencer = &origin.log.read_state().sequencer;
-    Ok(Json(sequencer.get_source_status(&append, now_us)))
+    let (mut status, requested_part) = {
+        let sequencer = &origin.log.read_state().sequencer;
+        let status = sequencer.get_source_status(&append, now_us);
+        (status, sequencer.find_requested_part(&append))
+    };
+    if let Some((track, checksum)) = requested_part {
+        let bytes = origin.read_any_copy(checksum, Urgency::Rewind).await;
+        status.tracks.entry(track).or_default().part = bytes;
+    }
+    Ok(Json(status))
 }
 
 fn check_clock(origin: &Origin, append: &AppendRequest) -> IngestResult<()> {

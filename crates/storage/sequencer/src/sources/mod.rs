@@ -19,7 +19,7 @@ mod retention;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use clock::{ClusterClock, LocalTime, OriginClock};
-use livetier_timeline::{InitId, Record, Stream, StreamDefinition};
+use livetier_timeline::{Checksum, InitId, Record, Stream, StreamDefinition};
 pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCommand};
 pub use planner::{Backlog, PlannerInput, plan_stream};
 pub use protocol::{
@@ -176,6 +176,19 @@ impl Sequencer {
             published_sections: stream.map(list_published_sections).unwrap_or_default(),
             tracks: tracks.collect(),
         }
+    }
+
+    /// Returns the track and the checksum of the part that the reply to `request` must include. The
+    /// log does not have its bytes.
+    pub fn find_requested_part(&self, request: &AppendRequest) -> Option<(String, Checksum)> {
+        let append = request.tracks.iter().find(|append| append.include_part)?;
+        let source = self.get_source(&request.stream, &request.source)?;
+        let (parts, from_us) = (
+            &source.tracks.get(&append.track)?.parts,
+            append.pending_from_us?,
+        );
+        let part = parts.get(parts.partition_point(|part| part.last_sample.time_us < from_us))?;
+        Some((append.track.clone(), part.checksum))
     }
 
     /// Whether `stream` has a selected source, and a gateway may still be receiving it.

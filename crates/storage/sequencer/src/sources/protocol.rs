@@ -66,6 +66,9 @@ pub struct TrackAppend {
     /// The decode time of the oldest sample that the sender still holds. It selects
     /// [`TrackStatus::ranges`] and [`TrackStatus::fingerprints`], and has no other effect.
     pub pending_from_us: Option<i64>,
+    /// Requests [`TrackStatus::part`].
+    #[serde(skip_serializing_if = "is_default")]
+    pub include_part: bool,
 }
 
 /// Consecutive samples of one track, as CMAF chunks that can be published unchanged. A
@@ -168,6 +171,10 @@ pub struct TrackStatus {
     pub ranges: Vec<Range<i64>>,
     /// The last samples of up to 16 parts from `pending_from_us` on, and of the newest part.
     pub fingerprints: Vec<Fingerprint>,
+    /// The last sample of the part before those of `fingerprints`.
+    pub previous_sample: Option<Fingerprint>,
+    /// The bytes of the first part whose last sample is not before `pending_from_us`.
+    pub part: Option<Bytes>,
     /// The decode time before which the recording has expired or was deleted.
     pub expired_until_us: Option<i64>,
     /// The holes before `expired_until_us` that end after `pending_from_us`. Their samples were

@@ -240,6 +240,8 @@ impl Recording {
         TrackStatus {
             ranges: self.list_ranges(from_us),
             fingerprints,
+            previous_sample: (self.get_predecessor(first_index)).map(|part| part.last_sample),
+            part: None,
             expired_until_us: self.last_removed.map(|part| part.end_us),
             expired_holes_us: (self.removed_holes_us.iter())
                 .filter(|hole_us| hole_us.end > from_us)

@@ -64,6 +64,45 @@ fn conflicting_fragments_that_are_shorter_than_a_stored_part_are_all_kept() {
 }
 
 #[test]
+fn fragment_inside_a_stored_part_is_compared_with_its_bytes() {
+    for (run, expected_sources) in [(0, 1), (1, 2)] {
+        let mut fixture = Fixture::start();
+        fixture.send_video(0..60).unwrap();
+        fixture.restart_gateway();
+        fixture.is_reachable = false;
+        (fixture.send_file("run=a/video/1.m4s", build_video(run, 0..5, 5))).unwrap();
+        fixture.is_reachable = true;
+        fixture.advance_time(1_000_000);
+        assert_eq!(count_sources(&fixture), expected_sources);
+        assert_eq!(fixture.list_media_files(), [""; 0]);
+    }
+}
+
+#[test]
+fn second_encoder_does_not_continue_the_first_between_key_frames_after_a_restart() {
+    let mut fixture = Fixture::start();
+    fixture.send_video(0..30).unwrap();
+    fixture.is_reachable = false;
+    // The gateway refuses the fragments that overlap the first encoder's, and spools the next.
+    let reply = fixture.send_file("run=a/video/1.m4s", build_video(1, 0..30, 10));
+    assert_eq!(reply, Err(FailureReason::RunReused));
+    fixture.restart_gateway();
+    let fragments = build_video(1, 20..40, 10);
+    let id = fixture.open_request("run=a/video/1.m4s", [fragments[0].clone()]);
+    fixture.advance_time(1_000_000);
+    fixture.send_bytes(id, fragments[1].clone());
+    fixture.advance_time(1_000_000);
+    // A crash has removed the first file, and left the second.
+    let name = fixture.list_media_files().remove(0);
+    fixture.disk.remove_file(&name).unwrap();
+    fixture.restart_gateway();
+    fixture.is_reachable = true;
+    fixture.advance_time(4_000_000);
+    assert_eq!(fixture.list_video_parts(), [0..10, 10..20, 20..30]);
+    assert_eq!(count_sources(&fixture), 2);
+}
+
+#[test]
 fn second_section_makes_later_segments_of_its_track_ambiguous() {
     let mut fixture = Fixture::start();
     fixture.send_video(0..60).unwrap();
