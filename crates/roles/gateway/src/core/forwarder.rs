@@ -47,7 +47,7 @@ pub(crate) struct Call {
 pub(crate) enum CallKind {
     Upload { track: String },
     Heartbeat { is_last: bool },
-    SectionLookup,
+    Lookup { run: String },
 }
 
 /// What uploads need to know about the encoders' requests.
@@ -145,20 +145,20 @@ impl Forwarder {
         Some(self.start_call(request, CallKind::Heartbeat { is_last }, Vec::new()))
     }
 
-    /// Returns a request for the initialization sections of `source`, unless one is in progress.
-    pub fn start_section_lookup(
+    /// Returns a request for the sections and the derived sources of `source`, unless one is in progress.
+    pub fn start_lookup(
         &mut self,
         stream: &str,
-        source: &str,
+        (run, source): (&str, String),
         context: &Context,
     ) -> Option<Action> {
         let mut calls = self.calls.values();
-        if calls.any(|call| matches!(call.kind, CallKind::SectionLookup) && call.source == source) {
+        if calls.any(|call| matches!(call.kind, CallKind::Lookup { .. }) && call.source == source) {
             return None;
         }
-        let mut request = create_request(stream, source, None, context);
+        let mut request = create_request(stream, &source, None, context);
         request.include_sections = true;
-        Some(self.start_call(request, CallKind::SectionLookup, Vec::new()))
+        Some(self.start_call(request, CallKind::Lookup { run: run.into() }, Vec::new()))
     }
 
     /// Passes the result of the call `id` to its source and its track, and returns the call.
@@ -184,7 +184,7 @@ impl Forwarder {
         };
         if let Ok(status) = result
             && Some(id) > source.status_call
-            && !matches!(call.kind, CallKind::SectionLookup)
+            && !matches!(call.kind, CallKind::Lookup { .. })
         {
             source.status_call = Some(id);
             (source.state, source.boundary_us) = (status.state, status.boundary_us);

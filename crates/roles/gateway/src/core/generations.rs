@@ -3,7 +3,7 @@
 //! A source's decode times only rise. Earlier times are normally late or repeated media, but not if
 //! the request shows that the encoder produced them after everything else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,12 +11,16 @@ use super::{sources::derive_source_id, types::Context};
 
 /// A track follows another into a new source only if their times are within this many target durations.
 const MAX_TRACK_DISTANCE: i64 = 3;
+/// The origins' sources are searched for this many generations after the newest known one.
+const MAX_UNKNOWN_GENERATIONS: u32 = 4096;
 
 /// Counts the steps back of one run. Each generation is a source.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Generations {
     newest: u32,
+    /// The generation of a track that has had no fragment.
+    initial: u32,
     tracks: BTreeMap<String, TrackGeneration>,
     /// The running time at which the newest generation began, and its latest decode time.
     #[serde(skip)]
@@ -66,7 +70,31 @@ impl Generations {
     }
 
     pub fn get_current(&self, track: &str) -> u32 {
-        self.tracks.get(track).map_or(0, |track| track.current)
+        self.tracks
+            .get(track)
+            .map_or(self.initial, |track| track.current)
+    }
+
+    /// Continues with the newest generation among the origins' `sources` of the run `name`, if an
+    /// old or empty disk lacks it. Returns whether it does.
+    pub fn restore_newest(&mut self, name: &str, sources: &[String]) -> bool {
+        let sources = BTreeSet::from_iter(sources);
+        let count = if sources.is_empty() {
+            0
+        } else {
+            MAX_UNKNOWN_GENERATIONS
+        };
+        let mut unknown = self.newest + 1..=self.newest + count;
+        let newest =
+            unknown.rfind(|&generation| sources.contains(&format_source(name, generation)));
+        if let Some(newest) = newest {
+            *self = Self {
+                newest,
+                initial: newest,
+                ..Self::default()
+            };
+        }
+        newest.is_some()
     }
 
     /// Returns the generation of a fragment of `track`.
@@ -77,7 +105,10 @@ impl Generations {
         placement: Placement,
         context: &Context,
     ) -> u32 {
-        let track = self.tracks.entry(track.into()).or_default();
+        let track = self.tracks.entry(track.into()).or_insert(TrackGeneration {
+            current: self.initial,
+            ..TrackGeneration::default()
+        });
         if order.segment_number.is_some() && order.segment_number < track.first_segment_number {
             return track.previous;
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use livetier_cmaf::InitSection;
+use livetier_sequencer::sources::SourceStatus;
 use livetier_timeline::MAX_TRACKS;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,9 @@ struct NamedRun {
     sections: BTreeMap<String, Section>,
     declarations: Declarations,
     generations: Generations,
+    /// This process has compared `generations` with the origins' sources.
+    #[serde(skip)]
+    is_looked_up: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -108,12 +112,30 @@ impl NamedRuns {
         Ok(())
     }
 
-    /// Adds the section that the origins have for `track`, unless the encoder has sent one.
-    pub fn restore_section(&mut self, (name, track): (&str, &str), bytes: &Bytes, now_us: i64) {
-        if !self.get_run(name, now_us).sections.contains_key(track)
-            && let Ok(init) = InitSection::parse(bytes)
-        {
-            self.insert_section((name, track), "", &init, now_us).ok();
+    /// Returns the source about which the origins must be asked for the run `name`, if any.
+    pub fn find_lookup_source(&self, name: &str, lacks_section: bool) -> Option<String> {
+        let run = self.runs.get(name)?;
+        match run.is_looked_up {
+            false => Some(name.into()),
+            true => lacks_section.then(|| format_source(name, run.generations.get_newest())),
+        }
+    }
+
+    /// Adds the generation and the sections that the origins have, and the run `name` lacks.
+    pub fn restore_run(&mut self, name: &str, status: &SourceStatus, now_us: i64) {
+        let run = self.get_run(name, now_us);
+        if !std::mem::replace(&mut run.is_looked_up, true) {
+            self.is_changed |= (run.generations).restore_newest(name, &status.derived_sources);
+        }
+        for (track, status) in &status.tracks {
+            if !self.get_run(name, now_us).sections.contains_key(track)
+                && let Some(Ok(init)) = status
+                    .section
+                    .as_ref()
+                    .map(|bytes| InitSection::parse(bytes))
+            {
+                self.insert_section((name, track), "", &init, now_us).ok();
+            }
         }
     }
 

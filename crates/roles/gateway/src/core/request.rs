@@ -204,9 +204,10 @@ impl Request {
         }
     }
 
-    /// Returns the name of the request's run, if a fragment waits for a section of that run.
-    pub fn find_run_without_section(&self) -> Option<&str> {
-        self.run.as_deref().filter(|_| !self.items.is_empty())
+    /// Returns the name of the request's run and a source of it, if the origins must be asked about that.
+    pub fn find_lookup(&self, runs: &Runs) -> Option<(&str, String)> {
+        let (run, lacks_section) = (self.run.as_deref()?, !self.items.is_empty());
+        Some((run, runs.named.find_lookup_source(run, lacks_section)?))
     }
 
     /// Whether the request may still bring the samples of `hole_us`, which `next` follows.

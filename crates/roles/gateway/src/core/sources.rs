@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io};
 
-use livetier_sequencer::sources::SourceState;
+use livetier_sequencer::sources::{SourceState, format_derived_prefix};
 
 use super::{
     clock::TimeShift,
@@ -308,7 +308,7 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
 /// that a fragment is never stored in two of them.
 pub(crate) fn derive_source_id(source: &str, suffix: &str) -> String {
     let hash = compute_hash([source.as_bytes(), b"/", suffix.as_bytes()]);
-    format!("{source:.47}.{hash:016x}")
+    format!("{}{hash:016x}", format_derived_prefix(source))
 }
 
 fn describe_deletion() -> Failure {

@@ -1,7 +1,7 @@
 //! One stream's state, and the events that change it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     io,
     ops::Range,
 };
@@ -29,7 +29,7 @@ use crate::{
 
 const CLOCK_FILE: &str = "cluster.clock";
 const CLOCK_WRITE_INTERVAL_US: i64 = 10_000_000;
-const SECTION_LOOKUP_INTERVAL_US: i64 = 500_000;
+const LOOKUP_INTERVAL_US: i64 = 500_000;
 /// Heartbeats end after this many target durations without input and without a backlog.
 const IDLE_TARGET_DURATIONS: i64 = 3;
 
@@ -53,7 +53,7 @@ pub struct Stream {
     /// The following are running times.
     input_at_us: Option<i64>,
     clock_write_at_us: i64,
-    section_lookup_at_us: i64,
+    lookup_at_us: i64,
 }
 
 /// Totals since the stream was loaded.
@@ -114,7 +114,7 @@ impl Stream {
             counts: Counts::default(),
             input_at_us: None,
             clock_write_at_us: i64::MIN,
-            section_lookup_at_us: i64::MIN,
+            lookup_at_us: i64::MIN,
         };
         // The previous process may have ended without its last heartbeat.
         stream.forwarder.is_registered = stored_clock.time_us > 0;
@@ -178,14 +178,9 @@ impl Stream {
         let call = (self.forwarder).handle_reply(id, status, &mut self.sources, time.running_us);
         self.counts.selections += self.count_selected_sources().saturating_sub(selected_count);
         if let Some((call, status)) = call.zip(result.ok())
-            && matches!(call.kind, CallKind::SectionLookup)
+            && let CallKind::Lookup { run } = call.kind
         {
-            let now_us = self.clock.get_time_us(time);
-            for (track, status) in &status.tracks {
-                if let Some(bytes) = &status.section {
-                    (self.runs.named).restore_section((&call.source, track), bytes, now_us);
-                }
-            }
+            (self.runs.named).restore_run(&run, &status, self.clock.get_time_us(time));
         }
         self.handle_timeout(time);
     }
@@ -316,14 +311,12 @@ impl Stream {
         let sources = Some(&self.sources).filter(|_| is_synchronized);
         (self.actions)
             .extend((self.forwarder).start_heartbeat(&self.name, sources, is_idle, &context));
-        if is_synchronized && running_us >= self.section_lookup_at_us {
-            let runs = (self.requests.values()).filter_map(Request::find_run_without_section);
-            for run in BTreeSet::from_iter(runs) {
-                self.section_lookup_at_us = running_us + SECTION_LOOKUP_INTERVAL_US;
-                (self.actions).extend(
-                    self.forwarder
-                        .start_section_lookup(&self.name, run, &context),
-                );
+        if is_synchronized && running_us >= self.lookup_at_us {
+            let lookups =
+                (self.requests.values()).filter_map(|request| request.find_lookup(&self.runs));
+            for lookup in lookups {
+                self.lookup_at_us = running_us + LOOKUP_INTERVAL_US;
+                (self.actions).extend(self.forwarder.start_lookup(&self.name, lookup, &context));
             }
         }
 

@@ -24,7 +24,7 @@ pub use plan::{Action, PeriodStart, Plan, PlanCondition, SegmentRules, SourceCom
 pub use planner::{Backlog, PlannerInput, plan_stream};
 pub use protocol::{
     AppendRequest, Fingerprint, MAX_APPEND_PARTS, SourcePart, SourceSettings, SourceState,
-    SourceStatus, StreamLimits, TrackAppend, TrackStatus,
+    SourceStatus, StreamLimits, TrackAppend, TrackStatus, format_derived_prefix,
 };
 pub(crate) use publication::Publication;
 pub use recording::{Recording, Source};
@@ -174,8 +174,18 @@ impl Sequencer {
             limits: stream.map(|stream| StreamLimits::from(&*stream.definition)),
             boundary_us: boundary_us.or_else(|| source?.find_key_frame_us()),
             published_sections: stream.map(list_published_sections).unwrap_or_default(),
+            derived_sources: match request.include_sections {
+                true => self.list_derived_sources(request),
+                false => Vec::new(),
+            },
             tracks: tracks.collect(),
         }
+    }
+
+    fn list_derived_sources(&self, request: &AppendRequest) -> Vec<String> {
+        let prefix = format_derived_prefix(&request.source);
+        let ids = self.list_sources(&request.stream).map(|(id, _)| id);
+        Vec::from_iter(ids.filter(|id| id.starts_with(&prefix)).map(String::from))
     }
 
     /// Returns the track and the checksum of the part that the reply to `request` must include. The

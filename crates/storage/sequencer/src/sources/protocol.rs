@@ -33,7 +33,7 @@ pub struct AppendRequest {
     pub is_idle: bool,
     /// The run's earlier media was published through the parts API.
     pub continues_stream: bool,
-    /// Requests [`TrackStatus::section`].
+    /// Requests [`TrackStatus::section`] and [`SourceStatus::derived_sources`].
     pub include_sections: bool,
     pub settings: SourceSettings,
     pub tracks: Vec<TrackAppend>,
@@ -134,6 +134,8 @@ pub struct SourceStatus {
     pub boundary_us: Option<i64>,
     /// The initialization section of the newest media in each track of the stream.
     pub published_sections: BTreeMap<String, InitId>,
+    /// The sources whose identifier starts with the [`format_derived_prefix`] of this one.
+    pub derived_sources: Vec<String>,
     /// Every track of the source that has had a part.
     pub tracks: BTreeMap<String, TrackStatus>,
 }
@@ -186,6 +188,11 @@ pub struct TrackStatus {
     pub description: TrackDefinition,
     /// Why the stream cannot take this track.
     pub refusal: Option<String>,
+}
+
+/// Returns the start of the identifiers that gateways derive from `source`. It leaves room for a hash.
+pub fn format_derived_prefix(source: &str) -> String {
+    format!("{source:.47}.")
 }
 
 impl Default for SourceSettings {

@@ -174,3 +174,21 @@ fn timestamps_that_go_back_across_a_restart_open_a_new_source() {
     start_times.sort();
     assert_eq!(start_times, [[10], [900]]);
 }
+
+#[test]
+fn run_continues_its_newest_source_after_steps_back_and_the_loss_of_the_disk() {
+    let mut fixture = Fixture::start();
+    for (number, second) in [(1, 900), (2, 500), (3, 10), (4, 12)] {
+        if number == 4 {
+            fixture.disk = TestDisk::default();
+            fixture.restart_gateway();
+        }
+        let fragments = build_video(0, 30 * second..30 * second + 10, 10);
+        let path = format!("run=a/video/{number}.m4s");
+        fixture.send_file(&path, fragments).unwrap();
+        fixture.advance_time(4_000_000);
+    }
+    let mut start_times = list_start_times(&fixture, "video");
+    start_times.sort();
+    assert_eq!(start_times, [vec![10, 12], vec![500], vec![900]]);
+}
