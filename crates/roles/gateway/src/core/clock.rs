@@ -3,7 +3,7 @@
 use livetier_sequencer::sources::ClusterClock;
 use serde::{Deserialize, Serialize};
 
-use super::types::Time;
+use super::types::{BootClock, Settings, Time};
 
 /// The origins count as reachable for this long after a reply. It exceeds the heartbeat interval.
 const REACHABLE_US: i64 = 400_000;
@@ -72,6 +72,17 @@ impl StreamClock {
 
     pub fn get_time_us(&self, time: Time) -> i64 {
         (self.clock.get_time_us(time.monotonic_us)).expect("the constructor raises the clock")
+    }
+
+    /// Returns the time of the boot clock at which this clock, at its present offset, was 0.
+    pub fn find_zero_time(&self, settings: &Settings, time: Time) -> Option<BootClock> {
+        let mut zero = settings.boot_clock.clone()?;
+        zero.time_us += time.monotonic_us - self.get_time_us(time);
+        Some(zero)
+    }
+
+    pub fn get_estimated_from_us(&self) -> Option<i64> {
+        self.estimated_from_us
     }
 
     pub fn is_synchronized(&self) -> bool {

@@ -8,12 +8,12 @@ use livetier_timeline::InitId;
 
 use super::{
     cutter::Grid,
+    runs::Runs,
     sources::{Source, Sources},
     spool::FragmentInfo,
     types::{Action, CallError, CallId, Context},
     upload::{Upload, UploadContext},
 };
-use crate::declarations::Declarations;
 
 /// Starts the identifier of a source whose earlier media was published through the parts API.
 pub(crate) const CONTINUING_SOURCE_PREFIX: &str = "upgraded.";
@@ -50,13 +50,6 @@ pub(crate) enum CallKind {
     Lookup { run: String },
 }
 
-/// What uploads need to know about the encoders' requests.
-pub(crate) trait Inputs {
-    fn get_declarations(&self, source: &str) -> Option<&Declarations>;
-    /// Whether an open request may still bring the samples of `hole_us`, which `next` follows.
-    fn may_fill_hole(&self, hole_us: Range<i64>, next: &FragmentInfo) -> bool;
-}
-
 impl Forwarder {
     pub fn get_limits(&self) -> Option<StreamLimits> {
         self.limits
@@ -72,7 +65,8 @@ impl Forwarder {
         &mut self,
         stream: &str,
         sources: &mut Sources,
-        inputs: &dyn Inputs,
+        runs: &Runs,
+        may_fill_hole: &dyn Fn(Range<i64>, &FragmentInfo) -> bool,
         context: &Context,
     ) -> Vec<Action> {
         let tracks = sources
@@ -96,11 +90,11 @@ impl Forwarder {
                         limits: context.limits,
                         boundary_us: source.boundary_us,
                     },
-                    declaration: (inputs.get_declarations(id)).and_then(|tracks| tracks.get(name)),
+                    declaration: (runs.get_declarations(id)).and_then(|tracks| tracks.get(name)),
                     published_section: self.published_sections.get(name).copied(),
                     is_selected: source.state == SourceState::Selected,
                     max_arrival_us,
-                    may_fill_hole: &|hole_us, next| inputs.may_fill_hole(hole_us, next),
+                    may_fill_hole,
                 };
                 let upload = uploader.start_upload(track, &mut sources.spool, &upload_context);
                 uploads.extend(upload.map(|upload| (id.clone(), upload)));

@@ -27,6 +27,6 @@ mod upload;
 pub use self::{
     disk::{Disk, DiskOperation, DiskReply, DiskRequest},
     stream::{Counts, Stream, StreamStatus},
-    types::{Action, CallError, CallId, RequestId, Settings, Time, Usage},
+    types::{Action, BootClock, CallError, CallId, RequestId, Settings, Time, Usage},
 };
 pub use crate::failure::{Failure, FailureReason};

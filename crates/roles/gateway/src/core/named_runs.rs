@@ -13,7 +13,7 @@ use super::{
     generations::{Generations, Order, Placement, format_source},
     sources::Sources,
     spool::FragmentInfo,
-    types::Context,
+    types::{BootClock, Context},
 };
 use crate::{
     declarations::Declarations,
@@ -38,6 +38,8 @@ pub(crate) struct NamedRuns {
 #[serde(default)]
 struct NamedRun {
     started_at_us: i64,
+    /// While `started_at_us` is an estimate, the time at which its clock was 0.
+    clock_zero: Option<BootClock>,
     used_at_us: i64,
     /// By track.
     sections: BTreeMap<String, Section>,
@@ -228,9 +230,32 @@ impl NamedRuns {
         paths::describe_unknown_track(file, &Vec::from_iter(tracks.map(String::as_str)))
     }
 
+    /// Keeps `zero` with each start from `estimated_from_us` on, so that a later process can correct it.
+    pub fn record_estimates(&mut self, estimated_from_us: i64, zero: &BootClock) {
+        for run in (self.runs.values_mut()).filter(|run| run.started_at_us >= estimated_from_us) {
+            run.clock_zero.get_or_insert_with(|| zero.clone());
+        }
+    }
+
+    /// Corrects the starts that earlier processes have estimated since the same boot, by the `zero` of
+    /// the synchronized clock. Returns each old value and its replacement.
+    pub fn correct_estimates(&mut self, zero: &BootClock) -> Vec<(i64, i64)> {
+        let mut corrections = Vec::new();
+        for run in self.runs.values_mut() {
+            if let Some(old) = (run.clock_zero.take()).filter(|old| old.boot_id == zero.boot_id) {
+                let started_at_us = run.started_at_us + (old.time_us - zero.time_us).max(0);
+                corrections.push((run.started_at_us, started_at_us));
+                (run.started_at_us, self.is_changed) = (started_at_us, true);
+            }
+        }
+        corrections
+    }
+
     pub fn shift_times(&mut self, shift: TimeShift) {
         for run in self.runs.values_mut() {
             self.is_changed |= run.started_at_us >= shift.from_us;
+            run.clock_zero
+                .take_if(|_| run.started_at_us >= shift.from_us);
             shift.apply_to(&mut run.started_at_us);
             shift.apply_to(&mut run.used_at_us);
         }

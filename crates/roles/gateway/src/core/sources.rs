@@ -203,6 +203,24 @@ impl Sources {
         }
     }
 
+    /// Replaces the start `old_us` of any source and its fragments by `new_us`.
+    pub fn replace_start(&mut self, old_us: i64, new_us: i64) {
+        let sources = self
+            .sources
+            .values_mut()
+            .map(|source| &mut source.started_at_us);
+        let fragments = self
+            .spool
+            .list_infos_mut()
+            .map(|info| &mut info.started_at_us);
+        for time_us in sources
+            .chain(fragments)
+            .filter(|time_us| **time_us == old_us)
+        {
+            *time_us = new_us;
+        }
+    }
+
     fn check_capacity(&self, info: &FragmentInfo) -> Result<(), Failure> {
         let max_tracks = livetier_timeline::MAX_TRACKS;
         match self.sources.get(&info.source) {
@@ -235,7 +253,7 @@ impl Sources {
         let is_deleted = deleted_at_us.is_some();
         let is_obsolete = match mismatch {
             Mismatch::OtherSamples => false,
-            Mismatch::Expired if is_deleted => true,
+            Mismatch::Expired if is_deleted => Some(info.arrived_at_us) <= deleted_at_us,
             _ => context.now_us - info.arrived_at_us > window_us,
         };
         if fragment.is_confirmed && !is_obsolete {

@@ -12,7 +12,7 @@ use livetier_sequencer::sources::{SourceState, SourceStatus};
 use super::{
     clock::{StoredClock, StreamClock, TimeShift},
     disk::{self, Disk, DiskReply},
-    forwarder::{CallKind, Forwarder, Inputs},
+    forwarder::{CallKind, Forwarder},
     monitor::Monitor,
     old_spool::convert_old_spool,
     request::{Request, Target},
@@ -22,10 +22,7 @@ use super::{
     state_file::StateFile,
     types::{Action, CallError, CallId, Context, RequestId, Settings, Time, Usage},
 };
-use crate::{
-    declarations::Declarations,
-    failure::{Failure, FailureReason},
-};
+use crate::failure::{Failure, FailureReason};
 
 const CLOCK_FILE: &str = "cluster.clock";
 const CLOCK_WRITE_INTERVAL_US: i64 = 10_000_000;
@@ -82,11 +79,6 @@ pub struct StreamStatus {
     /// The stream has a running encoder or a backlog.
     pub is_active: bool,
     pub has_requests: bool,
-}
-
-struct StreamInputs<'a> {
-    runs: &'a Runs,
-    requests: &'a BTreeMap<RequestId, Request>,
 }
 
 impl Stream {
@@ -171,7 +163,7 @@ impl Stream {
                 .clock
                 .record_reply(called_at_us, status.sent_at_us, time)
         {
-            self.shift_times(shift);
+            self.shift_times(shift, time);
         }
         let selected_count = self.count_selected_sources();
         let status = result.as_ref().map_err(|error| *error);
@@ -301,12 +293,17 @@ impl Stream {
         let (running_us, is_idle) = (time.running_us, self.is_idle(&context));
         // A request about a source fixes its start, which needs the cluster clock.
         if is_synchronized {
-            let inputs = StreamInputs {
-                runs: &self.runs,
-                requests: &self.requests,
+            let may_fill_hole = |hole_us: Range<i64>, next: &FragmentInfo| {
+                (self.requests.values()).any(|request| request.may_fill_hole(&hole_us, next))
             };
             let (forwarder, sources) = (&mut self.forwarder, &mut self.sources);
-            (self.actions).extend(forwarder.start_uploads(&self.name, sources, &inputs, &context));
+            (self.actions).extend(forwarder.start_uploads(
+                &self.name,
+                sources,
+                &self.runs,
+                &may_fill_hole,
+                &context,
+            ));
         }
         let sources = Some(&self.sources).filter(|_| is_synchronized);
         (self.actions)
@@ -320,6 +317,11 @@ impl Stream {
             }
         }
 
+        if let Some(from_us) = self.clock.get_estimated_from_us()
+            && let Some(zero) = self.clock.find_zero_time(&self.settings, time)
+        {
+            self.runs.named.record_estimates(from_us, &zero);
+        }
         let stored_clock = self.clock.to_stored(time);
         if is_idle && !self.forwarder.is_registered {
             self.clock.expire_synchronization(time);
@@ -354,9 +356,14 @@ impl Stream {
         }
     }
 
-    fn shift_times(&mut self, shift: TimeShift) {
+    fn shift_times(&mut self, shift: TimeShift, time: Time) {
         self.runs.shift_times(shift);
         self.sources.shift_times(shift);
+        if let Some(zero) = self.clock.find_zero_time(&self.settings, time) {
+            for (old_us, new_us) in self.runs.named.correct_estimates(&zero) {
+                self.sources.replace_start(old_us, new_us);
+            }
+        }
         let times_us = self.requests.values_mut().flat_map(Request::list_times_mut);
         times_us.for_each(|time_us| shift.apply_to(time_us));
         self.clock_write_at_us = i64::MIN;
@@ -369,16 +376,6 @@ impl Stream {
 
     fn report_failure(&mut self, failure: Failure) {
         self.actions.push_back(Action::Report(failure));
-    }
-}
-
-impl Inputs for StreamInputs<'_> {
-    fn get_declarations(&self, source: &str) -> Option<&Declarations> {
-        self.runs.get_declarations(source)
-    }
-
-    fn may_fill_hole(&self, hole_us: Range<i64>, next: &FragmentInfo) -> bool {
-        (self.requests.values()).any(|request| request.may_fill_hole(&hole_us, next))
     }
 }
 

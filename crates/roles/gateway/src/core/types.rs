@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use livetier_sequencer::sources::{AppendRequest, SourceSettings, StreamLimits};
+use serde::{Deserialize, Serialize};
 
 use super::disk::DiskRequest;
 use crate::failure::Failure;
@@ -32,10 +33,19 @@ pub struct Settings {
     pub gateway: String,
     /// A random number that differs between starts of the process.
     pub process_id: u64,
+    /// The operating system's time since its start, when [`Time::monotonic_us`] was 0.
+    pub boot_clock: Option<BootClock>,
     pub source: SourceSettings,
     pub reorder_timeout_us: i64,
     /// The stream takes no fragment while [`Usage::spool_bytes`] is at least this.
     pub spool_limit_bytes: usize,
+}
+
+/// A value on the clock that counts from one start of the operating system, across processes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BootClock {
+    pub boot_id: String,
+    pub time_us: i64,
 }
 
 /// What the driver must do.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
-use crate::core::Time;
+use crate::core::{BootClock, Time};
 
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// The rest of a longer interval between two ticks is not running time.
@@ -12,6 +12,8 @@ const MAX_TICK_US: i64 = 50_000;
 
 pub(crate) struct Clock {
     started_at: Instant,
+    /// Its reading at `started_at`. `None` on a system without `/proc`.
+    pub boot_clock: Option<BootClock>,
     latest_tick: Mutex<Time>,
 }
 
@@ -19,6 +21,7 @@ impl Clock {
     pub fn new() -> Self {
         Self {
             started_at: Instant::now(),
+            boot_clock: read_boot_clock(),
             latest_tick: Mutex::default(),
         }
     }
@@ -42,4 +45,12 @@ impl Clock {
             running_us: tick.running_us + (monotonic_us - tick.monotonic_us).min(MAX_TICK_US),
         }
     }
+}
+
+fn read_boot_clock() -> Option<BootClock> {
+    let uptime = std::fs::read_to_string("/proc/uptime").ok()?;
+    Some(BootClock {
+        boot_id: std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?,
+        time_us: (uptime.split(' ').next()?.parse::<f64>().ok()? * 1e6) as i64,
+    })
 }

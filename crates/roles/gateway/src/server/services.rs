@@ -55,6 +55,7 @@ impl Services {
         Settings {
             gateway: self.context.node().name.clone(),
             process_id: self.process_id,
+            boot_clock: self.clock.boot_clock.clone(),
             source: SourceSettings {
                 window_s: settings.window_s,
                 takeover_delay_ms: settings.takeover_delay_ms,
@@ -77,24 +78,11 @@ impl Services {
 
     pub fn replace_share(&self, previous: Share, next: Share) {
         let totals = &mut *self.totals.lock();
-        let replace = |total: &mut usize, previous, next| *total = *total - previous + next;
-        let (usage, Share { usage: old, .. }) = (&mut totals.usage, previous);
-        replace(
-            &mut usage.buffer_bytes,
-            old.buffer_bytes,
-            next.usage.buffer_bytes,
-        );
-        replace(
-            &mut usage.spool_bytes,
-            old.spool_bytes,
-            next.usage.spool_bytes,
-        );
+        let (usage, old, new) = (&mut totals.usage, previous.usage, next.usage);
+        usage.buffer_bytes = usage.buffer_bytes - old.buffer_bytes + new.buffer_bytes;
+        usage.spool_bytes = usage.spool_bytes - old.spool_bytes + new.spool_bytes;
+        totals.active_count = totals.active_count - previous.active_count + next.active_count;
         self.health.spool_bytes.set(usage.spool_bytes as i64);
-        replace(
-            &mut totals.active_count,
-            previous.active_count,
-            next.active_count,
-        );
     }
 
     /// Sends `request` to the origins, and reports a failure.

@@ -54,6 +54,7 @@ impl Gateway {
         let settings = Settings {
             gateway: format!("gateway-{index}"),
             process_id: id,
+            boot_clock: None,
             source: SourceSettings {
                 window_s,
                 takeover_delay_ms: TAKEOVER_DELAY_MS,

@@ -9,7 +9,7 @@ use super::*;
 use crate::history::OperationKind;
 
 /// Creates the stream from what is recorded, and deletes it.
-fn delete_stream(fixture: &mut Fixture) {
+pub fn delete_stream(fixture: &mut Fixture) {
     fixture.advance_time(6_000_000);
     let (origins, now_us) = (&mut fixture.origins, fixture.time.monotonic_us);
     let input = origins.create_planner_input(now_us, 1).unwrap();

@@ -4,13 +4,14 @@ mod conflicts;
 mod deletions;
 mod holes;
 mod parts;
+mod restarts;
 mod spool;
 
 use std::{cell::RefCell, collections::BTreeMap, io, ops::Range};
 
 use bytes::Bytes;
 use livetier_gateway::core::{
-    Action, CallError, Disk, Failure, FailureReason, RequestId, Settings, Stream, Time,
+    Action, BootClock, CallError, Disk, Failure, FailureReason, RequestId, Settings, Stream, Time,
 };
 use livetier_sequencer::sources::{AppendRequest, SourcePart, SourceSettings, StreamLimits};
 
@@ -183,6 +184,10 @@ fn load_stream(disk: &TestDisk, time: Time) -> Stream {
     let settings = Settings {
         gateway: "gateway".into(),
         process_id: time.monotonic_us as u64,
+        boot_clock: Some(BootClock {
+            boot_id: "boot".into(),
+            time_us: 0,
+        }),
         source: SourceSettings::default(),
         reorder_timeout_us: 300_000,
         spool_limit_bytes: usize::MAX,
