@@ -63,10 +63,37 @@ The target of 6,500 lines was missed. Assigning requests without a run name take
   offers none of the three still has this fault.
 - **Fragments inside a stored part** were dropped unchecked, because only a part's last sample has a hash. Under a reused
   name that lost confirmed media in 4 of 100,000 simulated seeds. The fragment that completes the part must now match first,
-  which fixed 3 of them. In the fourth, and in 2 with a broken decode chain, the loss or the wrong frame remains.
+  which fixed 3 of them. The rest needed the comparison below.
 - **A part beside a long frame (M2).** No cut meets both the part target and the 85% rule. A short part now takes a frame
   that lasts over twice as long as its others. The log lists it with the part target, and the excess in later parts. The
   ratio keeps a regular low frame rate from accumulating an excess, which is why this was rejected before.
+
+## Comparing a fragment with a recording
+
+A restart forgets which fragments a gateway has had, so under a reused name only the origins can show a conflict. Their
+status has one hash for each part. Seeds 6001134 and 6089838 lost a fragment that ended inside a stored part, and seed
+6114750 let a second encoder continue the first between key frames.
+
+| Option | Cost | Result |
+|---|---|---|
+| A hash of each sample in the log | For 16 audio frames, 128 bytes beside a part's 80, on each origin and for the whole window | Not built |
+| Store every unverified fragment as another source | The planner could publish a copy of one encoder's media twice | Not built |
+| Download the part, if no hash verifies the fragment | One request, in a case that needs a restart or a second gateway | Chosen |
+| Each spooled fragment keeps the hash of the sample before it in its request | One more hash for each fragment | Chosen for the chain |
+
+With both, 4,001 new seeds that reuse a name (every 16th from 7,000,014) passed. Seed 6114270 had another cause: a fragment
+at deleted decode times was discarded although it had arrived after the deletion. The first fragment of a request has no
+predecessor, so only the name identifies it. Nothing compares the end of a filled hole with the part after it.
+
+## State that a restart had lost
+
+- **The newest source of a run** whose timestamps had gone back was only on the gateway's disk. Each process now asks the
+  origins once for the sources that derive from the name. Asking with every heartbeat was rejected without a measurement: one
+  of two gateways would follow the other's step before it had seen that step itself.
+- **The start of a run** that began while the origins were unreachable was a lower bound after a restart, and so preceded any
+  deletion. The wall clock cannot correct it, since a step of that clock would publish a deleted run. Linux's boot clock
+  continues across processes and never steps. Its reading is in the same file as the start, so a crash between two writes
+  cannot apply a correction twice.
 
 ## Bugs that the design removes
 

@@ -28,9 +28,9 @@ impl ScriptedEncoder {
     pub fn new(fixture: &Fixture, gateway: &str) -> Self {
         Self {
             files: [
-                include_bytes!("../../../testing/publisher/demo/video-360p.mp4"),
-                include_bytes!("../../../testing/publisher/demo/video-180p.mp4"),
-                include_bytes!("../../../testing/publisher/demo/audio.mp4"),
+                include_bytes!("../../../media/cmaf/demo/video-360p.mp4"),
+                include_bytes!("../../../media/cmaf/demo/video-180p.mp4"),
+                include_bytes!("../../../media/cmaf/demo/audio.mp4"),
             ],
             client: fixture.client().clone(),
             url: fixture.build_cmaf_url(gateway, STREAM),

@@ -118,5 +118,5 @@ async fn assert_published_spool(release: &str) {
     assert!(rendition.list_discontinuities().is_empty());
     let mut file = rendition.segments[0].init.to_vec();
     file.extend(rendition.segments.iter().flat_map(|segment| &segment.bytes));
-    assert!(file == include_bytes!("../../../testing/publisher/demo/audio.mp4"));
+    assert!(file == include_bytes!("../../../media/cmaf/demo/audio.mp4"));
 }

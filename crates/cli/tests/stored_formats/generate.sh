@@ -7,7 +7,7 @@ set -euo pipefail
 program=$(realpath "$1")
 output_directory=$(realpath -m "$2")
 port=${3-15400}
-clip=$(realpath "$(dirname "$0")/../../../testing/publisher/demo/audio.mp4")
+clip=$(realpath "$(dirname "$0")/../../../media/cmaf/demo/audio.mp4")
 work_directory=$(mktemp -d)
 declare -A pids
 trap 'kill_nodes "${!pids[@]}"; rm -r "$work_directory"' EXIT

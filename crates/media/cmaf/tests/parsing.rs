@@ -5,8 +5,8 @@ use livetier_cmaf::{
 };
 use proptest::{prelude::*, test_runner::RngSeed};
 
-const VIDEO: &[u8] = include_bytes!("../../../testing/publisher/demo/video-180p.mp4");
-const AUDIO: &[u8] = include_bytes!("../../../testing/publisher/demo/audio.mp4");
+const VIDEO: &[u8] = include_bytes!("../demo/video-180p.mp4");
+const AUDIO: &[u8] = include_bytes!("../demo/audio.mp4");
 
 fn parse_track(bytes: &[u8]) -> Result<(InitSection, Vec<Fragment>), CmafError> {
     let (mut init, mut fragments) = (Err(CmafError::MissingBox("moov")), Vec::new());

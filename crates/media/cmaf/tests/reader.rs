@@ -4,7 +4,7 @@ use bytes::Bytes;
 use livetier_cmaf::{CmafError, Fragment, FragmentReader, InitSection, Item, Splitter};
 use proptest::{prelude::*, test_runner::RngSeed};
 
-const AUDIO: &[u8] = include_bytes!("../../../testing/publisher/demo/audio.mp4");
+const AUDIO: &[u8] = include_bytes!("../demo/audio.mp4");
 const H264: &[u8] = include_bytes!("clips/h264.mp4");
 const SYNC: u32 = 0x0200_0000;
 const NON_SYNC: u32 = 0x0101_0000;

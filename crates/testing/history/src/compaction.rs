@@ -129,8 +129,7 @@ mod tests {
             remove_dominated_intervals(&mut compacted);
             for time in 0..130 {
                 let [expected, actual] = [&states, &compacted].map(|states| {
-                    let contains_time = |(start, end)| (start..=end).contains(&time);
-                    states.keys().find(|position| states[position].iter().any(contains_time))
+                    states.keys().find(|position| states[position].contains(time))
                 });
                 prop_assert_eq!(actual, expected);
             }

@@ -29,7 +29,7 @@ pub use evidence::{
 };
 pub use file::{FILE_EXTENSION, FileError, measure_columns};
 pub use histogram::Histogram;
-pub use intervals::IntervalSet;
+pub use intervals::{Interval, IntervalSet};
 pub use request::{MediaKind, ObjectKey, Position, RequestClass, RequestRecord, TrackId};
 pub use violation::{Predicate, Violation, Violations};
 

@@ -18,11 +18,11 @@ const MIN_SEGMENT_DURATION_US: i64 = 1_900_000;
 /// Players bridge a hole or an overlap of this size where the loop restarts.
 const MAX_LENGTH_DIFFERENCE_US: u64 = 100_000;
 
-/// The output of `demo/generate.sh`.
+/// The output of `crates/media/cmaf/demo/generate.sh`.
 const DEMO_FILES: [&[u8]; 3] = [
-    include_bytes!("../demo/video-360p.mp4"),
-    include_bytes!("../demo/video-180p.mp4"),
-    include_bytes!("../demo/audio.mp4"),
+    include_bytes!("../../../media/cmaf/demo/video-360p.mp4"),
+    include_bytes!("../../../media/cmaf/demo/video-180p.mp4"),
+    include_bytes!("../../../media/cmaf/demo/audio.mp4"),
 ];
 
 /// The first video track, or else the first track, sets the segment boundaries and the loop's length.

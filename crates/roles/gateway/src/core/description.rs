@@ -245,9 +245,8 @@ mod tests {
 
     #[test]
     fn bandwidth_follows_the_media_after_a_slate_with_few_corrections() {
-        let mut measurement = create_measurement(include_bytes!(
-            "../../../../testing/publisher/demo/video-180p.mp4"
-        ));
+        let mut measurement =
+            create_measurement(include_bytes!("../../../../media/cmaf/demo/video-180p.mp4"));
         let mut descriptions = vec![record_segment(&mut measurement, 8000, 30, None)];
         for index in 1..1000 {
             let bit_rate = if index < 300 {
@@ -275,13 +274,11 @@ mod tests {
 
     #[test]
     fn restart_with_another_size_and_frame_rate_is_described_at_once() {
-        let mut measurement = create_measurement(include_bytes!(
-            "../../../../testing/publisher/demo/video-180p.mp4"
-        ));
+        let mut measurement =
+            create_measurement(include_bytes!("../../../../media/cmaf/demo/video-180p.mp4"));
         let published = record_segment(&mut measurement, 100_000, 30, None);
-        let mut measurement = create_measurement(include_bytes!(
-            "../../../../testing/publisher/demo/video-360p.mp4"
-        ));
+        let mut measurement =
+            create_measurement(include_bytes!("../../../../media/cmaf/demo/video-360p.mp4"));
         let description = record_segment(&mut measurement, 100_000, 25, Some(&published));
         assert_eq!(
             (description.resolution.as_deref(), description.frame_rate),

@@ -64,10 +64,7 @@ fn check_failing_reloads(context: &Context, findings: &mut Findings) {
         for (edge, freshness) in edges.filter(|(_, freshness)| !freshness.failing.is_empty()) {
             let conditions = EdgeConditions::new(context, edge);
             let [.., exceptions] = conditions.list_exceptions(context, track);
-            let times = freshness
-                .failing
-                .iter()
-                .map(|(start_us, end_us)| Interval::new(start_us, end_us));
+            let times = freshness.failing.iter();
             for Interval { start_us, end_us } in times.flat_map(|time| exceptions.find_gaps(time)) {
                 let live_count = track.count_acknowledged_parts(
                     end_us.saturating_sub(conditions.compute_delay_us(end_us)),
@@ -133,8 +130,8 @@ fn visit_track_trails(
         (true, refused, refused_exceptions),
     ] {
         for (&last, times) in states {
-            let times = times.iter().map(|(start, end)| Interval::new(start, end));
-            let Some((live_count, time_us)) = conditions.find_worst(track, times, &exceptions)
+            let Some((live_count, time_us)) =
+                conditions.find_worst(track, times.iter(), &exceptions)
             else {
                 continue;
             };

@@ -116,7 +116,7 @@ impl Track {
             .flat_map(|edge| [&mut edge.sent, &mut edge.waiting, &mut edge.refused])
         {
             map.retain(|position, intervals| {
-                let is_old = intervals.iter().all(|(_, end_us)| end_us < before_us);
+                let is_old = intervals.iter().all(|interval| interval.end_us < before_us);
                 if is_old && let Some(stale_us) = find_stale_time_us(*position) {
                     intervals.retain(|_, end_us| end_us + CLOCK_MARGIN_US >= stale_us);
                 }

@@ -602,6 +602,6 @@ fn refused_reloads_leave_evidence_for_p3b() {
         .tracks
         .values()
         .flat_map(|track| track.freshness.values());
-    let is_long = |(start_us, end_us)| end_us - start_us > 4 * PART_US;
+    let is_long = |interval: livetier_history::Interval| interval.length_us() > 4 * PART_US;
     assert!(edges.any(|edge| edge.failing.iter().any(is_long)));
 }
