@@ -66,6 +66,7 @@ fn create_append(indices: Range<u64>, previous_end_s: Option<i64>) -> (AppendReq
             previous_end_us: previous_end_s.map(|time_s| time_s * SECOND_US),
             parts: parts.collect(),
             pending_from_us: Some(0),
+            include_part: false,
         }],
         ..AppendRequest::default()
     };
@@ -100,6 +101,21 @@ async fn assert_recording(
     let parts = indices.into_iter().flat_map(create_part_bytes);
     let expected = Vec::from_iter(SECTION.iter().copied().chain(parts));
     assert!(body == expected, "{name} returned {} bytes", body.len());
+}
+
+#[tokio::test]
+async fn each_origin_returns_a_requested_part() {
+    let origins = start_origins().await;
+    let client = create_client(&origins, &NAMES);
+    let status = send_append(&client, &create_append(0..3, None)).await;
+    assert_eq!(status.unwrap().tracks["v0"].part, None);
+    let mut query = create_append(0..0, None);
+    query.0.tracks[0].pending_from_us = Some(SECOND_US);
+    query.0.tracks[0].include_part = true;
+    for name in NAMES {
+        let status = send_append(&create_client(&origins, &[name]), &query).await;
+        assert!(status.unwrap().tracks["v0"].part == Some(create_part_bytes(1).into()));
+    }
 }
 
 #[tokio::test]
