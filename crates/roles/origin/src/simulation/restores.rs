@@ -244,6 +244,13 @@ impl Run {
                 .as_flattened()
                 .contains(&Some(PeerConflict::Diverged))
             {
+                // An old disk that fits both histories cannot be the choice between them.
+                let is_choice = |&index: &usize| {
+                    conflicts
+                        .iter()
+                        .any(|peers| peers[index] == Some(PeerConflict::Diverged))
+                };
+                let kept = [kept, 0, 1, 2].into_iter().find(is_choice).unwrap_or(kept);
                 for origin in &origins {
                     origin.log.discard_history(ReplicaId::ALL[kept]).await;
                 }

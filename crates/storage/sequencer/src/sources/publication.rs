@@ -154,7 +154,8 @@ impl<'a> Grid<'a> {
     /// Whether `part` exceeds the part target by more than rounding or one long frame.
     pub fn is_too_long(&self, part: &SourcePart) -> bool {
         let part_target_us = self.stream.definition.part_target_us() as i64;
-        let has_long_frame = 3 * (part.end_us - part.last_sample.time_us) >= part.duration_us();
+        let has_long_frame = 3 * (part.end_us - part.last_sample.time_us)
+            > part.duration_us() + ROUNDING_TOLERANCE_US;
         let end_us = if has_long_frame {
             part.last_sample.time_us
         } else {

@@ -9,7 +9,25 @@ use crate::sources::{
     recording::ROUNDING_TOLERANCE_US,
 };
 
+/// The parts of one decode time arrive within this time in all renditions.
+const RENDITION_DELAY_US: i64 = 250_000;
+
 impl Planner<'_> {
+    /// Whether a running rendition of `source` is about to reach the key frame of another.
+    pub(super) fn awaits_rendition(&self, source: &Source, key_frame_us: i64) -> bool {
+        let mut videos =
+            (source.tracks.values()).filter(|track| track.description.kind == TrackKind::Video);
+        videos.any(|track| {
+            track.parts.back().is_some_and(|newest| {
+                let timeout_us = self.inputs.get_track_interval_us(track) + RENDITION_DELAY_US;
+                newest.last_sample.time_us < key_frame_us
+                    && !self
+                        .inputs
+                        .has_waited(source, newest.arrived_at_us, timeout_us)
+            })
+        })
+    }
+
     /// Continues the period with the source `id`, whose video needs its own key frame. The time up to
     /// that is one short gap in each rendition, and one short segment in each audio track.
     pub(super) fn plan_locked_switch(

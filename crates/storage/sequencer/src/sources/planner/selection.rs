@@ -101,9 +101,13 @@ impl<'a> Planner<'a> {
         {
             start = rest;
         }
-        if let Some((grid, _)) = selected
-            && grid.publication.source != start.id
-            && start.relation == Relation::SameTimeline
+        let locked = selected.filter(|(grid, _)| {
+            grid.publication.source != start.id && start.relation == Relation::SameTimeline
+        });
+        if locked.is_some() && self.awaits_rendition(start.source, start.key_frame_us) {
+            return None;
+        }
+        if let Some((grid, _)) = locked
             && let Some(decision) =
                 (self.plan_locked_switch(grid, start.id, start.source)).or_else(|| {
                     continues_any_track(grid, start.source).then(|| continue_with(grid, start.id))
