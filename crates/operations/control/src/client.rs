@@ -2,22 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::future::join_all;
-use http_body_util::{BodyExt, Limited};
 use livetier_node::{Config, NodeConfig, Role, status::NodeStatus};
 use livetier_timeline::SteeringUpdate;
 use reqwest::Response;
-use serde::de::DeserializeOwned;
 
 use crate::{
     ClusterReport, NodeReport,
-    origins::{REQUEST_TIMEOUT, copy_revision, require_success},
+    replies::{REQUEST_TIMEOUT, copy_revision, read_json, require_success},
 };
 
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// Edges run at outside providers, so the size of their replies is not trusted.
-const MAX_REPLY_BYTES: usize = 1 << 20;
 
 /// A client of one cluster.
 #[derive(Clone)]
@@ -96,12 +92,4 @@ impl ControlClient {
         );
         Ok(status)
     }
-}
-
-pub(crate) async fn read_json<T: DeserializeOwned>(reply: Response) -> Result<T> {
-    let body = Limited::new(reqwest::Body::from(reply), MAX_REPLY_BYTES)
-        .collect()
-        .await;
-    serde_json::from_slice(&body.map_err(anyhow::Error::from_boxed)?.to_bytes())
-        .context("invalid reply")
 }

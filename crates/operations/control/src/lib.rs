@@ -5,6 +5,7 @@ mod dashboard;
 mod origins;
 mod outages;
 mod providers;
+mod replies;
 mod report;
 mod streams;
 

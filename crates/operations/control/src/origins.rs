@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use livetier_node::{NodeConfig, Role};
-use reqwest::{RequestBuilder, Response, StatusCode};
+use reqwest::{Response, StatusCode};
 use tokio::time::{Instant, sleep};
 
-use crate::{ControlClient, client::read_json};
+use crate::{
+    ControlClient,
+    replies::{REQUEST_TIMEOUT, describe_refusal},
+};
 
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a request is retried, which covers an election.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const REVISION_HEADER: &str = "livetier-revision";
 
 impl ControlClient {
     /// Reads `path` from all origins, and passes each reply to `send_request` as it arrives, until
@@ -62,28 +63,4 @@ impl ControlClient {
             sleep(RETRY_DELAY).await;
         }
     }
-}
-
-/// Gives `request` the revision of `read`, so that a delayed copy of it cannot undo a later change.
-pub(crate) fn copy_revision(read: &Response, request: RequestBuilder) -> RequestBuilder {
-    match read.headers().get(REVISION_HEADER) {
-        Some(revision) => request.header(REVISION_HEADER, revision),
-        None => request,
-    }
-}
-
-pub(crate) async fn require_success(reply: Response) -> Result<Response> {
-    if !reply.status().is_success() {
-        bail!(describe_refusal(reply).await);
-    }
-    Ok(reply)
-}
-
-async fn describe_refusal(reply: Response) -> String {
-    let prefix = format!("{} answered {}", reply.url(), reply.status());
-    let body: serde_json::Value = read_json(reply).await.unwrap_or_default();
-    format!(
-        "{prefix}: {}",
-        body["error"].as_str().unwrap_or("no cause given")
-    )
 }

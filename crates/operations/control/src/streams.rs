@@ -10,7 +10,7 @@ use serde_json::{Map, Value};
 
 use crate::{
     ControlClient,
-    origins::{REQUEST_TIMEOUT, copy_revision, require_success},
+    replies::{REQUEST_TIMEOUT, copy_revision, require_success},
 };
 
 const EPOCH_HEADER: &str = "livetier-epoch";

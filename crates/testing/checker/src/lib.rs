@@ -8,6 +8,7 @@ pub mod document;
 mod evidence;
 pub mod gates;
 mod measurements;
+mod node;
 pub mod observation;
 mod predicates;
 pub mod publication;

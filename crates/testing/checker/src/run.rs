@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::node::{Node, Role};
 use crate::{
     document::{Document, KeyError, require, require_range},
     gates::Gates,
@@ -46,37 +47,6 @@ pub struct Run {
     /// Every injected fault.
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
-}
-
-/// One process of the cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Node {
-    /// Its name in the cluster's configuration.
-    pub name: String,
-    /// Its tier.
-    pub role: Role,
-    /// Its region.
-    #[serde(default)]
-    pub region: String,
-    /// An edge's provider.
-    #[serde(default, skip_serializing_if = "String::is_empty")]
-    pub provider: String,
-    /// Each `host:port` under which players or the publisher reach the node.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub addresses: Vec<String>,
-    /// The configured one-way delay from the origins to the node.
-    #[serde(default)]
-    pub origin_delay_ms: f64,
-}
-
-/// A tier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Origin,
-    Shield,
-    Edge,
 }
 
 /// One injected fault or operator action.
@@ -193,17 +163,6 @@ impl Document for Run {
             }
         }
         self.gates.validate()
-    }
-}
-
-impl Role {
-    /// Returns the role's name in lower case.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Origin => "origin",
-            Self::Shield => "shield",
-            Self::Edge => "edge",
-        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::run::Node;
+use crate::node::Node;
 
 /// The name under which all players appear as one end of a link.
 pub const VIEWERS: &str = "viewers";

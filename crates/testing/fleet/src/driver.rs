@@ -7,10 +7,10 @@ use std::rc::Rc;
 use crate::audience::{GroupPlan, Viewer};
 use crate::clock::draw_interval_us;
 use crate::exchange::Exchanges;
-use crate::judge::Judge;
 use crate::leases::{Lease, Release, SharedPools};
 use crate::net::{Ending, ExchangeHandler, ExchangeId, Network};
 use crate::player::{Command, Context, Player};
+use crate::validator::Validator;
 
 /// A request that the server did not process is sent at most this often.
 const MAX_ATTEMPT_COUNT: u8 = 3;
@@ -19,7 +19,7 @@ const MAX_ATTEMPT_COUNT: u8 = 3;
 pub struct Driver {
     pub network: Network,
     pub exchanges: Exchanges,
-    pub judge: Judge,
+    pub validator: Validator,
     measure_from_us: u64,
     slots: Vec<Slot>,
     shared_pools: SharedPools,
@@ -47,12 +47,12 @@ enum Timer {
 }
 
 impl Driver {
-    pub fn new(network: Network, judge: Judge, measure_from_us: u64) -> Self {
+    pub fn new(network: Network, validator: Validator, measure_from_us: u64) -> Self {
         let (exchanges, slots, shared_pools, timers, commands) = Default::default();
         Self {
             network,
             exchanges,
-            judge,
+            validator,
             measure_from_us,
             slots,
             shared_pools,
@@ -127,7 +127,7 @@ impl Driver {
             .iter()
             .filter_map(|slot| slot.player.as_ref()?.get_edge())
         {
-            self.judge.get_edge_second(edge, time_us).viewers += 1;
+            self.validator.get_edge_second(edge, time_us).viewers += 1;
         }
     }
 
@@ -174,7 +174,7 @@ impl Driver {
             );
             departure_us = departure_us.min(arrival_us + lifetime_us);
         }
-        slot.player = Some(Player::new(viewer.clone(), arrival_us, &mut self.judge));
+        slot.player = Some(Player::new(viewer.clone(), arrival_us, &mut self.validator));
         slot.transition_us = departure_us;
     }
 
@@ -198,7 +198,7 @@ impl Driver {
         }
         let owner = self.detach_owner(id);
         let exchange = self.exchanges.table.remove(id);
-        let outcome = self.judge.judge_exchange(&exchange);
+        let outcome = self.validator.check_exchange(&exchange);
         if let Some(index) = owner {
             self.call_player(index, |player, context| {
                 player.handle_response(id, exchange, outcome, context)
@@ -213,15 +213,18 @@ impl Driver {
             return;
         };
         let mut commands = std::mem::take(&mut self.commands);
-        let (judge, exchanges, measure_from_us) =
-            (&mut self.judge, &mut self.exchanges, self.measure_from_us);
+        let (validator, exchanges, measure_from_us) = (
+            &mut self.validator,
+            &mut self.exchanges,
+            self.measure_from_us,
+        );
         action(
             player,
             &mut Context {
                 now_us,
                 measure_from_us,
                 owner: index,
-                judge,
+                validator,
                 exchanges,
                 commands: &mut commands,
             },

@@ -10,9 +10,9 @@ use livetier_synthetic::{PayloadError, PayloadHeader, Verifier, is_synthetic};
 use slab::Slab;
 
 use crate::audience::Viewer;
-use crate::judge::Source;
 use crate::net::{Ending, ExchangeHandler, ExchangeId, PoolId, RequestHead, ResponseHead};
 use crate::site::{EdgeId, Resource, Site, TOKEN_PLACEHOLDER};
+use crate::validator::Source;
 
 /// The size limit of a playlist or steering manifest, compressed or not.
 pub const MAX_DOCUMENT_BYTES: usize = 64 << 20;

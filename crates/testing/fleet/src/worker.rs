@@ -14,9 +14,9 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::audience::{GroupPlan, split_range};
 use crate::clock::{SECOND_US, get_time_us, to_microseconds};
 use crate::driver::Driver;
-use crate::judge::Judge;
-use crate::net::{Network, Notice};
-use crate::run::Run;
+use crate::net::{Network, PoolEvent};
+use crate::shared::Run;
+use crate::validator::Validator;
 
 /// The interval of the timer whose lateness is the scheduling lag.
 const PROBE_INTERVAL_US: u64 = 5_000;
@@ -43,14 +43,14 @@ pub fn run_worker(
         ..Worker::default()
     };
     let network = Network::new(run.tls.clone(), &config.source_addresses)?;
-    let mut driver = Driver::new(network, Judge::default(), record.measure_from_us);
+    let mut driver = Driver::new(network, Validator::default(), record.measure_from_us);
     for (index, tokens) in run.tokens.iter().enumerate() {
         let plan = GroupPlan::new(
             config,
             index,
             tokens.clone(),
             run.start_us,
-            &mut driver.judge.sites,
+            &mut driver.validator.sites,
         )?;
         let shard = split_range(
             0..plan.config.viewers,
@@ -112,7 +112,7 @@ impl EventLoop<'_> {
                 self.serve_timers(read_deadline_us);
             }
             now_us = self.serve_timers(read_deadline_us);
-            self.handle_notices()?;
+            self.handle_pool_events()?;
         }
         Ok(())
     }
@@ -138,21 +138,21 @@ impl EventLoop<'_> {
         now_us
     }
 
-    fn handle_notices(&mut self) -> anyhow::Result<()> {
+    fn handle_pool_events(&mut self) -> anyhow::Result<()> {
         let Driver {
             network,
-            judge,
+            validator,
             exchanges,
             ..
         } = &mut self.driver;
-        for notice in network.notices.drain(..) {
-            match notice {
-                Notice::Connecting(site) => {
-                    judge
+        for pool_event in network.pool_events.drain(..) {
+            match pool_event {
+                PoolEvent::Connecting(site) => {
+                    validator
                         .get_edge_second(site.edge, exchanges.now_us)
                         .connections += 1
                 }
-                Notice::Failed(site, error) => {
+                PoolEvent::Failed(site, error) => {
                     tracing::debug!("the connection to {} failed: {error}", site.authority);
                     let local_errors = [
                         Errno::MFILE,
@@ -169,11 +169,11 @@ impl EventLoop<'_> {
                             "the run is void: {error}; use more shards or source addresses, or share connections"
                         );
                     }
-                    judge.record_setup_error(|| {
+                    validator.record_setup_error(|| {
                         format!("the connection to {} failed: {error}", site.authority)
                     });
                 }
-                Notice::StreamLimit(site, limit) => bail!(
+                PoolEvent::StreamLimit(site, limit) => bail!(
                     "{} allows {limit} concurrent streams, so players_per_connection must be at most {}",
                     site.authority,
                     (limit / 5).max(1)
@@ -196,7 +196,7 @@ impl EventLoop<'_> {
             self.driver.count_viewers(self.second * SECOND_US);
             self.run.publish_status(
                 self.record.thread_index as usize,
-                &self.driver.judge,
+                &self.driver.validator,
                 now_us,
             );
             let elapsed_s = self.second - self.run.start_us / SECOND_US;
@@ -206,7 +206,7 @@ impl EventLoop<'_> {
                 self.compact_state(now_us);
             }
             if should_spool {
-                let history = self.driver.judge.take_old_evidence(now_us);
+                let history = self.driver.validator.take_old_evidence(now_us);
                 self.spool
                     .send(history)
                     .expect("the spool outlives the workers");
@@ -221,7 +221,7 @@ impl EventLoop<'_> {
         } else {
             0
         };
-        self.driver.judge.compact_state(now_us - retention_us);
+        self.driver.validator.compact_state(now_us - retention_us);
     }
 
     fn finish_history(mut self) -> History {
@@ -235,14 +235,14 @@ impl EventLoop<'_> {
         self.driver.remove_all_players();
         self.run.publish_status(
             self.record.thread_index as usize,
-            &self.driver.judge,
+            &self.driver.validator,
             now_us,
         );
         self.compact_state(now_us);
         History {
             workers: vec![self.record],
             interrupted_shards: interrupted_shard.into_iter().collect(),
-            ..self.driver.judge.finish_history()
+            ..self.driver.validator.finish_history()
         }
     }
 }

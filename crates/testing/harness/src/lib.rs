@@ -8,6 +8,7 @@ mod ingest;
 pub mod link;
 mod monitor;
 mod network;
+mod options;
 mod packets;
 mod recorder;
 mod runner;
@@ -16,6 +17,7 @@ mod testbed;
 mod workload;
 
 pub use audit::{AuditOptions, audit_publication};
+pub use options::RunOptions;
 pub use packets::enter_private_network;
 pub use recorder::Recorder;
-pub use runner::{RunOptions, run_scenario};
+pub use runner::run_scenario;

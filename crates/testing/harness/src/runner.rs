@@ -1,6 +1,6 @@
 //! The phases of a scenario: start, play under faults, audit.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
-    AuditOptions, audit_publication,
+    AuditOptions, RunOptions, audit_publication,
     faults::{resolve_selector, run_schedule},
     monitor::Monitors,
     network::NamedLink,
@@ -35,25 +35,6 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 /// Allows for a backward step of the system's clock just after the fleet has exited.
 const END_TOLERANCE_S: f64 = 1.0;
-
-/// Where and how a scenario runs.
-#[derive(Clone, Debug, Default)]
-pub struct RunOptions {
-    /// The `livetier` program of the publisher and the fleet.
-    pub program: PathBuf,
-    /// The `livetier` program of the nodes.
-    pub node_program: PathBuf,
-    /// Receives the evidence, the logs and `run.toml`.
-    pub output_directory: PathBuf,
-    /// The nodes' data and keys are in a temporary directory inside this one.
-    pub state_directory: PathBuf,
-    /// Divided evenly between the edges. Empty leaves them unpinned.
-    pub edge_cpus: Vec<usize>,
-    /// The fleet runs one thread for each. Empty leaves it unpinned.
-    pub fleet_cpus: Vec<usize>,
-    /// Whether the promises alone decide the verdict.
-    pub promises_only: bool,
-}
 
 /// Runs `scenario` and returns its evidence. Cancelling `interrupt` ends the run early, and fails it.
 pub async fn run_scenario(
@@ -82,16 +63,6 @@ pub async fn run_scenario(
     testbed.recorder.finish_file().await?;
     drop(testbed);
     Evidence::read_directory(&options.evidence_directory(), Some(&run_path))
-}
-
-impl RunOptions {
-    pub(crate) fn evidence_directory(&self) -> PathBuf {
-        self.output_directory.join("evidence")
-    }
-
-    pub(crate) fn build_log_path(&self, name: &str) -> PathBuf {
-        self.output_directory.join(format!("logs/{name}.log"))
-    }
 }
 
 async fn run_phases(

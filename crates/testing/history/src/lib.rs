@@ -11,6 +11,7 @@ mod columns;
 mod compaction;
 mod evidence;
 mod file;
+mod fingerprint;
 mod histogram;
 mod intervals;
 mod request;
@@ -24,10 +25,11 @@ use serde::{Deserialize, Serialize};
 
 pub use cohort::{Cohort, CohortKey, CohortSecond, EdgeSecond, LatePart};
 pub use evidence::{
-    Delivery, EdgeFreshness, FailureKey, FailureKind, Failures, Fingerprint, Listing,
-    ObjectEvidence, TrackEvidence,
+    Delivery, EdgeFreshness, FailureKey, FailureKind, Failures, Listing, ObjectEvidence,
+    TrackEvidence,
 };
 pub use file::{FILE_EXTENSION, FileError, measure_columns};
+pub use fingerprint::Fingerprint;
 pub use histogram::Histogram;
 pub use intervals::IntervalSet;
 pub use request::{MediaKind, ObjectKey, Position, RequestClass, RequestRecord, TrackId};

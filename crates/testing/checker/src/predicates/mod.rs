@@ -1,11 +1,11 @@
 //! The predicates that need more than one player's view: the publisher's record, faults or taps.
 
 mod audience;
+mod cached_parts;
 mod cohorts;
 mod content;
 mod durability;
 mod freshness;
-mod holdings;
 mod opaque_links;
 mod refusals;
 mod requests;

@@ -6,9 +6,9 @@ use livetier_history::{FailureKey, FailureKind, Failures, Predicate, RequestClas
 
 use super::{
     Context, Findings, GRACE_US,
+    cached_parts::CachedParts,
     content::{count_deliveries, find_parts},
     create_violation,
-    holdings::Holdings,
     shedding::find_shedding_times,
 };
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 type ObjectIndex<'a> = HashMap<&'a str, (&'a Track, &'a [Part])>;
 
 /// When the failures of one edge are excused.
-struct Excuses<'a> {
+struct Exemptions<'a> {
     halted: IntervalSet,
     /// Also the second after that.
     halted_or_starting: IntervalSet,
@@ -29,7 +29,7 @@ struct Excuses<'a> {
     unreachable: IntervalSet,
     no_path: IntervalSet,
     /// `None` if the edge never lost its path.
-    holdings: Option<Holdings<'a>>,
+    cached_parts: Option<CachedParts<'a>>,
     shield_overload: IntervalSet,
     /// When a shield was shedding its rewinds, and when its other requests. `None` without a tap.
     shedding: Option<[IntervalSet; 2]>,
@@ -37,7 +37,7 @@ struct Excuses<'a> {
 
 /// The verdict on the failures of one [`FailureKey`].
 enum Verdict {
-    Excused,
+    Exempt,
     /// Only a tap could tell whether a shield shed them.
     Unknown,
     Violation(Predicate, &'static str),
@@ -65,7 +65,7 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
     let mut is_p3a_checked =
         are_faults_known || !history.failures.keys().any(FailureKey::is_named_media);
     let objects = index_objects(context);
-    let mut excuses_by_edge = BTreeMap::new();
+    let mut exemptions_by_edge = BTreeMap::new();
     for (key, failures) in &history.failures {
         let to_violation = |(predicate, problem): (Predicate, &str)| {
             let message = format!(
@@ -83,7 +83,9 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
             .track
             .as_ref()
             .and_then(|id| context.evidence.publication.tracks.get(id));
-        if let Some(problem) = track.and_then(|track| judge_status(context, track, key, failures)) {
+        if let Some(problem) =
+            track.and_then(|track| evaluate_status(context, track, key, failures))
+        {
             findings
                 .violations
                 .record(to_violation((Predicate::P2d, problem)));
@@ -97,11 +99,11 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
         if !are_faults_known {
             continue;
         }
-        let excuses = excuses_by_edge
+        let exemptions = exemptions_by_edge
             .entry(&key.edge)
-            .or_insert_with(|| Excuses::new(context, &key.edge));
-        match judge_failure(key, failures, excuses, &objects) {
-            Verdict::Excused => {}
+            .or_insert_with(|| Exemptions::new(context, &key.edge));
+        match evaluate_failure(key, failures, exemptions, &objects) {
+            Verdict::Exempt => {}
             Verdict::Unknown => is_p3a_checked = false,
             Verdict::Violation(predicate, problem) => {
                 // No delay makes a reset the right answer.
@@ -124,7 +126,7 @@ pub fn check_requests(context: &Context, findings: &mut Findings) {
     }
 }
 
-impl<'a> Excuses<'a> {
+impl<'a> Exemptions<'a> {
     fn new(context: &Context<'a>, edge: &str) -> Self {
         let edge = context.resolve_name(edge);
         let no_path = context.availability.get_paths(edge).no_media_path;
@@ -142,7 +144,7 @@ impl<'a> Excuses<'a> {
                 .chain(viewer_cuts.iter())
                 .collect(),
             halted_or_starting,
-            holdings: (!no_path.is_empty()).then(|| Holdings::new(context, edge)),
+            cached_parts: (!no_path.is_empty()).then(|| CachedParts::new(context, edge)),
             no_path: context.widen_intervals(no_path, GRACE_US),
             shield_overload: context.widen_intervals(shield_overload.iter(), 0),
             shedding: find_shedding_times(context, edge),
@@ -153,11 +155,12 @@ impl<'a> Excuses<'a> {
     fn holds_object(&self, objects: &ObjectIndex, request: &RequestRecord) -> bool {
         let interval = Interval::new(request.sent_us, request.end_us);
         let object = objects.get(request.url.as_str());
-        let Some((holdings, (track, parts))) = self.holdings.as_ref().zip(object) else {
+        let Some((cached_parts, (track, parts))) = self.cached_parts.as_ref().zip(object) else {
             return false;
         };
         let mut ids = parts.iter().map(|part| part.to_part_id(track));
-        !parts.is_empty() && ids.all(|id| id.is_some_and(|id| holdings.holds_part(&id, interval)))
+        !parts.is_empty()
+            && ids.all(|id| id.is_some_and(|id| cached_parts.holds_part(&id, interval)))
     }
 }
 
@@ -186,7 +189,7 @@ fn denies_published_stream(context: &Context, key: &FailureKey, failures: &Failu
 }
 
 /// Judges the statuses that are right or wrong depending on what was published.
-fn judge_status(
+fn evaluate_status(
     context: &Context,
     track: &Track,
     key: &FailureKey,
@@ -231,15 +234,15 @@ fn judge_status(
     }
 }
 
-fn judge_failure(
+fn evaluate_failure(
     key: &FailureKey,
     failures: &Failures,
-    excuses: &Excuses,
+    exemptions: &Exemptions,
     objects: &ObjectIndex,
 ) -> Verdict {
     let example = Interval::new(failures.example.sent_us, failures.example.end_us);
     let latest = Interval::new(failures.last_sent_us, (key.second + 1) * SECOND);
-    let is_excused_by = |times: &IntervalSet| match key.track {
+    let is_exempted_by = |times: &IntervalSet| match key.track {
         Some(_) => times.overlaps(example) && times.overlaps(latest),
         // The example of merged tracks ended first, so such an interval overlaps every request.
         None => times
@@ -248,12 +251,12 @@ fn judge_failure(
     };
     // A cut link can delay or lose a response, but a 503 or a stream's reset is the edge's own answer.
     let outages = match key.kind {
-        FailureKind::ResetBeforeHeaders => &excuses.halted,
-        FailureKind::Refused => &excuses.halted_or_starting,
-        _ => &excuses.unreachable,
+        FailureKind::ResetBeforeHeaders => &exemptions.halted,
+        FailureKind::Refused => &exemptions.halted_or_starting,
+        _ => &exemptions.unreachable,
     };
-    if !key.is_judged(&failures.example) || is_excused_by(outages) {
-        return Verdict::Excused;
+    if !key.is_judged(&failures.example) || is_exempted_by(outages) {
+        return Verdict::Exempt;
     }
 
     // A reset is the only way to shed a segment whose first parts were already sent.
@@ -261,7 +264,7 @@ fn judge_failure(
         key.kind,
         FailureKind::Refused | FailureKind::ResetAfterHeaders
     );
-    let is_shed = excuses.shedding.as_ref().map(|[rewinds, others]| {
+    let is_shed = exemptions.shedding.as_ref().map(|[rewinds, others]| {
         let times = if key.class == RequestClass::Rewind {
             rewinds
         } else {
@@ -279,22 +282,24 @@ fn judge_failure(
         FailureKind::ResetBeforeHeaders => {
             return Verdict::Violation(Predicate::P2d, "reset a request instead of answering 503");
         }
-        FailureKind::Status(_) | FailureKind::ForbiddenStatus(_) => return Verdict::Excused,
-        _ if !key.is_named_media() => return Verdict::Excused,
-        _ if is_excused_by(&excuses.no_path) => {
-            if !excuses.holds_object(objects, &failures.example) {
-                return Verdict::Excused;
+        FailureKind::Status(_) | FailureKind::ForbiddenStatus(_) => return Verdict::Exempt,
+        _ if !key.is_named_media() => return Verdict::Exempt,
+        _ if is_exempted_by(&exemptions.no_path) => {
+            if !exemptions.holds_object(objects, &failures.example) {
+                return Verdict::Exempt;
             }
             "did not serve media that it had named and held, after losing its path"
         }
-        _ if is_refusal && is_shed == Some(true) => return Verdict::Excused,
-        _ if is_refusal && is_excused_by(&excuses.shield_overload) => match (is_shed, key.class) {
-            (None, _) => return Verdict::Unknown,
-            (_, RequestClass::Rewind) => {
-                "refused a rewind that its overloaded shields had not shed"
+        _ if is_refusal && is_shed == Some(true) => return Verdict::Exempt,
+        _ if is_refusal && is_exempted_by(&exemptions.shield_overload) => {
+            match (is_shed, key.class) {
+                (None, _) => return Verdict::Unknown,
+                (_, RequestClass::Rewind) => {
+                    "refused a rewind that its overloaded shields had not shed"
+                }
+                _ => "refused live media that its overloaded shields had not shed",
             }
-            _ => "refused live media that its overloaded shields had not shed",
-        },
+        }
         FailureKind::Refused => {
             "refused media that it had named, with a path and no scheduled overload of a shield"
         }

@@ -16,7 +16,7 @@ const RETRY_AFTER_US: u64 = SECOND;
 const QUEUE_LIMIT_US: u64 = 1_500 * MILLISECOND;
 
 /// When the failures on one link to a shield are excused.
-struct Excuses {
+struct Exemptions {
     /// The shield was not running, its client was not reading, or the link did not work.
     interrupted: IntervalSet,
     no_path: IntervalSet,
@@ -27,7 +27,7 @@ struct Excuses {
 }
 
 pub fn check_shedding(context: &Context, findings: &mut Findings) {
-    let mut excuses_by_link = HashMap::new();
+    let mut exemptions_by_link = HashMap::new();
     for transfer in context
         .list_transfers_to(Role::Shield)
         .filter(|transfer| context.is_timed(transfer))
@@ -35,9 +35,9 @@ pub fn check_shedding(context: &Context, findings: &mut Findings) {
         let Some(part) = context.find_part(&transfer.part) else {
             continue;
         };
-        let excuses = excuses_by_link
+        let exemptions = exemptions_by_link
             .entry((&transfer.client, &transfer.server))
-            .or_insert_with(|| Excuses::new(context, &transfer.client, &transfer.server));
+            .or_insert_with(|| Exemptions::new(context, &transfer.client, &transfer.server));
         if transfer.end_us >= part.expiry_us {
             continue;
         }
@@ -48,16 +48,16 @@ pub fn check_shedding(context: &Context, findings: &mut Findings) {
                 context.describe_transfer(transfer)
             )
         };
-        let is_interrupted = excuses.interrupted.overlaps(transfer.to_interval());
+        let is_interrupted = exemptions.interrupted.overlaps(transfer.to_interval());
         let available_us =
             part.ack_us + context.get_origin_delay_us(&transfer.server) + context.clock_error_us;
         findings.count_checks(Predicate::P5b, (!is_interrupted).into());
-        if let Some(problem) = judge_answer(transfer, available_us, is_interrupted) {
+        if let Some(problem) = evaluate_answer(transfer, available_us, is_interrupted) {
             findings.add_violation(Predicate::P5b, transfer.end_us, describe_problem(problem));
         } else if !is_interrupted
             && let Some(problem) =
-                judge_timing(transfer, part.ack_us + context.clock_error_us, excuses)
-                    .or_else(|| judge_refusal(context, transfer, available_us, excuses))
+                evaluate_timing(transfer, part.ack_us + context.clock_error_us, exemptions)
+                    .or_else(|| evaluate_refusal(context, transfer, available_us, exemptions))
         {
             findings.add_timing_violation(
                 Predicate::P5b,
@@ -90,7 +90,7 @@ pub fn find_shedding_times(context: &Context, edge: &str) -> Option<[IntervalSet
     Some([rewinds, others].map(|refusals| context.widen_intervals(refusals, duration_us)))
 }
 
-impl Excuses {
+impl Exemptions {
     fn new(context: &Context, client: &str, shield: &str) -> Self {
         let interrupted = context.availability.collect_intervals(|fault| {
             fault.halts(shield) || fault.halts(client) || fault.blocks_link(client, shield)
@@ -107,7 +107,7 @@ impl Excuses {
 }
 
 /// Finds the answers that no delay can make right. The shield can know the part from `available_us`.
-fn judge_answer(
+fn evaluate_answer(
     transfer: &Transfer,
     available_us: u64,
     is_interrupted: bool,
@@ -126,40 +126,44 @@ fn judge_answer(
     }
 }
 
-fn judge_timing(transfer: &Transfer, ack_us: u64, excuses: &Excuses) -> Option<&'static str> {
+fn evaluate_timing(
+    transfer: &Transfer,
+    ack_us: u64,
+    exemptions: &Exemptions,
+) -> Option<&'static str> {
     let due_us = transfer.arrival_us.max(ack_us);
     if transfer.first_byte_us.unwrap_or(transfer.end_us) > due_us + QUEUE_LIMIT_US {
         return Some("neither started nor shed a request within 1.5 s");
     }
-    let has_path = !excuses.no_path.overlaps(transfer.to_interval());
+    let has_path = !exemptions.no_path.overlaps(transfer.to_interval());
     (transfer.longest_pause_us > QUEUE_LIMIT_US && has_path)
         .then_some("made no progress on a body for 1.5 s")
 }
 
 /// A refusal is the right answer of a shield that is short of CPU time, so it counts as a missed
 /// time limit.
-fn judge_refusal(
+fn evaluate_refusal(
     context: &Context,
     transfer: &Transfer,
     available_us: u64,
-    excuses: &Excuses,
+    exemptions: &Exemptions,
 ) -> Option<&'static str> {
     let is_during = |times: &IntervalSet| times.overlaps(transfer.to_interval());
     // A fetch that was held through a loss of quorum times out unless its part arrives first.
-    let was_held = transfer.priority == Priority::Live && is_during(&excuses.no_quorum);
+    let was_held = transfer.priority == Priority::Live && is_during(&exemptions.no_quorum);
     let allowance_us = if was_held { DELAY_ALLOWANCE_US } else { 0 };
     // A path has at most two shields, so a shield need not relay its peer's request to a third.
     let needs_third_shield = || {
         context.has_role(&transfer.client, Role::Shield)
-            && (is_during(&excuses.no_direct_path)
+            && (is_during(&exemptions.no_direct_path)
                 || may_have_lost_part(context, transfer, available_us))
     };
-    let is_excused = !transfer.is_refused()
+    let is_exempt = !transfer.is_refused()
         || transfer.end_us <= available_us + allowance_us
-        || is_during(&excuses.overload)
-        || is_during(&excuses.no_path)
+        || is_during(&exemptions.overload)
+        || is_during(&exemptions.no_path)
         || needs_third_shield();
-    (!is_excused).then_some(match transfer.priority {
+    (!is_exempt).then_some(match transfer.priority {
         Priority::Rewind => "refused a rewind, with a path and no scheduled overload",
         _ => "refused a request, with a path and no scheduled overload",
     })

@@ -156,7 +156,7 @@ impl Report {
             .iter()
             .for_each(|node| *node_counts.entry(node.role).or_default() += 1);
         let judge = |&(id, title): &(_, &'static str)| {
-            judge_promise(&context, &findings, unexplained, id, title)
+            evaluate_promise(&context, &findings, unexplained, id, title)
         };
         let mut report = Self {
             version: REPORT_VERSION,
@@ -177,7 +177,7 @@ impl Report {
             exclusions: list_exclusions(&context),
             notes: list_notes(&context),
             promises: PREDICATE_TITLES.iter().map(judge).collect(),
-            gates: judge_gates(run, &measurements, &groups),
+            gates: evaluate_gates(run, &measurements, &groups),
             measurements,
             groups,
             processes,
@@ -225,7 +225,7 @@ impl Report {
 }
 
 /// `unexplained` has the findings that remain if each stall of the machine counts as a pause of every node.
-fn judge_promise(
+fn evaluate_promise(
     context: &Context,
     findings: &Findings,
     unexplained: &Findings,
@@ -266,7 +266,7 @@ fn judge_promise(
     }
 }
 
-fn judge_gates(
+fn evaluate_gates(
     run: &Run,
     measurements: &MetricValues,
     groups: &BTreeMap<String, MetricValues>,

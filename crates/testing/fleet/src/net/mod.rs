@@ -51,7 +51,7 @@ pub struct PoolOptions {
 }
 
 /// Something that the caller should know and that belongs to no single exchange.
-pub enum Notice {
+pub enum PoolEvent {
     /// A connection attempt began.
     Connecting(Rc<Site>),
     /// A connection failed.
@@ -62,8 +62,8 @@ pub enum Notice {
 
 /// The connections of one thread.
 pub struct Network {
-    /// Notices since the caller last drained them.
-    pub notices: Vec<Notice>,
+    /// Events since the caller last drained them.
+    pub pool_events: Vec<PoolEvent>,
     poll: Poll,
     tls: TlsConfigs,
     source_addresses: VecDeque<IpAddr>,
@@ -94,7 +94,7 @@ struct Pool {
 impl Network {
     pub fn new(tls: TlsConfigs, source_addresses: &[IpAddr]) -> io::Result<Self> {
         Ok(Self {
-            notices: Vec::new(),
+            pool_events: Vec::new(),
             poll: Poll::new()?,
             tls,
             source_addresses: source_addresses.iter().copied().collect(),
@@ -327,8 +327,8 @@ impl Network {
             } else if !self.needs_connection(pool_id) {
                 return;
             } else if let Err(error) = self.open_connection(pool_id) {
-                self.notices
-                    .push(Notice::Failed(self.pools[pool_id].site.clone(), error));
+                self.pool_events
+                    .push(PoolEvent::Failed(self.pools[pool_id].site.clone(), error));
                 self.pools[pool_id].fail_queue(handler);
             }
         }
@@ -344,8 +344,9 @@ impl Network {
                 Client::Http2(client) if client.is_draining() => {}
                 Client::Http2(client) => {
                     let limit = client.get_stream_limit().filter(|_| pool.options.is_shared);
-                    self.notices
-                        .extend(limit.map(|limit| Notice::StreamLimit(pool.site.clone(), limit)));
+                    self.pool_events.extend(
+                        limit.map(|limit| PoolEvent::StreamLimit(pool.site.clone(), limit)),
+                    );
                     return false;
                 }
             }
@@ -355,7 +356,8 @@ impl Network {
 
     fn open_connection(&mut self, pool_id: PoolId) -> io::Result<()> {
         let pool = &mut self.pools[pool_id];
-        self.notices.push(Notice::Connecting(pool.site.clone()));
+        self.pool_events
+            .push(PoolEvent::Connecting(pool.site.clone()));
         let source = self.source_addresses.pop_front();
         self.source_addresses.extend(source);
         let mut connection =
@@ -384,8 +386,8 @@ impl Network {
         if matches!(connection.client, Client::Handshaking) {
             pool.fail_queue(handler);
         }
-        self.notices
-            .extend(error.map(|error| Notice::Failed(pool.site.clone(), error)));
+        self.pool_events
+            .extend(error.map(|error| PoolEvent::Failed(pool.site.clone(), error)));
         self.dispatch_requests(connection.pool, handler);
     }
 

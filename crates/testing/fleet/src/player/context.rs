@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use crate::exchange::{Exchanges, Request};
-use crate::judge::Judge;
 use crate::net::{Ending, ExchangeId};
 use crate::site::Site;
+use crate::validator::Validator;
 
 /// What a player can use during one call.
 pub struct Context<'a> {
@@ -14,7 +14,7 @@ pub struct Context<'a> {
     pub measure_from_us: u64,
     /// The player's index in its thread.
     pub owner: usize,
-    pub judge: &'a mut Judge,
+    pub validator: &'a mut Validator,
     pub exchanges: &'a mut Exchanges,
     pub commands: &'a mut Vec<Command>,
 }

@@ -12,10 +12,10 @@ use super::reloader::Reloader;
 use super::session::{MAX_LAG_US, Session};
 use crate::audience::Profile;
 use crate::exchange::{Exchange, Request};
-use crate::judge::{AcceptedMedia, Source, get_init_key};
 use crate::net::{Ending, ExchangeId};
 use crate::playlist::{MediaEntry, MediaPlaylist};
 use crate::site::Resource;
+use crate::validator::{AcceptedMedia, Source, get_init_key};
 
 /// Behind the live edge, a player loads at most this many target durations ahead.
 const MAX_BUFFER_TARGET_DURATIONS: u64 = 3;
@@ -119,7 +119,7 @@ impl Loader {
         };
         let track = self.reloader.source.track;
         let lookup = cursor.find_entry(playlist, session.uses_parts(), |msn| {
-            context.judge.get_known_segment(track, msn)
+            context.validator.get_known_segment(track, msn)
         });
         self.cursor = Some(cursor);
         let is_switching = !Rc::ptr_eq(&self.next_source, &self.reloader.source);
@@ -220,7 +220,7 @@ impl Loader {
             return Step::Wait;
         };
         let (track, key) = (self.reloader.source.track, get_init_key(&init));
-        context.judge.accept_media(&AcceptedMedia {
+        context.validator.accept_media(&AcceptedMedia {
             exchange: &exchange,
             track,
             key,
@@ -286,9 +286,9 @@ impl Loader {
             .denied_hint
             .take_if(|hint| hint.request.resource.is_same_object(&entry.resource))
         {
-            context.judge.report_denied_hint(&hint, key);
+            context.validator.report_denied_hint(&hint, key);
         }
-        let publication = context.judge.accept_media(&AcceptedMedia {
+        let publication = context.validator.accept_media(&AcceptedMedia {
             exchange,
             track,
             key,

@@ -24,9 +24,9 @@ use livetier_history::RequestClass;
 use crate::audience::Viewer;
 use crate::clock::SECOND_US;
 use crate::exchange::Exchange;
-use crate::judge::{Judge, Outcome, Presentation};
 use crate::net::{Ending, ExchangeId};
 use crate::site::EdgeId;
+use crate::validator::{Outcome, Presentation, Validator};
 use behaviour::Schedule;
 pub use context::{Command, Context};
 use loader::Loader;
@@ -61,8 +61,8 @@ pub struct Player {
 
 impl Player {
     /// Creates the player of a viewer that was scheduled to arrive at `arrival_us`.
-    pub fn new(viewer: Rc<Viewer>, arrival_us: u64, judge: &mut Judge) -> Self {
-        let mut session = Session::new(viewer, arrival_us, judge);
+    pub fn new(viewer: Rc<Viewer>, arrival_us: u64, validator: &mut Validator) -> Self {
+        let mut session = Session::new(viewer, arrival_us, validator);
         Self {
             router: Router::new(session.site.clone(), &session.viewer),
             schedule: Schedule::new(&mut session, arrival_us),
@@ -118,7 +118,7 @@ impl Player {
         self.detect_stall(context);
         if self.recovered_at_us <= context.now_us {
             self.recovered_at_us = u64::MAX;
-            self.session.set_failed_edge(None, context.judge);
+            self.session.set_failed_edge(None, context.validator);
         }
         if self.session.has_joined() {
             self.run_schedule(context);
@@ -127,7 +127,7 @@ impl Player {
         self.advance_playback(context);
     }
 
-    /// Takes the end of exchange `id`, which the judge found to mean `outcome`.
+    /// Takes the end of exchange `id`, which the validator found to mean `outcome`.
     pub fn handle_response(
         &mut self,
         id: ExchangeId,

@@ -6,9 +6,9 @@ use super::loader::Loader;
 use super::recovery::Failure;
 use super::{Context, Player};
 use crate::exchange::Exchange;
-use crate::judge::Outcome;
 use crate::net::{Ending, ExchangeId};
 use crate::site::Resource;
+use crate::validator::Outcome;
 
 const MAX_REDIRECT_COUNT: u8 = 5;
 
@@ -45,14 +45,14 @@ impl Player {
         context: &mut Context,
     ) {
         let redirect_count = std::mem::take(&mut self.entry).redirect_count + 1;
-        let result = match outcome {
-            Outcome::Body => self.open_presentation(exchange, context),
-            Outcome::Redirect(_) if redirect_count > MAX_REDIRECT_COUNT => {
-                Err(anyhow::anyhow!("too many redirects"))
-            }
-            Outcome::Redirect(location) => {
-                context
-                    .judge
+        let result =
+            match outcome {
+                Outcome::Body => self.open_presentation(exchange, context),
+                Outcome::Redirect(_) if redirect_count > MAX_REDIRECT_COUNT => {
+                    Err(anyhow::anyhow!("too many redirects"))
+                }
+                Outcome::Redirect(location) => context
+                    .validator
                     .create_resolver(exchange)
                     .and_then(|mut resolver| {
                         let (site, resource) = resolver.split_uri(&location)?;
@@ -64,12 +64,11 @@ impl Player {
                             redirect_count,
                         );
                         Ok(())
-                    })
-            }
-            _ => return self.entry.send_at_us = self.handle_failure(outcome.into(), context),
-        };
+                    }),
+                _ => return self.entry.send_at_us = self.handle_failure(outcome.into(), context),
+            };
         if let Err(error) = result {
-            context.judge.record_setup_error(|| {
+            context.validator.record_setup_error(|| {
                 format!("{}: {error:#}", exchange.request.resource.get_path())
             });
             self.entry.send_at_us = self.handle_failure(Failure::Error, context);
@@ -87,7 +86,7 @@ impl Player {
             .get_path()
             .rsplit_once('/')
             .unwrap_or_default();
-        let presentation = context.judge.parse_presentation(exchange, stream)?;
+        let presentation = context.validator.parse_presentation(exchange, stream)?;
         self.router.set_presentation(&presentation);
         let route = self
             .router

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use super::{Context, Player};
 use crate::exchange::Exchange;
-use crate::judge::Outcome;
+use crate::validator::Outcome;
 
 impl Player {
     pub(super) fn handle_reload(
@@ -38,7 +38,7 @@ impl Player {
                 && !self.session.viewer.is_self_limited()
             {
                 context
-                    .judge
+                    .validator
                     .report_expiry(exchange, cursor.position.msn, first_msn);
             }
             self.return_to_live(context);

@@ -6,9 +6,9 @@ use super::session::MIN_UNFINISHED_WAIT_US;
 use super::{Context, Player};
 use crate::clock::{SECOND_US, to_microseconds};
 use crate::exchange::Exchange;
-use crate::judge::{Outcome, Rendition};
 use crate::net::Ending;
 use crate::playlist::Route;
+use crate::validator::{Outcome, Rendition};
 
 const MIN_RETRY_DELAY_US: u64 = 100_000;
 const MAX_RETRY_DELAY_US: u64 = SECOND_US;
@@ -207,7 +207,7 @@ impl Player {
         }
         if self.outage.is_none() && !is_refused_join {
             self.session
-                .set_failed_edge(Some(self.session.site.edge), context.judge);
+                .set_failed_edge(Some(self.session.site.edge), context.validator);
             self.recovered_at_us = u64::MAX;
         }
         let (since_us, is_silence) = match failure {

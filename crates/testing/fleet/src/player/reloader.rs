@@ -7,10 +7,10 @@ use livetier_history::{Position, RequestClass};
 use super::Context;
 use super::session::Session;
 use crate::exchange::{Exchange, PlaylistReceipt, Request};
-use crate::judge::Source;
 use crate::net::{Ending, ExchangeId};
 use crate::playlist::MediaPlaylist;
 use crate::site::EdgeId;
+use crate::validator::Source;
 
 /// The reload loop of a player's audio or video.
 pub struct Reloader {

@@ -10,10 +10,10 @@ use super::session::Session;
 use crate::audience::{Viewer, hash_pair};
 use crate::clock::SECOND_US;
 use crate::exchange::append_parameter;
-use crate::judge::Presentation;
 use crate::net::{Ending, ExchangeId};
 use crate::playlist::{Route, SteeringManifest};
 use crate::site::{EdgeId, Resource, Site};
+use crate::validator::Presentation;
 
 /// For this long after an edge fails a viewer, every other edge is preferred to it.
 const PENALTY_US: u64 = 30 * SECOND_US;

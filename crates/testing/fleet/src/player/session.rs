@@ -9,8 +9,8 @@ use super::playout::{Playout, WaitReason};
 use crate::audience::{Profile, Viewer};
 use crate::clock::SECOND_US;
 use crate::exchange::Request;
-use crate::judge::{Judge, Publication};
 use crate::site::{EdgeId, Resource, Site};
+use crate::validator::{Publication, Validator};
 
 /// A part is on time if its lag is at most this.
 pub const MAX_LAG_US: u64 = SECOND_US;
@@ -47,9 +47,9 @@ pub struct Session {
 
 impl Session {
     /// Starts the session of a viewer that was scheduled to arrive at `arrival_us`.
-    pub fn new(viewer: Rc<Viewer>, arrival_us: u64, judge: &mut Judge) -> Self {
-        let cohort = judge.intern_cohort(build_cohort_key(&viewer, None));
-        judge.cohorts[cohort].arrived_viewers += 1;
+    pub fn new(viewer: Rc<Viewer>, arrival_us: u64, validator: &mut Validator) -> Self {
+        let cohort = validator.intern_cohort(build_cohort_key(&viewer, None));
+        validator.cohorts[cohort].arrived_viewers += 1;
         Self {
             rng: fastrand::Rng::with_seed(viewer.seed),
             site: viewer.plan.entries[viewer.home_entry].site.clone(),
@@ -102,13 +102,13 @@ impl Session {
 
     /// Returns the cohort in which the viewer now counts.
     pub fn get_cohort<'a>(&self, context: &'a mut Context) -> &'a mut Cohort {
-        &mut context.judge.cohorts[self.cohort]
+        &mut context.validator.cohorts[self.cohort]
     }
 
     /// Counts the viewer among those that `edge` failed, or with its group again.
-    pub fn set_failed_edge(&mut self, edge: Option<EdgeId>, judge: &mut Judge) {
-        let name = edge.map(|edge| judge.sites.edge_names[edge].clone());
-        self.cohort = judge.intern_cohort(build_cohort_key(&self.viewer, name));
+    pub fn set_failed_edge(&mut self, edge: Option<EdgeId>, validator: &mut Validator) {
+        let name = edge.map(|edge| validator.sites.edge_names[edge].clone());
+        self.cohort = validator.intern_cohort(build_cohort_key(&self.viewer, name));
     }
 
     /// Records a stall if the playhead has passed `loaded_us`, and returns whether it has.
@@ -146,7 +146,7 @@ impl Session {
         self.record_wait(reason, wait_us, context);
         if reason == WaitReason::Join {
             self.due_from_us = self.uses_parts().then_some(now_us + DUE_DELAY_US);
-            let cohort = &mut context.judge.cohorts[self.home_cohort];
+            let cohort = &mut context.validator.cohorts[self.home_cohort];
             cohort.joined_viewers += 1;
             cohort.seconds.entry(now_us / SECOND_US).or_default().joins += 1;
         }
@@ -172,7 +172,7 @@ impl Session {
         };
         let wait_us = context.now_us - since_us;
         if reason == WaitReason::Join && self.was_refused {
-            context.judge.cohorts[self.home_cohort].refused_viewers += 1;
+            context.validator.cohorts[self.home_cohort].refused_viewers += 1;
         } else if reason == WaitReason::Stall || wait_us > MIN_UNFINISHED_WAIT_US {
             self.get_cohort(context).unjoined_viewers += u64::from(reason == WaitReason::Join);
             self.record_wait(reason, wait_us, context);
@@ -197,7 +197,8 @@ impl Session {
         }
         let lag_us = end_us.saturating_sub(scheduled_us);
         let is_measured = scheduled_us >= context.measure_from_us;
-        let late_track = (lag_us > MAX_LAG_US).then(|| context.judge.get_track_id(track).clone());
+        let late_track =
+            (lag_us > MAX_LAG_US).then(|| context.validator.get_track_id(track).clone());
         let cohort = self.get_cohort(context);
         cohort.unscheduled_parts += u64::from(!publication.is_scheduled);
         if is_measured {

@@ -5,9 +5,9 @@ use livetier_history::Fingerprint;
 use super::router::PollResult;
 use super::{Context, Player};
 use crate::exchange::Exchange;
-use crate::judge::Outcome;
 use crate::net::Ending;
 use crate::playlist::Route;
+use crate::validator::Outcome;
 
 impl Player {
     pub(super) fn handle_steering(
@@ -24,13 +24,13 @@ impl Player {
         let result = match presentation {
             Some(_) if self.router.has_applied(document) => PollResult::Unchanged,
             Some(presentation) => context
-                .judge
+                .validator
                 .parse_steering(exchange, presentation)
                 .map_or(PollResult::Failed, |manifest| {
                     PollResult::Changed(manifest, document)
                 }),
             None => match outcome {
-                Outcome::Redirect(location) => (context.judge.create_resolver(exchange))
+                Outcome::Redirect(location) => (context.validator.create_resolver(exchange))
                     .and_then(|mut resolver| resolver.split_uri(&location))
                     .map_or(PollResult::Failed, |(site, resource)| {
                         PollResult::Redirected(site, resource)

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use livetier_history::{Fingerprint, Position, Predicate, RequestRecord};
 
-use super::{Judge, Outcome, Source, decode_document};
+use super::{Outcome, Source, Validator, decode_document};
 use crate::exchange::{Exchange, PlaylistReceipt};
 use crate::playlist::{MediaPlaylist, parse_new_text};
 
@@ -18,9 +18,9 @@ pub(super) struct CachedPlaylist {
     playlist: Rc<MediaPlaylist>,
 }
 
-impl Judge {
+impl Validator {
     /// Judges a complete 2xx response to a reload.
-    pub(super) fn judge_reload(&mut self, exchange: &Exchange) -> Outcome {
+    pub(super) fn check_reload(&mut self, exchange: &Exchange) -> Outcome {
         let Some(source) = &exchange.request.source else {
             return Outcome::Failed;
         };

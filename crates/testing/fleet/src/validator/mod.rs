@@ -34,9 +34,9 @@ const MAX_SAMPLED_REQUESTS: usize = 20_000;
 
 /// The shared knowledge and the history of one thread.
 #[derive(Default)]
-pub struct Judge {
+pub struct Validator {
     pub sites: Sites,
-    /// Indexed by the result of [`Judge::intern_cohort`].
+    /// Indexed by the result of [`Validator::intern_cohort`].
     pub cohorts: Vec<Cohort>,
     /// Whether any media playlist has been parsed.
     pub has_playlist: bool,
@@ -54,7 +54,7 @@ pub struct Judge {
     failure_periods_us: FxHashMap<EdgeId, Range<u64>>,
     /// By edge.
     traffic: Vec<BTreeMap<u64, EdgeSecond>>,
-    /// Holds failures, violations and samples until [`Judge::finish_history`] adds the rest.
+    /// Holds failures, violations and samples until [`Validator::finish_history`] adds the rest.
     history: History,
 }
 
@@ -106,9 +106,9 @@ impl Track {
     }
 }
 
-impl Judge {
+impl Validator {
     /// Checks and records an exchange that has ended, in whatever way.
-    pub fn judge_exchange(&mut self, exchange: &Exchange) -> Outcome {
+    pub fn check_exchange(&mut self, exchange: &Exchange) -> Outcome {
         let request = &exchange.request;
         let is_reload = matches!(
             request.class,
@@ -126,9 +126,9 @@ impl Judge {
         let outcome = if exchange.is_successful() && !self.check_body(exchange, is_complete) {
             Outcome::Failed
         } else if !is_complete {
-            self.judge_failure(exchange)
+            self.check_failure(exchange)
         } else if is_reload {
-            self.judge_reload(exchange)
+            self.check_reload(exchange)
         } else {
             Outcome::Body
         };
@@ -149,7 +149,7 @@ impl Judge {
         outcome
     }
 
-    /// Returns the index in [`Judge::cohorts`] of the cohort with `key`.
+    /// Returns the index in [`Validator::cohorts`] of the cohort with `key`.
     pub fn intern_cohort(&mut self, key: CohortKey) -> usize {
         *self.cohort_indexes.entry(key).or_insert_with(|| {
             self.cohorts.push(Cohort::default());

@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 
 use livetier_history::{FailureKey, FailureKind, Failures, Merge, Predicate, RequestClass};
 
-use super::{Judge, Outcome};
+use super::{Outcome, Validator};
 use crate::clock::SECOND_US;
 use crate::exchange::Exchange;
 use crate::net::Ending;
@@ -15,7 +15,7 @@ const HOLD_TOLERANCE_US: u64 = 500_000;
 /// An unfinished body may make no progress for this long, as at a shield.
 const MAX_BODY_PAUSE_US: u64 = 1_500_000;
 
-impl Judge {
+impl Validator {
     /// Records a response that started too late, or had not started in time or had stalled when it ended.
     pub(super) fn check_timing(&mut self, exchange: &Exchange) {
         let request = &exchange.request;
@@ -46,7 +46,7 @@ impl Judge {
     }
 
     /// Judges an exchange that did not end in a complete 2xx response.
-    pub(super) fn judge_failure(&mut self, exchange: &Exchange) -> Outcome {
+    pub(super) fn check_failure(&mut self, exchange: &Exchange) -> Outcome {
         let kind = match (exchange.get_head(), exchange.ending) {
             (Some(head), _) if !exchange.is_successful() => {
                 return match (&head.location, head.status, exchange.request.class) {
@@ -54,7 +54,7 @@ impl Judge {
                     | (Some(location), 307, RequestClass::Steering) => {
                         Outcome::Redirect(location.clone())
                     }
-                    _ => self.judge_status(exchange, head.status, head.retry_after_s),
+                    _ => self.check_status(exchange, head.status, head.retry_after_s),
                 };
             }
             (_, Some(Ending::Cancelled)) => return Outcome::Failed,
@@ -70,7 +70,7 @@ impl Judge {
         Outcome::Failed
     }
 
-    fn judge_status(
+    fn check_status(
         &mut self,
         exchange: &Exchange,
         status: u16,

@@ -2,7 +2,7 @@
 
 use livetier_history::MAX_TRAIL_PARTS;
 
-use super::{Judge, Track};
+use super::{Track, Validator};
 use crate::clock::SECOND_US;
 use crate::exchange::{Exchange, PlaylistReceipt};
 use crate::net::Ending;
@@ -15,7 +15,7 @@ const MAX_SCHEDULE_ENTRIES: usize = 4096;
 /// A reload within this time of a failure and its Retry-After counts as a retry.
 const MAX_RETRY_GAP_US: u64 = 2 * SECOND_US;
 
-impl Judge {
+impl Validator {
     /// Records when the request for a 200 playlist was sent.
     pub(super) fn record_receipt(&mut self, exchange: &Exchange, receipt: &PlaylistReceipt) {
         let viewer = &exchange.request.viewer;

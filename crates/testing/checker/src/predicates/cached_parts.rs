@@ -13,7 +13,7 @@ use crate::{
 const RETAINED_BYTES: u64 = 4 << 20;
 
 /// The parts that one edge received.
-pub struct Holdings<'a> {
+pub struct CachedParts<'a> {
     /// When each complete transfer of a part had arrived.
     arrivals: HashMap<&'a PartId, Vec<Interval>>,
     /// The end of each transfer, in order, with the bytes of all earlier ones.
@@ -22,7 +22,7 @@ pub struct Holdings<'a> {
     losses: IntervalSet,
 }
 
-impl<'a> Holdings<'a> {
+impl<'a> CachedParts<'a> {
     pub fn new(context: &Context<'a>, node: &str) -> Self {
         let transfers = context.evidence.transfers.iter();
         let mut transfers: Vec<_> = transfers

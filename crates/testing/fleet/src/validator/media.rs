@@ -3,7 +3,7 @@
 use livetier_history::{Delivery, Fingerprint, ObjectKey, Position, Predicate};
 use livetier_synthetic::{PayloadError, PayloadHeader};
 
-use super::Judge;
+use super::Validator;
 use crate::exchange::{Exchange, PayloadRun};
 use crate::playlist::Segment;
 use crate::site::Resource;
@@ -38,7 +38,7 @@ pub fn get_init_key(init: &Resource) -> ObjectKey {
     ObjectKey::Init(fingerprint.checksum)
 }
 
-impl Judge {
+impl Validator {
     /// Checks the bytes and framing of a 2xx response, and returns whether they are right.
     pub(super) fn check_body(&mut self, exchange: &Exchange, is_complete: bool) -> bool {
         for (index, truncated) in exchange.request.truncated.iter().enumerate() {

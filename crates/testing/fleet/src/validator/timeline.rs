@@ -3,7 +3,7 @@
 use livetier_history::{Listing, Merge, ObjectEvidence, ObjectKey, Position, Predicate};
 
 use super::media::get_init_key;
-use super::{Judge, Track};
+use super::{Track, Validator};
 use crate::exchange::Exchange;
 use crate::playlist::{MediaPlaylist, Segment};
 
@@ -12,7 +12,7 @@ const DURATION_ROUNDING_US: u64 = 500;
 /// The base of deltas extends this far beyond the longest playlist, for edges that lag.
 const EXTRA_KNOWN_SEGMENTS: usize = 256;
 
-impl Judge {
+impl Validator {
     /// Returns a closed segment that an earlier playlist of `track` listed.
     pub fn get_known_segment(&self, track: usize, msn: u64) -> Option<&Segment> {
         self.tracks[track].segments.get(&msn)

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use livetier_history::{MediaKind, Predicate, TrackId};
 
 use super::reloads::CachedPlaylist;
-use super::{Judge, Track, decode_document};
+use super::{Track, Validator, decode_document};
 use crate::exchange::Exchange;
 use crate::playlist::{KnownRun, Multivariant, Route, SteeringManifest, Variant};
 use crate::site::{Resolver, Resource, Site};
@@ -31,7 +31,7 @@ pub struct Rendition {
 /// A media playlist, on whichever edge.
 pub struct Source {
     pub resource: Resource,
-    /// The index of its track in the judge.
+    /// The index of its track in the validator.
     pub track: usize,
     /// The variant's BANDWIDTH; 0 if there is none.
     pub bandwidth: u64,
@@ -54,7 +54,7 @@ impl Rendition {
     }
 }
 
-impl Judge {
+impl Validator {
     /// Parses the playlist with which a viewer opens `stream`: multivariant, or else media.
     pub fn parse_presentation(
         &mut self,

@@ -1,11 +1,11 @@
-//! Moves evidence out of the judge: periodically what online checks no longer need, and at the end all.
+//! Moves evidence out of the validator: periodically what online checks no longer need, and at the end all.
 
 use std::collections::BTreeMap;
 use std::mem;
 
 use livetier_history::{Cohort, EdgeFreshness, History, Merge, ObjectKey, Position, TrackEvidence};
 
-use super::{Judge, Track};
+use super::{Track, Validator};
 use crate::clock::SECOND_US;
 use crate::playlist::MediaPlaylist;
 
@@ -48,7 +48,7 @@ impl ListedRange {
     }
 }
 
-impl Judge {
+impl Validator {
     /// Takes the evidence about past seconds, and about the objects that no playlist has listed
     /// since the previous call. The checker compares any later response with it.
     pub fn take_old_evidence(&mut self, now_us: u64) -> History {
