@@ -64,6 +64,8 @@ pub struct Viewer {
     pub seeking: Option<Seeking>,
     pub misbehaviour: Option<Misbehaviour>,
     pub uses_dvr: bool,
+    /// How many segments ago the viewer is taken to have loaded its multivariant playlist.
+    pub session_age_segments: u64,
     /// Whether the link rate is a multiple of the ceiling's bitrate.
     pub is_rate_limited: bool,
     pub obeys_retry_after: bool,
@@ -208,6 +210,7 @@ impl GroupPlan {
             seeking,
             misbehaviour: choose_share(draw(11), misbehaviours),
             uses_dvr: seeking.is_some() || draw(7) < group.dvr_share,
+            session_age_segments: (draw(31) * f64::from(group.joined_over_segments)) as u64,
             is_rate_limited: draw(13) < group.limited_share,
             obeys_retry_after: draw(19) < group.obey_retry_after_share,
             drops_msn: draw(29) < group.drop_msn_share,

@@ -108,6 +108,8 @@ pub struct Group {
     pub players_per_connection: u32,
     /// Viewers on `dvr.m3u8`. Includes those that rewind or scan.
     pub dvr_share: f64,
+    /// The others play as if they had joined up to this many segments ago, evenly spread.
+    pub joined_over_segments: u32,
     /// Whether viewers load the multivariant playlist with `steering=true`.
     pub steering: bool,
     /// Whether every request carries CMCD.
@@ -226,6 +228,7 @@ impl Default for Group {
             http: HttpVersion::Auto,
             players_per_connection: 1,
             dvr_share: 0.0,
+            joined_over_segments: 0,
             steering: false,
             cmcd: false,
             deltas: true,

@@ -1,5 +1,6 @@
 //! A viewer's multivariant playlist, with its media playlists shared across the thread.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -11,6 +12,9 @@ use super::{Track, Validator, decode_document};
 use crate::exchange::Exchange;
 use crate::playlist::{KnownRun, Multivariant, Route, SteeringManifest, Variant};
 use crate::site::{Resolver, Resource, Site};
+
+/// An edge links playlists that start at multiples of this number of segments.
+const START_INTERVAL: u64 = 256;
 
 /// What one viewer can play.
 pub struct Presentation {
@@ -66,7 +70,12 @@ impl Validator {
             mut routes,
             mut pathways,
             steering,
-        } = self.parse_document(exchange, "playlist", Multivariant::parse)?;
+        } = self.parse_document(exchange, "playlist", |text, resolver| {
+            Multivariant::parse(
+                &backdate_links(text, request.viewer.session_age_segments),
+                resolver,
+            )
+        })?;
         let path = request.resource.get_path();
         if !self.first_opened_us.contains_key(path) {
             self.first_opened_us
@@ -202,5 +211,38 @@ impl Validator {
             .entry(key)
             .or_insert_with(create_source)
             .clone()
+    }
+}
+
+/// Replaces `live-N.m3u8` in a multivariant playlist with what it linked `age_segments` earlier.
+fn backdate_links(text: &str, age_segments: u64) -> Cow<'_, str> {
+    let parse_start = |rest: &str| rest.split_once(".m3u8")?.0.parse::<u64>().ok();
+    let offset = age_segments / START_INTERVAL * START_INTERVAL;
+    let Some(start) = (offset > 0)
+        .then(|| text.split("/live-").find_map(parse_start))
+        .flatten()
+    else {
+        return text.into();
+    };
+    let [old, new] = [start, start.saturating_sub(offset)].map(|msn| match msn {
+        0 => "/live.m3u8".to_owned(),
+        _ => format!("/live-{msn}.m3u8"),
+    });
+    text.replace(&old, &new).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_of_an_older_session_start_earlier() {
+        let text = "e/v0/live-512.m3u8?a=1\ne/v1/live-512.m3u8\n";
+        for (age_segments, name) in [(255, "live-512"), (300, "live-256"), (9000, "live")] {
+            assert_eq!(
+                backdate_links(text, age_segments),
+                text.replace("live-512", name)
+            );
+        }
     }
 }
