@@ -2,6 +2,7 @@
 
 mod client;
 mod dashboard;
+mod node_report;
 mod origins;
 mod outages;
 mod providers;
@@ -11,5 +12,6 @@ mod streams;
 
 pub use client::ControlClient;
 pub use dashboard::add_dashboard;
-pub use report::{ClusterReport, Health, NodeReport};
+pub use node_report::{Health, NodeReport};
+pub use report::ClusterReport;
 pub use streams::StreamSummary;

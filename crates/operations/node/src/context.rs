@@ -22,9 +22,11 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Config, NodeConfig, Role, reload::NODE_ENTRY_SUBJECT, status::NodeStatus,
-    tcp_options::report_refused_options, tls::NodeTls,
+    Config, NodeConfig, Role, status::NodeStatus, tcp_options::report_refused_options, tls::NodeTls,
 };
+
+/// A change that waits for a restart. It does not fail `status --check`, which a rolling restart uses.
+pub(crate) const NODE_ENTRY_SUBJECT: &str = "node entry";
 
 /// The body of `/readyz` at a node that can serve, but is drained.
 pub const DRAINED_BODY: &str = "drained\n";

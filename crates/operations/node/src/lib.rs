@@ -20,6 +20,7 @@ mod socket;
 pub mod status;
 mod tcp_options;
 pub mod tls;
+mod token_entry;
 mod tokens;
 
 pub use certificate::is_host_in_certificate;
@@ -37,4 +38,5 @@ pub use process::{
 };
 pub use server::{HttpServer, ServerLimits, build_error_response};
 pub use tcp_options::configure_node_socket;
-pub use tokens::{InvalidToken, Permission, TokenEntry, TokenScope, extract_token};
+pub use token_entry::{Permission, TokenEntry, TokenScope};
+pub use tokens::{InvalidToken, extract_token};

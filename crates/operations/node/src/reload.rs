@@ -5,10 +5,9 @@ use std::{os::unix::fs::MetadataExt, time::Duration};
 use anyhow::{Result, anyhow};
 use tokio::signal::unix::Signal;
 
+use crate::context::NODE_ENTRY_SUBJECT;
 use crate::{Config, NodeConfig, NodeContext};
 
-/// A change that waits for a restart. It does not fail `status --check`, which a rolling restart uses.
-pub(crate) const NODE_ENTRY_SUBJECT: &str = "node entry";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The inode and change time of each watched file, or `None` for a missing file.

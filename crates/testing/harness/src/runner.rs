@@ -3,7 +3,7 @@
 use std::{fs, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use livetier_checker::{
     Evidence,
     observation::Observation,
@@ -20,6 +20,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use crate::{
     AuditOptions, RunOptions, audit_publication,
     faults::{resolve_selector, run_schedule},
+    ingest::Ingest,
     monitor::Monitors,
     network::NamedLink,
     packets::record_byte_counts,
@@ -51,9 +52,22 @@ pub async fn run_scenario(
                 .tempdir_in(&options.state_directory)
         })
         .with_context(|| format!("state directory {}", options.state_directory.display()))?;
-    let testbed = Arc::new(Testbed::create(scenario, options, state_directory.path())?);
+    let mut testbed = Testbed::create(scenario, options, state_directory.path())?;
+    let create_ingest = |spec| {
+        let configs = &testbed.network.get_mut().ingest_configs;
+        Ingest::create(
+            spec,
+            &scenario.stream,
+            options,
+            &mut testbed.cluster,
+            configs,
+        )
+    };
+    let ingest = scenario.ingest.as_ref().map(create_ingest).transpose()?;
+    testbed.spawn_successors(scenario)?;
+    let testbed = Arc::new(testbed);
     let result = tokio::select! {
-        result = run_phases(&testbed, scenario, options, &interrupt) => result,
+        result = run_phases(&testbed, ingest.as_ref(), scenario, options, &interrupt) => result,
         result = testbed.recorder.flush_periodically() => result,
     };
     let run_path = options.output_directory.join(RUN_FILE_NAME);
@@ -61,12 +75,13 @@ pub async fn run_scenario(
     fs::write(&run_path, toml::to_string(&run)?)?;
     result?;
     testbed.recorder.finish_file().await?;
-    drop(testbed);
+    drop((ingest, testbed));
     Evidence::read_directory(&options.evidence_directory(), Some(&run_path))
 }
 
 async fn run_phases(
     testbed: &Arc<Testbed>,
+    ingest: Option<&Ingest>,
     scenario: &Scenario,
     options: &RunOptions,
     interrupt: &CancellationToken,
@@ -91,17 +106,17 @@ async fn run_phases(
         .context(INTERRUPTED)??;
     let monitors = Monitors::start(testbed);
     let publisher = interrupt
-        .run_until_cancelled(start_stream(testbed, scenario, options))
+        .run_until_cancelled(start_stream(testbed, ingest, scenario, options))
         .await
         .context(INTERRUPTED)??;
-    play_under_faults(testbed, scenario, options, interrupt).await?;
+    play_under_faults(testbed, ingest, scenario, options, interrupt).await?;
     if let Some(publisher) = publisher {
         let has_exited = publisher.process.try_wait()?.is_some();
         if !publisher.process.terminate(STOP_TIMEOUT).await?.success() || has_exited {
             testbed.record_failure(format!("{:#}", publisher.describe_exit()));
         }
     }
-    if let Some(ingest) = &testbed.ingest {
+    if let Some(ingest) = ingest {
         ingest.stop_encoders(testbed).await?;
     }
     // The origins keep the proxies between them. The audit's traffic must pass no tap.
@@ -118,7 +133,7 @@ async fn run_phases(
         byte_counts.await??;
     }
     monitors.stop().await?;
-    if let Some(ingest) = &testbed.ingest {
+    if let Some(ingest) = ingest {
         ingest.audit_stream(testbed)?;
     }
     match interrupt
@@ -144,10 +159,11 @@ async fn start_nodes(testbed: &Testbed) -> Result<()> {
 /// Returns the publisher, unless encoders replace it.
 async fn start_stream(
     testbed: &Testbed,
+    ingest: Option<&Ingest>,
     scenario: &Scenario,
     options: &RunOptions,
 ) -> Result<Option<Client>> {
-    if let Some(ingest) = &testbed.ingest {
+    if let Some(ingest) = ingest {
         timeout(START_TIMEOUT, ingest.start_encoders(testbed))
             .await
             .with_context(|| format!("the encoder is not live after {START_TIMEOUT:?}"))??;
@@ -167,6 +183,7 @@ async fn start_stream(
 
 async fn play_under_faults(
     testbed: &Testbed,
+    ingest: Option<&Ingest>,
     scenario: &Scenario,
     options: &RunOptions,
     interrupt: &CancellationToken,
@@ -198,7 +215,9 @@ async fn play_under_faults(
         }
         status
     };
-    let faults = interrupt.run_until_cancelled(run_schedule(testbed, scenario, start, &finished));
+    let ingest_faults = ingest.map(|ingest| ingest.run_faults(testbed, start, &finished));
+    let schedule = run_schedule(testbed, scenario, start, &finished);
+    let faults = interrupt.run_until_cancelled(join(schedule, join_all(ingest_faults)));
     let (status, _) = tokio::join!(wait_for_fleet, faults);
     // Statuses 1 and 3 are the fleet's own verdict, which knows nothing of the faults.
     match status?.code() {

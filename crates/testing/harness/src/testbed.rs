@@ -15,9 +15,7 @@ use livetier_cluster::{LocalCluster, PortAllocator, Process, apply_overrides};
 use livetier_synthetic::get_unix_time_us;
 use parking_lot::Mutex;
 
-use crate::{
-    Recorder, RunOptions, disk::DiskControl, ingest::Ingest, network::Network, scenario::Scenario,
-};
+use crate::{Recorder, RunOptions, disk::DiskControl, network::Network, scenario::Scenario};
 
 /// What the faults, the monitors and the runner share.
 pub struct Testbed {
@@ -26,8 +24,6 @@ pub struct Testbed {
     pub network: Mutex<Network>,
     /// Empty unless the scenario has a fault that needs it.
     pub disks: HashMap<String, DiskControl>,
-    /// The encoders, if they replace the publisher.
-    pub ingest: Option<Ingest>,
     pub recorder: Recorder,
     /// The publisher and the fleet, once started.
     pub clients: Mutex<HashMap<&'static str, Arc<Process>>>,
@@ -92,18 +88,8 @@ impl Testbed {
         for (edge, cpus) in edges.into_iter().zip(cpu_sets.cycle()) {
             cluster.spec_mut(&edge.name)?.cpus = cpus.to_vec();
         }
-        let create_ingest = |spec| {
-            Ingest::create(
-                spec,
-                &scenario.stream,
-                options,
-                &mut cluster,
-                &network.ingest_configs,
-            )
-        };
         Ok(Self {
-            ingest: scenario.ingest.as_ref().map(create_ingest).transpose()?,
-            successors: Mutex::new(spawn_successors(scenario, &cluster)?),
+            successors: Mutex::default(),
             run: Mutex::new(create_run(scenario, options)),
             network: Mutex::new(network),
             cluster,
@@ -116,6 +102,16 @@ impl Testbed {
             holds: Mutex::default(),
             _ports: ports,
         })
+    }
+
+    /// Forks before any traffic flows: 120 forks during a run stall the proxies for seconds.
+    pub fn spawn_successors(&self, scenario: &Scenario) -> Result<()> {
+        let has_restarts = (scenario.faults.iter()).any(|fault| fault.kind.ends_process());
+        for node in self.cluster.config().nodes.iter().filter(|_| has_restarts) {
+            let process = self.cluster.spec(&node.name)?.spawn_suspended()?;
+            self.successors.lock().insert(node.name.clone(), process);
+        }
+        Ok(())
     }
 
     /// Returns the latest process of a node, the publisher or the fleet.
@@ -220,26 +216,6 @@ impl Testbed {
 /// Returns the current time in Unix seconds.
 pub fn get_unix_time_s() -> f64 {
     convert_to_seconds(get_unix_time_us())
-}
-
-/// Forks before any traffic flows: 120 forks during a run stall the proxies for seconds.
-fn spawn_successors(
-    scenario: &Scenario,
-    cluster: &LocalCluster,
-) -> Result<HashMap<String, Process>> {
-    let has_restarts = scenario
-        .faults
-        .iter()
-        .any(|fault| fault.kind.ends_process());
-    let nodes = cluster.config().nodes.iter().filter(|_| has_restarts);
-    nodes
-        .map(|node| {
-            Ok((
-                node.name.clone(),
-                cluster.spec(&node.name)?.spawn_suspended()?,
-            ))
-        })
-        .collect()
 }
 
 fn create_run(scenario: &Scenario, options: &RunOptions) -> Run {

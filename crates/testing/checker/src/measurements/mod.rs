@@ -1,6 +1,7 @@
 //! Computes the metrics. One for which there is no evidence is left out.
 
 mod resources;
+mod timeliness;
 mod traffic;
 
 use livetier_history::{Cohort, CohortSecond, Histogram, Merge};
@@ -9,13 +10,14 @@ pub use self::resources::{
     MEBIBYTE, ProcessUsage, compute_cpu_cores, compute_steal_percent, find_peak_steal,
     group_samples, measure_usage,
 };
+pub use self::timeliness::find_worst_window;
 use self::{
     resources::{measure_capacity, measure_growth},
     traffic::{measure_overload, measure_upstream},
 };
 use crate::{
     gates::{Metric, MetricValues},
-    predicates::{Context, find_worst_window, measure_largest_trail},
+    predicates::{Context, measure_largest_trail},
     run::Role,
     time::{Interval, IntervalSet, SECOND},
 };

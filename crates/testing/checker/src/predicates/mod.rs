@@ -20,7 +20,7 @@ use std::{
 use livetier_history::{Predicate, RequestRecord, Violation, Violations};
 
 pub(crate) use self::{
-    audience::find_worst_window, freshness::measure_largest_trail, opaque_links::list_opaque_loads,
+    freshness::measure_largest_trail, opaque_links::list_opaque_loads,
     upstream::group_origin_fetches,
 };
 use crate::{

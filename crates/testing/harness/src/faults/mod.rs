@@ -69,9 +69,7 @@ pub async fn run_schedule(
             }
         }
     });
-    let ingest = testbed.ingest.as_ref();
-    let ingest_faults = ingest.map(|ingest| ingest.run_faults(testbed, start, finished));
-    tokio::join!(join_all(sequences), join_all(ingest_faults));
+    join_all(sequences).await;
 }
 
 async fn inject_fault(
