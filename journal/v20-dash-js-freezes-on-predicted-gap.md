@@ -21,7 +21,8 @@ must stay, because dash.js needs them after a failed reload.
 **A second cause.** dash.js still froze in some runs. In 1 of 6 short ones, both players loaded only audio in the new period. The video began with a gap,
 which counted as having reached the period. So one manifest had the period without video, and dash.js never adds a kind to a period. A period now waits until it has
 both kinds, or the missing one is dead (`period_whose_video_begins_with_a_gap_is_listed_only_with_its_video`). Video that starts over three segments
-late still joins a period that was listed without it.
+late still joins a period that was listed without it, and unmodified dash.js then freezes (2 of 2 runs of `tests/cases/run V29`). A new period at the late start was judged and not
+built: the earlier one would lack a kind for the whole window, and Shaka refuses such a manifest. `web/dash-js-recovery.js` attaches the source again, and played on in 2 of 2.
 
 **Cost.** One line in the manifest. dash.js still sends 16 requests for the gap, and can raise error 27 while it plays on.
 

@@ -28,3 +28,10 @@ its default handler does not retry, so the module also calls `retryStreaming`.
 
 **Test.** `segment_before_gaps_keeps_its_parts_up_to_the_skip_boundary` and `tests/cases/run V26`, whose longer absence is an
 expected failure.
+
+## The module still froze
+
+With the module, Shaka froze in one of two runs, and in 4 of 4 on a busy machine. Shaka reports error 1011 when it would *load* the gap,
+which was 1.7 s before its position reached it. The module took the audio that was still buffered for the end of the gap, and
+stopped its checks. It now remembers where the audio ended at the error, and stops only in audio beyond that. Shaka then played on in 3 of 3
+runs on the same machine. `web/tests/recovery.spec.ts` has the sequence.

@@ -16,8 +16,8 @@ const MAX_HOLE_DISTANCE_S = 3;
 const SEEK_TIMEOUT_MS = 4000;
 
 /**
- * Seeks across the holes between periods, and restarts the decoder after a stall. Returns a function
- * that stops this.
+ * Seeks across the holes between periods, restarts the decoder after a stall, and loads audio or video
+ * that has joined its period late. Returns a function that stops this.
  * @param {any} player
  * @param {HTMLVideoElement} video
  */
@@ -26,6 +26,8 @@ export function addRecovery(player, video) {
   let position = video.currentTime;
   let dueTime = Number.POSITIVE_INFINITY;
   const timer = setInterval(() => {
+    if (!player.isReady()) return;
+    if (lacksMediaType(player)) return player.attachSource(player.getSource());
     const now = performance.now();
     if (video.currentTime !== position || video.paused || video.ended) {
       position = video.currentTime;
@@ -55,6 +57,19 @@ export function addRecovery(player, video) {
     clearInterval(timer);
     controller.abort();
   };
+}
+
+/**
+ * Whether the current period has gained audio or video since dash.js initialized it.
+ * @param {any} player
+ */
+function lacksMediaType(player) {
+  const stream = player.getActiveStream();
+  if (!stream?.getStreamProcessors().length) return false;
+  const isLoaded = { audio: stream.getHasAudioTrack(), video: stream.getHasVideoTrack() };
+  const isListed = (/** @type {string} */ type) =>
+    player.getDashAdapter().getAllMediaInfoForType(stream.getStreamInfo(), type).length > 0;
+  return Object.entries(isLoaded).some(([type, hasTrack]) => !hasTrack && isListed(type));
 }
 
 /**

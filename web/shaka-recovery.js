@@ -9,6 +9,8 @@ const STREAM_URL = /https?:\/\/[^\s"<>]*\/live\/[^/\s"<>]+\/(?=[0-9a-f]{16}\/|<)
 /** `shaka.net.NetworkingEngine.RequestType.MANIFEST`. */
 const MANIFEST_REQUEST = 0;
 const CHECK_INTERVAL_MS = 1000;
+/** A stall this close to a gap is caused by it, and this much audio after it has ended it. */
+const GAP_TOLERANCE_S = 1;
 /** `shaka.util.Error.Code.SEGMENT_MISSING`. */
 const SEGMENT_MISSING = 1011;
 
@@ -71,22 +73,30 @@ function addSteeringFallbacks(player) {
  * @param {any} player
  */
 function crossAudioGaps(player) {
-  let isInGap = false;
+  /** Where the audio ends before the gap that Shaka has reported, until it plays audio after that. */
+  let gapStart = Number.POSITIVE_INFINITY;
   let position = Number.NaN;
+  // Shaka reports a gap when it would load it, which can be long before the position reaches it.
   player.addEventListener("error", (/** @type {any} */ { detail }) => {
-    isInGap ||= detail.code === SEGMENT_MISSING;
+    if (detail.code !== SEGMENT_MISSING) return;
+    const audioEnd = player.getBufferedInfo().audio.at(-1)?.end;
+    gapStart = Math.min(gapStart, audioEnd ?? player.getMediaElement().currentTime);
   });
   const timer = setInterval(() => {
     /** @type {HTMLMediaElement | null} */
     const element = player.getMediaElement();
-    if (!element || element.paused) return;
+    if (!element || element.paused || gapStart === Number.POSITIVE_INFINITY) return;
     /** @type {Record<"audio" | "video", { start: number, end: number }[]>} */
     const { audio, video } = player.getBufferedInfo();
-    const nextAudio = audio.find(({ end }) => end > element.currentTime + 1);
-    if (nextAudio && nextAudio.start <= element.currentTime) isInGap = false;
+    const time = element.currentTime;
+    const nextAudio = audio.find(({ end }) => end > Math.max(time, gapStart) + GAP_TOLERANCE_S);
+    if (nextAudio && nextAudio.start <= time) {
+      gapStart = Number.POSITIVE_INFINITY;
+      return;
+    }
+    player.retryStreaming();
     const target = nextAudio?.start ?? video.at(-1)?.end ?? 0;
-    if (isInGap) player.retryStreaming();
-    if (isInGap && element.currentTime === position && target > position)
+    if (time === position && time > gapStart - GAP_TOLERANCE_S && target > time)
       element.currentTime = target;
     position = element.currentTime;
   }, CHECK_INTERVAL_MS);

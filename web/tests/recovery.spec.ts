@@ -1,5 +1,6 @@
 // The recovery modules against scripted players, without a browser or a cluster.
 
+import { mock } from "node:test";
 import { expect, test } from "@playwright/test";
 import { findNextPeriodStart } from "../dash-js-recovery.js";
 import { addRecovery } from "../shaka-recovery.js";
@@ -32,4 +33,33 @@ test("Shaka gets no hint, and can poll any pathway for steering", () => {
   const request = { uris: [`${urls[1]}steering.json?viewer=1`] };
   for (const filter of requestFilters) filter(8, request);
   expect(request.uris).toEqual([urls[1], urls[0]].map((url) => `${url}steering.json?viewer=1`));
+});
+
+test("Shaka crosses an audio gap that it has reported before its position reached it", () => {
+  mock.timers.enable({ apis: ["setInterval"] });
+  const element = { currentTime: 17, paused: false };
+  const buffered = { audio: [{ start: 6, end: 20 }], video: [{ start: 6, end: 28 }] };
+  const events = new EventTarget();
+  const retryStreaming = mock.fn();
+  const stop = addRecovery({
+    getNetworkingEngine: () => ({ registerResponseFilter() {}, registerRequestFilter() {} }),
+    addEventListener: events.addEventListener.bind(events),
+    getMediaElement: () => element,
+    getBufferedInfo: () => buffered,
+    retryStreaming,
+  });
+  const stallAt = (time: number) => {
+    element.currentTime = time;
+    mock.timers.tick(2000);
+    return element.currentTime;
+  };
+  events.dispatchEvent(new CustomEvent("error", { detail: { code: 1011 } }));
+  expect([17, 19.9].map(stallAt)).toEqual([17, 28]);
+  buffered.audio = [{ start: 34, end: 38 }];
+  expect(stallAt(28)).toBe(34);
+  expect(retryStreaming.mock.callCount()).toBeGreaterThan(0);
+  buffered.video = [{ start: 34, end: 44 }];
+  expect([35, 37.9].map(stallAt)).toEqual([35, 37.9]);
+  stop();
+  mock.timers.reset();
 });
