@@ -5,6 +5,10 @@ import sys
 
 from mutations import Mutation, Suite, run_suites
 
+TAIL = "storage/consensus/src/replica/tail.rs"
+RECOVERY = "storage/consensus/src/replica/recovery.rs"
+CHECKPOINTS = "roles/origin/src/log/checkpoints.rs"
+
 MUTATIONS = [
     Mutation(
         "ignore a branch",
@@ -33,20 +37,75 @@ MUTATIONS = [
     Mutation(
         "keep the name of the open segment",
         "media/timeline/src/track.rs",
-        "msn: self.next_position().map_or(0, |position| position.msn),",
-        "msn: self.next_segment_msn().unwrap_or(0),",
+        "self.next_position().map_or(0, |position| position.msn)",
+        "self.next_segment_msn().unwrap_or(0)",
     ),
     Mutation(
         "rename earlier parts",
         "media/timeline/src/track.rs",
-        "part_index: self.part_indices.end,",
-        "part_index: self.part_indices.start,",
+        " part_index: self.part_indices.end,",
+        " part_index: self.part_indices.start,",
     ),
     Mutation(
         "compare terms across histories",
         "storage/consensus/src/replica/identity.rs",
         "self.verify_history(envelope)",
         "(self.verify_history(envelope) | true)",
+    ),
+    Mutation(
+        "keep the names of the tail although all disks are intact",
+        TAIL,
+        "self.may_hold_entry(peer, id)",
+        "(self.may_hold_entry(peer, id) | true)",
+    ),
+    Mutation(
+        "rename a replicated tail although all disks are intact",
+        TAIL,
+        "self.may_hold_entry(peer, id)",
+        "(self.may_hold_entry(peer, id) & false)",
+    ),
+    Mutation(
+        "keep the names of the tail after the loss of two disks",
+        TAIL,
+        "cause.lost_disk_count",
+        "cause.lost_disk_count.min(1)",
+    ),
+    Mutation(
+        "rename the tail after the loss of one disk",
+        TAIL,
+        "cause.lost_disk_count",
+        "(cause.lost_disk_count * 2)",
+    ),
+    Mutation("ignore an empty disk", RECOVERY, "recovery.was_empty", "false"),
+    Mutation(
+        "ignore a disk that is behind its position",
+        RECOVERY,
+        "recovery.proof.lost_entry.is_some()\n",
+        "false\n",
+    ),
+    Mutation(
+        "repeat the generation of a lost entry",
+        RECOVERY,
+        "lost_entry.unwrap_or_default().term",
+        "lost_entry.map_or(0, |_| 0)",
+    ),
+    Mutation(
+        "keep the names of the tail after late evidence",
+        "roles/origin/src/log/state.rs",
+        "self.checkpoints.rename_unproven_files(&mut self.sequencer)",
+        "()",
+    ),
+    Mutation(
+        "forget the checkpoints of uncommitted entries",
+        CHECKPOINTS,
+        "entry.clock_ms < committed_clock_ms",
+        "entry.clock_ms <= committed_clock_ms",
+    ),
+    Mutation(
+        "keep the name of a segment that the tail completed",
+        "media/timeline/src/incarnations.rs",
+        "earlier.msn.min(start.msn)",
+        "earlier.msn.max(start.msn) + 1",
     ),
 ]
 

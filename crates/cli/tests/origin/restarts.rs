@@ -340,6 +340,10 @@ enum Rollback {
     RestoreWithRebootAndNewShield,
     /// The origins have more records than the edge by the time that it reaches them.
     RestoreWithRebootAndLateShield,
+    /// Only the operator's marker files show it.
+    MarkedBeforeStart,
+    /// Only one marker file shows it, which is created after the recovery.
+    MarkedAfterStart,
 }
 
 /// Returns the first status other than 503 that the edge gives for `path`, and the body.
@@ -391,6 +395,10 @@ async fn cold_edge_serves_committed_media_while_a_rebooted_origin_waits() {
         origins.fetch_part(&connection, 5).await == Ok(create_part_bytes(5))
     })
     .await;
+}
+
+fn get_marker_path(origins: &Origins, name: &str) -> std::path::PathBuf {
+    origins.node(name).data_dir.join("restored")
 }
 
 /// Part 2 is the first of its segment. The parts after it are served, and then lost.
@@ -445,9 +453,15 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
                 fs::remove_file(origins.node(name).data_dir.join("log/stamp.v2")).unwrap();
             }
         }
+        if rollback == Rollback::MarkedBeforeStart {
+            fs::write(get_marker_path(&origins, name), "").unwrap();
+        }
     }
     let restarted_caches: &[&str] = match rollback {
-        Rollback::Restore | Rollback::RestoreWithRebootAndNewCaches => &["shield-1", "edge-1"],
+        Rollback::Restore
+        | Rollback::RestoreWithRebootAndNewCaches
+        | Rollback::MarkedBeforeStart
+        | Rollback::MarkedAfterStart => &["shield-1", "edge-1"],
         Rollback::RestoreWithRebootAndNewShield | Rollback::RestoreWithRebootAndLateShield => {
             &["shield-1"]
         }
@@ -479,6 +493,17 @@ async fn assert_no_uri_is_reused(rollback: Rollback) {
         }
         force_recovery(&origins).await;
     }
+    if rollback == Rollback::MarkedAfterStart {
+        origins.update_epoch(NAMES[0]).await;
+        assert_eq!(origins.epoch, previous_epoch);
+        fs::write(get_marker_path(&origins, NAMES[0]), "").unwrap();
+    }
+    wait_until("the markers are removed", async || {
+        !NAMES
+            .iter()
+            .any(|name| get_marker_path(&origins, name).exists())
+    })
+    .await;
     wait_until("the edge serves a new epoch", async || {
         origins.update_epoch(NAMES[0]).await;
         let (_, playlist) = fetch_from_edge(&origins, "master.m3u8").await;
@@ -538,6 +563,16 @@ async fn restore_is_detected_after_the_origins_have_passed_the_lost_sequence() {
 #[tokio::test]
 async fn restore_that_only_the_stamps_can_detect_reuses_no_uri() {
     assert_no_uri_is_reused(Rollback::RestoreWithRebootAndNewCaches).await;
+}
+
+#[tokio::test]
+async fn restore_that_the_operator_marks_before_the_start_changes_the_playlist_urls() {
+    assert_no_uri_is_reused(Rollback::MarkedBeforeStart).await;
+}
+
+#[tokio::test]
+async fn restore_that_the_operator_marks_after_the_start_changes_the_playlist_urls() {
+    assert_no_uri_is_reused(Rollback::MarkedAfterStart).await;
 }
 
 #[tokio::test]

@@ -63,8 +63,19 @@ impl Incarnations {
         }
     }
 
-    pub(crate) fn append_start(&mut self, start: IncarnationStart) {
-        self.0 = self.0.iter().copied().chain([start]).collect();
+    /// Appends `start`, or moves its incarnation back to it. No earlier incarnation then starts later.
+    pub(crate) fn insert_start(&mut self, start: IncarnationStart) {
+        let mut starts = self.0.to_vec();
+        let index = starts.iter().position(|other| other.id == start.id);
+        let index = index.unwrap_or_else(|| {
+            starts.push(start);
+            starts.len() - 1
+        });
+        for earlier in &mut starts[..=index] {
+            earlier.part_index = earlier.part_index.min(start.part_index);
+            earlier.msn = earlier.msn.min(start.msn);
+        }
+        self.0 = starts.into();
     }
 
     /// Returns those of a track that is added now. Lost records may have added it too.

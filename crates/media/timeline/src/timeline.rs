@@ -106,7 +106,7 @@ impl Timeline {
             .drain(..self.forks.len().saturating_sub(MAX_FORK_COUNT));
         let live_streams = self.streams.values_mut().filter(|stream| !stream.ended);
         for track in live_streams.flat_map(|stream| &mut stream.tracks) {
-            track.begin_incarnation(id);
+            track.begin_incarnation(track.get_next_start(id));
         }
     }
 

@@ -304,13 +304,19 @@ impl Track {
         Ok(())
     }
 
-    pub(crate) fn begin_incarnation(&mut self, id: Incarnation) {
-        let start = IncarnationStart {
+    /// Returns the start of an incarnation `id` that would begin now.
+    pub fn get_next_start(&self, id: Incarnation) -> IncarnationStart {
+        IncarnationStart {
             id,
             part_index: self.part_indices.end,
             msn: self.next_position().map_or(0, |position| position.msn),
-        };
-        self.incarnations.append_start(start);
+        }
+    }
+
+    /// Puts the incarnation of `start` in the names of the files from `start` on, and cancels their
+    /// earlier names. The files of later incarnations keep theirs.
+    pub fn begin_incarnation(&mut self, start: IncarnationStart) {
+        self.incarnations.insert_start(start);
     }
 
     pub(crate) fn close_segment(&mut self) {

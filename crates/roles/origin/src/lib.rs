@@ -54,15 +54,13 @@ pub async fn run(context: NodeContext) -> Result<()> {
             .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
     let is_copy = log::is_copied_directory(&data_dir)
         .inspect_err(|error| tracing::warn!(%error, "cannot read the stamp of data_dir"));
-    if is_copy.unwrap_or(true) {
-        driver.mark_copied_disk();
-    }
+    let is_reported_copy = is_copy.unwrap_or(true) && driver.mark_copied_disk();
     status::register_reports(&origin);
 
     let mut tasks = JoinSet::new();
     let replication = bind_listener(origin.context.node().replication.as_ref())?;
     tasks.spawn(peers::serve_peers(origin.clone(), replication));
-    tasks.spawn(log::update_stamp(origin.clone()));
+    tasks.spawn(log::update_stamp(origin.clone(), is_reported_copy));
     for task in origin.create_background_tasks() {
         tasks.spawn(task);
     }

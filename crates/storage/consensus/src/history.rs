@@ -21,6 +21,14 @@ pub struct Branch {
     /// The entry before the branch's first. With the earlier branches, it identifies the whole prefix.
     pub fork: LogId,
     pub cause: RecoveryCause,
+    /// The number of entries up to `fork` that no replica knew to be committed. A history that is lost
+    /// may have committed other entries at their indices.
+    #[serde(default)]
+    pub unproven_count: u64,
+    /// The number of the last of those that no client can have seen, unless two disks are lost. No
+    /// replica applies them without the branch's first entry.
+    #[serde(default)]
+    pub unpublished_count: u64,
 }
 
 /// What a peer needs in order to compare its log with this replica's.

@@ -130,6 +130,8 @@ pub(crate) struct LogSummary {
     pub lost_commit: Option<LogId>,
     /// Another program has written the disk's files, and `term` does not account for that yet.
     pub is_copy: bool,
+    /// The disk was empty, a copy or behind its position, and the replica has not caught up yet.
+    pub is_disk_lost: bool,
     pub proof: ProofState,
 }
 

@@ -1,6 +1,6 @@
 //! Keeps URIs from being reused after the origins have, or may have, lost committed records.
 
-use livetier_timeline::{Checksum, Incarnation};
+use livetier_timeline::{Checksum, Epoch, Incarnation, IncarnationStart, TrackId};
 
 use crate::Sequencer;
 
@@ -21,6 +21,15 @@ impl Sequencer {
         }
         self.epoch_salt = id.0;
         self.timeline.begin_incarnation(id, previous_cluster);
+    }
+
+    /// Cancels the names of one track's files from `start` on, which a lost history may have used too.
+    ///
+    /// No record describes this change, so the caller must make all followers load a new tail.
+    pub fn rename_files(&mut self, epoch: Epoch, track: TrackId, start: IncarnationStart) {
+        if let Some(track) = self.timeline.get_track_mut(epoch, track) {
+            track.begin_incarnation(start);
+        }
     }
 
     /// Continues each stream that has not ended under a new epoch. The previous epoch remains as

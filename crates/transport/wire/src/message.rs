@@ -38,7 +38,7 @@ impl AppliedPrefix {
             return committed.sequence < sequence || self.newest_part.is_some_and(is_lost);
         }
         if let Some(fork) = (timeline.forks().iter()).find(|fork| fork.cluster == cluster.0) {
-            return fork.sequence < sequence;
+            return fork.sequence < sequence || self.newest_part.is_some_and(is_lost);
         }
         // The records are of an abandoned branch, or from before a renewal, which ends their epochs.
         let is_live = |key: PartKey| {

@@ -100,12 +100,14 @@ impl Driver {
     }
 
     /// See [`Replica::mark_copied_disk`].
-    pub fn mark_copied_disk(&mut self) {
-        if self.replica.mark_copied_disk() {
+    pub fn mark_copied_disk(&mut self) -> bool {
+        let is_copy = self.replica.mark_copied_disk();
+        if is_copy {
             tracing::warn!(
                 "data_dir is a copy; if that of a peer is a copy or empty too, each live stream gets a new epoch"
             );
         }
+        is_copy
     }
 
     /// Returns only if a committed entry cannot be decoded, or the position file cannot be written.
@@ -228,8 +230,10 @@ impl Driver {
 
     fn apply_entries(&mut self, origin: &Origin) -> Result<()> {
         let (mut records, mut is_new_cluster) = (Vec::new(), false);
+        // One lock covers all entries, so that no reader sees the names that a later branch cancels.
+        let mut guard = None;
         while let Some((id, entry)) = self.replica.take_committed() {
-            let mut state = origin.log.state.write();
+            let state = guard.get_or_insert_with(|| origin.log.state.write());
             let cluster = state.cluster;
             if let Some((proposal_id, result)) = state.apply_entry(id, &entry, &mut records)? {
                 self.proposals.complete_proposal(proposal_id, result);
@@ -243,6 +247,7 @@ impl Driver {
             is_new_cluster |= state.cluster != cluster;
             self.replica.set_cluster(state.identity);
         }
+        drop(guard);
         let log = &origin.log;
         if is_new_cluster {
             origin.repairs.request_scan();

@@ -1,5 +1,6 @@
 //! The replicated log as the other modules see it: commit a command, and read the state.
 
+mod checkpoints;
 mod driver;
 mod position;
 mod proposals;

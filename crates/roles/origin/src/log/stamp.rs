@@ -1,10 +1,11 @@
 //! Tells a restored `data_dir` from one that has only lost power, after a reboot has erased the position.
 //!
 //! The stamp file contains its own change time and creation time. No program can set them, so a copy of
-//! the file contradicts its content. A snapshot of the whole volume keeps them, and does not show.
+//! the file contradicts its content. A snapshot of the whole volume keeps them, so the operator
+//! creates a marker file to report one.
 
 use std::{
-    fs::{File, Metadata},
+    fs::{self, File, Metadata},
     io::{self, ErrorKind, Read},
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
@@ -15,9 +16,11 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::Operation;
 use crate::Origin;
 
 const STAMP_PATH: &str = "log/stamp.v2";
+const MARKER_PATH: &str = "restored";
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between the two changes of the file in [`write_stamp`].
 const MAX_WRITE_TIME_MS: i64 = 250;
@@ -34,6 +37,9 @@ struct Stamp {
 
 /// Whether another program has written the files of `data_dir`. Without a stamp, nothing shows that.
 pub(crate) fn is_copied_directory(data_dir: &Path) -> io::Result<bool> {
+    if data_dir.join(MARKER_PATH).try_exists()? {
+        return Ok(true);
+    }
     let mut file = match File::open(data_dir.join(STAMP_PATH)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
         result => result?,
@@ -49,10 +55,12 @@ pub(crate) fn is_copied_directory(data_dir: &Path) -> io::Result<bool> {
 }
 
 /// Keeps the stamp current. It begins once the log is, so that a restart cannot hide a restore.
-pub(crate) async fn update_stamp(origin: Arc<Origin>) {
+/// `is_reported_copy` states that the recovery has treated `data_dir` as a copy.
+pub(crate) async fn update_stamp(origin: Arc<Origin>, is_reported_copy: bool) {
     origin.log.wait_until_synchronized().await;
-    let mut has_failed = false;
+    let (mut has_failed, mut is_marker_handled) = (false, is_reported_copy);
     loop {
+        is_marker_handled = handle_marker(&origin, is_marker_handled).await;
         let write = |origin: &Origin| write_stamp(&origin.context.node().data_dir);
         // An outdated stamp can only cause needless new epochs.
         let result = origin.run_blocking(write).await;
@@ -64,6 +72,32 @@ pub(crate) async fn update_stamp(origin: Arc<Origin>) {
         has_failed = result.is_err();
         sleep(WRITE_INTERVAL).await;
     }
+}
+
+/// Removes the marker, and first renews the epochs unless it `is_handled`. Returns whether it remains.
+async fn handle_marker(origin: &Arc<Origin>, is_handled: bool) -> bool {
+    let get_path = |origin: &Origin| origin.context.node().data_dir.join(MARKER_PATH);
+    if !origin
+        .run_blocking(move |origin| get_path(origin).exists())
+        .await
+    {
+        return false;
+    }
+    let cluster = origin.log.read_state().cluster;
+    if let Some(cluster) = cluster.filter(|_| !is_handled) {
+        tracing::warn!("data_dir has the file {MARKER_PATH}, so each live stream gets a new epoch");
+        let renewal = origin
+            .log
+            .commit_operation(Operation::RenewTimeline(cluster));
+        if origin.log.run_with_quorum_timeout(renewal).await.is_none() {
+            return false;
+        }
+    }
+    let removal = origin.run_blocking(move |origin| fs::remove_file(get_path(origin)));
+    let result = removal.await;
+    result
+        .inspect_err(|error| tracing::warn!(%error, "cannot remove {MARKER_PATH}"))
+        .is_err()
 }
 
 fn write_stamp(data_dir: &Path) -> io::Result<()> {
@@ -98,8 +132,6 @@ fn get_file_identity(metadata: &Metadata) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     /// Returns a `data_dir` whose stamp states a change time `offset_ms` from the present.

@@ -14,6 +14,8 @@ use livetier_upgrade::OldState;
 use livetier_wire::ClusterId;
 use serde::{Deserialize, Serialize};
 
+use super::checkpoints::{Checkpoints, LogPosition};
+
 /// The first byte of each entry's payload and of a snapshot's state.
 const FORMAT_VERSION: u8 = 3;
 
@@ -60,6 +62,8 @@ pub(crate) struct ReplicatedState {
     /// The sum of all ticks.
     pub clock_ms: u64,
     unexpired_ids: BTreeSet<ProposalId>,
+    #[serde(default)]
+    checkpoints: Checkpoints,
     /// The appends that have been applied, until the driver takes them.
     #[serde(skip)]
     pub(super) applied_appends: Vec<AppendRequest>,
@@ -115,16 +119,19 @@ impl ReplicatedState {
         {
             return Ok(None);
         }
+        self.applied = id;
         if let Some(branch) = &entry.branch {
             self.begin_branch(**branch);
         }
-        self.applied = id;
         match &entry.payload[..] {
             [] => Ok(None),
             [FORMAT_VERSION, encoded @ ..] => {
                 let proposal: Proposal =
                     livetier_encoding::decode(encoded).with_context(describe_error)?;
+                let (position, record_count) = (self.get_position(), records.len());
                 let result = self.apply_proposal(&proposal, records);
+                let timeline = self.sequencer.timeline();
+                (self.checkpoints).record_changes(position, &records[record_count..], timeline);
                 Ok(result.map(|result| (proposal.id, result)))
             }
             _ => bail!(describe_error()),
@@ -143,20 +150,44 @@ impl ReplicatedState {
     fn begin_branch(&mut self, branch: Branch) {
         self.branches.push(branch);
         self.identity.get_or_insert(branch.id);
+        (self.checkpoints).rename_unpublished_files(&branch, &mut self.sequencer);
         match self.cluster.replace(ClusterId(branch.id)) {
             None => {}
-            Some(_) if branch.cause.has_lost_entries => self.sequencer.renew_epochs(branch.id),
+            Some(_) if branch.cause.has_lost_entries => self.renew_epochs(branch.id),
             Some(ClusterId(previous)) => {
                 let is_forced = branch.cause.is_forced;
                 (self.sequencer).begin_incarnation(Incarnation(branch.id), previous, is_forced)
             }
         }
+        self.record_all_tracks();
     }
 
     fn renew_timeline(&mut self, seed: u64) {
-        if let Some(ClusterId(cluster)) = &mut self.cluster {
-            *cluster = derive_identifier(*cluster, seed);
-            self.sequencer.renew_epochs(*cluster);
+        if let Some(ClusterId(previous)) = self.cluster {
+            let cluster = derive_identifier(previous, seed);
+            self.cluster = Some(ClusterId(cluster));
+            self.renew_epochs(cluster);
+            self.record_all_tracks();
+        }
+    }
+
+    fn renew_epochs(&mut self, seed: u64) {
+        self.checkpoints.rename_unproven_files(&mut self.sequencer);
+        self.sequencer.renew_epochs(seed);
+    }
+
+    /// An upgrade and new epochs add tracks without records.
+    fn record_all_tracks(&mut self) {
+        let position = self.get_position();
+        for stream in self.sequencer.timeline().streams() {
+            self.checkpoints.record_stream(position, stream);
+        }
+    }
+
+    fn get_position(&self) -> LogPosition {
+        LogPosition {
+            index: self.applied.index,
+            clock_ms: self.clock_ms,
         }
     }
 
@@ -168,6 +199,11 @@ impl ReplicatedState {
     ) -> Option<Result<Outcome, Rejection>> {
         if proposal.id.expires_at_ms < self.clock_ms || !self.unexpired_ids.insert(proposal.id) {
             return None;
+        }
+        if let Operation::Command(Command::Tick { .. }) = proposal.operation {
+            // The leader had applied the clock from which it computed the tick's expiry.
+            let committed_ms = (proposal.id.expires_at_ms).saturating_sub(PROPOSAL_LIFETIME_MS);
+            (self.checkpoints).expire_checkpoints(committed_ms, self.sequencer.timeline());
         }
         Some(match &proposal.operation {
             Operation::Command(command) => self.apply_command(command, records),

@@ -43,10 +43,14 @@ impl Replica {
             // The process identifier is random, and a process leads a term at most once.
             let mut hasher = DefaultHasher::new();
             (self.process_id, self.term).hash(&mut hasher);
+            let cause = RecoveryCause::from_term(self.term);
+            let proven_index = self.find_proven_index();
             Branch {
                 id: hasher.finish(),
                 fork,
-                cause: RecoveryCause::from_term(self.term),
+                cause,
+                unproven_count: fork.index - proven_index,
+                unpublished_count: fork.index - self.find_published_index(proven_index, cause),
             }
         })
     }

@@ -8,6 +8,7 @@ mod lineage;
 mod reads;
 mod recovery;
 mod replication;
+mod tail;
 #[cfg(test)]
 mod tests;
 
@@ -189,18 +190,19 @@ impl Replica {
         if is_snapshot_lost || !log.contains_snapshot(snapshot, branches) {
             log = Log::from_snapshot(snapshot, branches);
         }
+        let term = term.max(log.last().term);
         Self {
             id,
             cluster: None,
             process_id,
-            term: term.max(log.last().term),
+            term,
             role: Role::Idle,
             commit_index: snapshot.index.max(log.find_used_branch_index()),
             log,
             applied: snapshot,
             snapshot_index: snapshot.index,
             persistence: Persistence::default(),
-            recovery: Some(Recovery::default()),
+            recovery: Some(Recovery::for_start(term)),
             lineages: Default::default(),
             start_time_s: 0,
             is_fenced: false,

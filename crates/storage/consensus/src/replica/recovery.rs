@@ -35,10 +35,19 @@ pub(super) struct Recovery {
     is_validated: bool,
     has_begun_generation: bool,
     is_copy: bool,
+    was_empty: bool,
     pub proof: DiskProof,
 }
 
 impl Recovery {
+    /// Returns the recovery of a replica that has started with `term` on its disk.
+    pub fn for_start(term: u64) -> Self {
+        Self {
+            was_empty: term == 0,
+            ..Self::default()
+        }
+    }
+
     /// Returns the recovery of a replica that has taken over the state of a peer.
     pub fn for_copy() -> Self {
         Self {
@@ -108,16 +117,19 @@ impl Replica {
 
     /// Commits the entries that `peer` knows to be committed. The stored commit lags after a power cut.
     pub(super) fn adopt_peer_commit(&mut self, peer: ReplicaId) {
-        let Some(history) = &self.identities[peer.index()].history else {
-            return;
-        };
-        let committed = history.committed;
-        let mut branches = history.branches.iter();
-        if branches.rfind(|branch| branch.first_index() <= committed.index)
-            == self.log.find_branch(committed.index)
-        {
-            self.restore_commit(committed);
+        if let Some(index) = self.find_peer_commit(peer) {
+            self.commit_index = self.commit_index.max(index);
         }
+    }
+
+    /// Returns the index of the last entry that `peer` knows to be committed, if this log has it.
+    pub(super) fn find_peer_commit(&self, peer: ReplicaId) -> Option<u64> {
+        let history = self.identities[peer.index()].history.as_ref()?;
+        let (committed, mut branches) = (history.committed, history.branches.iter());
+        let branch = branches.rfind(|branch| branch.first_index() <= committed.index);
+        let has_entry = branch == self.log.find_branch(committed.index)
+            && self.log.get_id(committed.index) == Some(committed);
+        has_entry.then_some(committed.index)
     }
 
     pub(super) fn are_all_disks_old(&self) -> bool {
@@ -133,6 +145,9 @@ impl Replica {
             lost: recovery.and_then(|recovery| recovery.proof.lost_entry),
             lost_commit: recovery.and_then(|recovery| recovery.proof.lost_commit),
             is_copy: recovery.is_some_and(|recovery| recovery.is_copy && !recovery.is_validated),
+            is_disk_lost: recovery.is_some_and(|recovery| {
+                recovery.was_empty || recovery.is_copy || recovery.proof.lost_entry.is_some()
+            }),
             proof: self.get_proof_state(),
         }
     }
@@ -208,12 +223,22 @@ impl Replica {
     }
 
     fn validate_in_new_generation(&mut self, is_forced: bool) {
+        let intact_count = self.iter_logs().filter(|log| !log.is_disk_lost).count();
         let cause = RecoveryCause {
+            lost_disk_count: 3 - intact_count as u32,
             has_lost_entries: self.has_evidence_of_loss(),
             is_forced,
             excluded: (self.id.peers().into_iter()).find(|&peer| !self.has_report(peer)),
         };
-        let term = begin_generation(self.get_newest_entry().term, self.get_highest_term(), cause);
+        // A peer that is still waiting takes only a later generation for an acceptance of its loss.
+        let lost_entry = self.iter_logs().filter_map(|log| log.lost).max();
+        let lost_term = lost_entry.unwrap_or_default().term;
+        let term = begin_generation(
+            self.get_newest_entry().term,
+            lost_term,
+            self.get_highest_term(),
+            cause,
+        );
         let recovery = self.recovery.get_or_insert_default();
         (recovery.is_validated, recovery.has_begun_generation) = (true, true);
         self.adopt_term(term);

@@ -235,9 +235,9 @@ impl Replica {
             let last_index = append.previous.index + append.entries.len() as u64;
             self.merge_entries(append.previous.index + 1, append.entries);
             acceptance.received_index = acceptance.received_index.max(last_index);
-            self.commit_index = self
-                .commit_index
-                .max(append.commit_index.min(acceptance.received_index));
+            let commit_index = append.commit_index.min(acceptance.received_index);
+            self.commit_index =
+                (self.commit_index).max(self.exclude_unpublished_tail(leader, commit_index));
         } else if self.log.contains(append.base) {
             self.reject_append(leader, &append);
         }

@@ -198,6 +198,8 @@ fn uncommitted_branch_is_replaced_by_one_with_the_same_term() {
             id,
             fork: LogId::default(),
             cause: Default::default(),
+            unproven_count: 0,
+            unpublished_count: 0,
         }));
         exchange_message(&mut replica, Second, 1, Message::Append(append));
         assert_eq!(
@@ -243,4 +245,39 @@ fn append_of_a_process_that_has_answered_no_request_is_dropped() {
         message: create_first_append(1),
     });
     assert_eq!(replica.log.last(), LogId::default());
+}
+
+/// Otherwise the follower would publish that entry's effects under names that the branch cancels.
+#[test]
+fn follower_applies_no_unpublished_entry_before_it_has_received_the_branch() {
+    for (unpublished_count, is_applied) in [(0, true), (1, false)] {
+        let mut replica = create_recovered_replica([1, 1]);
+        let Message::Append(mut append) = create_first_append(1) else {
+            unreachable!();
+        };
+        append.commit_index = 2;
+        let branch = Branch {
+            id: 1,
+            fork: LogId { term: 1, index: 1 },
+            cause: Default::default(),
+            unproven_count: 1,
+            unpublished_count,
+        };
+        replica.handle_message(Envelope {
+            from: Second,
+            to: First,
+            cluster: None,
+            process_id: PEER_PROCESS_ID,
+            lineage: Lineage::default(),
+            history: HistorySummary {
+                last_branch_id: Some(branch.id),
+                branches: Some([branch].into()),
+                ..HistorySummary::default()
+            },
+            term: 1,
+            message: Message::Append(append),
+        });
+        assert_eq!(replica.log.last().index, 1);
+        assert_eq!(replica.take_committed().is_some(), is_applied);
+    }
 }

@@ -3,13 +3,15 @@
 //! No media path may ever name two bodies. An event that loses nothing must also keep the epoch, and
 //! so every playlist URL, and each acknowledged part under the path that its `Location` stated.
 
+mod tails;
+
 use std::{
     collections::BTreeMap, future::poll_fn, ops::Range, pin::pin, sync::Arc, task::Poll,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use axum::body::Body;
+use axum::{Router, body::Body};
 use bytes::Bytes;
 use http::{
     Request,
@@ -26,7 +28,7 @@ use rand::{
 };
 use rayon::prelude::*;
 use tokio::time::sleep;
-use tower::ServiceExt;
+use tower::{ServiceExt, util::Oneshot};
 
 use super::{
     cluster::{Cluster, Machine},
@@ -35,6 +37,7 @@ use super::{
     schedule::run_in_virtual_time,
 };
 use crate::{Origin, log::Operation};
+use tails::{EVIDENT_FAULTS, list_rival_faults};
 
 const STREAM: &str = "first";
 const PARTS_PER_SEGMENT: u32 = 3;
@@ -54,6 +57,10 @@ enum Event {
     RestoreSeveralDisks,
     /// The survivor lags, a peer is emptied, and the third returns after the recovery.
     RecoverWithLoss,
+    /// See [`Run::lose_rival_part`].
+    LoseRivalPart,
+    /// See [`Run::lose_acknowledging_disk`].
+    LoseAcknowledgingDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -107,26 +114,38 @@ impl Run {
     async fn publish_parts(&mut self, indices: &[usize]) -> Result<()> {
         for _ in 0..self.random.random_range(1..=5) {
             let index = *indices.choose(&mut self.random).unwrap();
-            let track = &self.read_stream(index).await?.tracks[0];
-            let position = track.next_position().unwrap_or_default();
-            let is_last = position.part + 1 == PARTS_PER_SEGMENT;
-            let uri = format!(
-                "/v1/streams/{STREAM}/tracks/v0/parts/{position}?duration_us=300000&last={is_last}"
-            );
-            let bytes = Bytes::from(self.random.random::<u64>().to_string());
-            let token = format!("Bearer {}", self.cluster.ingest_token);
-            let request = Request::put(uri).header(AUTHORIZATION, token);
-            let server = self.cluster.network.find_server(index).context("down")?;
-            let response = server
-                .ingest
-                .oneshot(request.body(Body::from(bytes.clone()))?);
-            let response = response.await?;
-            ensure!(response.status().is_success(), "{response:?}");
-            let path = response.headers()[LOCATION].to_str()?;
-            self.record_body(path.into(), vec![Checksum::compute(&bytes)])?;
-            self.acknowledged.insert(path.into(), bytes);
+            self.publish_part(index).await?;
         }
         self.record_timelines()
+    }
+
+    async fn publish_part(&mut self, index: usize) -> Result<()> {
+        let (upload, bytes) = self.create_upload(index).await?;
+        let response = upload.await?;
+        ensure!(response.status().is_success(), "{response:?}");
+        let path = response.headers()[LOCATION].to_str()?;
+        self.record_body(path.into(), vec![Checksum::compute(&bytes)])?;
+        self.acknowledged.insert(path.into(), bytes);
+        Ok(())
+    }
+
+    /// Returns the upload of the next part to the origin `index`, and its new bytes.
+    async fn create_upload(
+        &mut self,
+        index: usize,
+    ) -> Result<(Oneshot<Router, Request<Body>>, Bytes)> {
+        let track = &self.read_stream(index).await?.tracks[0];
+        let position = track.next_position().unwrap_or_default();
+        let is_last = position.part + 1 == PARTS_PER_SEGMENT;
+        let uri = format!(
+            "/v1/streams/{STREAM}/tracks/v0/parts/{position}?duration_us=300000&last={is_last}"
+        );
+        let bytes = Bytes::from(self.random.random::<u64>().to_string());
+        let token = format!("Bearer {}", self.cluster.ingest_token);
+        let request = Request::put(uri).header(AUTHORIZATION, token);
+        let server = self.cluster.network.find_server(index).context("down")?;
+        let request = request.body(Body::from(bytes.clone()))?;
+        Ok((server.ingest.oneshot(request), bytes))
     }
 
     fn record_body(&mut self, path: String, checksums: Vec<Checksum>) -> Result<()> {
@@ -267,7 +286,7 @@ impl Run {
         let previous_epoch = self.read_epoch().await?;
         let mut indices = ALL;
         indices.shuffle(&mut self.random);
-        let [first, second, _] = indices;
+        let [mut first, second, _] = indices;
         let several = &indices[..self.random.random_range(2..=3)];
         let backup_index = self.random.random_range(0..self.backups.len());
         let kinds = [
@@ -294,9 +313,22 @@ impl Run {
                 self.take_backup();
                 self.recover_with_empty_disk(first, second).await?;
             }
+            Event::LoseRivalPart => {
+                let faults = *list_rival_faults().choose(&mut self.random).unwrap();
+                let should_reboot = self.random.random();
+                first = self.lose_rival_part(faults, should_reboot).await?;
+            }
+            Event::LoseAcknowledgingDisk => {
+                let fault = *EVIDENT_FAULTS.choose(&mut self.random).unwrap();
+                let is_leader = self.random.random();
+                first = self.lose_acknowledging_disk(Some(fault), is_leader).await?;
+            }
         }
         self.resume_cluster(first).await?;
-        let may_lose_parts = matches!(event, Event::RestoreSeveralDisks | Event::RecoverWithLoss);
+        let may_lose_parts = matches!(
+            event,
+            Event::RestoreSeveralDisks | Event::RecoverWithLoss | Event::LoseRivalPart
+        );
         ensure!(
             may_lose_parts || self.read_epoch().await? == previous_epoch,
             "the epoch has changed"
@@ -332,6 +364,8 @@ fn seeded_restores_give_no_path_a_second_body() {
             Event::RestoreSeveralDisks,
             Event::RestoreSeveralDisks,
             Event::RecoverWithLoss,
+            Event::LoseRivalPart,
+            Event::LoseAcknowledgingDisk,
         ];
         for index in 0..EVENT_COUNT {
             let event = *events.choose(&mut run.random).unwrap();
@@ -370,6 +404,33 @@ fn restore_of_all_disks_renews_the_epoch_only_on_evidence() {
             .with_context(|| format!("{kind:?}"))
             .unwrap();
     }
+}
+
+/// The positions are then of a later generation than all logs.
+#[test]
+fn second_restore_of_all_disks_needs_no_operator() {
+    let scenario = async |run: &mut Run| {
+        run.take_backup();
+        run.acknowledged.clear();
+        for backup_index in [0, 1] {
+            run.restore_disks(&ALL, backup_index, RestoreKind::CopyWithoutReboot)
+                .await;
+            // One origin can then finish its recovery before another has both reports.
+            *run.cluster.network.max_delay.lock() = Duration::from_millis(60);
+            run.start_origins(&ALL).await?;
+            run.cluster.heal_faults().await?;
+            sleep(SETTLING_TIME).await;
+            let phases = ALL.map(|index| run.get_origin(index).log.get_status().phase);
+            ensure!(
+                phases.contains(&Phase::Leader) && !phases.contains(&Phase::MajorityLost),
+                "{phases:?}"
+            );
+        }
+        run.publish_and_check().await
+    };
+    (0..16)
+        .into_par_iter()
+        .for_each(|seed| run_scenario(seed, scenario).unwrap());
 }
 
 #[test]

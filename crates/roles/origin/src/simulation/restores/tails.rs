@@ -1,0 +1,214 @@
+//! Recoveries in which one origin holds a record without knowing whether it was committed.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use http::Method;
+use rayon::prelude::*;
+use tokio::time::{sleep, timeout};
+
+use super::{ALL, RestoreKind, Run, SETTLING_TIME, run_scenario};
+use crate::{
+    log::Operation,
+    simulation::{disk::Image, network::Route},
+};
+
+/// The losses of a disk that the origins can see.
+pub const EVIDENT_FAULTS: [DiskFault; 4] = [
+    DiskFault::Empty,
+    DiskFault::Absent,
+    DiskFault::Restore(RestoreKind::CopyAfterReboot),
+    DiskFault::Restore(RestoreKind::CopyWithoutReboot),
+];
+const VOLUME_SNAPSHOT: DiskFault = DiskFault::Restore(RestoreKind::VolumeSnapshot);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DiskFault {
+    Empty,
+    /// The operator forces a recovery without the origin, which returns with an empty disk.
+    Absent,
+    /// From the latest backup.
+    Restore(RestoreKind),
+}
+
+/// Returns the losses of two disks after which no path gets a second body, even without a witness.
+pub fn list_rival_faults() -> Vec<[DiskFault; 2]> {
+    let pairs = EVIDENT_FAULTS.map(|first| EVIDENT_FAULTS.map(|second| [first, second]));
+    let mut pairs = pairs.concat();
+    pairs.retain(|&pair| pair != [DiskFault::Absent; 2]);
+    pairs.push([VOLUME_SNAPSHOT; 2]);
+    pairs
+}
+
+impl Run {
+    /// The leader appends a part's record that no peer receives. The peers commit other bytes in its
+    /// place, and then suffer `faults`. Returns the former leader.
+    pub(super) async fn lose_rival_part(
+        &mut self,
+        faults: [DiskFault; 2],
+        should_reboot: bool,
+    ) -> Result<usize> {
+        let (survivor, peers) = self.commit_rival_part().await?;
+        if should_reboot {
+            self.cut_power(&[survivor]).await;
+        }
+        // The peers' messages would still reach a process that kept running.
+        self.cluster.kill_origin(survivor).await;
+        self.inject_faults(&[(peers[0], faults[0]), (peers[1], faults[1])])
+            .await?;
+        Ok(survivor)
+    }
+
+    /// Two origins acknowledge a part that the third has not received, and all three lose power before
+    /// a disk shows the commit. One of the two then suffers `fault`. Returns the other.
+    pub(super) async fn lose_acknowledging_disk(
+        &mut self,
+        fault: Option<DiskFault>,
+        is_leader: bool,
+    ) -> Result<usize> {
+        let [leader, follower, lagging] = self.list_leader_first()?;
+        self.take_backup();
+        self.cut_log_messages(lagging);
+        self.publish_part(leader).await?;
+        let [lost, survivor] = if is_leader {
+            [leader, follower]
+        } else {
+            [follower, leader]
+        };
+        if fault == Some(DiskFault::Restore(RestoreKind::CopyWithoutReboot)) {
+            self.cluster.machines[lost].process.killed.cancel();
+            self.cut_power(&[survivor, lagging]).await;
+        } else {
+            self.cut_power(&ALL).await;
+        }
+        self.inject_faults(fault.map(|fault| (lost, fault)).as_slice())
+            .await?;
+        Ok(survivor)
+    }
+
+    async fn commit_rival_part(&mut self) -> Result<(usize, [usize; 2])> {
+        let [leader, peers @ ..] = self.list_leader_first()?;
+        let (upload, _) = self.create_upload(leader).await?;
+        self.take_backup();
+        self.cut_log_messages(leader);
+        let reply = timeout(Duration::from_secs(1), upload).await;
+        ensure!(reply.is_err(), "the isolated leader has answered {reply:?}");
+        self.publish_parts(&peers).await?;
+        self.acknowledged.clear();
+        Ok((leader, peers))
+    }
+
+    async fn inject_faults(&mut self, faults: &[(usize, DiskFault)]) -> Result<()> {
+        let mut present = ALL.to_vec();
+        for &(index, fault) in faults {
+            if let DiskFault::Restore(kind) = fault {
+                self.restore_disks(&[index], self.backups.len() - 1, kind)
+                    .await;
+                continue;
+            }
+            self.cut_power(&[index]).await;
+            let disk = &self.cluster.machines[index].disk;
+            disk.lock().restore_image(&Image::new());
+            present.retain(|&other| other != index || fault == DiskFault::Empty);
+        }
+        self.cluster.network.cuts.lock().clear();
+        if present.len() < ALL.len() {
+            self.force_recovery(&present).await?;
+        }
+        Ok(())
+    }
+
+    fn list_leader_first(&self) -> Result<[usize; 3]> {
+        let leader = self.cluster.find_leader().context("no leader")?;
+        Ok(ALL.map(|offset| (leader + offset) % ALL.len()))
+    }
+
+    /// Parts still reach the origin `index`, and leave it.
+    fn cut_log_messages(&self, index: usize) {
+        for peer in ALL.into_iter().filter(|&peer| peer != index) {
+            let routes = [(index, peer), (peer, index)].map(|(from, to)| Route {
+                from,
+                to,
+                method: Method::POST,
+            });
+            self.cluster.network.cuts.lock().extend(routes);
+        }
+    }
+
+    async fn count_parts(&self, index: usize) -> Result<u64> {
+        Ok(self.read_stream(index).await?.tracks[0].part_indices().end)
+    }
+}
+
+/// Runs `scenario` with each of `variants` and both values of a flag.
+fn run_variants<T: Copy + Send + Sync + std::fmt::Debug>(
+    variants: &[T],
+    scenario: impl AsyncFn(&mut Run, T, bool) -> Result<()> + Sync,
+) {
+    let runs = Vec::from_iter(
+        variants
+            .iter()
+            .flat_map(|&variant| [(variant, false), (variant, true)]),
+    );
+    let errors: Vec<_> = (runs.into_par_iter().enumerate())
+        .filter_map(|(seed, (variant, flag))| {
+            let result = run_scenario(seed as u64, async |run| scenario(run, variant, flag).await);
+            Some(format!("{variant:?}, {flag}: {}", result.err()?))
+        })
+        .collect();
+    assert!(errors.is_empty(), "{}", errors.join("\n"));
+}
+
+#[test]
+fn uncommitted_record_is_kept_but_does_not_get_the_path_of_its_lost_rival() {
+    run_variants(&list_rival_faults(), async |run, faults, should_reboot| {
+        let part_count = run.count_parts(0).await?;
+        let survivor = run.lose_rival_part(faults, should_reboot).await?;
+        run.resume_cluster(survivor).await?;
+        ensure!(
+            run.count_parts(survivor).await? > part_count,
+            "the record is lost"
+        );
+        run.publish_and_check().await
+    });
+}
+
+#[test]
+fn part_that_two_origins_have_just_acknowledged_keeps_its_path_with_at_most_one_disk_lost() {
+    let mut faults = EVIDENT_FAULTS.map(Some).to_vec();
+    faults.push(None);
+    run_variants(&faults, async |run, fault, is_leader| {
+        let expected_epoch = run.read_epoch().await?;
+        let survivor = run.lose_acknowledging_disk(fault, is_leader).await?;
+        run.resume_cluster(survivor).await?;
+        ensure!(
+            run.read_epoch().await? == expected_epoch,
+            "the epoch has changed"
+        );
+        run.publish_and_check().await
+    });
+}
+
+/// The disks are those of the previous test, so only a cache or the operator can reveal the rival.
+#[test]
+fn late_evidence_of_a_volume_snapshot_beside_a_lost_disk_cancels_the_path() {
+    run_variants(&[DiskFault::Empty], async |run, fault, should_reboot| {
+        let survivor = run
+            .lose_rival_part([fault, VOLUME_SNAPSHOT], should_reboot)
+            .await?;
+        for index in ALL {
+            run.cluster.start_origin(index).await?;
+        }
+        sleep(SETTLING_TIME).await;
+        ensure!(
+            run.record_timelines().is_err(),
+            "the path was cancelled without evidence"
+        );
+        let log = &run.get_origin(survivor).log;
+        let cluster = log.read_state().cluster.context("no cluster")?;
+        log.commit_operation(Operation::RenewTimeline(cluster))
+            .await?;
+        sleep(SETTLING_TIME).await;
+        run.publish_and_check().await
+    });
+}
