@@ -22,7 +22,7 @@ the recipient's differs.
 |---|---|---|
 | Who draws the identifier? | Each recovering replica; a hash of their process identifiers; the first leader | The leader. Three replicas recover at once after a power cut, and would diverge from each other at once. A restart in between breaks the hash. |
 | When does a branch count? | Once stored; once committed | Once committed. A leader that dies after appending its branch is ordinary Raft, and must not need an operator. No payload follows a branch before its commit, so every disk with an acknowledged payload shows that commit after any crash. |
-| How does the leader learn whether the recovery was forced, whom it left out, and whether a loss is evident? | A message; a file; four bits of the generation | The bits. The leader may be a survivor that never recovered, and a crash must not separate the facts from the term. |
+| How does the leader learn whether the recovery was forced, whom it left out, and whether a loss is evident? | A message; a file; bits of the generation | The bits. The leader may be a survivor that never recovered, and a crash must not separate the facts from the term. |
 | Does a fork need a hash of the log? | Yes; no | No. Every restore of a quorum begins a branch, so the earlier identifiers, a term and an index name one prefix. The simulation checks exactly that. |
 | When does a prefix yield to a branch that did not leave it out? | If it has no entry beyond the fork; if it has no *committed* one | The latter. A leader whose peers reboot goes on appending after its report, so the strict rule makes a power cut end in `diverged`. That replica's log was reported to the recovery, so anything else beyond the fork is from a later restore of that one disk. The price is the 500 ms by which a backup's commit file can lag. |
 | Do two rebooted origins that agree continue beside a diverged third? | Yes; only after `recover --keep` | They wait, as they do beside a lost third. They may be two old backups beside the only current disk. |
@@ -36,11 +36,12 @@ A schedule has about 5 branches, and `--keep` discards 13 histories in 100 sched
 
 | Find | Seeds until it showed | Fix |
 |---|---|---|
-| A backup holds an uncommitted entry that the lost history replaced, and the new branch commits it | 14 | None is possible: see below |
+| A backup holds an uncommitted entry that the lost history replaced, and the new branch commits it | 14 | [The unproven tail](unproven-tail.md) |
 | I counted a replica as proven once its term was in a new generation, to avoid a second incarnation. A backup of an abandoned *later* branch that arrived in the next milliseconds then continued that branch. | 2 in 7,643 | A disk is proven only once a branch of its generation is committed. A second incarnation is harmless. |
 | A position that was written in that interval proved such a backup | The same seeds | The same rule for positions |
 | A read had been answered with an index of the lost history, and blocked all later reads until the new log reached it. The old fencing had this fault too. | 1 in 2,471 | A new generation discards the answers |
 | A replica with an old disk was catching up when its only source lost its disk too. It lowered its target, and the cluster continued without a branch. The old code did the same. | 1 in 1,707 | It waits for `recover` again |
+| After a second restore of all disks, the new generation had the number of the one that the positions named. If one replica ended its recovery before the other two had heard of each other, they took their loss for unaccepted, and waited for the operator (O55). | 4 of 36 runs of real processes. 16 schedules of whole origins missed it, because their links open at once. | A generation follows those of the lost entries too |
 | One old disk counted as evidence of a loss, by a comparison with outdated reports | 1,099 of the old schedules | The comparison uses the peers' latest messages |
 
 ## Incarnations
@@ -57,15 +58,10 @@ Each branch is an incarnation. It prefixes the names of the later parts and of t
   requests for history, now name their cluster. I found this by reading.
 - The fleet found that an edge answered 404 for the first hint of an incarnation while it refilled its live tail (9 violations in one run). It had taken the incarnations from a listing that was still empty.
 
-### The name that cannot be protected
+### The name of an uncommitted record
 
-Let B hold the record of part 24, and not know that it is committed. Let C lag, and A be empty.
-
-1. A and B committed it, and then A lost its disk. That is one loss, so the acknowledged name must keep working.
-2. A and C committed other bytes as part 24, and then A was lost and C restored. The name must not be served again.
-
-The three disks are the same in both. The first is promised, so the second remains. An encoder repeats the same bytes, so it needs a second writer in the milliseconds of a leader's failure.
-An incarnation at each election would close it, but would cancel every hint at each election.
+An origin's uncommitted record could get the name of the part that two lost disks had committed in its place. I took that for unavoidable.
+[The unproven tail](unproven-tail.md) shows that it is so only beside an unreported snapshot of a volume.
 
 ### Players
 

@@ -208,6 +208,18 @@ RECOVERY_MUTATIONS = [
 
 BRANCH_MUTATIONS = [
     Mutation(
+        "repeat the generation of a lost entry",
+        "replica/recovery.rs",
+        "lost_entry.unwrap_or_default().term",
+        "lost_entry.map_or(0, |_| 0)",
+    ),
+    Mutation(
+        "apply an unpublished entry without its branch",
+        "replica/replication.rs",
+        "self.exclude_unpublished_tail(leader, commit_index)",
+        "commit_index",
+    ),
+    Mutation(
         "keep the read indices of an earlier generation",
         "replica/election.rs",
         "self.reads.discard_answers();",

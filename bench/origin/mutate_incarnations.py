@@ -84,12 +84,6 @@ MUTATIONS = [
         "false\n",
     ),
     Mutation(
-        "repeat the generation of a lost entry",
-        RECOVERY,
-        "lost_entry.unwrap_or_default().term",
-        "lost_entry.map_or(0, |_| 0)",
-    ),
-    Mutation(
         "keep the names of the tail after late evidence",
         "roles/origin/src/log/state.rs",
         "self.checkpoints.rename_unproven_files(&mut self.sequencer)",

@@ -358,6 +358,23 @@ fn copied_disks_that_reach_their_positions_begin_no_generation() {
     assert_eq!(list_later_branches(&cluster), []);
 }
 
+/// The second time, the positions are of a later generation than all logs. One replica can end its
+/// recovery before the others have heard of each other, so they never see three old disks.
+#[test]
+fn peers_join_the_recovery_of_one_replica_after_each_restore_of_all_disks() {
+    let mut cluster = Cluster::start_healthy();
+    let retained_index = cluster.checker.get_acknowledged_index();
+    let backups = create_outdated_backups(&mut cluster, &ReplicaId::ALL);
+    for _ in 0..2 {
+        restore_all_disks(&mut cluster, backups.clone());
+        cluster.checker.forget_entries_after(retained_index);
+        assert_phase_persists(&mut cluster, 0, Phase::MajorityLost);
+        force_recovery(&mut cluster, 0);
+        cluster.run_until_healthy().unwrap();
+        cluster.run_for(100).unwrap();
+    }
+}
+
 #[test]
 fn restore_of_all_disks_is_detected() {
     let mut cluster = Cluster::start_healthy();

@@ -406,31 +406,45 @@ fn restore_of_all_disks_renews_the_epoch_only_on_evidence() {
     }
 }
 
-/// The positions are then of a later generation than all logs.
 #[test]
-fn second_restore_of_all_disks_needs_no_operator() {
+fn old_disk_that_reboots_beside_a_lost_origin_neither_votes_nor_revives_a_stream() {
     let scenario = async |run: &mut Run| {
-        run.take_backup();
-        run.acknowledged.clear();
-        for backup_index in [0, 1] {
-            run.restore_disks(&ALL, backup_index, RestoreKind::CopyWithoutReboot)
-                .await;
-            // One origin can then finish its recovery before another has both reports.
-            *run.cluster.network.max_delay.lock() = Duration::from_millis(60);
-            run.start_origins(&ALL).await?;
-            run.cluster.heal_faults().await?;
-            sleep(SETTLING_TIME).await;
-            let phases = ALL.map(|index| run.get_origin(index).log.get_status().phase);
-            ensure!(
-                phases.contains(&Phase::Leader) && !phases.contains(&Phase::MajorityLost),
-                "{phases:?}"
-            );
+        let [rebooted, running, lost] = ALL;
+        run.cut_power(&[lost]).await;
+        let stream = STREAM.into();
+        let deletion = Operation::Command(Command::DeleteStream { stream });
+        run.get_origin(running)
+            .log
+            .commit_operation(deletion)
+            .await?;
+        run.restore_disks(&[rebooted], 0, RestoreKind::VolumeSnapshot)
+            .await;
+        run.start_origins(&[rebooted]).await?;
+        let has_stream = |origin: &Origin| {
+            origin
+                .log
+                .read_state()
+                .sequencer
+                .timeline()
+                .find_stream(STREAM)
+                .is_some()
+        };
+        let origin = run.get_origin(rebooted);
+        assert!(has_stream(&origin) && !origin.log.is_readable());
+        assert_eq!(origin.log.get_status().phase, Phase::AwaitingPeers);
+        for index in [rebooted, running] {
+            let token = format!("Bearer {}", run.cluster.ingest_token);
+            let request =
+                Request::get(format!("/v1/streams/{STREAM}")).header(AUTHORIZATION, token);
+            let server = run.cluster.network.find_server(index).context("down")?;
+            let response = server.ingest.oneshot(request.body(Body::empty())?).await?;
+            assert_eq!(response.status(), 503);
         }
-        run.publish_and_check().await
+        run.resume_cluster(running).await?;
+        assert!(!ALL.iter().any(|&index| has_stream(&run.get_origin(index))));
+        Ok(())
     };
-    (0..16)
-        .into_par_iter()
-        .for_each(|seed| run_scenario(seed, scenario).unwrap());
+    run_scenario(1, scenario).unwrap();
 }
 
 #[test]
