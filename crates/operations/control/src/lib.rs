@@ -2,13 +2,16 @@
 
 mod client;
 mod dashboard;
+mod node_report;
 mod origins;
 mod outages;
 mod providers;
+mod replies;
 mod report;
 mod streams;
 
 pub use client::ControlClient;
 pub use dashboard::add_dashboard;
-pub use report::{ClusterReport, Health, NodeReport};
+pub use node_report::{Health, NodeReport};
+pub use report::ClusterReport;
 pub use streams::StreamSummary;

@@ -1,11 +1,11 @@
 //! The predicates that need more than one player's view: the publisher's record, faults or taps.
 
 mod audience;
+mod cached_parts;
 mod cohorts;
 mod content;
 mod durability;
 mod freshness;
-mod holdings;
 mod opaque_links;
 mod refusals;
 mod requests;
@@ -20,7 +20,7 @@ use std::{
 use livetier_history::{Predicate, RequestRecord, Violation, Violations};
 
 pub(crate) use self::{
-    audience::find_worst_window, freshness::measure_largest_trail, opaque_links::list_opaque_loads,
+    freshness::measure_largest_trail, opaque_links::list_opaque_loads,
     upstream::group_origin_fetches,
 };
 use crate::{
