@@ -430,7 +430,7 @@ fn slow_parts_and_held_reloads_leave_evidence_for_p3a_and_p3b() {
     assert!(
         waits
             .flat_map(|set| set.iter())
-            .any(|(start_us, end_us)| end_us - start_us > 8 * PART_US)
+            .any(|interval| interval.length_us() > 8 * PART_US)
     );
     assert_eq!((audience.joined_viewers, audience.unjoined_viewers), (0, 1));
 }
