@@ -129,6 +129,7 @@ impl Fixture {
             started_at_us: ORIGIN_US + encoder.start_us,
             continues_stream: encoder.continues_stream,
             tracks: vec![TrackAppend {
+                include_part: false,
                 track: upload.description.name.clone(),
                 description: Some(upload.description.clone()),
                 sections: vec![upload.section.clone()],
