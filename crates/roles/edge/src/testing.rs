@@ -164,6 +164,7 @@ impl ManualEdge {
     }
 
     pub fn close_connection(&mut self, connection: u64) {
+        self.server.open.retain(|id, _| id.connection != connection);
         self.server.seniorities.remove(&connection);
         if let Some(connection) = self.connections.remove(&connection) {
             self.worker.close_connection(connection);

@@ -13,6 +13,8 @@ type QueueKey = (Priority, Arc<str>);
 /// The queue and the window. `T` identifies a request.
 pub struct Admission<T> {
     window: u64,
+    /// While set, only this many further rewinds are admitted.
+    rewind_limit: Option<u32>,
     /// By priority and caller. No queue is empty.
     queues: BTreeMap<QueueKey, BTreeMap<PermitId, T>>,
     /// The queue and the cost of each waiting or admitted request.
@@ -46,6 +48,7 @@ impl<T> Admission<T> {
     pub fn new(window: u64) -> Self {
         Self {
             window,
+            rewind_limit: None,
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
             request_count: 0,
@@ -84,13 +87,18 @@ impl<T> Admission<T> {
         self.update_admitted_cost(caller, previous_cost, cost);
     }
 
+    /// Admits only `limit` further requests of [`Priority::Rewind`], until the next call.
+    pub fn set_rewind_limit(&mut self, limit: Option<u32>) {
+        self.rewind_limit = limit;
+    }
+
     /// Admits the next request. Call it until it returns `None` after each other call.
     pub fn admit_request(&mut self) -> Option<T> {
         if self.admitted_cost >= self.window {
             return None;
         }
         // The caller with the least in service goes first, so that callers share equally.
-        let (_, _, id) = self
+        let (priority, _, id) = self
             .queues
             .iter()
             .filter_map(|((priority, caller), queue)| {
@@ -98,6 +106,13 @@ impl<T> Admission<T> {
                 Some((*priority, admitted_cost, *queue.keys().next()?))
             })
             .min()?;
+        if let Some(limit) = self
+            .rewind_limit
+            .as_mut()
+            .filter(|_| priority == Priority::Rewind)
+        {
+            *limit = limit.checked_sub(1)?;
+        }
         let ((_, caller), cost) = self.requests.get(&id)?.clone();
         self.update_admitted_cost(caller, 0, cost);
         self.dequeue_request(id)

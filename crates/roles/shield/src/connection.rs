@@ -14,15 +14,15 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use livetier_relay::read_clock;
-use livetier_wire::{FetchError, MAX_FETCH_PARTS, Priority};
+use livetier_wire::{FetchError, MAX_FETCH_PARTS, Priority, RewindPause};
 use tokio::time::{sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    admission::PermitRequest,
     gate::{Gate, Permit},
     schedule::{MIN_QUEUE_DELAY, Schedule},
 };
@@ -33,9 +33,10 @@ pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
 const SLICE_BYTES: usize = 64 << 10;
 /// The fixed CPU time of a slice, as the bytes that take as long to send.
 const SLICE_OVERHEAD_BYTES: u64 = 2 << 10;
-/// A started response that has waited this long precedes all rewinds. Misses start before their bytes
-/// load the connection, so more can have started than it carries.
+/// A started response that has waited this long sends [`MIN_PROGRESS_BYTES`] ahead of all rewinds. Misses
+/// start before their bytes load the connection, so more can have started than it carries in real time.
 const MAX_SLICE_DELAY: Duration = Duration::from_millis(500);
+const MIN_PROGRESS_BYTES: usize = 4 << 10;
 /// An answer waits behind about this much: the window, and the buffers of TLS and the socket.
 const BACKLOG_BYTES: u64 = 3 * CONNECTION_WINDOW_BYTES;
 /// The most by which a refusal precedes its caller's deadline, in order to pass that backlog.
@@ -48,6 +49,17 @@ pub(crate) struct ConnectionQueue {
     gate: Arc<Gate>,
     /// The total cost of the slices that have passed `gate`.
     admitted_bytes: AtomicU64,
+    _pause_task: AbortOnDropHandle<()>,
+}
+
+/// The body of a response.
+struct Response {
+    queue: Arc<ConnectionQueue>,
+    schedule: Schedule,
+    chunks: Chunks,
+    /// The remainder of the newest chunk.
+    unsent: Bytes,
+    offset: u64,
 }
 
 /// A slice that holds its share of the window until the connection has written and dropped it.
@@ -58,15 +70,17 @@ struct AdmittedSlice {
 }
 
 impl ConnectionQueue {
-    pub(crate) fn new() -> Arc<Self> {
+    pub(crate) fn new(pause: RewindPause) -> Arc<Self> {
+        let gate = Gate::new(CONNECTION_WINDOW_BYTES);
         Arc::new(Self {
-            gate: Gate::new(CONNECTION_WINDOW_BYTES),
+            _pause_task: AbortOnDropHandle::new(tokio::spawn(apply_pauses(pause, gate.clone()))),
+            gate,
             admitted_bytes: AtomicU64::new(0),
         })
     }
 
-    /// Returns `false` if the connection could not start a response by `deadline`. That saves the read
-    /// or the fetch of a miss.
+    /// Returns `false` if the connection could not start a response by `deadline`. That saves the
+    /// lookups of its parts, and the read or the fetch of a miss.
     pub(crate) async fn wait_for_turn(&self, schedule: &Schedule, deadline: Instant) -> bool {
         tokio::select! {
             biased;
@@ -82,48 +96,19 @@ impl ConnectionQueue {
         schedule: &Schedule,
         chunks: Chunks,
     ) -> Option<Chunks> {
-        let (queue, own_schedule, mut offset) = (self.clone(), schedule.clone(), 0);
-        let admit_slice = move |bytes: Bytes| {
-            let cost = bytes.len() as u64 + SLICE_OVERHEAD_BYTES;
-            let (request, has_started) = (own_schedule.create_request(cost, offset), offset > 0);
-            offset += bytes.len() as u64;
-            queue
-                .clone()
-                .admit_slice(bytes, request, has_started)
-                .map(Ok)
+        let response = Response {
+            queue: self.clone(),
+            schedule: schedule.clone(),
+            chunks: join_small_chunks(chunks, schedule.length),
+            unsent: Bytes::new(),
+            offset: 0,
         };
-        let mut slices = convert_to_slices(chunks, schedule.length)
-            .and_then(admit_slice)
-            .boxed();
+        let mut slices = stream::try_unfold(response, Response::admit_next_slice).boxed();
         tokio::select! {
             biased;
             first = slices.next() => Some(stream::iter(first).chain(slices).boxed()),
-            () = self.wait_for_expiry(schedule, schedule.get_queue_deadline()) => None,
+            () = self.wait_for_expiry(schedule, schedule.queue_deadline) => None,
         }
-    }
-
-    async fn admit_slice(
-        self: Arc<Self>,
-        bytes: Bytes,
-        request: PermitRequest,
-        has_started: bool,
-    ) -> Bytes {
-        let cost = request.cost;
-        let permit = tokio::select! {
-            biased;
-            permit = self.gate.acquire_permit(request.clone()) => permit,
-            permit = async {
-                sleep(MAX_SLICE_DELAY).await;
-                let (priority, due_at) = (Priority::Join, read_clock());
-                self.gate.acquire_permit(PermitRequest { priority, due_at, ..request }).await
-            }, if has_started => permit,
-        };
-        self.admitted_bytes.fetch_add(cost, Ordering::Relaxed);
-        Bytes::from_owner(AdmittedSlice {
-            bytes,
-            _permit: permit,
-            _queue: self,
-        })
     }
 
     /// Returns at `deadline`, or earlier if a later answer would miss the caller's deadline behind the
@@ -144,25 +129,71 @@ impl ConnectionQueue {
     }
 }
 
+impl Response {
+    async fn admit_next_slice(mut self) -> Result<Option<(Bytes, Self)>, FetchError> {
+        if self.unsent.is_empty() {
+            let Some(chunk) = self.chunks.try_next().await? else {
+                return Ok(None);
+            };
+            self.unsent = chunk;
+        }
+        let (queue, schedule, offset) = (&self.queue, &self.schedule, self.offset);
+        let acquire_permit = async |length: usize, priority: Option<Priority>| {
+            let mut request = schedule.create_request(length as u64 + SLICE_OVERHEAD_BYTES, offset);
+            if let Some(priority) = priority {
+                (request.priority, request.due_at) = (priority, read_clock());
+            }
+            (length, queue.gate.acquire_permit(request).await)
+        };
+        let unsent_length = self.unsent.len();
+        let (length, permit) = tokio::select! {
+            biased;
+            turn = acquire_permit(unsent_length.min(SLICE_BYTES), None) => turn,
+            turn = async {
+                sleep(MAX_SLICE_DELAY).await;
+                acquire_permit(unsent_length.min(MIN_PROGRESS_BYTES), Some(Priority::Join)).await
+            }, if offset > 0 => turn,
+        };
+        queue
+            .admitted_bytes
+            .fetch_add(length as u64 + SLICE_OVERHEAD_BYTES, Ordering::Relaxed);
+        let slice = AdmittedSlice {
+            bytes: self.unsent.split_to(length),
+            _permit: permit,
+            _queue: queue.clone(),
+        };
+        self.offset += length as u64;
+        Ok(Some((Bytes::from_owner(slice), self)))
+    }
+}
+
 impl AsRef<[u8]> for AdmittedSlice {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
 }
 
-/// Splits large chunks. If all `length` bytes fit in one slice, it joins those that are ready instead.
-fn convert_to_slices(chunks: Chunks, length: u64) -> Chunks {
-    if length <= SLICE_BYTES as u64 {
-        let groups = chunks.try_ready_chunks(MAX_FETCH_PARTS.into());
-        return groups
-            .map_ok(|chunks| chunks.concat().into())
-            .map_err(|error| error.1)
-            .boxed();
+/// A pause holds back slices, not the socket, so refusals still pass at once.
+async fn apply_pauses(pause: RewindPause, gate: Arc<Gate>) {
+    loop {
+        pause.wait_for_start().await;
+        gate.set_rewind_limit(Some(0));
+        while pause.is_active() {
+            pause.wait_for_turn().await;
+            gate.set_rewind_limit(Some(1));
+        }
+        gate.set_rewind_limit(None);
     }
-    let split_chunk = |mut chunk: Bytes| {
-        stream::iter(std::iter::from_fn(move || {
-            (!chunk.is_empty()).then(|| Ok(chunk.split_to(chunk.len().min(SLICE_BYTES))))
-        }))
-    };
-    chunks.map_ok(split_chunk).try_flatten().boxed()
+}
+
+/// Joins the chunks that are ready together, if all `length` bytes fit in one slice.
+fn join_small_chunks(chunks: Chunks, length: u64) -> Chunks {
+    if length > SLICE_BYTES as u64 {
+        return chunks;
+    }
+    let groups = chunks.try_ready_chunks(MAX_FETCH_PARTS.into());
+    groups
+        .map_ok(|chunks| chunks.concat().into())
+        .map_err(|error| error.1)
+        .boxed()
 }

@@ -32,6 +32,11 @@ impl Gate {
         permit
     }
 
+    /// See [`Admission::set_rewind_limit`].
+    pub(crate) fn set_rewind_limit(&self, limit: Option<u32>) {
+        self.update_admission(|admission| admission.set_rewind_limit(limit));
+    }
+
     fn update_admission<R>(
         &self,
         update: impl FnOnce(&mut Admission<oneshot::Sender<()>>) -> R,

@@ -4,6 +4,7 @@ pub mod admission;
 mod connection;
 mod disk;
 mod gate;
+mod lateness;
 mod misses;
 mod schedule;
 mod source;

@@ -28,34 +28,38 @@ pub(crate) struct Schedule {
     arrived_at: Instant,
     /// See [`FetchRequest::timeout_ms`].
     pub(crate) caller_deadline: Option<Instant>,
+    /// A request that still waits in a queue at this time is refused.
+    pub(crate) queue_deadline: Instant,
     /// The total of the parts.
     pub(crate) length: u64,
     duration: Duration,
 }
 
 impl Schedule {
-    /// `parts` is not empty.
+    /// `parts` is not empty. Every timeout is shortened by `refusal_delay`.
     pub(crate) fn new(
         caller: &Caller,
         request: FetchRequest,
         parts: &[Part],
         now: Instant,
+        refusal_delay: Duration,
     ) -> Self {
+        let start = now - refusal_delay;
+        let caller_deadline =
+            (request.timeout_ms).map(|ms| start + Duration::from_millis(ms.into()));
+        let queue_deadline = start + MAX_QUEUE_DELAY;
         let duration_us = parts.iter().map(|part| u64::from(part.duration_us)).sum();
         Self {
             caller: caller.name.clone(),
             priority: request.priority,
             arrived_at: now,
-            caller_deadline: (request.timeout_ms).map(|ms| now + Duration::from_millis(ms.into())),
+            caller_deadline,
+            queue_deadline: caller_deadline.map_or(queue_deadline, |deadline| {
+                queue_deadline.min(deadline - MIN_QUEUE_DELAY)
+            }),
             length: parts.iter().map(|part| u64::from(part.length)).sum(),
             duration: Duration::from_micros(duration_us),
         }
-    }
-
-    /// Returns when a request that still waits in a queue is refused.
-    pub(crate) fn get_queue_deadline(&self) -> Instant {
-        let deadline = self.arrived_at + MAX_QUEUE_DELAY;
-        (self.caller_deadline).map_or(deadline, |caller| deadline.min(caller - MIN_QUEUE_DELAY))
     }
 
     /// Returns the bytes that a transfer in real time needs `elapsed` after its start.

@@ -25,6 +25,7 @@ use tokio::{
 use crate::{
     DiskCache,
     connection::{CONNECTION_WINDOW_BYTES, ConnectionQueue},
+    lateness::LatenessMeter,
     misses::MissQueues,
     schedule::{MIN_QUEUE_DELAY, Schedule},
 };
@@ -52,6 +53,7 @@ pub struct Shield {
     relay: Relay,
     disk: Option<Arc<DiskCache>>,
     misses: MissQueues,
+    lateness: LatenessMeter,
     /// A queue without requests has no state, and is dropped.
     connections: ConnectionMap<ConnectionQueue>,
     rewind_runtime: Option<Handle>,
@@ -77,6 +79,7 @@ impl Shield {
             relay,
             disk,
             misses: MissQueues::new(),
+            lateness: LatenessMeter::start(&rewind_runtime.clone().unwrap_or_else(Handle::current)),
             connections: ConnectionMap::default(),
             rewind_runtime,
             requests: Counter::default(),
@@ -138,21 +141,37 @@ impl Shield {
         } else {
             parts
         };
-        let schedule = Schedule::new(caller, request, sizes, read_clock());
+        let schedule = Schedule::new(
+            caller,
+            request,
+            sizes,
+            read_clock(),
+            self.lateness.estimate_refusal_delay(),
+        );
         self.queued_bytes.inc_by(schedule.length as i64);
         let _queued_bytes = QueuedBytes(&self.queued_bytes, schedule.length as i64);
-        let connection =
-            (self.connections).get_or_create(caller.connection_id, ConnectionQueue::new);
+        let connection = (self.connections).get_or_create(caller.connection_id, || {
+            ConnectionQueue::new(caller.rewind_pause.clone())
+        });
+        // This comes first, so that a refusal costs little.
+        let deadline_for_miss = schedule.queue_deadline - FETCH_ALLOWANCE;
+        let turn_deadline = match self.relay.find_fill(request.key) {
+            Some(_) => schedule.queue_deadline,
+            None => deadline_for_miss,
+        };
+        if !connection.wait_for_turn(&schedule, turn_deadline).await {
+            return Err(FetchError::OVERLOADED);
+        }
         let mut permit = None;
         let missing_parts = self.list_missing_parts(request.key, sizes);
         if !missing_parts.is_empty() {
             let is_on_disk = missing_parts.iter().all(|part| self.is_on_disk(part));
-            let deadline = schedule.get_queue_deadline() - FETCH_ALLOWANCE;
-            if !connection.wait_for_turn(&schedule, deadline).await {
-                return Err(FetchError::OVERLOADED);
-            }
-            let acquired =
-                (self.misses).acquire_permit(&schedule, &missing_parts, is_on_disk, deadline);
+            let acquired = (self.misses).acquire_permit(
+                &schedule,
+                &missing_parts,
+                is_on_disk,
+                deadline_for_miss,
+            );
             // Another request may have started the same fills meanwhile.
             permit = Some(acquired.await.ok_or(FetchError::OVERLOADED)?)
                 .filter(|_| !self.list_missing_parts(request.key, sizes).is_empty());
@@ -280,6 +299,7 @@ impl Drop for QueuedBytes<'_> {
 
 impl Source for Shield {
     const TIER: Tier = Tier::Shield;
+    const PAUSES_REWINDS: bool = true;
 
     fn backlog(&self) -> &Backlog {
         self.relay.backlog()

@@ -41,6 +41,9 @@ pub struct Transfer {
     /// When the connection was opened.
     pub connection_us: u64,
     pub arrival_us: u64,
+    /// When the preceding parts of the same response ended. It is 0 for the first part.
+    #[serde(default)]
+    pub preceded_until_us: u64,
     pub status: Option<u16>,
     pub has_retry_after: bool,
     /// The first body byte of a 2xx response.
@@ -146,6 +149,11 @@ pub struct ResourceSample {
 pub struct ObservationWriter(GzEncoder<File>);
 
 impl Transfer {
+    /// Returns from when the server owes this part's first byte, if the part is committed.
+    pub fn get_due_us(&self) -> u64 {
+        self.arrival_us.max(self.preceded_until_us)
+    }
+
     /// Returns the time from the request's arrival to its end.
     pub fn to_interval(&self) -> Interval {
         Interval::new(self.arrival_us, self.end_us)

@@ -8,7 +8,7 @@ use std::{
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use crate::precedence::LiveBacklog;
+use crate::precedence::RewindPause;
 
 /// Enough for two held fetches on each of 64 tracks of 1,024 streams.
 pub(crate) const MAX_REQUESTS: usize = 150_000;
@@ -18,7 +18,7 @@ const MAX_CONNECTIONS: usize = 24;
 #[derive(Default)]
 pub(crate) struct CallerRegistry {
     callers: HashMap<Arc<str>, CallerState>,
-    live_backlogs: HashMap<Arc<str>, LiveBacklog>,
+    rewind_pauses: HashMap<Arc<str>, RewindPause>,
 }
 
 struct CallerState {
@@ -27,8 +27,8 @@ struct CallerState {
 }
 
 impl CallerRegistry {
-    pub(crate) fn get_live_backlog(&mut self, name: &Arc<str>) -> LiveBacklog {
-        self.live_backlogs.entry(name.clone()).or_default().clone()
+    pub(crate) fn get_rewind_pause(&mut self, name: &Arc<str>) -> RewindPause {
+        self.rewind_pauses.entry(name.clone()).or_default().clone()
     }
 
     /// Adds a connection whose `token` is cancelled when it ends, and cancels the caller's oldest

@@ -25,6 +25,7 @@ pub use message::{
     AppliedPrefix, ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer,
     ProbeError,
 };
+pub use precedence::RewindPause;
 pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};
 

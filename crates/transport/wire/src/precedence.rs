@@ -1,86 +1,93 @@
 //! Gives a caller's live parts precedence over its rewinds.
 //!
-//! The two use separate connections, which TCP gives equal shares of a full link. So the connection
-//! for rewinds does not write while the socket for live parts is full.
+//! The two use separate connections, often to different upstreams, which TCP gives equal shares of a
+//! full link. Only the caller sees all of them, so its probes say when to pause its rewinds.
 
 use std::{
     io::{self, IoSlice},
     pin::Pin,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
 
-use parking_lot::Mutex;
+use futures::{FutureExt, future::BoxFuture};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::{Instant, Sleep, sleep},
+    sync::watch,
+    time::{Instant, timeout},
 };
 
-use crate::Priority;
-
-/// A write waits at most this long, so refusals and pings pass. A socket for live parts that has accepted
-/// nothing for this long is stalled, and leaves the link to rewinds.
+/// A paused connection sends a little at this interval. A pause that no probe renews ends after it.
 const MAX_PAUSE: Duration = Duration::from_millis(300);
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// The time of the last progress of a caller's socket for live parts, while that is full.
-pub(crate) type LiveBacklog = Arc<Mutex<Option<Instant>>>;
+/// Whether a caller has asked for a pause of its rewinds, with [`crate::Probe::pauses_rewinds`].
+/// Clones share the state.
+#[derive(Clone, Debug, Default)]
+pub struct RewindPause(watch::Sender<Option<Instant>>);
 
-/// The state of one connection.
-pub(crate) struct WriteGate {
-    /// Set by the connection's first live or rewind fetch.
-    pub(crate) priority: Arc<OnceLock<Priority>>,
-    backlog: LiveBacklog,
-    /// The end of the present pause at the latest, and the timer of its next check.
-    pause: Option<(Instant, Pin<Box<Sleep>>)>,
+/// A transport that does not write during a pause, once `has_rewinds` is set.
+pub(crate) struct PausedTransport<T> {
+    transport: T,
+    pause: RewindPause,
+    has_rewinds: Arc<AtomicBool>,
+    wait: Option<BoxFuture<'static, ()>>,
 }
 
-/// A transport whose writes wait for `gate`.
-pub(crate) struct GatedTransport<T> {
-    pub(crate) transport: T,
-    pub(crate) gate: WriteGate,
+impl RewindPause {
+    /// Whether the newest probe has asked for a pause, and is recent.
+    pub fn is_active(&self) -> bool {
+        (self.0.borrow()).is_some_and(|requested_at| requested_at.elapsed() < MAX_PAUSE)
+    }
+
+    /// Waits until [`Self::is_active`].
+    pub async fn wait_for_start(&self) {
+        let mut requests = self.0.subscribe();
+        while !self.is_active() {
+            let _ = requests.changed().await;
+        }
+    }
+
+    /// Waits until the caller ends the pause, or until it is time to send a little.
+    pub async fn wait_for_turn(&self) {
+        let mut requests = self.0.subscribe();
+        let _ = timeout(MAX_PAUSE, requests.wait_for(Option::is_none)).await;
+    }
+
+    pub(crate) fn apply_probe(&self, pauses_rewinds: bool) {
+        let requested_at = pauses_rewinds.then(Instant::now);
+        self.0
+            .send_if_modified(|current| std::mem::replace(current, requested_at) != requested_at);
+    }
 }
 
-impl WriteGate {
-    pub(crate) fn new(backlog: LiveBacklog) -> Self {
+impl<T> PausedTransport<T> {
+    pub(crate) fn new(transport: T, pause: RewindPause, has_rewinds: Arc<AtomicBool>) -> Self {
         Self {
-            priority: Arc::default(),
-            backlog,
-            pause: None,
+            transport,
+            pause,
+            has_rewinds,
+            wait: None,
         }
     }
 
-    pub(crate) fn record_write(&self, is_blocked: bool) {
-        if self.priority.get() == Some(&Priority::Live) {
-            let mut progress_at = self.backlog.lock();
-            *progress_at = is_blocked.then(|| progress_at.unwrap_or_else(Instant::now));
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.has_rewinds.load(Ordering::Relaxed) && self.pause.is_active() {
+            let wait = self.wait.get_or_insert_with(|| {
+                let pause = self.pause.clone();
+                async move { pause.wait_for_turn().await }.boxed()
+            });
+            ready!(wait.as_mut().poll(context));
         }
-    }
-
-    pub(crate) fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        while self.priority.get() == Some(&Priority::Rewind)
-            && self
-                .backlog
-                .lock()
-                .is_some_and(|progress_at| progress_at.elapsed() < MAX_PAUSE)
-        {
-            let now = Instant::now();
-            let (deadline, timer) = self
-                .pause
-                .get_or_insert_with(|| (now + MAX_PAUSE, Box::pin(sleep(POLL_INTERVAL))));
-            if now >= *deadline {
-                break;
-            }
-            ready!(timer.as_mut().poll(context));
-            timer.as_mut().reset(now + POLL_INTERVAL);
-        }
-        self.pause = None;
+        self.wait = None;
         Poll::Ready(())
     }
 }
 
-impl<T: AsyncRead + Unpin> AsyncRead for GatedTransport<T> {
+impl<T: AsyncRead + Unpin> AsyncRead for PausedTransport<T> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -90,16 +97,14 @@ impl<T: AsyncRead + Unpin> AsyncRead for GatedTransport<T> {
     }
 }
 
-impl<T: AsyncWrite + Unpin> AsyncWrite for GatedTransport<T> {
+impl<T: AsyncWrite + Unpin> AsyncWrite for PausedTransport<T> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.gate.poll_ready(context));
-        let result = Pin::new(&mut self.transport).poll_write(context, bytes);
-        self.gate.record_write(result.is_pending());
-        result
+        ready!(self.poll_turn(context));
+        Pin::new(&mut self.transport).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -107,10 +112,8 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for GatedTransport<T> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.gate.poll_ready(context));
-        let result = Pin::new(&mut self.transport).poll_write_vectored(context, slices);
-        self.gate.record_write(result.is_pending());
-        result
+        ready!(self.poll_turn(context));
+        Pin::new(&mut self.transport).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -118,9 +121,7 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for GatedTransport<T> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let result = Pin::new(&mut self.transport).poll_flush(context);
-        self.gate.record_write(result.is_pending());
-        result
+        Pin::new(&mut self.transport).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -1,6 +1,15 @@
 //! The listener of an origin or a shield.
 
-use std::{future::poll_fn, io::ErrorKind, pin::pin, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    io::ErrorKind,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::FutureExt;
 use h2::{Ping, PingPong};
@@ -20,7 +29,7 @@ use crate::{
     Caller, CallerRole, FetchRequest, Priority, Source, Tier, WireError,
     callers::{CallerRegistry, MAX_REQUESTS},
     load::LoadRegistry,
-    precedence::{GatedTransport, WriteGate},
+    precedence::PausedTransport,
     session::Session,
 };
 
@@ -108,10 +117,12 @@ impl<S: Source> Server<S> {
         self: Arc<Self>,
         mut first_rewind: Option<CancellationToken>,
         transport: impl AsyncRead + AsyncWrite + Unpin,
-        caller: Caller,
+        mut caller: Caller,
     ) -> Result<(), WireError> {
-        let gate = WriteGate::new(self.callers.lock().get_live_backlog(&caller.name));
-        let connection_priority = gate.priority.clone();
+        caller.rewind_pause = self.callers.lock().get_rewind_pause(&caller.name);
+        let has_rewinds = Arc::<AtomicBool>::default();
+        let transport =
+            PausedTransport::new(transport, caller.rewind_pause.clone(), has_rewinds.clone());
         let mut connection = h2::server::Builder::new()
             .max_concurrent_streams(MAX_REQUESTS as u32)
             // After a pause, the socket holds many requests that were cancelled meanwhile.
@@ -119,7 +130,7 @@ impl<S: Source> Server<S> {
             .data_frame_budget(SMALL_FRAME_BUDGET_BYTES)
             .max_header_list_size(4 << 10)
             .max_send_buffer_size(SEND_BUFFER_BYTES)
-            .handshake(GatedTransport { transport, gate })
+            .handshake(transport)
             .await?;
         let ping_pong = connection.ping_pong().ok_or(WireError::Closed)?;
         let closed = CancellationToken::new();
@@ -151,11 +162,9 @@ impl<S: Source> Server<S> {
             {
                 let (request, responder) = accepted?;
                 let fetch = FetchRequest::parse_uri(request.uri());
-                if let Some(FetchRequest { priority, .. }) = fetch {
-                    if priority != Priority::Join {
-                        connection_priority.get_or_init(|| priority);
-                    }
-                    if let Some(token) = first_rewind.take_if(|_| priority == Priority::Rewind) {
+                if fetch.is_some_and(|fetch| fetch.priority == Priority::Rewind) {
+                    has_rewinds.store(!S::PAUSES_REWINDS, Ordering::Relaxed);
+                    if let Some(token) = first_rewind.take() {
                         token.cancel();
                     }
                 }

@@ -125,7 +125,9 @@ impl<S: Source> Session<S> {
         loop {
             tokio::select! {
                 probe = probes.read_message(), if answers.len() < MAX_PENDING_PROBES => {
-                    answers.push(self.answer_probe(probe?));
+                    let probe: Probe = probe?;
+                    self.caller.rewind_pause.apply_probe(probe.pauses_rewinds);
+                    answers.push(self.answer_probe(probe));
                 }
                 Some(answer) = answers.next() => {
                     send_bytes(&mut stream, encode_message(&answer)?, false).await?;

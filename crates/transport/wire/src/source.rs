@@ -12,7 +12,7 @@ use livetier_timeline::{Part, PartKey, PartLookup, Timeline};
 
 use crate::{
     AppliedPrefix, Backlog, ClusterId, Commit, FetchError, FetchRequest, HistoryRequest, PartBody,
-    ProbeError,
+    ProbeError, RewindPause,
 };
 
 /// An origin or a shield, as the next tier sees it. The server drops a returned future when the
@@ -20,6 +20,10 @@ use crate::{
 pub trait Source: Send + Sync + 'static {
     /// Decides which callers the server admits.
     const TIER: Tier;
+
+    /// Whether the source obeys [`Caller::rewind_pause`] itself. Otherwise the server pauses the whole
+    /// connection, which also delays its refusals.
+    const PAUSES_REWINDS: bool = false;
 
     /// The recent records. Append each record after it is visible through `read_timeline`.
     fn backlog(&self) -> &Backlog;
@@ -69,12 +73,14 @@ pub enum Tier {
 }
 
 /// The node at the other end of a connection, according to its certificate.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Caller {
     pub name: Arc<str>,
     pub role: CallerRole,
     /// Unique within this process.
     pub connection_id: u64,
+    /// The server shares it among the connections of one caller.
+    pub rewind_pause: RewindPause,
 }
 
 impl Caller {
@@ -85,6 +91,7 @@ impl Caller {
             name: name.into(),
             role,
             connection_id: CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed),
+            rewind_pause: RewindPause::default(),
         }
     }
 }

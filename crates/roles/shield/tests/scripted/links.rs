@@ -11,7 +11,7 @@ use livetier_relay::{
 };
 use livetier_shield::Shield;
 use livetier_timeline::{PartKey, StreamDefinition};
-use livetier_wire::{CallerRole, HistoryRequest, Server, Source};
+use livetier_wire::{CallerRole, FetchError, HistoryRequest, Server, Source};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -209,17 +209,25 @@ async fn cold_edge_fetches_a_tail_that_exceeds_its_cache_once() {
 #[tokio::test(start_paused = true)]
 async fn rewinds_leave_live_parts_their_bitrate_on_a_full_link() {
     let mut failures = Vec::new();
-    for case @ (part_ms, utilization, round_trip_ms) in [
+    let links = [
         (333, 0.6, 2),
         (333, 0.73, 60),
         (500, 0.73, 2),
         (1000, 0.85, 2),
-    ] {
-        let ladder = Ladder::new(1, part_ms, 1);
-        let (upstream, bytes) = (&ladder.upstreams[0], Bytes::from(vec![0; 100_000]));
-        upstream.create_stream("replay", build_definition(1));
-        let publish_part = |_| upstream.publish_next_part("replay", "v0", bytes.clone());
-        let keys = Vec::from_iter((0..400).map(publish_part));
+    ];
+    let cases = links.into_iter().flat_map(|link| [(link, 1), (link, 2)]);
+    for case @ ((part_ms, utilization, round_trip_ms), upstream_count) in cases {
+        let ladder = Ladder::new(upstream_count, part_ms, 1);
+        let (bytes, mut keys) = (Bytes::from(vec![0; 100_000]), Vec::new());
+        for upstream in &ladder.upstreams {
+            upstream.create_stream("replay", build_definition(1));
+            let publish_part = |_| upstream.publish_next_part("replay", "v0", bytes.clone());
+            keys = Vec::from_iter((0..400).map(publish_part));
+        }
+        // With two upstreams, the one that sends the live parts sends no rewinds.
+        for key in keys[..380].iter().filter(|_| upstream_count > 1) {
+            ladder.upstreams[0].script_refusal(*key, FetchError::UNAVAILABLE);
+        }
         let path = Path::new(ladder.build_path(utilization, round_trip_ms));
         let follower = Follower::start(ladder.build_options(RelayRole::Edge, &[&path])).await;
         for keys in keys.chunks(100).map(<[_]>::to_vec) {
@@ -237,6 +245,10 @@ async fn rewinds_leave_live_parts_their_bitrate_on_a_full_link() {
         let is_fetched = |key: &&PartKey| follower.relay.get_complete_part(**key).is_some();
         let rewind_bytes = keys[..380].iter().filter(is_fetched).count() * bytes.len();
         let spare_bytes = 20.0 * LADDER_BYTES_PER_S * (1.0 / utilization - 1.0);
+        println!(
+            "{case:?}: {delay:?}, share of the spare bytes {:.2}",
+            rewind_bytes as f64 / spare_bytes
+        );
         if delay.as_millis() as u64 > 3 * part_ms || (rewind_bytes as f64) < spare_bytes / 2.0 {
             failures.push(format!("{case:?}: {delay:?}, rewind_bytes={rewind_bytes}"));
         }

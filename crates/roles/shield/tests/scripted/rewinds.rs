@@ -108,6 +108,80 @@ async fn overloaded_shield_refuses_before_the_edge_times_out() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn audio_passes_large_segments_on_a_link_with_twice_their_bitrate() {
+    for (is_at_origin, delay_ms) in [(true, 0), (true, 200), (false, 0), (false, 200)] {
+        for video_count in [2, 8] {
+            // Each video has 20 Mbit/s.
+            let link = PathSpec {
+                round_trip_ms: 2,
+                bytes_per_s: Some(5e6 * video_count as f64),
+                ..PathSpec::default()
+            };
+            let paths = match is_at_origin {
+                true => [link, PathSpec::default()],
+                false => [PathSpec::default(), link],
+            };
+            let part_lengths = [vec![833_000; video_count], vec![5000; video_count]].concat();
+            let mut tiers = Tiers::start_with_paths(&part_lengths, paths).await;
+            for (index, msn) in (FIRST_MSN..).take(part_lengths.len()).enumerate() {
+                tiers
+                    .run_for(if index == video_count { delay_ms } else { 0 })
+                    .await;
+                tiers.request_segment(msn);
+            }
+            tiers.run_for(2000).await;
+            for (msn, length) in (FIRST_MSN..).zip(part_lengths) {
+                assert_eq!(
+                    tiers.get_result(msn),
+                    (Some(200), 6 * length),
+                    "is_at_origin={is_at_origin}, delay_ms={delay_ms}, video_count={video_count}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_refuses_only_what_its_shield_has_shed() {
+    for is_at_origin in [false, true] {
+        let link = PathSpec {
+            bytes_per_s: Some(5e6),
+            ..PathSpec::default()
+        };
+        let paths = match is_at_origin {
+            true => [link, PathSpec::default()],
+            false => [PathSpec::default(), link],
+        };
+        let mut tiers = Tiers::start_with_paths(&[10_000; 1500], paths).await;
+        (FIRST_MSN..FIRST_MSN + 1500).for_each(|msn| tiers.request_segment(msn));
+        tiers.run_for(6000).await;
+        let responses = tiers.responses.values();
+        let refusals = responses.filter(|(response, _)| response.status != Some(200));
+        let refusal_times = Vec::from_iter(refusals.map(|(_, ended_at)| *ended_at));
+        let shed_times = tiers.shield.refusal_times.lock();
+        assert_eq!(tiers.responses.len(), 1500);
+        assert!(refusal_times.len() > 750, "is_at_origin={is_at_origin}");
+        assert!(shed_times.iter().min() <= refusal_times.iter().min());
+        assert!(
+            shed_times.len() * 10 >= refusal_times.len() * 9,
+            "is_at_origin={is_at_origin}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shield_refuses_nothing_once_the_viewers_of_an_overload_have_left() {
+    let mut tiers = Tiers::start(&[20_000; 600], 2, 2.5e6).await;
+    let msns = FIRST_MSN..FIRST_MSN + 600;
+    msns.clone().for_each(|msn| tiers.request_segment(msn));
+    tiers.run_for(100).await;
+    msns.for_each(|msn| tiers.edge.close_connection(msn));
+    tiers.run_for(3000).await;
+
+    assert_eq!(tiers.shield.refusal_times.lock().len(), 0);
+}
+
 /// Publishes one segment of six parts for each element of `part_lengths`.
 fn publish_segments(fixture: &Fixture, part_lengths: &[usize]) {
     for length in part_lengths.iter().flat_map(|length| [*length; 6]) {
@@ -118,20 +192,33 @@ fn publish_segments(fixture: &Fixture, part_lengths: &[usize]) {
 impl Tiers {
     /// The segments of `part_lengths` are followed by 20 small ones.
     async fn start(part_lengths: &[usize], round_trip_ms: u64, bytes_per_s: f64) -> Self {
-        let fixture = Fixture::start(1, 1, None).await;
-        publish_segments(&fixture, part_lengths);
-        publish_segments(&fixture, &[1; 20]);
-        sleep(Duration::from_secs(1)).await;
-        let shield = Arc::new(ObservedShield {
-            shield: Shield::new(fixture.relay.clone(), None, None),
-            refusal_times: Mutex::default(),
-        });
-        let server = Server::new(shield.clone(), CancellationToken::new());
-        let path = Path::new(PathSpec {
+        let edge_path = PathSpec {
             round_trip_ms,
             bytes_per_s: Some(bytes_per_s),
             ..PathSpec::default()
+        };
+        Self::start_with_paths(part_lengths, [PathSpec::default(), edge_path]).await
+    }
+
+    /// `paths` lead from the origin to the shield, and from there to the edge.
+    async fn start_with_paths(part_lengths: &[usize], paths: [PathSpec; 2]) -> Self {
+        let [origin_path, path] = paths.map(Path::new);
+        let fixture = Fixture::start(1, 1, None).await;
+        publish_segments(&fixture, part_lengths);
+        publish_segments(&fixture, &[1; 20]);
+        let mut options = build_relay_options(RelayRole::Shield, &fixture.origins);
+        let connect = options.connector;
+        options.connector = Arc::new(move |name| {
+            let (path, connecting) = (origin_path.clone(), connect(name));
+            Box::pin(async move { Ok(path.wrap_transport(connecting.await?)) })
         });
+        let (shield_relay, _) = Relay::start(options);
+        sleep(Duration::from_secs(1)).await;
+        let shield = Arc::new(ObservedShield {
+            shield: Shield::new(shield_relay, None, None),
+            refusal_times: Mutex::default(),
+        });
+        let server = Server::new(shield.clone(), CancellationToken::new());
         let mut options = build_relay_options(RelayRole::Edge, &fixture.origins);
         options.connector = Arc::new(move |_| {
             let transport = connect_in_memory(&server, CallerRole::Edge, CancellationToken::new());
@@ -181,6 +268,7 @@ impl Tiers {
 
 impl Source for ObservedShield {
     const TIER: Tier = Tier::Shield;
+    const PAUSES_REWINDS: bool = Shield::PAUSES_REWINDS;
 
     fn backlog(&self) -> &Backlog {
         self.shield.backlog()

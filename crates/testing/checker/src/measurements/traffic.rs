@@ -107,7 +107,7 @@ pub(super) fn measure_overload(context: &Context) -> Candidates {
         };
         let response_us = transfer.first_byte_us.unwrap_or(transfer.end_us);
         longest_wait_us =
-            longest_wait_us.max(response_us.saturating_sub(transfer.arrival_us.max(part.ack_us)));
+            longest_wait_us.max(response_us.saturating_sub(transfer.get_due_us().max(part.ack_us)));
         let is_live = transfer.priority == Priority::Live && part.ack_us < transfer.end_us;
         shed_live_count += f64::from(is_live && transfer.is_refused());
         if demands.insert((

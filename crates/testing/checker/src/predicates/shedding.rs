@@ -119,7 +119,8 @@ fn evaluate_answer(
         _ if transfer.end_us <= available_us => None,
         Some(200..300) | None => {
             let is_reset = transfer.outcome == TransferOutcome::ServerReset
-                && transfer.first_byte_us.is_none();
+                && transfer.first_byte_us.is_none()
+                && transfer.preceded_until_us == 0;
             (is_reset && !is_interrupted).then_some("reset a request instead of shedding it")
         }
         Some(_) => Some("answered a request for an acknowledged part with an error other than 503"),
@@ -131,7 +132,7 @@ fn evaluate_timing(
     ack_us: u64,
     exemptions: &Exemptions,
 ) -> Option<&'static str> {
-    let due_us = transfer.arrival_us.max(ack_us);
+    let due_us = transfer.get_due_us().max(ack_us);
     if transfer.first_byte_us.unwrap_or(transfer.end_us) > due_us + QUEUE_LIMIT_US {
         return Some("neither started nor shed a request within 1.5 s");
     }

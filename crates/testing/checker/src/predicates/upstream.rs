@@ -288,7 +288,7 @@ fn collect_waiters<'a>(
         add_waiter(
             key,
             transfer.client.as_str(),
-            transfer.arrival_us,
+            transfer.get_due_us(),
             transfer.first_byte_us,
         );
     }

@@ -45,7 +45,7 @@ pub(super) struct Observer {
     traffic: Traffic,
 }
 
-/// An open request. Each of its parts is recorded as one transfer, with the response's first byte.
+/// An open request. Each of its parts is recorded as one transfer.
 struct Fetch {
     /// That of the first unfinished part. Its `end_us` is the time of the latest body byte.
     transfer: Transfer,
@@ -246,6 +246,10 @@ impl Fetch {
         }));
         transfer.part.index += 1;
         transfer.byte_count -= byte_count;
+        if transfer.first_byte_us.is_some() {
+            transfer.preceded_until_us = transfer.end_us;
+        }
+        transfer.first_byte_us = (transfer.byte_count > 0).then_some(transfer.end_us);
         (transfer.is_resumed, transfer.longest_pause_us) = (false, 0);
         self.part_count -= 1;
     }

@@ -17,11 +17,17 @@ pub(super) struct JobTable {
     jobs: BTreeMap<PartKey, Job>,
     /// The `check_at` of every job.
     timers: BTreeSet<(Instant, PartKey)>,
+    /// The `due_at` of every live job that has one.
+    live_due_times: BTreeSet<(Instant, PartKey)>,
 }
 
 impl JobTable {
     pub(super) fn get_next_timer(&self) -> Option<(Instant, PartKey)> {
         self.timers.first().copied()
+    }
+
+    pub(super) fn get_oldest_live_due_time(&self) -> Option<Instant> {
+        Some(self.live_due_times.first()?.0)
     }
 
     pub(super) fn iter_keys(
@@ -39,15 +45,17 @@ impl JobTable {
         self.jobs.get(&key)
     }
 
+    /// Iterates over the live jobs whose parts are committed.
     pub(super) fn iter_due_jobs(&self) -> impl Iterator<Item = &Job> {
-        let jobs = self.timers.iter().filter_map(|(_, key)| self.jobs.get(key));
-        jobs.filter(|job| job.due_at.is_some())
+        (self.live_due_times.iter()).filter_map(|(_, key)| self.jobs.get(key))
     }
 
     pub(super) fn insert_job(&mut self, job: Job) {
         let key = job.fill.key();
         self.timers
             .extend(job.check_at.map(|instant| (instant, key)));
+        self.live_due_times
+            .extend(get_live_due_time(&job).map(|instant| (instant, key)));
         self.jobs.insert(key, job);
     }
 
@@ -55,6 +63,9 @@ impl JobTable {
         let job = self.jobs.remove(&key)?;
         if let Some(instant) = job.check_at {
             self.timers.remove(&(instant, key));
+        }
+        if let Some(instant) = get_live_due_time(&job) {
+            self.live_due_times.remove(&(instant, key));
         }
         Some(job)
     }
@@ -85,4 +96,8 @@ impl JobTable {
             .position(|attempt| attempt.serial == id.serial)?;
         Some((self.take_job(id.key)?, index))
     }
+}
+
+fn get_live_due_time(job: &Job) -> Option<Instant> {
+    job.due_at.filter(|_| job.priority == Priority::Live)
 }

@@ -4,6 +4,7 @@
 //! performs every [`Engine::poll_action`], and waits for more input or [`Engine::next_deadline`].
 
 mod burst;
+mod congestion;
 mod demand;
 mod estimator;
 mod flows;
@@ -79,6 +80,8 @@ struct Environment {
     attempt_count: u64,
     /// That of the newest attempt.
     range_progress: RangeProgress,
+    /// See [`congestion`].
+    pauses_rewinds: bool,
     /// That of the timeline.
     cluster: Option<ClusterId>,
     /// This process recently missed a timer.
@@ -95,6 +98,7 @@ impl Engine {
                 actions: VecDeque::new(),
                 attempt_count: 0,
                 range_progress: RangeProgress::new(now),
+                pauses_rewinds: false,
                 cluster: None,
                 starved_until: now,
             },
@@ -206,6 +210,7 @@ impl Engine {
             );
             transfers.handle_timeouts(upstreams, environment);
         }
+        congestion::update_rewind_pause(transfers.jobs(), upstreams, environment);
         upstreams.send_urgent_probes(environment);
         if now >= self.next_tick_at {
             self.handle_tick();

@@ -263,6 +263,9 @@ impl Transfers {
         let attempt = &mut job.attempts[index];
         attempt.last_activity_at = now;
         attempt.range_progress.record_chunk(now);
+        if attempt.priority != Priority::Live {
+            upstreams.read_byte_count += chunk.len() as u64;
+        }
         match upstreams.get_mut(attempt.upstream) {
             Some(upstream) if attempt.priority == Priority::Live => {
                 upstream.live_byte_count += chunk.len() as u64;

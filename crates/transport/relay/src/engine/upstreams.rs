@@ -45,7 +45,7 @@ pub(super) struct Upstreams {
     /// See [`Self::select_redundant_peers`].
     redundant_peers: [Option<UpstreamId>; 2],
     load_report: Option<LoadReport>,
-    /// The sum of [`Upstream::read_byte_count`].
+    /// The sum of [`Upstream::read_byte_count`], and the parts below live priority, which share the link.
     pub(super) read_byte_count: u64,
 }
 
@@ -351,6 +351,15 @@ impl Upstreams {
         }
     }
 
+    /// Probes the upstreams that have open rewinds.
+    pub(super) fn probe_rewind_upstreams(&mut self, environment: &mut Environment) {
+        for rank in 0..self.ranking.len() {
+            if self.upstreams[&self.ranking[rank]].count_rewinds() > 0 {
+                self.send_probe(rank, false, environment);
+            }
+        }
+    }
+
     pub(super) fn send_urgent_probes(&mut self, environment: &mut Environment) {
         if !self.is_urgent_probe_requested || environment.now < self.next_urgent_probe_at {
             return;
@@ -455,6 +464,7 @@ impl Upstreams {
             Probe {
                 id: self.probe_count,
                 urgent,
+                pauses_rewinds: environment.pauses_rewinds,
                 applied: environment.shared.get_applied_prefix(),
                 load,
             },
