@@ -9,6 +9,8 @@
 //! - A recovery that may have lost entries begins a [`Branch`]. Replicas whose branches have diverged
 //!   ignore each other, and one that a forced recovery left out is fenced.
 //! - Each message names its sender's cluster and process, and those of others are dropped.
+//! - A distant follower commits the entries that it and the leader have synced, and leadership moves
+//!   to the replica that serves uploads best.
 //! - Messages take a detour through the third replica while a link is down.
 //!
 //! [`Replica`] is the protocol, and performs no I/O. [`Disk`] keeps its files.

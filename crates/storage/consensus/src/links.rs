@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
-use crate::{HEARTBEAT_INTERVAL, message::Pong};
+use crate::{
+    HEARTBEAT_INTERVAL,
+    message::{PlacementReport, Pong},
+};
+
+/// Up to this round trip, saving one is not worth further messages or a change of leader.
+pub(crate) const MAX_LOCAL_ROUND_TRIP: Duration = HEARTBEAT_INTERVAL;
 
 /// The number of heartbeat intervals over which round trips are remembered.
 const SAMPLE_COUNT: usize = 64;
@@ -22,6 +28,7 @@ pub(crate) struct Link {
     /// Of the recent intervals in which a round trip ended.
     pub median_round_trip: Duration,
     alternative_round_trip: Option<Duration>,
+    pub placement: PlacementReport,
 }
 
 impl Default for Link {
@@ -33,6 +40,7 @@ impl Default for Link {
             sync_time: Duration::ZERO,
             median_round_trip: Duration::ZERO,
             alternative_round_trip: None,
+            placement: PlacementReport::default(),
         }
     }
 }
@@ -43,6 +51,17 @@ impl Link {
         self.last_pong_at = now;
         self.sync_time = pong.sync_time;
         self.alternative_round_trip = pong.alternative_round_trip;
+        self.placement = pong.placement;
+    }
+
+    pub fn is_distant(&self) -> bool {
+        self.median_round_trip > MAX_LOCAL_ROUND_TRIP
+    }
+
+    /// Returns for how long a healthy peer can seem silent. Heartbeats are pipelined, so the path's
+    /// delay counts only for one retransmission, and its variation three times.
+    pub fn estimate_max_silence(&self) -> Duration {
+        3 * self.round_trip - self.median_round_trip.min(self.round_trip) * 3 / 2
     }
 
     /// Whether the peer could lead, and needs `margin` less for four round trips to the third

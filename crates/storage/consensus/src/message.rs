@@ -87,6 +87,8 @@ pub(crate) enum Message {
     },
     /// The leader has stepped down, so the followers need not wait for their timeout.
     Resignation,
+    /// The leader has stepped down in favour of the recipient, which campaigns without a pre-vote.
+    Handover,
     Append(Append),
     AppendAccepted(Acceptance),
     AppendRejected {
@@ -116,6 +118,17 @@ pub(crate) struct Pong {
     pub sync_time: Duration,
     /// The sender's round trip to the third replica, if it could lead with that one.
     pub alternative_round_trip: Option<Duration>,
+    pub placement: PlacementReport,
+}
+
+/// What a leader needs to know about a peer to choose a successor.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PlacementReport {
+    /// A decaying count of the uploads that the sender has received from clients.
+    pub upload_weight: u32,
+    pub can_lead: bool,
+    /// The sender's median round trip to the third replica, if that link is up.
+    pub third_round_trip: Option<Duration>,
 }
 
 /// What a recovering replica needs to know about a log.
@@ -156,6 +169,9 @@ pub(crate) struct Append {
     pub previous: LogId,
     pub entries: Vec<Entry>,
     pub commit_index: u64,
+    /// An entry of this term that the leader has synced, or 0. The entries up to it are committed
+    /// once the follower has synced it too.
+    pub synced_index: u64,
     /// The leader's latest read.
     pub read_id: u64,
 }
@@ -168,4 +184,6 @@ pub(crate) struct Acceptance {
     /// The part of that prefix that is on stable storage.
     pub durable_index: u64,
     pub read_id: u64,
+    /// The `synced_index` of the first append that had `read_id`.
+    pub read_index: u64,
 }

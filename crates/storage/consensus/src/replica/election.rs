@@ -6,22 +6,23 @@
 use std::time::Duration;
 
 use super::{HEARTBEAT_INTERVAL, Replica, Role};
-use crate::{LogId, ReplicaId, generation::get_generation, message::Message};
+use crate::{LogId, ReplicaId, generation::get_generation, links::Link, message::Message};
 
 /// Five heartbeats. With an election and a commit after it, a failover fits into 250 ms.
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Replica {
     pub(super) fn get_election_timeout(&self) -> Duration {
-        MIN_ELECTION_TIMEOUT + 3 * self.get_round_trip()
+        let silences = self.links.iter().map(Link::estimate_max_silence);
+        MIN_ELECTION_TIMEOUT + silences.max().unwrap_or_default()
     }
 
     pub(super) fn adopt_term(&mut self, term: u64) {
         if term > self.term {
             if get_generation(term) > get_generation(self.term) {
                 self.exclude_absent_peer(term);
-                self.reads.discard_answers();
             }
+            self.reads.discard_answers();
             self.term = term;
             self.role = Role::Idle;
         }
@@ -94,11 +95,21 @@ impl Replica {
 
     pub(super) fn handle_pre_vote(&mut self) {
         if matches!(self.role, Role::PreCandidate) {
-            self.term = self.get_next_term();
-            self.role = Role::Candidate { has_quorum: false };
-            self.last_contact_at = self.now;
-            self.request_votes();
+            self.begin_campaign();
         }
+    }
+
+    pub(super) fn handle_handover(&mut self) {
+        if matches!(self.role, Role::Follower(_)) && self.can_lead() {
+            self.begin_campaign();
+        }
+    }
+
+    fn begin_campaign(&mut self) {
+        self.adopt_term(self.get_next_term());
+        self.role = Role::Candidate { has_quorum: false };
+        self.last_contact_at = self.now;
+        self.request_votes();
     }
 
     pub(super) fn handle_vote_request(
@@ -162,7 +173,7 @@ impl Replica {
         (self.can_lead() && link.is_up(self.now)).then_some(link.round_trip)
     }
 
-    fn can_lead(&self) -> bool {
+    pub(super) fn can_lead(&self) -> bool {
         self.recovery.is_none()
             && !self.is_fenced
             && !self.is_stopping

@@ -5,6 +5,7 @@ mod election;
 mod fencing;
 mod identity;
 mod lineage;
+mod placement;
 mod reads;
 mod recovery;
 mod replication;
@@ -17,6 +18,7 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 pub use identity::PeerConflict;
 use identity::PeerIdentity;
+use placement::Placement;
 use reads::Reads;
 use recovery::Recovery;
 use replication::{Following, Leadership};
@@ -64,6 +66,7 @@ pub struct Replica {
     kept_peer: Option<ReplicaId>,
     reads: Reads,
     links: [Link; 3],
+    placement: Placement,
     identities: [PeerIdentity; 3],
     peer_start_count: u64,
     is_stopping: bool,
@@ -123,6 +126,8 @@ pub struct ReplicaStatus {
     pub write_age: Duration,
     /// Whether each replica answers pings, by [`ReplicaId::index`].
     pub is_reachable: [bool; 3],
+    /// Whether the round trip to each replica is long enough to be worth saving.
+    pub is_distant: [bool; 3],
     /// Whether a forced recovery has left each peer out, and it has been silent since.
     pub is_excluded: [bool; 3],
     /// By [`ReplicaId::index`].
@@ -209,6 +214,7 @@ impl Replica {
             kept_peer: None,
             reads: Reads::default(),
             links: Default::default(),
+            placement: Placement::default(),
             identities: Default::default(),
             peer_start_count: 0,
             is_stopping: false,
@@ -239,6 +245,7 @@ impl Replica {
         self.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
         self.links.iter_mut().for_each(Link::finish_interval);
         self.broadcast_message(&Message::Ping { sent_at: self.now });
+        self.update_placement();
         self.request_reports();
         self.request_votes();
         self.reads.schedule_retransmission();
@@ -280,6 +287,7 @@ impl Replica {
                     lineage: self.lineages[from.index()],
                     sync_time: self.persistence.estimate_sync_time(self.now),
                     alternative_round_trip: self.get_alternative_round_trip(from),
+                    placement: self.create_placement_report(from),
                 };
                 self.send_message(from, Message::Pong(pong));
             }
@@ -325,6 +333,11 @@ impl Replica {
         }
     }
 
+    /// Returns the message that submits `payload` to `leader`, for the driver to deliver later.
+    pub fn create_proposal_message(&self, leader: ReplicaId, payload: Bytes) -> Envelope {
+        self.create_envelope(leader, Message::Proposal(payload))
+    }
+
     /// Returns the messages to send, each with its next hop.
     pub fn take_messages(&mut self) -> Vec<(ReplicaId, Envelope)> {
         self.finish_recovery();
@@ -348,6 +361,7 @@ impl Replica {
         }
         self.resume_election();
         self.advance_commit_index();
+        self.commit_synced_entries();
     }
 
     /// Returns the next committed entry.
@@ -452,6 +466,7 @@ impl Replica {
             has_disk_failed: self.persistence.has_failed(),
             write_age: self.persistence.get_write_age(self.now),
             is_reachable,
+            is_distant: self.links.each_ref().map(Link::is_distant),
             is_excluded: self.identities.each_ref().map(|peer| peer.is_excluded),
             conflicts,
             peer_start_count: self.peer_start_count,
@@ -473,6 +488,7 @@ impl Replica {
                 self.handle_vote(is_granted);
             }
             Message::Resignation => self.handle_resignation(),
+            Message::Handover => self.handle_handover(),
             Message::Append(append) => self.handle_append(from, append),
             Message::AppendAccepted(acceptance) => self.handle_acceptance(from, acceptance),
             Message::AppendRejected {
@@ -494,9 +510,8 @@ impl Replica {
         }
     }
 
-    fn send_message(&mut self, to: ReplicaId, message: Message) {
-        let measures_link = matches!(message, Message::Ping { .. } | Message::Pong(_));
-        let envelope = Envelope {
+    fn create_envelope(&self, to: ReplicaId, message: Message) -> Envelope {
+        Envelope {
             from: self.id,
             to,
             cluster: self.cluster,
@@ -506,7 +521,12 @@ impl Replica {
                 .summarize_for(self.identities[to.index()].history.as_ref()),
             term: self.term,
             message,
-        };
+        }
+    }
+
+    fn send_message(&mut self, to: ReplicaId, message: Message) {
+        let measures_link = matches!(message, Message::Ping { .. } | Message::Pong(_));
+        let envelope = self.create_envelope(to, message);
         if !measures_link && let Some(third) = self.find_detour(to) {
             self.outbox.push((third, envelope.clone()));
         }
@@ -527,6 +547,10 @@ impl Replica {
 
     fn is_link_up(&self, peer: ReplicaId) -> bool {
         self.links[peer.index()].is_up(self.now)
+    }
+
+    fn has_distant_peer(&self) -> bool {
+        self.links.iter().any(Link::is_distant)
     }
 
     fn get_round_trip(&self) -> Duration {

@@ -26,6 +26,8 @@ const RETENTION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Leadership {
     /// The index of the term's first entry.
     first_index: u64,
+    /// See [`Append::synced_index`].
+    pub synced_index: u64,
     followers: Box<[Progress; 3]>,
 }
 
@@ -47,6 +49,8 @@ pub(super) struct Following {
     pub leader: ReplicaId,
     pub leader_base: LogId,
     acceptance: Acceptance,
+    /// The latest [`Append::synced_index`] of which this replica has the entry.
+    synced_index: u64,
     is_response_due: bool,
 }
 
@@ -72,6 +76,7 @@ impl Replica {
         };
         self.role = Role::Leader(Leadership {
             first_index: sent_index + 1,
+            synced_index: 0,
             followers: Box::new(ReplicaId::ALL.map(create_progress)),
         });
         self.last_contact_at = self.now;
@@ -100,6 +105,12 @@ impl Replica {
             .filter(|progress| self.now < progress.last_contact_at + timeout)
             .map(|progress| progress.durable_index)
             .fold(u64::MAX, u64::min)
+    }
+
+    /// Whether `follower` has all entries when it receives the next message, unless one is lost.
+    pub(super) fn has_sent_whole_log(&self, follower: ReplicaId) -> bool {
+        matches!(&self.role, Role::Leader(leadership)
+            if leadership.followers[follower.index()].sent_index == self.log.last().index)
     }
 
     /// Submits `payloads` again, except those that the current leader has appended already.
@@ -144,8 +155,8 @@ impl Replica {
         progress.durable_index = acceptance.durable_index;
         self.advance_commit_index();
         if self.has_committed_as_leader() {
-            self.reads
-                .record_answer(acceptance.read_id, self.commit_index);
+            let read_index = self.commit_index.max(acceptance.read_index);
+            self.reads.record_answer(acceptance.read_id, read_index);
         }
     }
 
@@ -165,6 +176,7 @@ impl Replica {
     /// The quorum always includes the leader. Otherwise an entry could commit on an acceptance from
     /// a disk that has since been lost, without being in a log that was reported to its replica.
     pub(super) fn advance_commit_index(&mut self) {
+        let announces_syncs = self.has_committed_as_leader() && self.has_distant_peer();
         let Role::Leader(leadership) = &mut self.role else {
             return;
         };
@@ -175,6 +187,11 @@ impl Replica {
         let index = self.persistence.durable().index.min(first.max(second));
         if index >= leadership.first_index && index > self.commit_index {
             self.commit_index = index;
+            leadership.schedule_heartbeats();
+        }
+        let durable_index = self.persistence.durable().index;
+        if announces_syncs && durable_index > leadership.synced_index.max(self.commit_index) {
+            leadership.synced_index = durable_index;
             leadership.schedule_heartbeats();
         }
     }
@@ -211,6 +228,7 @@ impl Replica {
             previous,
             entries,
             commit_index: self.commit_index,
+            synced_index: leadership.synced_index,
             read_id: self.reads.requested_id,
         })
     }
@@ -221,11 +239,13 @@ impl Replica {
     pub(super) fn handle_append(&mut self, leader: ReplicaId, append: Append) {
         self.last_contact_at = self.now;
         self.truncate_foreign_branches(leader);
-        let mut acceptance = match &self.role {
-            Role::Follower(following) => following.acceptance,
-            _ => Acceptance::default(),
+        let (mut acceptance, mut synced_index) = match &self.role {
+            Role::Follower(following) => (following.acceptance, following.synced_index),
+            _ => Default::default(),
         };
-        acceptance.read_id = acceptance.read_id.max(append.read_id);
+        if append.read_id > acceptance.read_id {
+            (acceptance.read_id, acceptance.read_index) = (append.read_id, append.synced_index);
+        }
         let is_inconclusive = self.check_committed_prefix(&append, acceptance.received_index);
         if self.is_fenced {
             acceptance.received_index = 0;
@@ -235,6 +255,9 @@ impl Replica {
             let last_index = append.previous.index + append.entries.len() as u64;
             self.merge_entries(append.previous.index + 1, append.entries);
             acceptance.received_index = acceptance.received_index.max(last_index);
+            if append.synced_index <= acceptance.received_index {
+                synced_index = synced_index.max(append.synced_index);
+            }
             let commit_index = append.commit_index.min(acceptance.received_index);
             self.commit_index =
                 (self.commit_index).max(self.exclude_unpublished_tail(leader, commit_index));
@@ -245,8 +268,22 @@ impl Replica {
             leader,
             leader_base: append.base,
             acceptance,
+            synced_index,
             is_response_due: true,
         });
+        self.commit_synced_entries();
+    }
+
+    /// The leader and this follower are a quorum, so it need not wait a round trip for the commit index.
+    /// An entry of an earlier term commits only with one of the leader's.
+    pub(super) fn commit_synced_entries(&mut self) {
+        if let Role::Follower(following) = &self.role {
+            let index = following.synced_index.min(self.persistence.durable().index);
+            let is_current = self.log.get_id(index).is_some_and(|id| id.term == self.term);
+            if is_current && !self.is_fenced {
+                self.commit_index = self.commit_index.max(index);
+            }
+        }
     }
 
     pub(super) fn send_acceptance(&mut self) {

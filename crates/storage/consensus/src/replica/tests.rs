@@ -86,6 +86,7 @@ fn create_first_append(term: u64) -> Message {
             payload: "entry".into(),
             branch: None,
         }],
+        synced_index: 0,
         commit_index: 0,
         read_id: 0,
     })

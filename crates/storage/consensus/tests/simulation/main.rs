@@ -10,6 +10,7 @@ mod network;
 mod recovery;
 mod restores;
 mod schedule;
+mod sites;
 
 /// Its output for a seed is the same on every platform and in every release.
 type Random = rand::rngs::Xoshiro256PlusPlus;
