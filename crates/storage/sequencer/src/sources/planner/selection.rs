@@ -8,7 +8,7 @@ use super::{
     Decision, Planner, TRACK_DISCOVERY_US, Target, map_tracks,
     repair::{AUDIO_TOLERANCE_US, MIN_SILENCE_US, release_track},
     switching::continue_with,
-    timing::STUCK_BACKLOG_US,
+    timing::{SIMULTANEOUS_US, STUCK_BACKLOG_US},
 };
 use crate::{
     dates::DATE_RANGE_US,
@@ -23,8 +23,6 @@ use crate::{
 
 /// Decode times from the Unix epoch are used as DASH dates only this close to the leader's clock.
 const MAX_EPOCH_OFFSET_US: i64 = 10_000_000;
-
-const SIMULTANEOUS_US: i64 = 10_000;
 
 /// How a source relates to the published media.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +45,8 @@ struct Start<'a> {
     key_frame_us: i64,
     /// The estimated time at which the earliest media began to reach the gateway.
     captured_at_us: i64,
+    /// When the first part of any track arrived.
+    arrived_at_us: i64,
 }
 
 impl<'a> Planner<'a> {
@@ -94,13 +94,26 @@ impl<'a> Planner<'a> {
                     id != start.id && filter(other) && self.has_more_tracks(other, start.source)
                 })
             });
-        let start = starts.min_by(compare_starts)?;
-        if let Some((grid, _)) = selected
-            && grid.publication.source != start.id
-            && start.relation == Relation::SameTimeline
-            && continues_any_track(grid, start.source)
+        let mut start = starts.min_by(compare_starts)?;
+        if let Some((grid, source)) = selected
+            && let Some(rest) = self.find_source_start(&grid.publication.source, source)
+            && Some(rest.arrived_at_us) <= start.source.get_first_arrival_us()
         {
-            return Some(continue_with(grid, start.id));
+            start = rest;
+        }
+        let locked = selected.filter(|(grid, _)| {
+            grid.publication.source != start.id && start.relation == Relation::SameTimeline
+        });
+        if locked.is_some() && self.awaits_rendition(start.source, start.key_frame_us) {
+            return None;
+        }
+        if let Some((grid, _)) = locked
+            && let Some(decision) =
+                (self.plan_locked_switch(grid, start.id, start.source)).or_else(|| {
+                    continues_any_track(grid, start.source).then(|| continue_with(grid, start.id))
+                })
+        {
+            return Some(decision);
         }
         if !self.is_ready(&start) {
             return None;
@@ -134,7 +147,19 @@ impl<'a> Planner<'a> {
             || (inputs.clocks.now_us - first_at_us.max(inputs.entry.reachable_at_us)
                 > STUCK_BACKLOG_US
                 && earlier_sources.all(is_stuck));
+        // Only the run that continues shows the order of those that a paused gateway has read at once.
+        let last_at_us = source.get_last_arrival_us().unwrap_or(0);
+        let is_tied = start.relation == Relation::Restart
+            && self.recent_sources.values().any(|&other| {
+                !std::ptr::eq(other, source)
+                    && other.is_unpublished()
+                    && (other.get_last_arrival_us())
+                        .is_some_and(|time_us| (time_us - last_at_us).abs() <= SIMULTANEOUS_US)
+                    && last_at_us - first_at_us <= SIMULTANEOUS_US
+            });
         is_forwarded
+            && (!is_tied
+                || inputs.has_waited(source, last_at_us, inputs.get_timeout_us(source, source)))
             && !inputs.awaits_unknown_gateway(first_at_us)
             && (is_complete || inputs.has_waited(source, first_at_us, TRACK_DISCOVERY_US))
     }
@@ -212,6 +237,7 @@ impl<'a> Planner<'a> {
                 Some((
                     recording.parts[index].start_us,
                     recording.estimate_start_capture(index),
+                    recording.parts[index].arrived_at_us,
                 ))
             });
             starts.min()
@@ -220,14 +246,14 @@ impl<'a> Planner<'a> {
             find_earliest(TrackKind::Video),
             find_earliest(TrackKind::Audio),
         );
-        let (key_frame_us, captured_at_us) = match video {
+        let (key_frame_us, captured_at_us, arrived_at_us) = match video {
             Some(video) => video,
             None if self.expects_key_frame(source, relation) => return None,
             None => audio?,
         };
         // At a switch between two running encoders, audio without a picture is not worth a gap.
         let audio = audio.filter(|_| relation != Relation::Standby);
-        let start_us = audio.map_or(key_frame_us, |(start_us, _)| start_us.min(key_frame_us));
+        let start_us = audio.map_or(key_frame_us, |(start_us, ..)| start_us.min(key_frame_us));
         Some(Start {
             id,
             source,
@@ -235,6 +261,7 @@ impl<'a> Planner<'a> {
             start_us,
             key_frame_us,
             captured_at_us: captured_at_us - (key_frame_us - start_us),
+            arrived_at_us: audio.map_or(arrived_at_us, |(.., at_us)| at_us.min(arrived_at_us)),
         })
     }
 
@@ -314,7 +341,9 @@ impl<'a> Planner<'a> {
         };
         match relation {
             Relation::Standby => {
-                source.get_last_arrival_us() < Some(arrived_at_us + MIN_SILENCE_US)
+                let watermark_us = self.inputs.get_watermark_us(source);
+                source.get_last_arrival_us().min(Some(watermark_us))
+                    < Some(arrived_at_us + MIN_SILENCE_US)
             }
             _ => !self.inputs.has_waited(
                 source,
@@ -337,7 +366,13 @@ impl<'a> Planner<'a> {
     /// Returns when the end of the published media arrived.
     fn get_published_at_us(&self, source: &Source) -> i64 {
         if !self.has_direct_parts() {
-            return (self.state.publication.as_ref()).map_or(0, |old| old.published_at_us);
+            // A part inside the published media can have arrived after its end.
+            return (self.state.publication.as_ref()).map_or(0, |old| {
+                let times_us = old.cursors.values().map(|cursor| cursor.last.arrived_at_us);
+                (times_us.max())
+                    .filter(|_| old.cursors.len() == self.stream.tracks.len())
+                    .unwrap_or(old.published_at_us)
+            });
         }
         let time_us = self.inputs.sequencer.sources.clock_us - self.get_idle_us();
         // The replicated clock stood still while the cluster was being upgraded.
@@ -384,22 +419,16 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// Consecutive runs are ordered by their starts, because a burst or a delay distorts capture times.
-/// A gateway that was paused has seen several runs start at once, and the last of them continues.
 fn compare_starts(left: &Start, right: &Start) -> Ordering {
+    if [left.relation, right.relation] == [Relation::Restart; 2] {
+        return left.source.compare_order(right.source);
+    }
     let get_rank = |start: &Start| match start.relation {
         Relation::SameTimeline if start.start_us >= MIN_EPOCH_TIME_US => (0, start.start_us),
         Relation::Restart => (1, start.source.started_at_us),
         _ => (1, start.captured_at_us),
     };
-    let [left_us, right_us] = [left, right].map(|start| start.source.get_last_arrival_us());
-    let is_simultaneous = [left.relation, right.relation] == [Relation::Restart; 2]
-        && (left.source.started_at_us - right.source.started_at_us).abs() <= SIMULTANEOUS_US
-        && !left.source.gateways.is_disjoint(&right.source.gateways);
-    match is_simultaneous {
-        true => left_us.cmp(&right_us),
-        false => get_rank(left).cmp(&get_rank(right)),
-    }
+    get_rank(left).cmp(&get_rank(right))
 }
 
 fn continues_any_track(grid: Grid, source: &Source) -> bool {

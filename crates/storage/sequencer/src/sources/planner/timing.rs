@@ -1,7 +1,12 @@
 //! What the arrival times of parts and the gateways' watermarks say about a source.
 
+use std::cmp::Ordering;
+
 use super::{Inputs, MAX_SEGMENT_US};
-use crate::sources::{GatewayReport, Recording, Source, publication::FRAME_TOLERANCE_US};
+use crate::sources::{
+    GatewayReport, Recording, Source, continuation::MIN_EPOCH_TIME_US,
+    publication::FRAME_TOLERANCE_US,
+};
 
 /// After an outage, a gateway may still be waiting for a failed origin for this long.
 const RECONNECTION_US: i64 = 3_000_000;
@@ -12,8 +17,14 @@ pub(super) const STUCK_BACKLOG_US: i64 = 30_000_000;
 /// The cluster clocks of two gateways differ by less than this.
 const CLOCK_TOLERANCE_US: i64 = 100_000;
 const MAX_REQUEST_DELAY_US: i64 = 1_000_000;
+/// A gateway that was paused reads all waiting requests within this time.
+pub(super) const SIMULTANEOUS_US: i64 = 10_000;
+/// A run whose timestamps count from 0 has its first sample before this time.
+const MAX_FIRST_SAMPLE_US: i64 = 250_000;
 const MAX_BURST_PARTS: usize = 128;
-/// A capture time is estimated from the arrivals of this many parts.
+/// The requests that show a capture time are sought among this many parts.
+const MAX_SEARCHED_PARTS: usize = 1024;
+/// A capture time is estimated from the arrivals of this many parts or requests.
 const ESTIMATION_PART_COUNT: usize = 16;
 
 impl Inputs<'_> {
@@ -48,12 +59,14 @@ impl Inputs<'_> {
         self.clocks.now_us - self.entry.reachable_at_us <= RECONNECTION_US
     }
 
-    /// Whether media that arrived at `time_us` waited out an outage that has only just ended. A
-    /// gateway that has never reported the stream may then hold what precedes it.
+    /// Whether the origins have only just returned, or media that arrived at `time_us` waited out a
+    /// partition that has only just ended. A gateway that has never reported the stream may then hold
+    /// what precedes it.
     pub(super) fn awaits_unknown_gateway(&self, time_us: i64) -> bool {
         let reachable_at_us = self.entry.reachable_at_us;
-        reachable_at_us - time_us > REPORT_TIMEOUT_US
-            && self.clocks.now_us - reachable_at_us <= REPORT_TIMEOUT_US
+        let is_recent = |time_us| self.clocks.now_us - time_us <= REPORT_TIMEOUT_US;
+        is_recent(self.sequencer.sources.resumed_at_us)
+            || (reachable_at_us - time_us > REPORT_TIMEOUT_US && is_recent(reachable_at_us))
     }
 
     /// Whether `duration_us` have passed since `time_us` at the gateways of `source`. If they are
@@ -132,20 +145,61 @@ impl Source {
         parts.map(|part| part.arrived_at_us).max()
     }
 
+    /// Orders two runs of one gateway by the majority of their first requests, their first parts and their last parts,
+    /// because any one of those can be late. The last parts break a tie.
+    pub(super) fn compare_order(&self, other: &Self) -> Ordering {
+        if self.gateways.is_disjoint(&other.gateways) {
+            return self.started_at_us.cmp(&other.started_at_us);
+        }
+        let [own_us, other_us] = [self, other].map(|source| {
+            [Some(source.started_at_us), source.get_first_arrival_us()]
+                .map(Option::unwrap_or_default)
+        });
+        let differences_us = own_us
+            .iter()
+            .zip(other_us)
+            .map(|(own_us, other_us)| own_us - other_us);
+        let votes = differences_us
+            .filter(|time_us| time_us.abs() > SIMULTANEOUS_US)
+            .map(i64::signum);
+        (votes.sum::<i64>().cmp(&0))
+            .then_with(|| self.get_last_arrival_us().cmp(&other.get_last_arrival_us()))
+    }
+
     pub(super) fn get_takeover_delay_us(&self) -> i64 {
         i64::from(self.settings.takeover_delay_ms) * 1000
+    }
+
+    /// Returns the difference between arrival and decode time on which the latest requests of a track agree.
+    fn measure_steady_delay(&self) -> Option<i64> {
+        let tracks = Vec::from_iter(
+            self.tracks
+                .values()
+                .map(|track| track.list_delays(self.started_at_us)),
+        );
+        let all_delays_us = tracks.iter().flatten().copied();
+        let steady_delays_us = tracks.iter().filter_map(|delays_us| {
+            delays_us.iter().find_map(|&delay_us| {
+                let agrees = |other_us: &&i64| (delay_us - **other_us).abs() <= CLOCK_TOLERANCE_US;
+                // A slightly lower delay shows that these requests were late. A much lower one shows a
+                // pause of the encoder, unless two late requests agree by chance.
+                let is_close = |other_us: &i64| delay_us - other_us <= MAX_REQUEST_DELAY_US;
+                let has_pause = (all_delays_us.clone()).any(|other_us| !is_close(&other_us));
+                (delays_us.iter().filter(agrees).count() >= 2 + usize::from(has_pause))
+                    .then(|| all_delays_us.clone().filter(is_close).min())?
+            })
+        });
+        steady_delays_us.min()
     }
 
     /// Whether the same decode time arrives over `limit_us` later in this run than in `other`, and a
     /// backlog is not the cause.
     pub(super) fn trails_steadily(&self, other: &Source, limit_us: i64) -> bool {
-        let own_delays_us = self.tracks.values().filter_map(|track| {
-            Some(track.find_steady_capture(self.started_at_us)? - track.parts.back()?.end_us)
-        });
         let other_delays_us = other.tracks.values().filter_map(|track| {
             Some(track.estimate_end_capture(track.parts.len())? - track.parts.back()?.end_us)
         });
-        let Some((own_us, other_us)) = own_delays_us.min().zip(other_delays_us.min()) else {
+        let Some((own_us, other_us)) = self.measure_steady_delay().zip(other_delays_us.min())
+        else {
             return false;
         };
         let [end_us, other_end_us] = [self, other].map(|source| {
@@ -166,28 +220,44 @@ impl Source {
     pub(super) fn is_restart_of(&self, previous: &Source) -> bool {
         let recordings = self.tracks.values().filter(|track| !track.parts.is_empty());
         let captured_at_us = recordings
-            .map(|track| track.estimate_start_capture(0))
-            .min();
-        let started_at_us = self.started_at_us.max(captured_at_us.unwrap_or(0));
-        let steady_at_us = previous
-            .tracks
-            .values()
-            .filter_map(|track| track.find_steady_capture(previous.started_at_us))
+            .map(|track| track.estimate_capture(0, MAX_SEARCHED_PARTS))
+            .min()
+            .unwrap_or(0);
+        // An encoder can begin with a burst, so only steady arrivals show that its first request was late.
+        let is_steady = Some(self.started_at_us) < previous.get_last_arrival_us()
+            && self.measure_steady_delay().is_some();
+        let started_at_us = self.started_at_us.max(captured_at_us);
+        let began_at_us = if is_steady {
+            captured_at_us
+        } else {
+            started_at_us
+        };
+        let end_us = (previous.tracks.values())
+            .filter_map(|track| Some(track.parts.back()?.end_us))
             .max();
+        let steady_at_us = (previous.measure_steady_delay().zip(end_us))
+            .map(|(delay_us, end_us)| delay_us + end_us);
+        // The requests that were steady may have expired.
+        let has_expired = (previous.tracks.values()).any(|track| track.get_removed_us().is_some());
+        let steady_at_us = steady_at_us.or(has_expired.then_some(previous.indexed_at_us));
         // The request that starts a run can be late too.
         let is_later = started_at_us > previous.started_at_us
             || (started_at_us + MAX_REQUEST_DELAY_US > previous.started_at_us
                 && self.get_last_arrival_us() > previous.get_last_arrival_us());
-        is_later && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
+        is_later && Some(began_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
     }
 }
 
 impl Recording {
     /// Estimates when the first sample of the part at `index` would have arrived without any delay.
     pub(super) fn estimate_start_capture(&self, index: usize) -> i64 {
+        self.estimate_capture(index, ESTIMATION_PART_COUNT)
+    }
+
+    fn estimate_capture(&self, index: usize, part_count: usize) -> i64 {
         let start_us = self.parts[index].start_us;
         let mut end_us = start_us;
-        let parts = self.parts.range(index..).take(ESTIMATION_PART_COUNT);
+        let parts = self.parts.range(index..).take(part_count);
         // A jump of the decode times need not be a pause.
         let parts = parts.take_while(|part| {
             part.start_us - std::mem::replace(&mut end_us, part.end_us) <= FRAME_TOLERANCE_US
@@ -196,39 +266,29 @@ impl Recording {
         times_us.min().expect("the part at index passes the filter")
     }
 
-    /// Returns when the newest sample was captured, by the latest two requests that agree on that.
-    /// The one that started the run at `started_at_us` counts too.
-    fn find_steady_capture(&self, started_at_us: i64) -> Option<i64> {
-        let end_us = self.parts.back()?.end_us;
-        let arrivals = self
+    /// Lists the differences between arrival and decode time of the latest requests, newest first. The one
+    /// that started the run at `started_at_us` counts too, if the recording has the run's start.
+    fn list_delays(&self, started_at_us: i64) -> Vec<i64> {
+        let start_us = self
             .parts
-            .iter()
-            .rev()
-            .map(|part| (part.arrived_at_us, part.end_us));
-        let arrivals = arrivals
-            .chain([(started_at_us, self.parts[0].start_us)])
-            .take(ESTIMATION_PART_COUNT);
+            .front()
+            .map(|part| part.start_us)
+            .filter(|start_us| {
+                !(MAX_FIRST_SAMPLE_US..MIN_EPOCH_TIME_US).contains(start_us)
+                    && self.get_removed_us().is_none()
+            });
+        let arrivals = (self.parts.iter().rev())
+            .map(|part| (part.arrived_at_us, part.end_us))
+            .chain(start_us.map(|start_us| (started_at_us, start_us)))
+            .take(MAX_SEARCHED_PARTS);
         // Of the parts that arrived together, only the last one can have been punctual.
         let mut later_us = i64::MAX;
         let requests = arrivals.filter(|&(arrived_at_us, _)| {
             std::mem::replace(&mut later_us, arrived_at_us) - arrived_at_us > CLOCK_TOLERANCE_US
         });
-        let estimates_us = Vec::from_iter(
-            requests.map(|(arrived_at_us, time_us)| arrived_at_us + (end_us - time_us)),
-        );
-        estimates_us
-            .iter()
-            .enumerate()
-            .find_map(|(index, &time_us)| {
-                let mut earlier_us = estimates_us[index + 1..].iter();
-                let other_us = earlier_us
-                    .find(|&&other_us| (time_us - other_us).abs() <= CLOCK_TOLERANCE_US)?;
-                // A slightly earlier estimate shows that both were late, and a much earlier one a pause.
-                let close_us = estimates_us
-                    .iter()
-                    .filter(|&&close_us| time_us - close_us <= MAX_REQUEST_DELAY_US);
-                close_us.chain([other_us]).min().copied()
-            })
+        (requests.take(ESTIMATION_PART_COUNT))
+            .map(|(arrived_at_us, time_us)| arrived_at_us - time_us)
+            .collect()
     }
 
     /// Estimates when the end of the first `count` parts was captured. It is too early if the encoder has
