@@ -1,7 +1,7 @@
 //! The origin role: one of three replicas that take uploads and are the source of the timeline.
 //!
 //! Bytes and order travel apart. The origin that receives a part first syncs its bytes on two
-//! origins (`parts`), and then commits the small command that names them (`log`).
+//! origins (`parts`), and the small command that names them is then committed (`log`).
 
 mod clock;
 mod encoders;

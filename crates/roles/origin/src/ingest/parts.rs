@@ -21,8 +21,8 @@ use super::{
 };
 use crate::{
     Origin,
-    log::Operation,
-    parts::{StagedParts, is_disk_full},
+    log::{Operation, Proposal},
+    parts::{CommitError, StagedParts, is_disk_full},
 };
 
 #[derive(Deserialize)]
@@ -133,44 +133,41 @@ pub(super) async fn commit_parts(
     let commands = parts
         .map(|(entry, (checksum, _))| entry.to_command(*checksum))
         .collect();
-    let commit = async {
-        let result = proposer.commit_commands(id, commands).await?;
-        if let Err(Rejection::Conflict {
-            conflict: Conflict::PositionPassed,
-            ..
-        }) = result
-        {
-            resume_padded_track(proposer, &entries[0].path).await?;
-        }
-        Ok(result?)
-    };
-    let outcome = commit_after_write(origin, &staged, commit).await?;
+    let result = commit_after_write(origin, &staged, proposer.create_proposal(id, commands)).await?;
+    if let Err(Rejection::Conflict {
+        conflict: Conflict::PositionPassed,
+        ..
+    }) = result
+    {
+        resume_padded_track(proposer, &entries[0].path).await?;
+    }
+    let outcome = result?;
+    // A hedged copy says nothing about where the encoder is.
+    if matches!(outcome, Outcome::PartCommitted(_)) {
+        origin.log.record_upload();
+    }
     let (Outcome::PartCommitted(key) | Outcome::PartDuplicate(key)) = outcome else {
         unreachable!("an accepted PutPart command has the key of its part");
     };
     Ok((outcome, key))
 }
 
-/// Syncs `staged` on a quorum, and then runs `commit`, which proposes the command that names it.
+/// Syncs `staged` on a quorum, and commits `proposal`, which names it.
 pub(super) async fn commit_after_write(
     origin: &Arc<Origin>,
     staged: &StagedParts,
-    commit: impl Future<Output = IngestResult<Outcome>>,
-) -> IngestResult<Outcome> {
-    let peer_start_count = origin.log.get_status().peer_start_count;
-    if let Err(error) = origin.write_to_quorum(staged).await {
-        if is_disk_full(&error) {
-            report_full_disks(origin).await;
+    proposal: Proposal,
+) -> IngestResult<Result<Outcome, Rejection>> {
+    match origin.commit_with_parts(staged, proposal).await {
+        Ok(result) => Ok(result),
+        Err(CommitError::NoQuorum) => Err(IngestError::NoQuorum),
+        Err(CommitError::NotStored(error)) => {
+            if is_disk_full(&error) {
+                report_full_disks(origin).await;
+            }
+            Err(IngestError::NotStored(error))
         }
-        return Err(IngestError::NotStored(error));
     }
-    let outcome = commit.await?;
-    // A peer may have lost the copy that it confirmed, and refilled its disk before this commit.
-    if origin.log.get_status().peer_start_count != peer_start_count {
-        let write = origin.write_to_quorum(staged);
-        write.await.map_err(|_| IngestError::NoQuorum)?;
-    }
-    Ok(outcome)
 }
 
 /// Lets segments expire although media time stands still. The next upload repeats a failed report.

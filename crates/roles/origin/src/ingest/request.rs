@@ -208,20 +208,16 @@ impl Proposer {
             .origin
             .require_quorum(self.origin.log.create_proposal_id())
             .await?;
-        Ok(self.commit_commands(id, commands).await??)
+        let commit = self.origin.log.commit_proposal(self.create_proposal(id, commands));
+        Ok(self.origin.require_quorum(commit).await??)
     }
 
-    pub async fn commit_commands(
-        &self,
-        id: ProposalId,
-        commands: Vec<Command>,
-    ) -> IngestResult<Result<Outcome, Rejection>> {
+    pub fn create_proposal(&self, id: ProposalId, commands: Vec<Command>) -> Proposal {
         let operation = Operation::Request {
             precondition: self.precondition,
             commands,
         };
-        let commit = self.origin.log.commit_proposal(Proposal { id, operation });
-        self.origin.require_quorum(commit).await
+        Proposal { id, operation }
     }
 }
 

@@ -36,6 +36,9 @@ const COMMIT_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) enum Input {
     Message(Box<Envelope>),
     Propose(ProposalId, Bytes, Reply),
+    HoldProposal(ProposalId, Bytes, Reply, ReplicaId, oneshot::Sender<Envelope>),
+    ReleaseProposal(ProposalId, Option<ReplicaId>),
+    RecordUpload,
     Read(oneshot::Sender<()>),
     ForceRecovery,
     DiscardHistory(ReplicaId, oneshot::Sender<bool>),
@@ -142,8 +145,20 @@ impl Driver {
             Input::Message(envelope) => self.replica.handle_message(*envelope),
             Input::Propose(id, payload, reply) => {
                 self.replica.propose_entry(payload.clone());
-                self.proposals.insert_proposal(id, payload, reply, self.now);
+                self.proposals.insert_proposal(id, payload, reply, Some(self.now));
             }
+            Input::HoldProposal(id, payload, reply, leader, message) => {
+                _ = message.send(self.replica.create_proposal_message(leader, payload.clone()));
+                self.proposals.insert_proposal(id, payload, reply, None);
+            }
+            Input::ReleaseProposal(id, proposer) => {
+                if let Some(payload) = self.proposals.release_proposal(id, self.now)
+                    && proposer.is_none_or(|id| self.replica.get_status().leader != Some(id))
+                {
+                    self.replica.repeat_proposals(vec![payload]);
+                }
+            }
+            Input::RecordUpload => self.replica.record_upload(),
             Input::Read(reply) => self.reads.push_back((self.replica.request_read(), reply)),
             Input::ForceRecovery => self.replica.force_recovery(),
             Input::DiscardHistory(kept, reply) => {

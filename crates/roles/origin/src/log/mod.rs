@@ -57,6 +57,15 @@ pub(crate) struct ReplicatedLog {
     random: Mutex<StdRng>,
 }
 
+/// A proposal that the driver tracks.
+pub(crate) struct PendingCommit(oneshot::Receiver<Result<Outcome, Rejection>>);
+
+impl PendingCommit {
+    pub async fn wait_for_result(self) -> Result<Outcome, Rejection> {
+        wait_for_reply(self.0).await
+    }
+}
+
 impl ReplicatedLog {
     pub fn open(
         id: ReplicaId,
@@ -167,8 +176,33 @@ impl ReplicatedLog {
 
     /// Sends `proposal` until it is applied here. It may still commit after the future is dropped.
     pub async fn commit_proposal(&self, proposal: Proposal) -> Result<Outcome, Rejection> {
-        self.call_driver(|reply| Input::Propose(proposal.id, proposal.encode(), reply))
-            .await
+        self.submit_proposal(proposal).await.wait_for_result().await
+    }
+
+    /// Sends `proposal` until it is applied here, or the result is dropped.
+    pub async fn submit_proposal(&self, proposal: Proposal) -> PendingCommit {
+        let (reply, receiver) = oneshot::channel();
+        self.send_input(Input::Propose(proposal.id, proposal.encode(), reply)).await;
+        PendingCommit(receiver)
+    }
+
+    /// Like [`Self::submit_proposal`], but sends nothing before [`Self::release_proposal`]. Also returns
+    /// a message with which `leader` can propose it meanwhile.
+    pub async fn hold_proposal(&self, proposal: Proposal, leader: ReplicaId) -> (Envelope, PendingCommit) {
+        let (reply, receiver) = oneshot::channel();
+        let create_input =
+            |message| Input::HoldProposal(proposal.id, proposal.encode(), reply, leader, message);
+        (self.call_driver(create_input).await, PendingCommit(receiver))
+    }
+
+    /// Sends a held proposal: at once, or after a timeout if `proposer` has it and still leads.
+    pub async fn release_proposal(&self, id: ProposalId, proposer: Option<ReplicaId>) {
+        self.send_input(Input::ReleaseProposal(id, proposer)).await;
+    }
+
+    /// See [`Replica::record_upload`]. The count is an estimate, so a full queue drops the input.
+    pub fn record_upload(&self) {
+        _ = self.inputs.try_send(Input::RecordUpload);
     }
 
     /// Commits an operation of the origin itself, even before it is writable for clients.
@@ -244,9 +278,14 @@ impl ReplicatedLog {
     async fn call_driver<T>(&self, create_input: impl FnOnce(oneshot::Sender<T>) -> Input) -> T {
         let (sender, receiver) = oneshot::channel();
         self.send_input(create_input(sender)).await;
-        match receiver.await {
-            Ok(value) => value,
-            Err(_) => std::future::pending().await,
-        }
+        wait_for_reply(receiver).await
+    }
+}
+
+/// The driver drops a reply only when the origin stops.
+async fn wait_for_reply<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(value) => value,
+        Err(_) => std::future::pending().await,
     }
 }

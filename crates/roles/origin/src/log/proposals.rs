@@ -21,20 +21,28 @@ pub(super) struct PendingProposals(BTreeMap<ProposalId, PendingProposal>);
 struct PendingProposal {
     payload: Bytes,
     reply: Reply,
-    sent_at: Instant,
+    /// `None` while the proposal is held, because its bytes may not be on two origins yet.
+    sent_at: Option<Instant>,
     /// Doubles with each retransmission to one leader.
     backoff_factor: u32,
 }
 
 impl PendingProposals {
-    pub fn insert_proposal(&mut self, id: ProposalId, payload: Bytes, reply: Reply, now: Instant) {
+    pub fn insert_proposal(&mut self, id: ProposalId, payload: Bytes, reply: Reply, sent_at: Option<Instant>) {
         let proposal = PendingProposal {
             payload,
             reply,
-            sent_at: now,
+            sent_at,
             backoff_factor: 1,
         };
         self.0.insert(id, proposal);
+    }
+
+    /// Starts the timer of a held proposal, and returns its payload unless it has been applied.
+    pub fn release_proposal(&mut self, id: ProposalId, now: Instant) -> Option<Bytes> {
+        let proposal = self.0.get_mut(&id)?;
+        proposal.sent_at = Some(now);
+        Some(proposal.payload.clone())
     }
 
     pub fn complete_proposal(&mut self, id: ProposalId, result: Result<Outcome, Rejection>) {
@@ -53,22 +61,23 @@ impl PendingProposals {
             let factor = proposal.backoff_factor;
             let interval =
                 MAX_RETRANSMISSION_INTERVAL.min(timeout * factor) + transfer_time * factor;
-            if now - proposal.sent_at >= interval {
+            if proposal.sent_at.is_some_and(|sent_at| now - sent_at >= interval) {
                 (proposal.sent_at, proposal.backoff_factor) =
-                    (now, MAX_BACKOFF_FACTOR.min(2 * factor));
+                    (Some(now), MAX_BACKOFF_FACTOR.min(2 * factor));
                 payloads.push(proposal.payload.clone());
             }
         }
         payloads
     }
 
-    /// Returns all payloads, for a new leader.
+    /// Returns the payloads that are not held, for a new leader.
     pub fn restart_timers(&mut self, now: Instant) -> Vec<Bytes> {
         let restart_timer = |proposal: &mut PendingProposal| {
-            (proposal.sent_at, proposal.backoff_factor) = (now, 1);
+            (proposal.sent_at, proposal.backoff_factor) = (Some(now), 1);
             proposal.payload.clone()
         };
-        self.0.values_mut().map(restart_timer).collect()
+        let released = self.0.values_mut().filter(|proposal| proposal.sent_at.is_some());
+        released.map(restart_timer).collect()
     }
 }
 
@@ -84,7 +93,7 @@ mod tests {
         for nonce in 0..proposal_count {
             let (reply, receiver) = oneshot::channel();
             let id = ReplicatedState::default().create_proposal_id(nonce);
-            proposals.insert_proposal(id, vec![1; payload_bytes].into(), reply, start);
+            proposals.insert_proposal(id, vec![1; payload_bytes].into(), reply, Some(start));
             receivers.push(receiver);
         }
         let is_retransmitted = |&time_ms: &u64| {

@@ -10,13 +10,12 @@ use livetier_consensus::{Envelope, ReplicaId};
 use livetier_sequencer::{Outcome, Rejection};
 use livetier_timeline::Checksum;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::SetOnce, time::timeout};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::timeout;
 
 use super::{StagedParts, is_disk_full};
 use crate::{
     Origin,
-    log::{MAX_QUORUM_TIMEOUT, Proposal},
+    log::{MAX_QUORUM_TIMEOUT, PendingCommit, Proposal},
 };
 
 /// A proposal whose sender has synced the parts that it names.
@@ -76,38 +75,36 @@ impl Origin {
         staged: &StagedParts,
         proposal: Proposal,
         leader: ReplicaId,
-    ) -> Result<crate::log::PendingCommit, CommitError> {
+    ) -> Result<PendingCommit, CommitError> {
         let id = proposal.id;
         let (message, commit) = self.log.hold_proposal(proposal, leader).await;
-        let delegated = DelegatedProposal {
+        let mut unsent = Some(DelegatedProposal {
             checksums: staged.list_checksums(),
             pinned_until_ms: staged.pinned_until_ms,
             message,
-        };
-        let (origin, local_sync) = (self.clone(), Arc::new(SetOnce::new()));
-        let signal = local_sync.clone();
-        let _delegation = AbortOnDropHandle::new(tokio::spawn(async move {
-            signal.wait().await;
-            // The proposal is repeated if it does not arrive.
-            _ = origin.peers.get_peer(leader).delegate_proposal(&delegated).await;
-        }));
+        });
         let (mut has_leader_copy, mut is_leader_full) = (false, false);
         let write = self.write_copies(staged, |holder, result| {
-            if holder == self.peers.local_id && result.is_ok() {
-                _ = local_sync.set(());
+            let has_local_copy = holder == self.peers.local_id && result.is_ok();
+            if let Some(delegated) = unsent.take_if(|_| has_local_copy) {
+                let origin = self.clone();
+                // The released proposal is repeated if this request fails.
+                tokio::spawn(async move {
+                    origin.peers.get_peer(leader).delegate_proposal(&delegated).await
+                });
             } else if holder == leader {
                 has_leader_copy = result.is_ok();
                 is_leader_full = result.as_ref().is_err_and(is_disk_full);
             }
         });
         if let Err(error) = write.await {
-            let may_be_proposed = local_sync.initialized() && !is_leader_full;
+            let may_be_proposed = unsent.is_none() && !is_leader_full;
             return Err(match may_be_proposed {
                 true => CommitError::NoQuorum,
                 false => CommitError::NotStored(error),
             });
         }
-        let proposer = (has_leader_copy && local_sync.initialized()).then_some(leader);
+        let proposer = (has_leader_copy && unsent.is_none()).then_some(leader);
         self.log.release_proposal(id, proposer).await;
         Ok(commit)
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use livetier_store::Store;
 use livetier_timeline::Checksum;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Notify, Semaphore};
 
 use crate::{Origin, peers::Urgency};
 
@@ -20,6 +20,7 @@ const MAX_CACHED_PARTS: usize = 4096;
 const WRITE_BUDGET_BYTES: usize = 32 << 20;
 /// Smaller writes count as this size, which limits the number of blocked threads.
 const MIN_WRITE_BYTES: usize = 128 << 10;
+const MAX_ANNOUNCEMENTS: usize = 512;
 const MAX_LIVE_READS: usize = 32;
 /// Few, so that repair and rewind never fill the disk's queue ahead of a live fsync.
 const MAX_BULK_READS: usize = 4;
@@ -32,8 +33,17 @@ pub(crate) struct StagedParts {
     pub parts: Arc<[(Checksum, Bytes)]>,
     /// When the proposal expires, by the replicated clock.
     pub pinned_until_ms: u64,
-    /// This origin had all the bytes already, so its peers probably have them too.
+    /// This origin had all the bytes already, or a peer has begun to send them. So a peer probably
+    /// has them too.
     pub is_repeated: bool,
+}
+
+/// Protects a part from garbage collection. Times are those of [`StagedParts::pinned_until_ms`].
+#[derive(Default)]
+struct Pin {
+    until_ms: u64,
+    /// The latest of the writes that have succeeded.
+    synced_until_ms: u64,
 }
 
 /// Bounds the memory that a slow disk or a silent peer can hold.
@@ -47,8 +57,11 @@ pub(crate) struct LocalParts {
     /// The error of the latest write, if it failed.
     pub write_error: Mutex<Option<String>>,
     cache: Mutex<Cache>,
-    /// Parts that a proposal can still commit, each with [`StagedParts::pinned_until_ms`].
-    pins: Mutex<HashMap<Checksum, u64>>,
+    /// Parts that a proposal can still commit.
+    pins: Mutex<HashMap<Checksum, Pin>>,
+    write_finished: Notify,
+    /// The first checksum of each recent transfer from a peer, oldest first.
+    announcements: Mutex<VecDeque<Checksum>>,
     live_reads: Arc<Semaphore>,
     bulk_reads: Arc<Semaphore>,
 }
@@ -87,6 +100,8 @@ impl Origin {
         for (checksum, bytes) in parts.iter() {
             is_repeated &= !self.parts.cache.lock().insert_part(*checksum, bytes);
         }
+        is_repeated |= (parts.first())
+.is_some_and(|(checksum, _)| self.parts.announcements.lock().contains(checksum));
         StagedParts {
             parts,
             pinned_until_ms,
@@ -118,7 +133,9 @@ impl Origin {
         self.run_blocking(move |origin| {
             let _permit = permit;
             origin.parts.pin_parts(&staged);
-            origin.record_write(origin.parts.store.put_all(&staged.parts))
+            origin.record_write(origin.parts.store.put_all(&staged.parts))?;
+            origin.parts.mark_synced(&staged);
+            Ok(())
         })
         .await
     }
@@ -168,6 +185,12 @@ impl Origin {
     }
 }
 
+impl StagedParts {
+    pub fn list_checksums(&self) -> Vec<Checksum> {
+        self.parts.iter().map(|(checksum, _)| *checksum).collect()
+    }
+}
+
 impl Default for WriteBudget {
     fn default() -> Self {
         Self(Arc::new(Semaphore::new(WRITE_BUDGET_BYTES)))
@@ -191,24 +214,58 @@ impl LocalParts {
             write_error: Mutex::default(),
             cache: Mutex::default(),
             pins: Mutex::default(),
+            write_finished: Notify::new(),
+            announcements: Mutex::default(),
             live_reads: Arc::new(Semaphore::new(MAX_LIVE_READS)),
             bulk_reads: Arc::new(Semaphore::new(MAX_BULK_READS)),
+        }
+    }
+
+    /// Notes that a peer has begun to send the parts of which the first has `checksum`.
+    pub fn record_announcement(&self, checksum: Checksum) {
+        let mut announcements = self.announcements.lock();
+        if announcements.len() == MAX_ANNOUNCEMENTS {
+            announcements.pop_front();
+        }
+        announcements.push_back(checksum);
+    }
+
+    /// Returns when this process has synced all of `checksums`, and pinned them until `until_ms`.
+    pub(super) async fn wait_until_synced(&self, checksums: &[Checksum], until_ms: u64) {
+        let is_synced = |checksum| {
+            (self.pins.lock().get(checksum)).is_some_and(|pin| pin.synced_until_ms >= until_ms)
+        };
+        loop {
+            let next_write = self.write_finished.notified();
+            if checksums.iter().all(is_synced) {
+                return;
+            }
+            next_write.await;
         }
     }
 
     /// Removes the pins that have expired at `clock_ms`, and returns the others.
     pub(super) fn expire_pins(&self, clock_ms: u64) -> Vec<Checksum> {
         let mut pins = self.pins.lock();
-        pins.retain(|_, until_ms| *until_ms >= clock_ms);
+        pins.retain(|_, pin| pin.until_ms >= clock_ms);
         pins.keys().copied().collect()
     }
 
     fn pin_parts(&self, staged: &StagedParts) {
         let mut pins = self.pins.lock();
         for (checksum, _) in staged.parts.iter() {
-            let until_ms = pins.entry(*checksum).or_default();
-            *until_ms = staged.pinned_until_ms.max(*until_ms);
+            let pin = pins.entry(*checksum).or_default();
+            pin.until_ms = staged.pinned_until_ms.max(pin.until_ms);
         }
+    }
+
+    fn mark_synced(&self, staged: &StagedParts) {
+        for (checksum, _) in staged.parts.iter() {
+            if let Some(pin) = self.pins.lock().get_mut(checksum) {
+                pin.synced_until_ms = staged.pinned_until_ms.max(pin.synced_until_ms);
+            }
+        }
+        self.write_finished.notify_waiters();
     }
 }
 

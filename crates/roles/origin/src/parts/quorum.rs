@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use livetier_consensus::ReplicaId;
 use livetier_timeline::Checksum;
-use tokio::time::{sleep, timeout};
+use tokio::{sync::watch, time::{sleep, timeout}};
 
 use super::{StagedParts, is_disk_full};
 use crate::{Origin, log::MAX_QUORUM_TIMEOUT, peers::Urgency};
@@ -26,11 +26,21 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 impl Origin {
     /// Sends `staged` to all three disks, and returns when two have synced it.
     pub async fn write_to_quorum(self: &Arc<Self>, staged: &StagedParts) -> io::Result<()> {
+        self.write_copies(staged, |_, _| {}).await
+    }
+
+    /// Like [`Self::write_to_quorum`], and calls `observe` with the result of each attempt.
+    pub(super) async fn write_copies(
+        self: &Arc<Self>,
+        staged: &StagedParts,
+        mut observe: impl FnMut(ReplicaId, &io::Result<()>),
+    ) -> io::Result<()> {
+        let lacking_peers = &watch::Sender::new([false; 3]);
         let write_after = async |id, delay: Duration| {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            (id, delay, self.write_current_copy(id, staged).await)
+            (id, delay, self.write_current_copy(id, staged, lacking_peers).await)
         };
         let mut copies =
             FuturesUnordered::from_iter(ReplicaId::ALL.map(|id| write_after(id, Duration::ZERO)));
@@ -45,6 +55,7 @@ impl Origin {
                 tokio::select! {
                     biased;
                     Some((id, delay, result)) = copies.next() => {
+                        observe(id, &result);
                         if result.as_ref().is_err_and(|error| !is_disk_full(error)) {
                             copies.push(write_after(id, MIN_RETRY_DELAY.max(2 * delay)));
                         }
@@ -142,14 +153,42 @@ impl Origin {
         self: &Arc<Self>,
         id: ReplicaId,
         staged: &StagedParts,
+        lacking_peers: &watch::Sender<[bool; 3]>,
     ) -> io::Result<()> {
         loop {
             let peer_start_count = self.log.get_status().peer_start_count;
-            self.write_copy(id, staged.clone()).await?;
+            if !self.write_without_transfer(id, staged, lacking_peers).await {
+                self.write_copy(id, staged.clone()).await?;
+            }
             if self.log.get_status().peer_start_count == peer_start_count {
                 return Ok(());
             }
         }
+    }
+
+    /// Returns whether the peer `id` has synced a repeated upload from its memory. One that lacks the
+    /// bytes is probably receiving them from the other, whose copy completes the quorum. So `false`
+    /// waits until the other lacks them too, or is overdue.
+    async fn write_without_transfer(
+        &self,
+        id: ReplicaId,
+        staged: &StagedParts,
+        lacking_peers: &watch::Sender<[bool; 3]>,
+    ) -> bool {
+        if !staged.is_repeated || id == self.peers.local_id {
+            return false;
+        }
+        if (self.peers.get_peer(id).write_cached_parts(staged).await).is_ok() {
+            return true;
+        }
+        lacking_peers.send_modify(|is_lacking| is_lacking[id.index()] = true);
+        let (status, peers) = (self.log.get_status(), self.peers.local_id.peers());
+        let is_hopeless = |is_lacking: &[bool; 3]| {
+            (peers.iter()).all(|peer| is_lacking[peer.index()] || !status.is_reachable[peer.index()])
+        };
+        let mut receiver = lacking_peers.subscribe();
+        _ = timeout(status.proposal_timeout, receiver.wait_for(is_hopeless)).await;
+        false
     }
 
     /// A copy that has begun outlives the request. One that has not is left to repair.
@@ -159,11 +198,7 @@ impl Origin {
             let permit = self.parts.write_budget.reserve_write(&staged).await;
             tokio::spawn(async move { origin.write_local_parts(staged, permit).await })
         } else {
-            let peer = self.peers.get_peer(id);
-            if staged.is_repeated && peer.write_cached_parts(&staged).await.is_ok() {
-                return Ok(());
-            }
-            let permit = peer.reserve_write(&staged).await;
+            let permit = self.peers.get_peer(id).reserve_write(&staged).await;
             tokio::spawn(async move { origin.peers.get_peer(id).write_parts(staged, permit).await })
         };
         task.await?.map_err(|error| {

@@ -22,6 +22,7 @@ const MESSAGES_PATH: &str = "/v3/messages";
 const SNAPSHOT_PATH: &str = "/v3/snapshot";
 const PARTS_PATH: &str = "/v3/parts";
 const CACHED_PARTS_PATH: &str = "/v3/cached-parts";
+const PROPOSALS_PATH: &str = "/v3/proposals";
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_UNSENT_BYTES: u32 = 128 << 10;

@@ -28,7 +28,7 @@ use tokio_util::{
 
 use super::{
     CACHED_PARTS_PATH, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, MESSAGES_PATH, PARTS_PATH,
-    SNAPSHOT_PATH, STREAM_WINDOW_BYTES, Urgency, VERSION_PATH, limit_unsent_bytes,
+    PROPOSALS_PATH, SNAPSHOT_PATH, STREAM_WINDOW_BYTES, Urgency, VERSION_PATH, limit_unsent_bytes,
 };
 use crate::{
     Origin,
@@ -58,8 +58,8 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(VERSION_PATH, get(select_version))
         .route(MESSAGES_PATH, post(receive_messages))
         .route(SNAPSHOT_PATH, get(get_snapshot))
-        .route(&format!("{PARTS_PATH}/{{checksum}}"), get(get_part))
-        .route(PARTS_PATH, put(put_parts))
+        .route(&format!("{PARTS_PATH}/{{checksum}}"), get(get_part).put(put_parts))
+        .route(PROPOSALS_PATH, put(put_proposal))
         .route(CACHED_PARTS_PATH, put(put_cached_parts))
         .fallback((
             StatusCode::UPGRADE_REQUIRED,
@@ -158,18 +158,33 @@ async fn get_part(
     })
 }
 
+async fn put_proposal(State(origin): State<Arc<Origin>>, body: Bytes) -> PeerResult<()> {
+    let proposal = livetier_encoding::decode(&body).map_err(|_| {
+        let message = "the body is not a delegated proposal";
+        (StatusCode::BAD_REQUEST, message.into())
+    })?;
+    origin.propose_when_synced(proposal).await;
+    Ok(())
+}
+
+/// The path has the checksum of the first part, so that a hedged upload which arrives before the end
+/// of this body is recognized.
 async fn put_parts(
     State(origin): State<Arc<Origin>>,
+    Path(first_checksum): Path<String>,
     Query(query): Query<WriteQuery>,
-    body: Bytes,
+    body: Body,
 ) -> PeerResult<()> {
     reject_if_diverged(&origin)?;
+    (origin.parts).record_announcement(parse_checksum(&first_checksum)?);
     let create_error = || {
         (
             StatusCode::BAD_REQUEST,
             "the parts in the body are corrupt".into(),
         )
     };
+    let body = axum::body::to_bytes(body, MAX_BODY_BYTES).await;
+    let body = body.map_err(|_| create_error())?;
     let parts: Vec<(Checksum, Bytes)> =
         livetier_encoding::decode(&body).map_err(|_| create_error())?;
     drop(body);
