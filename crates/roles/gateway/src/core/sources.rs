@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io};
 
-use livetier_sequencer::sources::SourceState;
+use livetier_sequencer::sources::{SourceState, format_derived_prefix};
 
 use super::{
     clock::TimeShift,
@@ -203,6 +203,24 @@ impl Sources {
         }
     }
 
+    /// Replaces the start `old_us` of any source and its fragments by `new_us`.
+    pub fn replace_start(&mut self, old_us: i64, new_us: i64) {
+        let sources = self
+            .sources
+            .values_mut()
+            .map(|source| &mut source.started_at_us);
+        let fragments = self
+            .spool
+            .list_infos_mut()
+            .map(|info| &mut info.started_at_us);
+        for time_us in sources
+            .chain(fragments)
+            .filter(|time_us| **time_us == old_us)
+        {
+            *time_us = new_us;
+        }
+    }
+
     fn check_capacity(&self, info: &FragmentInfo) -> Result<(), Failure> {
         let max_tracks = livetier_timeline::MAX_TRACKS;
         match self.sources.get(&info.source) {
@@ -235,7 +253,7 @@ impl Sources {
         let is_deleted = deleted_at_us.is_some();
         let is_obsolete = match mismatch {
             Mismatch::OtherSamples => false,
-            Mismatch::Expired if is_deleted => true,
+            Mismatch::Expired if is_deleted => Some(info.arrived_at_us) <= deleted_at_us,
             _ => context.now_us - info.arrived_at_us > window_us,
         };
         if fragment.is_confirmed && !is_obsolete {
@@ -283,9 +301,11 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
     let mut ids: Vec<FragmentId> = Vec::new();
     for id in track.list_pending() {
         let continues_previous = ids.last().is_none_or(|&previous| {
+            let [earlier, later] = [previous, id].map(|id| &spool.get_fragment(id).info);
             mismatch == Mismatch::OtherSamples
                 && previous < id
-                && spool.get_fragment(previous).info.end_us == spool.get_fragment(id).info.start_us
+                && earlier.end_us == later.start_us
+                && !later.has_other_predecessor(earlier.get_last_sample())
         });
         if !continues_previous {
             break;
@@ -306,7 +326,7 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
 /// that a fragment is never stored in two of them.
 pub(crate) fn derive_source_id(source: &str, suffix: &str) -> String {
     let hash = compute_hash([source.as_bytes(), b"/", suffix.as_bytes()]);
-    format!("{source:.47}.{hash:016x}")
+    format!("{}{hash:016x}", format_derived_prefix(source))
 }
 
 fn describe_deletion() -> Failure {

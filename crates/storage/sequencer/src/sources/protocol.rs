@@ -33,7 +33,7 @@ pub struct AppendRequest {
     pub is_idle: bool,
     /// The run's earlier media was published through the parts API.
     pub continues_stream: bool,
-    /// Requests [`TrackStatus::section`].
+    /// Requests [`TrackStatus::section`] and [`SourceStatus::derived_sources`].
     pub include_sections: bool,
     pub settings: SourceSettings,
     pub tracks: Vec<TrackAppend>,
@@ -66,6 +66,9 @@ pub struct TrackAppend {
     /// The decode time of the oldest sample that the sender still holds. It selects
     /// [`TrackStatus::ranges`] and [`TrackStatus::fingerprints`], and has no other effect.
     pub pending_from_us: Option<i64>,
+    /// Requests [`TrackStatus::part`].
+    #[serde(skip_serializing_if = "is_default")]
+    pub include_part: bool,
 }
 
 /// Consecutive samples of one track, as CMAF chunks that can be published unchanged. A
@@ -131,6 +134,8 @@ pub struct SourceStatus {
     pub boundary_us: Option<i64>,
     /// The initialization section of the newest media in each track of the stream.
     pub published_sections: BTreeMap<String, InitId>,
+    /// The sources whose identifier starts with the [`format_derived_prefix`] of this one.
+    pub derived_sources: Vec<String>,
     /// Every track of the source that has had a part.
     pub tracks: BTreeMap<String, TrackStatus>,
 }
@@ -168,6 +173,10 @@ pub struct TrackStatus {
     pub ranges: Vec<Range<i64>>,
     /// The last samples of up to 16 parts from `pending_from_us` on, and of the newest part.
     pub fingerprints: Vec<Fingerprint>,
+    /// The last sample of the part before those of `fingerprints`.
+    pub previous_sample: Option<Fingerprint>,
+    /// The bytes of the first part whose last sample is not before `pending_from_us`.
+    pub part: Option<Bytes>,
     /// The decode time before which the recording has expired or was deleted.
     pub expired_until_us: Option<i64>,
     /// The holes before `expired_until_us` that end after `pending_from_us`. Their samples were
@@ -179,6 +188,11 @@ pub struct TrackStatus {
     pub description: TrackDefinition,
     /// Why the stream cannot take this track.
     pub refusal: Option<String>,
+}
+
+/// Returns the start of the identifiers that gateways derive from `source`. It leaves room for a hash.
+pub fn format_derived_prefix(source: &str) -> String {
+    format!("{source:.47}.")
 }
 
 impl Default for SourceSettings {
