@@ -70,6 +70,9 @@ define_metrics! {
     ResumeAfterErrorP99Ms, AtMost, Some(1000.0), "Time to resume after the viewer's edge crashed or refused, p99";
     ResumeAfterSilenceP99Ms, AtMost, Some(2000.0), "Time to resume after the viewer's edge went silent, p99";
     StalledDisplacedViewers, AtMost, None, "Viewers who stalled during a fault of their own edge";
+    AckP50Ms, AtMost, None, "Median time from a part's first upload to its acknowledgement";
+    StreamPauseMaxMs, AtMost, None, "Longest time in which a track had no part acknowledged";
+    MeanStallMs, AtMost, None, "Total length of the stalls, per judged viewer who stalled";
     AckMaxMs, AtMost, None, "Longest time from a part's first upload to its acknowledgement";
     LagP50Ms, AtMost, None, "Median time from a part's scheduled send to its last verified byte";
     LagP99Ms, AtMost, None, "Time from a part's scheduled send to its last verified byte, p99";

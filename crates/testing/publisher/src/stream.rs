@@ -346,7 +346,11 @@ impl StreamPublisher {
             cursor.ordinal += 1;
             cursor.index += 1;
             if !part.header.prefill {
-                if let Err(error) = self.publish_live_part(part, &mut cursor.random).await {
+                let parts = self.add_overdue_parts(part, period, cursor, end_us)?;
+                let (first_index, first_ordinal) =
+                    (parts[0].header.index, cursor.ordinal - parts.len() as u64);
+                if let Err(error) = self.publish_live_parts(parts, &mut cursor.random).await {
+                    (cursor.index, cursor.ordinal) = (first_index, first_ordinal);
                     self.skip_gaps(period, cursor, error).await?;
                 }
                 continue;
@@ -366,6 +370,34 @@ impl StreamPublisher {
             self.uploader.upload_parts(&batch).await?;
         }
         Ok(())
+    }
+
+    /// Returns `first` and the following parts of its segment that are due already. They share one
+    /// commit, so a track keeps real time even if a commit takes longer than a part lasts.
+    fn add_overdue_parts(
+        &self,
+        first: PreparedPart,
+        period: Period,
+        cursor: &mut TrackCursor,
+        end_us: u64,
+    ) -> Result<Vec<PreparedPart>> {
+        let (now_us, mut total_bytes) = (get_unix_time_us(), first.upload.bytes.len());
+        let mut parts = vec![first];
+        while parts.len() < MAX_BATCH_PARTS
+            && let next = self.describe_next_part(cursor)
+            && next.part > 0
+            && period.date_us + next.end_us <= end_us.min(now_us)
+        {
+            let part = self.prepare_part(period, cursor)?;
+            total_bytes += part.upload.bytes.len();
+            if part.header.scheduled_us > now_us || total_bytes > MAX_BATCH_BYTES {
+                break;
+            }
+            cursor.ordinal += 1;
+            cursor.index += 1;
+            parts.push(part);
+        }
+        Ok(parts)
     }
 
     /// Moves `cursor` past the gaps with which the origins have padded its trailing track. Returns
@@ -390,14 +422,20 @@ impl StreamPublisher {
             next_msn,
             "the track trails the others, and continues after a gap"
         );
-        cursor.index -= 1;
+        cursor.ordinal += 1;
         while self.describe_next_part(cursor).segment < next_msn.saturating_sub(period.first_msn) {
             cursor.ordinal += 1;
         }
         Ok(())
     }
 
-    async fn publish_live_part(&self, mut part: PreparedPart, random: &mut StdRng) -> Result<()> {
+    /// Only the first of `parts` can get an injected fault.
+    async fn publish_live_parts(
+        &self,
+        mut parts: Vec<PreparedPart>,
+        random: &mut StdRng,
+    ) -> Result<()> {
+        let part = &parts[0];
         if let Some(delay_us) = part.header.scheduled_us.checked_sub(get_unix_time_us()) {
             tokio::time::sleep(Duration::from_micros(delay_us)).await;
         }
@@ -409,11 +447,10 @@ impl StreamPublisher {
         ];
         let fault = has_fault.then(|| faults[random.random_range(0..faults.len())]);
         if fault == Some(UploadFault::Cut) {
-            self.uploader.send_cut_upload(&part).await;
+            self.uploader.send_cut_upload(part).await;
         }
-        self.uploader
-            .upload_parts(std::slice::from_ref(&part))
-            .await?;
+        self.uploader.upload_parts(&parts).await?;
+        let mut part = parts.swap_remove(0);
         match fault {
             Some(UploadFault::Repeated) => {}
             Some(UploadFault::Conflicting) => {

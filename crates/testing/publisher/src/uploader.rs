@@ -180,6 +180,7 @@ impl Uploader {
         }
         let uploads: Vec<_> = parts.iter().map(|part| &part.upload).collect();
         let (uploader, mut request) = (self.clone(), Request::from_uploads(&uploads));
+        request.is_history &= parts[0].header.prefill;
         request.observer = Some(Arc::new(move |attempt: &Attempt| {
             uploader.statistics.lock().report.attempt_count += 1;
             for (index, template) in templates.iter().enumerate() {

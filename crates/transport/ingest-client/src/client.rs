@@ -22,6 +22,7 @@ use crate::{
     exchange::{Attempt, Reply, Request, get_unix_time_us},
     generation::GenerationFence,
     hedging::{HedgeSchedule, OriginHistory},
+    proximity::find_faster_origin,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,7 +36,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A client of the ingest API. Clones share their connections.
 ///
-/// A request goes to the origin that replied last. If that is slow or fails, the same request goes
+/// A request goes to the origin that has been the fastest. If that is slow or fails, the same request goes
 /// to the others too, and the first final reply wins. This is safe because every request is
 /// idempotent. Names must have passed [`validate_name`](crate::api::validate_name).
 #[derive(Clone)]
@@ -296,6 +297,8 @@ impl IngestClient {
         if request.is_history {
             schedule.hedge_delay = HISTORY_HEDGE_DELAY;
         }
+        self.start_probe(&endpoints, &request);
+        let mut first_origin = None;
         let (mut attempts, mut unauthorized_count) = (FuturesUnordered::new(), 0);
         loop {
             let (origin, latency, result) = tokio::select! {
@@ -303,6 +306,7 @@ impl IngestClient {
                 Some(finished) = attempts.next() => finished,
                 () = wait_until(schedule.next_attempt_time()) => {
                     let origin = schedule.start_attempt(Instant::now());
+                    first_origin.get_or_insert(origin);
                     attempts.push(self.spawn_attempt(endpoints.clone(), origin, request.clone()));
                     continue;
                 }
@@ -325,10 +329,13 @@ impl IngestClient {
                     schedule.skip_hedge_delay(Instant::now());
                 }
                 Ok(reply) => {
-                    self.shared
-                        .history
-                        .lock()
-                        .record_reply(origin, (!request.is_history).then_some(latency));
+                    let history = &mut self.shared.history.lock();
+                    if first_origin != Some(origin) {
+                        history.preferred = origin;
+                    }
+                    if !request.is_history {
+                        history.record_latency(latency);
+                    }
                     return Ok(reply);
                 }
                 Err(cause) if start_time.elapsed() >= timeout => {
@@ -340,6 +347,27 @@ impl IngestClient {
                 Err(_) => schedule.handle_failure(origin, Instant::now()),
             }
         }
+    }
+
+    /// Compares the origins if that is due. A read of the stream takes the same path as an upload: to
+    /// the origin, and from there to the leader and back.
+    fn start_probe(&self, endpoints: &Arc<Endpoints>, request: &Request) {
+        let mut history = self.shared.history.lock();
+        if !history.start_probe(Instant::now()) {
+            return;
+        }
+        let stream = request.target.split(['/', '?']).next().unwrap_or_default();
+        let read = Request::new(Method::GET, stream.into(), Bytes::new());
+        let (client, endpoints, preferred) = (self.clone(), endpoints.clone(), history.preferred);
+        tokio::spawn(async move {
+            let probe = |origin| {
+                let attempt = client.spawn_attempt(endpoints.clone(), origin, read.clone());
+                async { (attempt.await.2).is_ok_and(|reply| reply.status.is_success()) }
+            };
+            let faster = find_faster_origin(endpoints.origins.len(), preferred, probe).await;
+            let history = &mut client.shared.history.lock();
+            history.preferred = faster.unwrap_or(history.preferred);
+        });
     }
 
     fn create_schedule(&self) -> (Arc<Endpoints>, HedgeSchedule) {

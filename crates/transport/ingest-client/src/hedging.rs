@@ -9,14 +9,16 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(60);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const LATENCY_SAMPLE_COUNT: usize = 64;
 
 /// What earlier requests have shown about the origins.
 #[derive(Debug)]
 pub(crate) struct OriginHistory {
-    /// The origin that gave the latest final reply.
-    preferred: usize,
+    /// The origin that has most recently overtaken another one.
+    pub preferred: usize,
     latencies: [Duration; LATENCY_SAMPLE_COUNT],
+    next_probe_time: Option<Instant>,
 }
 
 /// The attempts of one request. Each origin has at most one in progress.
@@ -34,22 +36,34 @@ impl OriginHistory {
         Self {
             preferred: 0,
             latencies: [Duration::ZERO; LATENCY_SAMPLE_COUNT],
+            next_probe_time: None,
         }
     }
 
-    pub fn record_reply(&mut self, origin: usize, latency: Option<Duration>) {
-        self.preferred = origin;
-        if let Some(latency) = latency {
-            self.latencies.rotate_right(1);
-            self.latencies[0] = latency;
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.latencies.rotate_right(1);
+        self.latencies[0] = latency;
+    }
+
+    /// Returns whether the origins should be compared now. Where replies are fast, none is much nearer.
+    pub fn start_probe(&mut self, now: Instant) -> bool {
+        let is_due =
+            self.next_probe_time <= Some(now) && self.get_median_latency() > MIN_HEDGE_DELAY;
+        if is_due {
+            self.next_probe_time = Some(now + PROBE_INTERVAL);
         }
+        is_due
+    }
+
+    fn get_median_latency(&self) -> Duration {
+        let mut latencies = self.latencies;
+        *latencies.select_nth_unstable(LATENCY_SAMPLE_COUNT / 2).1
     }
 
     /// The hedge delay follows the median latency, so that a slow disk or uplink does not triple
     /// the load, while the few slow replies of a failover do not raise it.
     pub fn create_schedule(&self, origin_count: usize, now: Instant) -> HedgeSchedule {
-        let mut latencies = self.latencies;
-        let median = *latencies.select_nth_unstable(LATENCY_SAMPLE_COUNT / 2).1;
+        let median = self.get_median_latency();
         let origins = (0..origin_count).map(|offset| (self.preferred + offset) % origin_count);
         HedgeSchedule {
             idle_origins: origins.map(|origin| (origin, now)).collect(),
@@ -93,7 +107,8 @@ mod tests {
     #[test]
     fn silent_origins_are_hedged_in_turn_from_the_last_that_replied() {
         let (mut history, mut now) = (OriginHistory::new(), Instant::now());
-        history.record_reply(2, Some(Duration::from_secs(3)));
+        history.preferred = 2;
+        history.record_latency(Duration::from_secs(3));
         let mut schedule = history.create_schedule(3, now);
         for expected_origin in [2, 0, 1] {
             assert_eq!(schedule.next_attempt_time(), Some(now));
@@ -119,7 +134,7 @@ mod tests {
     fn hedge_delay_grows_when_most_replies_are_slow() {
         let (mut history, now) = (OriginHistory::new(), Instant::now());
         for _ in 0..LATENCY_SAMPLE_COUNT {
-            history.record_reply(0, Some(Duration::from_millis(200)));
+            history.record_latency(Duration::from_millis(200));
         }
         assert_eq!(
             history.create_schedule(3, now).hedge_delay,

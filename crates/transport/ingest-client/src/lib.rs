@@ -7,5 +7,6 @@ pub mod derive;
 pub mod exchange;
 mod generation;
 mod hedging;
+mod proximity;
 
 pub use client::{IngestClient, IngestError};

@@ -45,7 +45,11 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(results[origin].0)).await;
                 results[origin].1
             };
-            assert_eq!(find_faster_origin(3, 0, probe).await, expected, "{results:?}");
+            assert_eq!(
+                find_faster_origin(3, 0, probe).await,
+                expected,
+                "{results:?}"
+            );
         }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use livetier_sequencer::{
     Command,
-    sources::{AppendRequest, SourceCommand, SourcePart, SourceStatus},
+    sources::{AppendRequest, SourceCommand, SourcePart, SourceState, SourceStatus},
 };
 use livetier_timeline::MAX_PART_BYTES;
 use tokio::time::Instant;
@@ -48,17 +48,14 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
         (origin.require_quorum(origin.wait_for_cluster_time_us())).await?;
     }
     check_clock(origin, &append)?;
-    let commit = async {
-        let command = Command::Source(Box::new(SourceCommand::Append {
-            request: append.clone(),
-            received_at_us: origin.read_minimum_time_us(),
-        }));
-        let operation = Operation::Command(command);
-        let commit = origin.log.commit_proposal(Proposal { id, operation });
-        Ok(origin.require_quorum(commit).await??)
-    };
-    if bodies.is_empty() {
-        commit.await?;
+    let command = Command::Source(Box::new(SourceCommand::Append {
+        request: append.clone(),
+        received_at_us: origin.read_minimum_time_us(),
+    }));
+    let operation = Operation::Command(command);
+    let (proposal, has_parts) = (Proposal { id, operation }, !bodies.is_empty());
+    if !has_parts {
+        (origin.require_quorum(origin.log.commit_proposal(proposal))).await??;
     } else {
         let staged = origin.stage_parts(bodies, id.expires_at_ms).await;
         let mut parts = list_parts(&append).zip(staged.parts.iter());
@@ -67,7 +64,7 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
                 "the bytes of part {index} do not match its checksum"
             )));
         }
-        commit_after_write(origin, &staged, commit).await?;
+        commit_after_write(origin, &staged, proposal).await??;
         let latency_s = start.elapsed().as_secs_f64();
         origin.metrics.acknowledgement_seconds.observe(latency_s);
     }
@@ -77,6 +74,10 @@ pub(super) async fn post_append(mut request: IngestRequest) -> IngestResult<Json
         let status = sequencer.get_source_status(&append, now_us);
         (status, sequencer.find_requested_part(&append))
     };
+    // No viewer waits for the uploads of a standby encoder.
+    if has_parts && status.state == SourceState::Selected {
+        origin.log.record_upload();
+    }
     if let Some((track, checksum)) = requested_part {
         let bytes = origin.read_any_copy(checksum, Urgency::Rewind).await;
         status.tracks.entry(track).or_default().part = bytes;

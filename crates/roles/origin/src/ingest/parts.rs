@@ -133,7 +133,8 @@ pub(super) async fn commit_parts(
     let commands = parts
         .map(|(entry, (checksum, _))| entry.to_command(*checksum))
         .collect();
-    let result = commit_after_write(origin, &staged, proposer.create_proposal(id, commands)).await?;
+    let result =
+        commit_after_write(origin, &staged, proposer.create_proposal(id, commands)).await?;
     if let Err(Rejection::Conflict {
         conflict: Conflict::PositionPassed,
         ..

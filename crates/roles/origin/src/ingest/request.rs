@@ -6,7 +6,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use bytes::Bytes;
 use http::HeaderName;
 use livetier_node::{InvalidToken, Permission, extract_token};
-use livetier_sequencer::{Command, Outcome, Precondition, Rejection};
+use livetier_sequencer::{Command, Outcome, Precondition};
 use livetier_timeline::Epoch;
 use serde::{Deserialize, de::DeserializeOwned};
 
@@ -208,7 +208,10 @@ impl Proposer {
             .origin
             .require_quorum(self.origin.log.create_proposal_id())
             .await?;
-        let commit = self.origin.log.commit_proposal(self.create_proposal(id, commands));
+        let commit = self
+            .origin
+            .log
+            .commit_proposal(self.create_proposal(id, commands));
         Ok(self.origin.require_quorum(commit).await??)
     }
 

@@ -36,7 +36,13 @@ const COMMIT_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) enum Input {
     Message(Box<Envelope>),
     Propose(ProposalId, Bytes, Reply),
-    HoldProposal(ProposalId, Bytes, Reply, ReplicaId, oneshot::Sender<Envelope>),
+    HoldProposal(
+        ProposalId,
+        Bytes,
+        Reply,
+        ReplicaId,
+        oneshot::Sender<Envelope>,
+    ),
     ReleaseProposal(ProposalId, Option<ReplicaId>),
     RecordUpload,
     Read(oneshot::Sender<()>),
@@ -145,10 +151,14 @@ impl Driver {
             Input::Message(envelope) => self.replica.handle_message(*envelope),
             Input::Propose(id, payload, reply) => {
                 self.replica.propose_entry(payload.clone());
-                self.proposals.insert_proposal(id, payload, reply, Some(self.now));
+                self.proposals
+                    .insert_proposal(id, payload, reply, Some(self.now));
             }
             Input::HoldProposal(id, payload, reply, leader, message) => {
-                _ = message.send(self.replica.create_proposal_message(leader, payload.clone()));
+                _ = message.send(
+                    self.replica
+                        .create_proposal_message(leader, payload.clone()),
+                );
                 self.proposals.insert_proposal(id, payload, reply, None);
             }
             Input::ReleaseProposal(id, proposer) => {

@@ -182,17 +182,25 @@ impl ReplicatedLog {
     /// Sends `proposal` until it is applied here, or the result is dropped.
     pub async fn submit_proposal(&self, proposal: Proposal) -> PendingCommit {
         let (reply, receiver) = oneshot::channel();
-        self.send_input(Input::Propose(proposal.id, proposal.encode(), reply)).await;
+        self.send_input(Input::Propose(proposal.id, proposal.encode(), reply))
+            .await;
         PendingCommit(receiver)
     }
 
     /// Like [`Self::submit_proposal`], but sends nothing before [`Self::release_proposal`]. Also returns
     /// a message with which `leader` can propose it meanwhile.
-    pub async fn hold_proposal(&self, proposal: Proposal, leader: ReplicaId) -> (Envelope, PendingCommit) {
+    pub async fn hold_proposal(
+        &self,
+        proposal: Proposal,
+        leader: ReplicaId,
+    ) -> (Envelope, PendingCommit) {
         let (reply, receiver) = oneshot::channel();
         let create_input =
             |message| Input::HoldProposal(proposal.id, proposal.encode(), reply, leader, message);
-        (self.call_driver(create_input).await, PendingCommit(receiver))
+        (
+            self.call_driver(create_input).await,
+            PendingCommit(receiver),
+        )
     }
 
     /// Sends a held proposal: at once, or after a timeout if `proposer` has it and still leads.

@@ -28,7 +28,13 @@ struct PendingProposal {
 }
 
 impl PendingProposals {
-    pub fn insert_proposal(&mut self, id: ProposalId, payload: Bytes, reply: Reply, sent_at: Option<Instant>) {
+    pub fn insert_proposal(
+        &mut self,
+        id: ProposalId,
+        payload: Bytes,
+        reply: Reply,
+        sent_at: Option<Instant>,
+    ) {
         let proposal = PendingProposal {
             payload,
             reply,
@@ -61,7 +67,10 @@ impl PendingProposals {
             let factor = proposal.backoff_factor;
             let interval =
                 MAX_RETRANSMISSION_INTERVAL.min(timeout * factor) + transfer_time * factor;
-            if proposal.sent_at.is_some_and(|sent_at| now - sent_at >= interval) {
+            if proposal
+                .sent_at
+                .is_some_and(|sent_at| now - sent_at >= interval)
+            {
                 (proposal.sent_at, proposal.backoff_factor) =
                     (Some(now), MAX_BACKOFF_FACTOR.min(2 * factor));
                 payloads.push(proposal.payload.clone());
@@ -76,7 +85,10 @@ impl PendingProposals {
             (proposal.sent_at, proposal.backoff_factor) = (Some(now), 1);
             proposal.payload.clone()
         };
-        let released = self.0.values_mut().filter(|proposal| proposal.sent_at.is_some());
+        let released = self
+            .0
+            .values_mut()
+            .filter(|proposal| proposal.sent_at.is_some());
         released.map(restart_timer).collect()
     }
 }

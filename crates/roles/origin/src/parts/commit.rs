@@ -90,7 +90,11 @@ impl Origin {
                 let origin = self.clone();
                 // The released proposal is repeated if this request fails.
                 tokio::spawn(async move {
-                    origin.peers.get_peer(leader).delegate_proposal(&delegated).await
+                    origin
+                        .peers
+                        .get_peer(leader)
+                        .delegate_proposal(&delegated)
+                        .await
                 });
             } else if holder == leader {
                 has_leader_copy = result.is_ok();

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use livetier_store::Store;
 use livetier_timeline::Checksum;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Notify, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::{Origin, peers::Urgency};
 
@@ -101,7 +101,7 @@ impl Origin {
             is_repeated &= !self.parts.cache.lock().insert_part(*checksum, bytes);
         }
         is_repeated |= (parts.first())
-.is_some_and(|(checksum, _)| self.parts.announcements.lock().contains(checksum));
+            .is_some_and(|(checksum, _)| self.parts.announcements.lock().contains(checksum));
         StagedParts {
             parts,
             pinned_until_ms,

@@ -11,7 +11,10 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use livetier_consensus::ReplicaId;
 use livetier_timeline::Checksum;
-use tokio::{sync::watch, time::{sleep, timeout}};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::{StagedParts, is_disk_full};
 use crate::{Origin, log::MAX_QUORUM_TIMEOUT, peers::Urgency};
@@ -40,7 +43,11 @@ impl Origin {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            (id, delay, self.write_current_copy(id, staged, lacking_peers).await)
+            (
+                id,
+                delay,
+                self.write_current_copy(id, staged, lacking_peers).await,
+            )
         };
         let mut copies =
             FuturesUnordered::from_iter(ReplicaId::ALL.map(|id| write_after(id, Duration::ZERO)));
@@ -184,7 +191,8 @@ impl Origin {
         lacking_peers.send_modify(|is_lacking| is_lacking[id.index()] = true);
         let (status, peers) = (self.log.get_status(), self.peers.local_id.peers());
         let is_hopeless = |is_lacking: &[bool; 3]| {
-            (peers.iter()).all(|peer| is_lacking[peer.index()] || !status.is_reachable[peer.index()])
+            (peers.iter())
+                .all(|peer| is_lacking[peer.index()] || !status.is_reachable[peer.index()])
         };
         let mut receiver = lacking_peers.subscribe();
         _ = timeout(status.proposal_timeout, receiver.wait_for(is_hopeless)).await;

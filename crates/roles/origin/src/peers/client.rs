@@ -14,7 +14,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{CACHED_PARTS_PATH, MESSAGES_PATH, PARTS_PATH, PROPOSALS_PATH, SNAPSHOT_PATH, connection::Connection};
+use super::{
+    CACHED_PARTS_PATH, MESSAGES_PATH, PARTS_PATH, PROPOSALS_PATH, SNAPSHOT_PATH,
+    connection::Connection,
+};
 use crate::{
     host::Host,
     log::MAX_QUORUM_TIMEOUT,
@@ -77,7 +80,10 @@ impl Peer {
 
     /// Returns when the peer has synced `staged`.
     pub async fn write_parts(&self, staged: StagedParts, _permit: WritePermit) -> io::Result<()> {
-        let path = format!("{PARTS_PATH}/{}?pinned_until_ms={}", staged.parts[0].0, staged.pinned_until_ms);
+        let path = format!(
+            "{PARTS_PATH}/{}?pinned_until_ms={}",
+            staged.parts[0].0, staged.pinned_until_ms
+        );
         let body = livetier_encoding::encode(&staged.parts);
         drop(staged);
         let request = self.live.send_request(Method::PUT, &path, body.into());
@@ -98,7 +104,9 @@ impl Peer {
     /// Has the peer pass `proposal` to its log once it has synced the parts.
     pub async fn delegate_proposal(&self, proposal: &DelegatedProposal) -> io::Result<()> {
         let body = livetier_encoding::encode(proposal);
-        let request = self.control.send_request(Method::PUT, PROPOSALS_PATH, body.into());
+        let request = self
+            .control
+            .send_request(Method::PUT, PROPOSALS_PATH, body.into());
         timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
     }
 

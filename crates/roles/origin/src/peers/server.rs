@@ -58,7 +58,10 @@ pub(crate) fn build_router(origin: Arc<Origin>) -> Router {
         .route(VERSION_PATH, get(select_version))
         .route(MESSAGES_PATH, post(receive_messages))
         .route(SNAPSHOT_PATH, get(get_snapshot))
-        .route(&format!("{PARTS_PATH}/{{checksum}}"), get(get_part).put(put_parts))
+        .route(
+            &format!("{PARTS_PATH}/{{checksum}}"),
+            get(get_part).put(put_parts),
+        )
         .route(PROPOSALS_PATH, put(put_proposal))
         .route(CACHED_PARTS_PATH, put(put_cached_parts))
         .fallback((

@@ -3,12 +3,14 @@
 use std::{io, time::Duration};
 
 use anyhow::{Result, ensure};
-use http::Method;
+use axum::body::Body;
+use http::{Method, Request};
 use livetier_timeline::Checksum;
 use tokio::{
     task::JoinHandle,
     time::{sleep, timeout},
 };
+use tower::ServiceExt;
 
 use super::{cluster::Cluster, disk::Image, network::Route, schedule::run_in_virtual_time};
 use crate::peers::Urgency;
@@ -104,6 +106,32 @@ fn hedged_upload_sends_its_bytes_only_to_a_peer_that_lacks_them() {
         cluster.start_origin(2).await?;
         assert_eq!(count_transfers(&cluster, 1).await, 1);
         ensure!(cluster.machines[2].disk.lock().has_synced_copy(&body));
+        Ok(())
+    });
+}
+
+#[test]
+fn hedged_upload_that_overtakes_the_first_copies_is_not_sent_again() {
+    const PART_BYTES: u64 = 10_000;
+    run_without_publishers(async |cluster| {
+        let body = vec![7; PART_BYTES as usize];
+        let [first, second, _] =
+            (cluster.machines.each_ref()).map(|machine| machine.origin.clone().unwrap());
+        first.stage_parts(vec![body.clone().into()], u64::MAX).await;
+        let (checksum, server) = (
+            Checksum::compute(&body),
+            cluster.network.find_server(1).unwrap(),
+        );
+        let stalled_body = Body::from_stream(futures::stream::pending::<io::Result<Vec<u8>>>());
+        let transfer = Request::put(format!("/v3/parts/{checksum}?pinned_until_ms=0"));
+        tokio::spawn(server.replication.oneshot(transfer.body(stalled_body)?));
+        sleep(Duration::from_millis(10)).await;
+        *cluster.network.request_bytes.lock() = 0;
+        *cluster.machines[0].max_job_delay.lock() = Duration::from_millis(30);
+        let staged = second.stage_parts(vec![body.into()], u64::MAX).await;
+        second.write_to_quorum(&staged).await?;
+        sleep(Duration::from_millis(500)).await;
+        ensure!(*cluster.network.request_bytes.lock() < PART_BYTES);
         Ok(())
     });
 }

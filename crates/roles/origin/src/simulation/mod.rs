@@ -17,6 +17,7 @@ mod publisher;
 mod readiness;
 mod restores;
 mod schedule;
+mod sites;
 mod snapshots;
 mod system_calls;
 
@@ -25,12 +26,16 @@ use std::{ops::Range, sync::Arc};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rayon::{iter::Either, prelude::*};
-use schedule::{Defect, Summary, run_late_commit, run_schedule, run_schedule_with_io_errors};
+use schedule::{
+    Defect, Summary, run_late_commit, run_schedule, run_schedule_across_sites,
+    run_schedule_with_io_errors,
+};
 
 /// The only source of randomness in a run.
 type Random = Arc<Mutex<StdRng>>;
 
 const DEFAULT_SEEDS: Range<u64> = 0..64;
+const DEFAULT_SITE_SEEDS: Range<u64> = 0..24;
 const DEFAULT_IO_ERROR_SEEDS: Range<u64> = 0..16;
 
 fn read_seeds(default_seeds: Range<u64>) -> Range<u64> {
@@ -75,6 +80,17 @@ fn seeded_schedules_with_io_errors_lose_no_acknowledged_part() {
     let (error_counts, failures): (Vec<_>, Vec<_>) = seeds.partition_map(run_seed);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(error_counts.iter().sum::<usize>() > 0);
+}
+
+#[test]
+fn seeded_schedules_across_sites_lose_no_acknowledged_part() {
+    let find_failure = |seed| {
+        let error = run_schedule_across_sites(seed).err()?;
+        Some(format!("seed {seed}: {error}"))
+    };
+    let seeds = read_seeds(DEFAULT_SITE_SEEDS).into_par_iter();
+    let failures: Vec<_> = seeds.filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]

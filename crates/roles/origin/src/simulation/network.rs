@@ -32,6 +32,8 @@ pub struct Network {
     pub servers: Mutex<[Option<Server>; 3]>,
     pub cuts: Mutex<Vec<Route>>,
     pub max_delay: Mutex<Duration>,
+    /// Added to the delay of all bytes to or from each origin.
+    pub site_delays_ms: Mutex<[u64; 3]>,
     /// The total size of the bodies of all requests but the log's.
     pub request_bytes: Mutex<u64>,
     /// The time that a connection needs to return one part. Later ones wait for it.
@@ -68,6 +70,7 @@ impl Network {
             servers: Mutex::default(),
             cuts: Mutex::default(),
             max_delay: Mutex::default(),
+            site_delays_ms: Mutex::default(),
             request_bytes: Mutex::default(),
             part_transfer_time: Mutex::default(),
             random,
@@ -91,6 +94,9 @@ impl Network {
     /// Completes when bytes that are sent now have arrived.
     fn transmit_bytes(self: &Arc<Self>, route: Route) -> impl Future<Output = ()> + use<> {
         let delay = self.max_delay.lock().mul_f64(self.random.lock().random());
+        let site_delays_ms = *self.site_delays_ms.lock();
+        let delay =
+            delay + Duration::from_millis(site_delays_ms[route.from] + site_delays_ms[route.to]);
         let (network, arrival) = (self.clone(), Instant::now() + delay);
         async move {
             sleep_until(arrival).await;

@@ -17,6 +17,7 @@ use super::{
     error_injector::ErrorDuration,
     network::{METHODS, Route},
     publisher::STREAMS,
+    sites::SITE_DELAYS_MS,
 };
 
 const FAULT_COUNT: usize = 80;
@@ -105,6 +106,15 @@ pub fn run_schedule(seed: u64, defect: Option<Defect>) -> Result<Summary> {
                 })
                 .await?;
         }
+        schedule.check_recovery().await
+    })
+}
+
+/// Like [`run_schedule`], with the origins in three sites.
+pub fn run_schedule_across_sites(seed: u64) -> Result<Summary> {
+    run_in_virtual_time(seed, async |mut schedule| {
+        *schedule.cluster.network.site_delays_ms.lock() = SITE_DELAYS_MS;
+        schedule.inject_faults(&[]).await?;
         schedule.check_recovery().await
     })
 }

@@ -34,7 +34,10 @@ impl Sites {
             let cluster = schedule.cluster;
             cluster.publishers.killed.cancel();
             *cluster.network.site_delays_ms.lock() = SITE_DELAYS_MS;
-            let mut sites = Self { cluster, next_msn: 0 };
+            let mut sites = Self {
+                cluster,
+                next_msn: 0,
+            };
             for _ in 0..60 {
                 sites.measure_upload().await?;
             }
@@ -45,12 +48,18 @@ impl Sites {
     }
 
     fn start_upload(&mut self) -> JoinHandle<Option<StatusCode>> {
-        let (server, msn) = (self.cluster.network.find_server(RECEIVER).unwrap(), self.next_msn);
+        let (server, msn) = (
+            self.cluster.network.find_server(RECEIVER).unwrap(),
+            self.next_msn,
+        );
         self.next_msn += 1;
         let uri =
             format!("/v1/streams/{STREAM}/tracks/v0/parts/{msn}/0?duration_us=1000000&last=true");
         let request = Request::put(uri)
-            .header(AUTHORIZATION, format!("Bearer {}", self.cluster.ingest_token))
+            .header(
+                AUTHORIZATION,
+                format!("Bearer {}", self.cluster.ingest_token),
+            )
             .body(Body::from(format!("<part {msn}>")))
             .unwrap();
         let response = server.ingest.oneshot(request);
@@ -74,7 +83,11 @@ impl Sites {
 
     /// Whether any origin has applied the record of the latest upload.
     fn is_committed(&self) -> bool {
-        let mut origins = self.cluster.machines.iter().flat_map(|machine| &machine.origin);
+        let mut origins = self
+            .cluster
+            .machines
+            .iter()
+            .flat_map(|machine| &machine.origin);
         origins.any(|origin| {
             let state = origin.log.read_state();
             let stream = state.sequencer.timeline().find_stream(STREAM);
@@ -83,13 +96,19 @@ impl Sites {
     }
 
     fn cut_writes_to(&self, indices: &[usize]) {
-        let create_route = |&to: &usize| Route { from: RECEIVER, to, method: Method::PUT };
+        let create_route = |&to: &usize| Route {
+            from: RECEIVER,
+            to,
+            method: Method::PUT,
+        };
         *self.cluster.network.cuts.lock() = indices.iter().map(create_route).collect();
     }
 
     fn break_store(&self, index: usize) -> Result<()> {
         let origin = self.cluster.machines[index].origin.as_ref().unwrap();
-        Ok(std::fs::remove_dir_all(origin.context.node().data_dir.join("parts"))?)
+        Ok(std::fs::remove_dir_all(
+            origin.context.node().data_dir.join("parts"),
+        )?)
     }
 }
 
@@ -125,7 +144,9 @@ fn record_with_one_copy_neither_commits_nor_blocks_the_log() {
             for _ in 0..10 {
                 let operation = Operation::Command(Command::ReportFullDisks);
                 let commit = origin.log.commit_operation(operation);
-                timeout(Duration::from_millis(115), commit).await.context("the log is blocked")??;
+                timeout(Duration::from_millis(115), commit)
+                    .await
+                    .context("the log is blocked")??;
             }
             // A new leader gets all proposals but the held ones.
             let leader = sites.cluster.machines[LEADER].origin.clone().unwrap();

@@ -55,7 +55,9 @@ impl Replica {
         if now > placement.last_handover_at + BACKOFF_RESET_TIME {
             placement.recent_handover_count = 0;
         }
-        placement.successor.take_if(|(id, _)| Some(*id) != successor);
+        placement
+            .successor
+            .take_if(|(id, _)| Some(*id) != successor);
         let Some(successor) = successor else {
             return;
         };
@@ -74,12 +76,20 @@ impl Replica {
         let own_latency = self.estimate_upload_latency(self.id)?;
         // The bytes and the entry each wait for the leader's disk.
         let own_sync_time = self.persistence.estimate_sync_time(self.now);
-        let get_disk_penalty =
-            |peer: ReplicaId| 2 * self.links[peer.index()].sync_time.saturating_sub(own_sync_time);
+        let get_disk_penalty = |peer: ReplicaId| {
+            2 * self.links[peer.index()]
+                .sync_time
+                .saturating_sub(own_sync_time)
+        };
         let (latency, peer) = (self.id.peers().into_iter())
             .filter(|&peer| self.links[peer.index()].placement.can_lead && self.is_link_up(peer))
             .filter(|_| self.has_distant_peer())
-            .filter_map(|peer| Some((self.estimate_upload_latency(peer)? + get_disk_penalty(peer), peer)))
+            .filter_map(|peer| {
+                Some((
+                    self.estimate_upload_latency(peer)? + get_disk_penalty(peer),
+                    peer,
+                ))
+            })
             .min_by_key(|&(latency, _)| latency)?;
         let is_better = latency + MAX_LOCAL_ROUND_TRIP.max(own_latency / 4) < own_latency;
         (is_better && self.has_committed_as_leader()).then_some(peer)

@@ -279,7 +279,10 @@ impl Replica {
     pub(super) fn commit_synced_entries(&mut self) {
         if let Role::Follower(following) = &self.role {
             let index = following.synced_index.min(self.persistence.durable().index);
-            let is_current = self.log.get_id(index).is_some_and(|id| id.term == self.term);
+            let is_current = self
+                .log
+                .get_id(index)
+                .is_some_and(|id| id.term == self.term);
             if is_current && !self.is_fenced {
                 self.commit_index = self.commit_index.max(index);
             }

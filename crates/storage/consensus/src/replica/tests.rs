@@ -121,6 +121,7 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
     }
     for (index, expected_commit_index) in [(1, 0), (2, 2)] {
         let acceptance = Acceptance {
+            read_index: 0,
             received_index: index,
             durable_index: index,
             read_id: 0,
@@ -149,6 +150,7 @@ fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() 
     let mut replica = create_recovered_replica([1, 1]);
     let base = LogId { term: 1, index: 9 };
     let heartbeat = Append {
+        synced_index: 0,
         attempt: 0,
         base,
         last_index: 9,
@@ -219,6 +221,7 @@ fn leader_appends_no_payload_before_its_branch_is_committed() {
         replica.propose_entry("entry".into());
         assert_eq!(replica.log.last().index, expected_last_index);
         let acceptance = Acceptance {
+            read_index: 0,
             received_index: 1,
             durable_index: 1,
             read_id: 0,

@@ -18,6 +18,7 @@ use self::{
 use crate::{
     gates::{Metric, MetricValues},
     predicates::{Context, measure_largest_trail},
+    publication::Track,
     run::Role,
     time::{Interval, IntervalSet, SECOND},
 };
@@ -118,6 +119,11 @@ pub fn measure_cohort(context: &Context, cohort: &Cohort) -> MetricValues {
             Metric::BitratePercent,
             compute_percent(cohort.delivered_kilobits, cohort.ceiling_kilobits),
         ),
+        (
+            Metric::MeanStallMs,
+            (cohort.arrived_viewers > 0)
+                .then(|| to_milliseconds(cohort.stall_us / cohort.stalled_viewers.max(1))),
+        ),
         (Metric::JoinP50Ms, get_quantile_ms(&cohort.join_us, 0.5)),
         (Metric::JoinP99Ms, get_quantile_ms(&cohort.join_us, 0.99)),
         (Metric::LagP50Ms, get_quantile_ms(&cohort.lag_us, 0.5)),
@@ -192,9 +198,28 @@ fn measure_acknowledgements(context: &Context) -> Candidates {
         }
     }
     vec![
+        (Metric::AckP50Ms, get_quantile_ms(&delays, 0.5)),
+        (
+            Metric::StreamPauseMaxMs,
+            measure_longest_pause_us(context).map(to_milliseconds),
+        ),
         (Metric::AckP99Ms, get_quantile_ms(&delays, 0.99)),
         (Metric::AckMaxMs, get_quantile_ms(&delays, 1.0)),
     ]
+}
+
+/// A track that never resumes pauses until the end of the run.
+fn measure_longest_pause_us(context: &Context) -> Option<u64> {
+    let Interval { start_us, end_us } = context.span;
+    let measure_track = |track: &Track| {
+        let times_us = track.parts.iter().filter_map(|part| part.ack_us);
+        let mut times_us = Vec::from_iter(times_us.map(|time_us| time_us.clamp(start_us, end_us)));
+        times_us.push(end_us);
+        times_us.sort_unstable();
+        times_us.windows(2).map(|pair| pair[1] - pair[0]).max()
+    };
+    let tracks = context.evidence.publication.tracks.values();
+    tracks.filter_map(measure_track).max()
 }
 
 fn measure_lag_rise(context: &Context, audience: &Cohort) -> Option<f64> {

@@ -15,8 +15,6 @@ const MARGIN_US: u64 = 500 * MILLISECOND;
 /// A backlog must be published within this time, and a third of its fault's duration, after that
 /// fault. A gateway also needs this long to derive the stream's definition.
 const RECOVERY_US: u64 = 5 * SECOND;
-/// The gate for acknowledgements, which 99% of the undisturbed parts must meet with their publication.
-const MAX_PUBLICATION_DELAY_US: u64 = 150 * MILLISECOND;
 
 pub struct IngestAudit<'a> {
     pub record: &'a IngestRecord,
@@ -24,6 +22,8 @@ pub struct IngestAudit<'a> {
     pub discontinuities: BTreeSet<(u64, u64)>,
     /// They may delay parts, but excuse no loss.
     pub cluster_faults: Vec<Interval>,
+    /// The gate for acknowledgements, which 99% of the undisturbed parts must meet with their publication.
+    pub max_publication_delay_us: u64,
     pub promises_only: bool,
 }
 
@@ -207,12 +207,12 @@ impl IngestAudit<'_> {
         });
         let part_count = undisturbed.clone().count();
         let late_count = undisturbed
-            .filter(|part| part.publication_delay_us > MAX_PUBLICATION_DELAY_US)
+            .filter(|part| part.publication_delay_us > self.max_publication_delay_us)
             .count();
         ensure!(
             self.promises_only || 100 * late_count <= part_count,
             "{late_count} of {part_count} undisturbed parts were published over {} ms after their upload",
-            MAX_PUBLICATION_DELAY_US / MILLISECOND
+            self.max_publication_delay_us / MILLISECOND
         );
         Ok(())
     }
@@ -299,6 +299,7 @@ mod tests {
             record: &record,
             discontinuities: (0..10).map(|msn| (msn, 0)).chain([extra_pair]).collect(),
             cluster_faults: Vec::new(),
+            max_publication_delay_us: 150 * MILLISECOND,
             promises_only: false,
         };
         audit.list_failures().concat()

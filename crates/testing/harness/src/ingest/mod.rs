@@ -13,7 +13,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use axum::Router;
-use livetier_checker::{run::FaultKind, selector::PUBLISHER};
+use livetier_checker::{gates::Metric, run::FaultKind, selector::PUBLISHER};
 use livetier_cluster::{LocalCluster, Process, Signal};
 use livetier_history::History;
 use livetier_node::{Config, HttpServer, Listener, ServerLimits, TokenScope};
@@ -123,12 +123,15 @@ impl Ingest {
     pub fn audit_stream(&self, testbed: &Testbed) -> Result<()> {
         let mut faults = testbed.run.lock().faults.clone();
         faults.retain(|fault| fault.kind != FaultKind::EncoderStall);
+        let ack_limit_ms = testbed.run.lock().gates.get_limit(Metric::AckP99Ms);
         let audit = IngestAudit {
             record: &self.record.lock(),
             discontinuities: audit::list_discontinuities(&History::read_directory(
                 &self.options.evidence_directory(),
             )?),
             cluster_faults: faults.iter().map(|fault| fault.to_interval()).collect(),
+            max_publication_delay_us: ack_limit_ms
+                .map_or(u64::MAX, |limit_ms| (limit_ms * 1e3) as u64),
             promises_only: self.options.promises_only,
         };
         tracing::info!("{}", audit.summarize_record());
