@@ -75,14 +75,47 @@ SAFETY_MUTATIONS = [
     Mutation(
         "confirm a read with an earlier heartbeat",
         "replica/replication.rs",
-        "(acceptance.read_id, self.commit_index)",
-        "(self.reads.requested_id, self.commit_index)",
+        "(acceptance.read_id, read_index)",
+        "(self.reads.requested_id, read_index)",
     ),
     Mutation(
         "count replaced entries as durable",
         "replica/replication.rs",
         "self.persistence.invalidate_after(index - 1);",
         "",
+    ),
+]
+
+SITE_MUTATIONS = [
+    Mutation(
+        "a follower commits before its own fsync",
+        "replica/replication.rs",
+        "following.synced_index.min(self.persistence.durable().index)",
+        "following.synced_index",
+    ),
+    Mutation(
+        "a leader's read omits a follower's commits",
+        "replica/replication.rs",
+        "self.commit_index.max(acceptance.read_index)",
+        "self.commit_index",
+    ),
+    Mutation(
+        "a follower's read omits the other's commits",
+        "replica/reads.rs",
+        "self.commit_index.max(leadership.synced_index)",
+        "self.commit_index.max(0 * leadership.synced_index)",
+    ),
+    Mutation(
+        "no handover",
+        "replica/mod.rs",
+        "self.update_placement();",
+        "",
+    ),
+    Mutation(
+        "no backoff of handovers",
+        "replica/placement.rs",
+        "recent_handover_count += 1",
+        "recent_handover_count += 0",
     ),
 ]
 
@@ -120,7 +153,7 @@ FAILOVER_MUTATIONS = [
     Mutation(
         "a fixed election timeout",
         "replica/election.rs",
-        " + 3 * self.get_round_trip()",
+        " + silences.max().unwrap_or_default()",
         "",
     ),
 ]
@@ -331,6 +364,7 @@ if __name__ == "__main__":
         run_suites(
             Suite(SAFETY_MUTATIONS, DIRECTORY, f"{TESTS} seeded_ replica::"),
             Suite(FAILOVER_MUTATIONS, DIRECTORY, f"{TESTS} failover::"),
+            Suite(SITE_MUTATIONS, DIRECTORY, f"{TESTS} sites:: seeded_"),
             Suite(
                 RECOVERY_MUTATIONS,
                 DIRECTORY,

@@ -20,9 +20,9 @@ MUTATIONS = [
     ),
     Mutation(
         "trust the copy of a peer that has restarted",
-        "roles/origin/src/ingest/parts.rs",
-        "!= peer_start_count",
-        "< peer_start_count",
+        "roles/origin/src/parts/commit.rs",
+        "!= status.peer_start_count",
+        "< status.peer_start_count",
     ),
     Mutation(
         "report ready before the refill",
@@ -83,6 +83,45 @@ MUTATIONS = [
         "storage/store/src/garbage.rs",
         "self.bulk_writer.append_parts(self, &batch, None)?;",
         "",
+    ),
+]
+
+SITE_MUTATIONS = [
+    Mutation(
+        "the leader proposes before its copy is synced",
+        "roles/origin/src/parts/local.rs",
+        "if checksums.iter().all(is_synced) {",
+        "if true || checksums.iter().all(is_synced) {",
+    ),
+    Mutation(
+        "the leader counts a failed write as synced",
+        "roles/origin/src/parts/local.rs",
+        "pin.synced_until_ms >= until_ms",
+        "pin.until_ms >= until_ms",
+    ),
+    Mutation(
+        "delegate without a local copy",
+        "roles/origin/src/parts/commit.rs",
+        "self.peers.local_id && result.is_ok()",
+        "self.peers.local_id",
+    ),
+    Mutation(
+        "repeat a held proposal",
+        "roles/origin/src/log/driver.rs",
+        "insert_proposal(id, payload, reply, None)",
+        "insert_proposal(id, payload, reply, Some(self.now))",
+    ),
+    Mutation(
+        "send held proposals to a new leader",
+        "roles/origin/src/log/proposals.rs",
+        "proposal.sent_at.is_some())",
+        "proposal.sent_at.is_some() || true)",
+    ),
+    Mutation(
+        "wait for the leader although the third origin has the bytes",
+        "roles/origin/src/parts/commit.rs",
+        "(has_leader_copy && unsent.is_none())",
+        "(true || has_leader_copy)",
     ),
 ]
 
@@ -150,4 +189,11 @@ if __name__ == "__main__":
     io_error_suite = Suite(
         IO_ERROR_MUTATIONS, "crates", "-p livetier-origin --lib error_at_each_call_site"
     )
-    sys.exit(run_suites(Suite(MUTATIONS, "crates", TESTS, SEED_RANGES), io_error_suite))
+    site_suite = Suite(
+        SITE_MUTATIONS, "crates", "-p livetier-origin --lib simulation::sites"
+    )
+    sys.exit(
+        run_suites(
+            Suite(MUTATIONS, "crates", TESTS, SEED_RANGES), site_suite, io_error_suite
+        )
+    )
