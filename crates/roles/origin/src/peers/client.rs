@@ -27,6 +27,8 @@ use crate::{
 /// Beyond this, the oldest unsent messages are dropped.
 const MESSAGE_QUEUE_LENGTH: usize = 512;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// See [`Connection::restart_congestion_control`].
+const CONGESTION_RESTART_INTERVAL: Duration = Duration::from_secs(5);
 /// A slow peer is asked second for this long. Trying it first again costs one hedge delay.
 const SLOW_PEER_DURATION: Duration = Duration::from_secs(10);
 
@@ -152,6 +154,16 @@ impl Peer {
     }
 
     pub(super) async fn stream_messages(&self) {
+        let keep_window = async {
+            loop {
+                sleep(CONGESTION_RESTART_INTERVAL).await;
+                self.control.restart_congestion_control();
+            }
+        };
+        tokio::join!(self.send_queued_messages(), keep_window);
+    }
+
+    async fn send_queued_messages(&self) {
         loop {
             self.control.wait_until_open().await;
             let frames = futures::stream::unfold(self.messages.subscribe(), receive_frame);

@@ -3,7 +3,7 @@
 use std::{
     io::{self, ErrorKind},
     net::Shutdown,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -16,7 +16,8 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use livetier_encoding::protocol::{PROTOCOL_HEADER, SUPPORTED_VERSIONS};
 use livetier_node::{Config, NodeContext};
-use socket2::SockRef;
+use parking_lot::Mutex;
+use socket2::{SockRef, Socket};
 use tokio::{
     net::TcpStream,
     sync::watch,
@@ -46,16 +47,23 @@ pub(crate) trait Connection: Send + Sync {
     fn get_error(&self) -> Option<String> {
         None
     }
+
+    /// Every 10 s, BBR limits a busy connection to four packets for 200 ms, to measure the round trip
+    /// without its own queue. A thin connection has no queue, and a restart postpones that measurement.
+    fn restart_congestion_control(&self) {}
 }
 
 /// HTTP/2 over mutual TLS.
 pub(crate) struct TlsConnection {
     sender: SenderSlot,
+    socket: SocketSlot,
     _task: AbortOnDropHandle<()>,
 }
 
 /// Holds the latest error while the connection is closed.
 type SenderSlot = watch::Sender<Result<SendRequest<Body>, String>>;
+/// Refers to the socket while the connection is open.
+type SocketSlot = Arc<Mutex<Weak<Socket>>>;
 
 impl dyn Connection {
     /// Returns the body of a 200 response.
@@ -93,9 +101,16 @@ impl TlsConnection {
     /// Keeps connecting to the origin `name` at its latest configured address.
     pub fn start(context: NodeContext, name: String) -> Self {
         let sender = SenderSlot::new(Err("no connection yet".into()));
-        let task = tokio::spawn(maintain_connection(context, name, sender.clone()));
+        let socket = SocketSlot::default();
+        let task = tokio::spawn(maintain_connection(
+            context,
+            name,
+            sender.clone(),
+            socket.clone(),
+        ));
         Self {
             sender,
+            socket,
             _task: AbortOnDropHandle::new(task),
         }
     }
@@ -123,12 +138,28 @@ impl Connection for TlsConnection {
     fn get_error(&self) -> Option<String> {
         self.sender.borrow().as_ref().err().cloned()
     }
+
+    #[cfg(target_os = "linux")]
+    fn restart_congestion_control(&self) {
+        // Setting the same algorithm has no effect. The kernel keeps the window across a change.
+        if let Some(socket) = self.socket.lock().upgrade()
+            && socket.set_tcp_congestion(b"bbr").is_ok()
+        {
+            _ = socket.set_tcp_congestion(b"reno");
+            _ = socket.set_tcp_congestion(b"bbr");
+        }
+    }
 }
 
-async fn maintain_connection(context: NodeContext, name: String, slot: SenderSlot) {
+async fn maintain_connection(
+    context: NodeContext,
+    name: String,
+    slot: SenderSlot,
+    socket_slot: SocketSlot,
+) {
     let mut previous_error = String::new();
     loop {
-        let error = match run_connection(&context, &name, &slot).await {
+        let error = match run_connection(&context, &name, &slot, &socket_slot).await {
             Ok(()) => "the peer closed the connection".into(),
             Err(error) => format!("{error:#}"),
         };
@@ -141,7 +172,12 @@ async fn maintain_connection(context: NodeContext, name: String, slot: SenderSlo
     }
 }
 
-async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) -> Result<()> {
+async fn run_connection(
+    context: &NodeContext,
+    name: &str,
+    slot: &SenderSlot,
+    socket_slot: &SocketSlot,
+) -> Result<()> {
     let node = context.config().find_node(name)?.clone();
     let listener = node
         .replication
@@ -150,7 +186,7 @@ async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) ->
     let connect = async {
         let socket = TcpStream::connect(listener.advertised_address()).await?;
         limit_unsent_bytes(&socket)?;
-        let duplicate = SockRef::from(&socket).try_clone()?;
+        let duplicate = Arc::new(SockRef::from(&socket).try_clone()?);
         let stream = context.tls().connect_peer(socket, &node.identity()).await?;
         anyhow::Ok((stream, duplicate))
     };
@@ -171,6 +207,7 @@ async fn run_connection(context: &NodeContext, name: &str, slot: &SenderSlot) ->
         .body(Body::empty())?;
     let response = sender.send_request(request).await?;
     SUPPORTED_VERSIONS.select_version(response.headers().get(PROTOCOL_HEADER))?;
+    *socket_slot.lock() = Arc::downgrade(&socket);
     _ = slot.send_replace(Ok(sender));
     let has_moved = |config: &Arc<Config>| {
         let current = config.find_node(name);
