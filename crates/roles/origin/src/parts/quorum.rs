@@ -207,7 +207,14 @@ impl Origin {
             tokio::spawn(async move { origin.write_local_parts(staged, permit).await })
         } else {
             let permit = self.peers.get_peer(id).reserve_write(&staged).await;
-            tokio::spawn(async move { origin.peers.get_peer(id).write_parts(staged, permit).await })
+            let is_distant = self.log.get_status().is_distant[id.index()];
+            tokio::spawn(async move {
+                origin
+                    .peers
+                    .get_peer(id)
+                    .write_parts(staged, permit, is_distant)
+                    .await
+            })
         };
         task.await?.map_err(|error| {
             io::Error::new(

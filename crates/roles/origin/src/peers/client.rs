@@ -16,7 +16,7 @@ use tokio::{
 
 use super::{
     CACHED_PARTS_PATH, MESSAGES_PATH, PARTS_PATH, PROPOSALS_PATH, SNAPSHOT_PATH,
-    connection::Connection,
+    connection::Connection, rotation::Rotation,
 };
 use crate::{
     host::Host,
@@ -27,7 +27,8 @@ use crate::{
 /// Beyond this, the oldest unsent messages are dropped.
 const MESSAGE_QUEUE_LENGTH: usize = 512;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
-/// See [`Connection::restart_congestion_control`].
+/// Every 10 s, BBR limits a busy connection to four packets for 200 ms, to measure the round trip
+/// without its own queue. The log's messages cause no queue, and a restart postpones that measurement.
 const CONGESTION_RESTART_INTERVAL: Duration = Duration::from_secs(5);
 /// A slow peer is asked second for this long. Trying it first again costs one hedge delay.
 const SLOW_PEER_DURATION: Duration = Duration::from_secs(10);
@@ -41,12 +42,12 @@ pub(crate) enum Urgency {
     Bulk,
 }
 
-/// Four connections keep heartbeats from queueing behind media, and viewers' media behind repair.
+/// Separate connections keep heartbeats from queueing behind media, and viewers' media behind repair.
 pub(crate) struct Peer {
     pub name: String,
     messages: broadcast::Sender<Bytes>,
     control: Box<dyn Connection>,
-    live: Box<dyn Connection>,
+    live: Rotation,
     rewind: Box<dyn Connection>,
     bulk: Box<dyn Connection>,
     write_budget: WriteBudget,
@@ -58,7 +59,7 @@ impl Peer {
         Self {
             messages: broadcast::Sender::new(MESSAGE_QUEUE_LENGTH),
             control: host.open_connection(&name),
-            live: host.open_connection(&name),
+            live: Rotation::new([(); 2].map(|()| host.open_connection(&name))),
             rewind: host.open_connection(&name),
             bulk: host.open_connection(&name),
             write_budget: WriteBudget::default(),
@@ -76,19 +77,25 @@ impl Peer {
 
     /// Waits until the peer is connected and has room for `staged`.
     pub async fn reserve_write(&self, staged: &StagedParts) -> WritePermit {
-        self.live.wait_until_open().await;
+        self.live.get_first().wait_until_open().await;
         self.write_budget.reserve_write(staged).await
     }
 
     /// Returns when the peer has synced `staged`.
-    pub async fn write_parts(&self, staged: StagedParts, _permit: WritePermit) -> io::Result<()> {
+    pub async fn write_parts(
+        &self,
+        staged: StagedParts,
+        _permit: WritePermit,
+        is_distant: bool,
+    ) -> io::Result<()> {
         let path = format!(
             "{PARTS_PATH}/{}?pinned_until_ms={}",
             staged.parts[0].0, staged.pinned_until_ms
         );
         let body = livetier_encoding::encode(&staged.parts);
         drop(staged);
-        let request = self.live.send_request(Method::PUT, &path, body.into());
+        let connection = self.live.select_connection(is_distant);
+        let request = connection.send_request(Method::PUT, &path, body.into());
         timeout(MAX_QUORUM_TIMEOUT, request).await?.map(drop)
     }
 
@@ -115,9 +122,9 @@ impl Peer {
     /// The caller must verify the bytes. A peer without them gives [`io::ErrorKind::NotFound`].
     pub async fn fetch_part(&self, checksum: Checksum, urgency: Urgency) -> io::Result<Bytes> {
         let connection = match urgency {
-            Urgency::Live => &self.live,
-            Urgency::Rewind => &self.rewind,
-            Urgency::Bulk => &self.bulk,
+            Urgency::Live => self.live.get_first(),
+            Urgency::Rewind => &*self.rewind,
+            Urgency::Bulk => &*self.bulk,
         };
         let path = format!("{PARTS_PATH}/{checksum}?urgency={urgency:?}");
         timeout(

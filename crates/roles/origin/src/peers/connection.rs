@@ -48,8 +48,7 @@ pub(crate) trait Connection: Send + Sync {
         None
     }
 
-    /// Every 10 s, BBR limits a busy connection to four packets for 200 ms, to measure the round trip
-    /// without its own queue. A thin connection has no queue, and a restart postpones that measurement.
+    /// Makes BBR discard its estimates of the bandwidth and the round trip, and keep its window.
     fn restart_congestion_control(&self) {}
 }
 

@@ -2,6 +2,7 @@
 
 mod client;
 mod connection;
+mod rotation;
 pub(crate) mod server;
 
 use std::{io, sync::Arc};
