@@ -16,8 +16,6 @@ from .playlist import MediaPlaylist, decode_text, find_syntax_errors, parse_medi
 
 Key = tuple[str, int, int]
 
-MAX_STALE_ATTEMPTS = 5
-
 _stream_numbers = itertools.count()
 
 
@@ -91,16 +89,16 @@ class Stream:
     async def send_ingest(
         self, method: str, suffix: str = "", body: Body = None, headers: Headers | None = None
     ) -> Response:
-        """Sends a request for this stream to a random origin, and again if that takes it for a delayed copy."""
+        """Sends a request for this stream to a random origin, and once more if that asks for a precondition."""
         headers = {"authorization": f"Bearer {self.case.cluster.ingest_token}"} | (headers or {})
         origin = self.case.generator.choice(self.origins)
-        for _ in range(MAX_STALE_ATTEMPTS):
+        for _ in range(2):
             path = f"/v1/streams/{self.name}{suffix}"
             response = await origin.send_request(method, path, self._precondition | headers, body)
-            is_stale = response.status == 428 or (response.status == 503 and b'"stale_request"' in response.body)
-            if (is_stale or self._precondition) and (revision := response.headers.get("livetier-revision")):
+            needs_precondition = response.status == 428
+            if (needs_precondition or self._precondition) and (revision := response.headers.get("livetier-revision")):
                 self._precondition = {"livetier-revision": revision}
-            if not is_stale or isinstance(body, AsyncIterator):
+            if not needs_precondition or isinstance(body, AsyncIterator):
                 break
         return response
 

@@ -3,7 +3,6 @@
 Usage: history_checker.py DIRECTORY [EXAMPLE_COUNT]
 The uploads and their replies are the reference. Time limits apply only while a route of elements that have been
 free of faults for 1 s joins the edge to a quorum, and while no client process was descheduled for over 100 ms.
-A violation that matches the signature of a known bug is labelled with that bug's identifier, and otherwise `new`.
 """
 
 import bisect
@@ -61,13 +60,13 @@ class Intervals:
 class FaultModel:
     """Derives from the faults when each edge had no path, and when the origins had no quorum.
 
-    `strict` is the promises' reading. `C8` and `C9` add the outages of those known bugs.
+    `strict` is the promises' reading.
     `certain` counts only the faults that surely stop all bytes, without a grace period.
     """
 
     def __init__(self, run, faults) -> None:
         self.run, self.faults, self.no_path, self.no_quorum, self.no_ingest = run, faults, {}, {}, {}
-        for level in ("certain", "strict", "C8", "C9"):
+        for level in ("certain", "strict"):
             outages = self.find_outages(level)
             times = sorted(
                 {
@@ -103,11 +102,7 @@ class FaultModel:
         outages = collections.defaultdict(list)
         for fault in self.faults:
             kind, start, end = fault["fault"], fault["start"], fault["end"]
-            if (
-                kind in ("evict", "reset")
-                or (kind == "drop" and level != "C9")
-                or (kind == "delay" and self.run["arguments"]["profile"] == "single")
-            ):
+            if kind in ("evict", "reset", "drop") or (kind == "delay" and self.run["arguments"]["profile"] == "single"):
                 continue
             if level == "certain":
                 if kind in ("starve", "delay", "throttle", "terminate", "one_way", "flap", "surge"):
@@ -116,11 +111,7 @@ class FaultModel:
                 start, end = fault.get("applied", start) + 0.15, fault.get("released", end - 0.05)
             else:
                 is_origin_restart = kind in STOP_FAULTS and fault["nodes"][0] in self.run["origins"]
-                end = GRACE_S + (
-                    fault.get("ready", end)
-                    if is_origin_restart and (level != "strict" or fault["disk"] != "own")
-                    else end
-                )
+                end = GRACE_S + (fault.get("ready", end) if is_origin_restart and fault["disk"] != "own" else end)
                 end += 2 * (kind == "throttle")
             for element in fault["nodes"] + fault["links"] if end > start else ():
                 outages[element].append((start, end))
@@ -164,25 +155,16 @@ class Checker:
         self.check_counts, self.violations = collections.Counter(), []
         self.documents = {document["id"]: document["text"] for document in records["document"]}
         self.checked_documents, self.identities, self.init_ids = {}, {}, {}
-        self.epochs, self.tracks, self.tainted, self.tap_ratios, self.delivery_times = {}, {}, set(), {}, {}
+        self.epochs, self.tracks, self.tap_ratios, self.delivery_times = {}, {}, {}, {}
 
-    def check(self, promise, is_satisfied, record, message, known=None) -> bool:
+    def check(self, promise, is_satisfied, record, message) -> bool:
         self.check_counts[promise] += 1
         if not is_satisfied:
-            stream = record.get("stream") or record.get("path", "//").split("/")[2]
-            is_tainted = any(
-                name == stream and start <= record["end"] and record["sent"] <= end for name, start, end in self.tainted
-            )
-            self.violations.append(
-                (promise, (known() if callable(known) else known) or ("C1" if is_tainted else "new"), message, record)
-            )
+            self.violations.append((promise, message, record))
         return is_satisfied
 
     def has_path(self, edge, start, end) -> bool:
         return not self.model.no_path["strict"][edge].overlaps(start, end) and not self.lags.overlaps(start, end)
-
-    def find_known_outage(self, edge, start, end):
-        return next((level for level in ("C8", "C9") if self.model.no_path[level][edge].overlaps(start, end)), None)
 
     def build_reference(self) -> None:
         attempts = sorted(self.records["ingest"], key=lambda attempt: attempt["sent"])
@@ -217,14 +199,6 @@ class Checker:
                     "a re-created stream has the old epoch",
                 )
         self.incarnations = incarnations
-        for (
-            attempt
-        ) in attempts:  # C1: an attempt that could take effect after its request was answered and the stream replaced.
-            successor = incarnations.get((attempt["stream"], attempt["incarnation"] + 1))
-            if successor and attempt["end"] > successor["create"][0] and attempt["operation"] != "state":
-                self.tainted.add((attempt["stream"], attempt["end"] - 3, attempt["end"] + 30))
-            if attempt["operation"] in ("init", "create") and attempt["end"] - attempt["sent"] > 4:
-                self.tainted.add((attempt["stream"], attempt["end"] - 3, attempt["end"] + 30))
         for group in self.requests.values():
             first = group[0]
             for attempt in group:
@@ -261,7 +235,6 @@ class Checker:
                             epoch == incarnations[first["stream"], first["incarnation"]].get("epoch"),
                             attempt,
                             "an upload took effect on another epoch",
-                            "C1",
                         )
             if first["operation"] == "part" and all(attempt["status"] in (0, 503) for attempt in group):
                 track_parts = parts[
@@ -406,20 +379,11 @@ class Checker:
                 if not model.no_ingest["strict"].overlaps(first["sent"], final["end"]) and not self.lags.overlaps(
                     first["sent"], final["end"]
                 ):
-                    known = lambda: next(
-                        (
-                            level
-                            for level in ("C8", "C9")
-                            if model.no_ingest[level].overlaps(first["sent"], final["end"])
-                        ),
-                        None,
-                    )
                     self.check(
                         "P4a",
                         final["end"] - first["sent"] <= 1.5,
                         dict(final, sent=first["sent"]),
                         "with a quorum, an acknowledgement took over 1.5 s",
-                        known,
                     )
 
     def check_playlist_content(self, request, stream, epoch, track_name, span) -> Playlist:
@@ -529,7 +493,6 @@ class Checker:
             return
         msn, part = (int(query[name]) if name in query else None for name in ("_HLS_msn", "_HLS_part"))
         acknowledged_count = track.count_acknowledged(sent)
-        known_outage = lambda: self.find_known_outage(edge, sent - 1.2, end)
         if status == 400:
             last_msn, last_part = track.positions[acknowledged_count - 1] if acknowledged_count else (-9, 0)
             is_too_far = msn is not None and (
@@ -562,7 +525,6 @@ class Checker:
                     "with a path, a reload was refused"
                     if is_refused
                     else "with a path, a reload was held over 3 parts too long",
-                    known_outage,
                 )
         if status != 200 or not request["complete"]:
             return
@@ -759,10 +721,6 @@ class Checker:
             return
         if not uploads or not is_retained or request["timeout_s"] < 1 or stream["delete"][0] < end + 1:
             return
-        known_outage = lambda: (
-            self.find_known_outage(edge, min(sent, uploads[0]["ack"]) if uploads[0]["ack"] > sent - 1.5 else sent, end)
-            or ("C10" if self.run["arguments"].get("small_caches") and uploads[-1]["ack"] < sent - 10 else None)
-        )
         is_delivered = status in (200, 206, 416) and request["complete"]
         delivered_at = self.delivery_times.get((edge, request["path"]), 0)
         if is_delivered and name[0] == "p" and end - uploads[0]["ack"] < 1:
@@ -787,7 +745,7 @@ class Checker:
             and (request.get("listed_at") or name[0] == "p")
             and self.has_path(edge, sent, end)
         ):
-            self.check("P5b", is_delivered, request, "a rewind was shed without an overload", known_outage)
+            self.check("P5b", is_delivered, request, "a rewind was shed without an overload")
         if request.get("audit_attempt") is not None:
             if is_delivered or request["audit_attempt"] == 3:
                 self.check(
@@ -795,7 +753,6 @@ class Checker:
                     is_delivered,
                     request,
                     "an acknowledged part is not fetchable through empty caches",
-                    known_outage,
                 )
         elif uploads[-1]["ack"] < sent and (request.get("listed_at") or name[0] == "p"):
             if self.has_path(edge, sent, end):
@@ -804,7 +761,7 @@ class Checker:
                     if not is_delivered
                     else "with a path, an existing file started after over 1 s"
                 )
-                self.check("P3a", is_delivered and request["head"] - sent <= 1.0, request, message, known_outage)
+                self.check("P3a", is_delivered and request["head"] - sent <= 1.0, request, message)
         elif name[0] == "p" and uploads[0]["ack"] < sent + 3 * stream["target_duration_s"] - 1.2:
             acknowledged_at = uploads[0]["ack"]
             if self.has_path(edge, sent - 1.2 * (not is_delivered), min(end, acknowledged_at + 1)) and not self.bursts[
@@ -824,7 +781,6 @@ class Checker:
                         "with a path, a held part was late"
                         if is_delivered
                         else "with a path, a held part was refused or reset",
-                        known_outage,
                     )
             for fault in self.throttles:
                 if (
@@ -886,7 +842,6 @@ class Checker:
                 False,
                 request,
                 "with a path, a document was refused",
-                self.find_known_outage(request["edge"], sent - 1.2, end),
             )
 
     def check_request(self, request) -> None:
@@ -1099,7 +1054,6 @@ class Checker:
                     fault["is_ready"],
                     {"sent": fault["end"], "end": fault["ready"]},
                     "an origin was not ready within 60 s of its restart",
-                    "C8",
                 )
 
     def describe_record(self, record) -> str:
@@ -1131,10 +1085,10 @@ class Checker:
             f"{len(self.records['request'])} requests, {len(self.records['ingest'])} ingest attempts, {len(self.model.faults)} faults, {len(self.lags.starts)} client stalls"
         )
         groups = collections.defaultdict(list)
-        for promise, known, message, record in self.violations:
-            groups[promise, known, re.sub(r"\d+", "N", message)].append((message, record))
-        for (promise, known, _), entries in sorted(groups.items()):
-            print(f"== {promise} [{known}] {len(entries)} times: {entries[0][0]}")
+        for promise, message, record in self.violations:
+            groups[promise, re.sub(r"\d+", "N", message)].append((message, record))
+        for (promise, _), entries in sorted(groups.items()):
+            print(f"== {promise} {len(entries)} times: {entries[0][0]}")
             episodes = []
             for _, record in sorted(entries, key=lambda entry: entry[1]["end"]):
                 if episodes and record["end"] < episodes[-1][-1]["end"] + 2.5:
@@ -1155,7 +1109,7 @@ def check_directory(directory, example_count=3) -> int:
     checker = Checker(read_directory(directory))
     checker.run_checks()
     checker.print_report(example_count)
-    counts = collections.Counter(f"{promise} {known}" for promise, known, _, _ in checker.violations)
+    counts = collections.Counter(promise for promise, _, _ in checker.violations)
     (Path(directory) / "summary.json").write_text(
         json.dumps(
             {

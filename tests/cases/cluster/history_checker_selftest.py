@@ -19,7 +19,7 @@ def run_checker(records) -> Checker:
 def main() -> None:
     records = read_directory(sys.argv[1])
     baseline = run_checker(records)
-    reported_ids = {id(record) for _, _, _, record in baseline.violations}
+    reported_ids = {id(record) for _, _, record in baseline.violations}
     plants, rng = [], random.Random(1)
 
     def get_text(request) -> str:
@@ -301,7 +301,7 @@ def main() -> None:
         )
 
     def find_detected(checker) -> set:
-        return {(record.get("planted"), promise) for promise, _, _, record in checker.violations}
+        return {(record.get("planted"), promise) for promise, _, record in checker.violations}
 
     detected = find_detected(run_checker(records))
     # These need a planted fault, which would excuse the time limits above.

@@ -48,6 +48,8 @@ struct Snapshot<'a> {
     active: Vec<&'a ResolvedFault<'a>>,
     /// Origins that have restarted without their data and are not refilled yet.
     refilling: BTreeSet<&'a str>,
+    /// Origins that have rebooted, and have not run together with both peers since.
+    unproven: BTreeSet<&'a str>,
 }
 
 /// The injected delay of the fastest working path to each node that has one.
@@ -188,6 +190,22 @@ impl<'a> Snapshot<'a> {
             .filter(|fault| fault.interval.start_us <= time_us);
         let (active, ended): (Vec<_>, Vec<_>) =
             started.partition(|fault| time_us < fault.interval.end_us);
+        let are_all_origins_running = |time_us| {
+            let is_halted = |name| {
+                (faults.iter()).any(|fault| {
+                    fault.halts(name)
+                        && (fault.interval.start_us..fault.interval.end_us).contains(&time_us)
+                })
+            };
+            !(run.nodes.iter()).any(|node| node.role == Role::Origin && is_halted(&node.name))
+        };
+        let last_complete_us = (ended.iter().map(|fault| fault.interval.end_us))
+            .filter(|&end_us| are_all_origins_running(end_us))
+            .max();
+        let unproven = (ended.iter())
+            .filter(|fault| fault.fault.reboot && Some(fault.interval.end_us) > last_complete_us)
+            .flat_map(|fault| fault.targets.iter().map(String::as_str))
+            .collect();
         let refilling = ended
             .into_iter()
             .filter(|fault| time_us < fault.refill_end_us());
@@ -199,6 +217,7 @@ impl<'a> Snapshot<'a> {
             run,
             active,
             refilling,
+            unproven,
         }
     }
 
@@ -253,7 +272,7 @@ impl<'a> Snapshot<'a> {
     /// Returns the eligible, running origins that can talk to another one.
     fn find_quorum(&self, is_eligible: impl Fn(&str) -> bool) -> Vec<&'a str> {
         let mut origins = self.list_running(Role::Origin);
-        origins.retain(|origin| is_eligible(origin));
+        origins.retain(|origin| is_eligible(origin) && !self.unproven.contains(origin));
         let has_peer = |origin: &&str| {
             origins
                 .iter()

@@ -72,6 +72,9 @@ pub struct Fault {
     pub delay_ms: Option<f64>,
     /// The limit of a `rate-cap` fault.
     pub mbit_per_s: Option<f64>,
+    /// A `kill` of origins has erased their positions, so they vote only once all three have run.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reboot: bool,
     /// A remark for the report.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub detail: String,
@@ -178,6 +181,7 @@ impl Fault {
             peers: Selector::default(),
             delay_ms: None,
             mbit_per_s: None,
+            reboot: false,
             detail: String::new(),
         }
     }

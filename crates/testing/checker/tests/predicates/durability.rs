@@ -13,6 +13,24 @@ fn acknowledgement_needs_two_connected_origins() {
 }
 
 #[test]
+fn rebooted_origin_has_no_vote_until_all_origins_have_run() {
+    for (reboot, absence_ms, expected) in [
+        // One upload may wait, but the later ones must not be acknowledged.
+        (true, [3000, 7000], &[P4b]),
+        (false, [3000, 7000], &[P4a]),
+        (true, [3500, 7000], &[P4a]),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.uploads[10].reply_us = Some(to_time_us(8000));
+        fixture.add_fault(FaultKind::Kill, "origin-1", absence_ms);
+        fixture
+            .add_fault(FaultKind::Kill, "origin-2", [3000, 3200])
+            .reboot = reboot;
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
 fn ingest_may_stop_only_without_a_quorum() {
     let mut fixture = Fixture::new();
     fixture.uploads[10].reply_us = Some(to_time_us(8000));

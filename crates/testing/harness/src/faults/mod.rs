@@ -129,6 +129,7 @@ impl Injection<'_> {
             mbit_per_s: spec.mbit_per_s,
             detail: Vec::from_iter(selector.into_iter().chain(spec.describe_parameters()))
                 .join("; "),
+            reboot: spec.reboot,
             ..Fault::new(
                 spec.kind,
                 Selector::from_names(&self.targets),

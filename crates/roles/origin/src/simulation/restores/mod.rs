@@ -407,6 +407,49 @@ fn restore_of_all_disks_renews_the_epoch_only_on_evidence() {
 }
 
 #[test]
+fn old_disk_that_reboots_beside_a_lost_origin_neither_votes_nor_revives_a_stream() {
+    let scenario = async |run: &mut Run| {
+        let [rebooted, running, lost] = ALL;
+        run.take_backup();
+        run.cut_power(&[lost]).await;
+        let stream = STREAM.into();
+        let deletion = Operation::Command(Command::DeleteStream { stream });
+        run.get_origin(running)
+            .log
+            .commit_operation(deletion)
+            .await?;
+        run.restore_disks(&[rebooted], 1, RestoreKind::VolumeSnapshot)
+            .await;
+        run.start_origins(&[rebooted]).await?;
+        let has_stream = |origin: &Origin| {
+            origin
+                .log
+                .read_state()
+                .sequencer
+                .timeline()
+                .find_stream(STREAM)
+                .is_some()
+        };
+        let origin = run.get_origin(rebooted);
+        assert!(has_stream(&origin));
+        assert!(!origin.log.is_readable());
+        assert_eq!(origin.log.get_status().phase, Phase::AwaitingPeers);
+        for index in [rebooted, running] {
+            let token = format!("Bearer {}", run.cluster.ingest_token);
+            let request =
+                Request::get(format!("/v1/streams/{STREAM}")).header(AUTHORIZATION, token);
+            let server = run.cluster.network.find_server(index).context("down")?;
+            let response = server.ingest.oneshot(request.body(Body::empty())?).await?;
+            assert_eq!(response.status(), 503);
+        }
+        run.resume_cluster(running).await?;
+        assert!(!ALL.iter().any(|&index| has_stream(&run.get_origin(index))));
+        Ok(())
+    };
+    run_scenario(1, scenario).unwrap();
+}
+
+#[test]
 fn long_power_cut_keeps_the_epoch_and_every_path() {
     let scenario = async |run: &mut Run| {
         let expected_epoch = run.read_epoch().await?;
