@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use livetier_cmaf::InitSection;
+use livetier_sequencer::sources::SourceStatus;
 use livetier_timeline::MAX_TRACKS;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use super::{
     generations::{Generations, Order, Placement, format_source},
     sources::Sources,
     spool::FragmentInfo,
-    types::Context,
+    types::{BootClock, Context},
 };
 use crate::{
     declarations::Declarations,
@@ -37,11 +38,16 @@ pub(crate) struct NamedRuns {
 #[serde(default)]
 struct NamedRun {
     started_at_us: i64,
+    /// While `started_at_us` is an estimate, the time at which its clock was 0.
+    clock_zero: Option<BootClock>,
     used_at_us: i64,
     /// By track.
     sections: BTreeMap<String, Section>,
     declarations: Declarations,
     generations: Generations,
+    /// This process has compared `generations` with the origins' sources.
+    #[serde(skip)]
+    is_looked_up: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -108,12 +114,30 @@ impl NamedRuns {
         Ok(())
     }
 
-    /// Adds the section that the origins have for `track`, unless the encoder has sent one.
-    pub fn restore_section(&mut self, (name, track): (&str, &str), bytes: &Bytes, now_us: i64) {
-        if !self.get_run(name, now_us).sections.contains_key(track)
-            && let Ok(init) = InitSection::parse(bytes)
-        {
-            self.insert_section((name, track), "", &init, now_us).ok();
+    /// Returns the source about which the origins must be asked for the run `name`, if any.
+    pub fn find_lookup_source(&self, name: &str, lacks_section: bool) -> Option<String> {
+        let run = self.runs.get(name)?;
+        match run.is_looked_up {
+            false => Some(name.into()),
+            true => lacks_section.then(|| format_source(name, run.generations.get_newest())),
+        }
+    }
+
+    /// Adds the generation and the sections that the origins have, and the run `name` lacks.
+    pub fn restore_run(&mut self, name: &str, status: &SourceStatus, now_us: i64) {
+        let run = self.get_run(name, now_us);
+        if !std::mem::replace(&mut run.is_looked_up, true) {
+            self.is_changed |= (run.generations).restore_newest(name, &status.derived_sources);
+        }
+        for (track, status) in &status.tracks {
+            if !self.get_run(name, now_us).sections.contains_key(track)
+                && let Some(Ok(init)) = status
+                    .section
+                    .as_ref()
+                    .map(|bytes| InitSection::parse(bytes))
+            {
+                self.insert_section((name, track), "", &init, now_us).ok();
+            }
         }
     }
 
@@ -172,15 +196,13 @@ impl NamedRuns {
 
     /// Returns the track and the section of the segment at `file`, or `Wait` if the run has none.
     pub fn assign_segment(&mut self, name: &str, file: &str, now_us: i64) -> Assignment {
-        let Some(run) = self.runs.get_mut(name) else {
-            return Assignment::Wait;
-        };
+        // A segment that precedes its section starts the run too.
+        let run = self.get_run(name, now_us);
         let Some((track, _)) = paths::find_segment_track(file, |track| run.find_location(track))
         else {
             return Assignment::Wait;
         };
         let section = &run.sections[&track];
-        run.used_at_us = now_us;
         match InitSection::parse(&section.bytes) {
             Ok(_) if section.is_ambiguous => Assignment::Refuse(describe_reuse(name, &track)),
             Ok(init) => Assignment::Run {
@@ -194,6 +216,11 @@ impl NamedRuns {
         }
     }
 
+    pub fn has_ambiguous_section(&self) -> bool {
+        let mut sections = self.runs.values().flat_map(|run| run.sections.values());
+        sections.any(|section| section.is_ambiguous)
+    }
+
     pub fn describe_missing_section(&self, name: &str, file: &str) -> Failure {
         let tracks = self
             .runs
@@ -203,9 +230,32 @@ impl NamedRuns {
         paths::describe_unknown_track(file, &Vec::from_iter(tracks.map(String::as_str)))
     }
 
+    /// Keeps `zero` with each start from `estimated_from_us` on, so that a later process can correct it.
+    pub fn record_estimates(&mut self, estimated_from_us: i64, zero: &BootClock) {
+        for run in (self.runs.values_mut()).filter(|run| run.started_at_us >= estimated_from_us) {
+            run.clock_zero.get_or_insert_with(|| zero.clone());
+        }
+    }
+
+    /// Corrects the starts that earlier processes have estimated since the same boot, by the `zero` of
+    /// the synchronized clock. Returns each old value and its replacement.
+    pub fn correct_estimates(&mut self, zero: &BootClock) -> Vec<(i64, i64)> {
+        let mut corrections = Vec::new();
+        for run in self.runs.values_mut() {
+            if let Some(old) = (run.clock_zero.take()).filter(|old| old.boot_id == zero.boot_id) {
+                let started_at_us = run.started_at_us + (old.time_us - zero.time_us).max(0);
+                corrections.push((run.started_at_us, started_at_us));
+                (run.started_at_us, self.is_changed) = (started_at_us, true);
+            }
+        }
+        corrections
+    }
+
     pub fn shift_times(&mut self, shift: TimeShift) {
         for run in self.runs.values_mut() {
             self.is_changed |= run.started_at_us >= shift.from_us;
+            run.clock_zero
+                .take_if(|_| run.started_at_us >= shift.from_us);
             shift.apply_to(&mut run.started_at_us);
             shift.apply_to(&mut run.used_at_us);
         }

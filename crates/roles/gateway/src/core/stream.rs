@@ -1,7 +1,7 @@
 //! One stream's state, and the events that change it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     io,
     ops::Range,
 };
@@ -12,7 +12,7 @@ use livetier_sequencer::sources::{SourceState, SourceStatus};
 use super::{
     clock::{StoredClock, StreamClock, TimeShift},
     disk::{self, Disk, DiskReply},
-    forwarder::{CallKind, Forwarder, Inputs},
+    forwarder::{CallKind, Forwarder},
     monitor::Monitor,
     old_spool::convert_old_spool,
     request::{Request, Target},
@@ -22,14 +22,11 @@ use super::{
     state_file::StateFile,
     types::{Action, CallError, CallId, Context, RequestId, Settings, Time, Usage},
 };
-use crate::{
-    declarations::Declarations,
-    failure::{Failure, FailureReason},
-};
+use crate::failure::{Failure, FailureReason};
 
 const CLOCK_FILE: &str = "cluster.clock";
 const CLOCK_WRITE_INTERVAL_US: i64 = 10_000_000;
-const SECTION_LOOKUP_INTERVAL_US: i64 = 500_000;
+const LOOKUP_INTERVAL_US: i64 = 500_000;
 /// Heartbeats end after this many target durations without input and without a backlog.
 const IDLE_TARGET_DURATIONS: i64 = 3;
 
@@ -53,7 +50,7 @@ pub struct Stream {
     /// The following are running times.
     input_at_us: Option<i64>,
     clock_write_at_us: i64,
-    section_lookup_at_us: i64,
+    lookup_at_us: i64,
 }
 
 /// Totals since the stream was loaded.
@@ -84,11 +81,6 @@ pub struct StreamStatus {
     pub has_requests: bool,
 }
 
-struct StreamInputs<'a> {
-    runs: &'a Runs,
-    requests: &'a BTreeMap<RequestId, Request>,
-}
-
 impl Stream {
     /// Loads the stream `name` from `disk`, which may be empty.
     pub fn load(name: &str, settings: Settings, disk: &dyn Disk, time: Time) -> io::Result<Self> {
@@ -114,7 +106,7 @@ impl Stream {
             counts: Counts::default(),
             input_at_us: None,
             clock_write_at_us: i64::MIN,
-            section_lookup_at_us: i64::MIN,
+            lookup_at_us: i64::MIN,
         };
         // The previous process may have ended without its last heartbeat.
         stream.forwarder.is_registered = stored_clock.time_us > 0;
@@ -166,34 +158,33 @@ impl Stream {
         time: Time,
     ) {
         if let Ok(status) = &result
-            && let Some(shift) = self.clock.record_reply(status.sent_at_us, time)
+            && let Some(called_at_us) = self.forwarder.get_call_time_us(id)
+            && let Some(shift) = self
+                .clock
+                .record_reply(called_at_us, status.sent_at_us, time)
         {
-            self.shift_times(shift);
+            self.shift_times(shift, time);
         }
         let selected_count = self.count_selected_sources();
         let status = result.as_ref().map_err(|error| *error);
         let call = (self.forwarder).handle_reply(id, status, &mut self.sources, time.running_us);
         self.counts.selections += self.count_selected_sources().saturating_sub(selected_count);
         if let Some((call, status)) = call.zip(result.ok())
-            && matches!(call.kind, CallKind::SectionLookup)
+            && let CallKind::Lookup { run } = call.kind
         {
-            let now_us = self.clock.get_time_us(time);
-            for (track, status) in &status.tracks {
-                if let Some(bytes) = &status.section {
-                    (self.runs.named).restore_section((&call.source, track), bytes, now_us);
-                }
-            }
+            (self.runs.named).restore_run(&run, &status, self.clock.get_time_us(time));
         }
         self.handle_timeout(time);
     }
 
     pub fn handle_disk_reply(&mut self, reply: DiskReply, time: Time) {
+        let is_harmless = self.runs.is_old_file_harmless(&reply.name);
         let clock_file = Some(&mut self.clock_file).filter(|file| file.name == reply.name);
         if let Some(file) = clock_file.or(self.runs.find_file(&reply.name)) {
             if let Some((failure, removal)) =
-                file.handle_reply(reply.result.map(drop), time.running_us)
+                file.handle_reply(reply.result.map(drop), is_harmless, time.running_us)
             {
-                self.actions.push_back(Action::Disk(removal));
+                self.actions.extend(removal.map(Action::Disk));
                 self.report_failure(failure);
             }
         } else if let Err(failure) = self.sources.spool.handle_reply(reply, time.running_us) {
@@ -302,27 +293,35 @@ impl Stream {
         let (running_us, is_idle) = (time.running_us, self.is_idle(&context));
         // A request about a source fixes its start, which needs the cluster clock.
         if is_synchronized {
-            let inputs = StreamInputs {
-                runs: &self.runs,
-                requests: &self.requests,
+            let may_fill_hole = |hole_us: Range<i64>, next: &FragmentInfo| {
+                (self.requests.values()).any(|request| request.may_fill_hole(&hole_us, next))
             };
             let (forwarder, sources) = (&mut self.forwarder, &mut self.sources);
-            (self.actions).extend(forwarder.start_uploads(&self.name, sources, &inputs, &context));
+            (self.actions).extend(forwarder.start_uploads(
+                &self.name,
+                sources,
+                &self.runs,
+                &may_fill_hole,
+                &context,
+            ));
         }
         let sources = Some(&self.sources).filter(|_| is_synchronized);
         (self.actions)
             .extend((self.forwarder).start_heartbeat(&self.name, sources, is_idle, &context));
-        if is_synchronized && running_us >= self.section_lookup_at_us {
-            let runs = (self.requests.values()).filter_map(Request::find_run_without_section);
-            for run in BTreeSet::from_iter(runs) {
-                self.section_lookup_at_us = running_us + SECTION_LOOKUP_INTERVAL_US;
-                (self.actions).extend(
-                    self.forwarder
-                        .start_section_lookup(&self.name, run, &context),
-                );
+        if is_synchronized && running_us >= self.lookup_at_us {
+            let lookups =
+                (self.requests.values()).filter_map(|request| request.find_lookup(&self.runs));
+            for lookup in lookups {
+                self.lookup_at_us = running_us + LOOKUP_INTERVAL_US;
+                (self.actions).extend(self.forwarder.start_lookup(&self.name, lookup, &context));
             }
         }
 
+        if let Some(from_us) = self.clock.get_estimated_from_us()
+            && let Some(zero) = self.clock.find_zero_time(&self.settings, time)
+        {
+            self.runs.named.record_estimates(from_us, &zero);
+        }
         let stored_clock = self.clock.to_stored(time);
         if is_idle && !self.forwarder.is_registered {
             self.clock.expire_synchronization(time);
@@ -357,9 +356,14 @@ impl Stream {
         }
     }
 
-    fn shift_times(&mut self, shift: TimeShift) {
+    fn shift_times(&mut self, shift: TimeShift, time: Time) {
         self.runs.shift_times(shift);
         self.sources.shift_times(shift);
+        if let Some(zero) = self.clock.find_zero_time(&self.settings, time) {
+            for (old_us, new_us) in self.runs.named.correct_estimates(&zero) {
+                self.sources.replace_start(old_us, new_us);
+            }
+        }
         let times_us = self.requests.values_mut().flat_map(Request::list_times_mut);
         times_us.for_each(|time_us| shift.apply_to(time_us));
         self.clock_write_at_us = i64::MIN;
@@ -372,16 +376,6 @@ impl Stream {
 
     fn report_failure(&mut self, failure: Failure) {
         self.actions.push_back(Action::Report(failure));
-    }
-}
-
-impl Inputs for StreamInputs<'_> {
-    fn get_declarations(&self, source: &str) -> Option<&Declarations> {
-        self.runs.get_declarations(source)
-    }
-
-    fn may_fill_hole(&self, hole_us: Range<i64>, next: &FragmentInfo) -> bool {
-        (self.requests.values()).any(|request| request.may_fill_hole(&hole_us, next))
     }
 }
 

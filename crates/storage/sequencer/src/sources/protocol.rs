@@ -33,7 +33,7 @@ pub struct AppendRequest {
     pub is_idle: bool,
     /// The run's earlier media was published through the parts API.
     pub continues_stream: bool,
-    /// Requests [`TrackStatus::section`].
+    /// Requests [`TrackStatus::section`] and [`SourceStatus::derived_sources`].
     pub include_sections: bool,
     pub settings: SourceSettings,
     pub tracks: Vec<TrackAppend>,
@@ -66,6 +66,9 @@ pub struct TrackAppend {
     /// The decode time of the oldest sample that the sender still holds. It selects
     /// [`TrackStatus::ranges`] and [`TrackStatus::fingerprints`], and has no other effect.
     pub pending_from_us: Option<i64>,
+    /// Requests [`TrackStatus::part`].
+    #[serde(skip_serializing_if = "is_default")]
+    pub include_part: bool,
 }
 
 /// Consecutive samples of one track, as CMAF chunks that can be published unchanged. A
@@ -122,6 +125,8 @@ pub struct SourceStatus {
     /// The origin's cluster clock.
     pub sent_at_us: i64,
     pub state: SourceState,
+    /// The time of the deletion or the end that keeps the source from being published.
+    pub deleted_at_us: Option<i64>,
     /// `None` while the stream does not exist.
     pub limits: Option<StreamLimits>,
     /// The decode time of a recent segment boundary. Later ones are expected at multiples of
@@ -129,6 +134,8 @@ pub struct SourceStatus {
     pub boundary_us: Option<i64>,
     /// The initialization section of the newest media in each track of the stream.
     pub published_sections: BTreeMap<String, InitId>,
+    /// The sources whose identifier starts with the [`format_derived_prefix`] of this one.
+    pub derived_sources: Vec<String>,
     /// Every track of the source that has had a part.
     pub tracks: BTreeMap<String, TrackStatus>,
 }
@@ -166,14 +173,26 @@ pub struct TrackStatus {
     pub ranges: Vec<Range<i64>>,
     /// The last samples of up to 16 parts from `pending_from_us` on, and of the newest part.
     pub fingerprints: Vec<Fingerprint>,
+    /// The last sample of the part before those of `fingerprints`.
+    pub previous_sample: Option<Fingerprint>,
+    /// The bytes of the first part whose last sample is not before `pending_from_us`.
+    pub part: Option<Bytes>,
     /// The decode time before which the recording has expired or was deleted.
     pub expired_until_us: Option<i64>,
+    /// The holes before `expired_until_us` that end after `pending_from_us`. Their samples were
+    /// never stored, and only another source can take them.
+    pub expired_holes_us: Vec<Range<i64>>,
     pub section_ids: Vec<InitId>,
     /// The initialization section of the newest part.
     pub section: Option<Bytes>,
     pub description: TrackDefinition,
     /// Why the stream cannot take this track.
     pub refusal: Option<String>,
+}
+
+/// Returns the start of the identifiers that gateways derive from `source`. It leaves room for a hash.
+pub fn format_derived_prefix(source: &str) -> String {
+    format!("{source:.47}.")
 }
 
 impl Default for SourceSettings {

@@ -13,6 +13,7 @@ use crate::{
     Rejection,
     dates::DATE_RANGE_US,
     editor::{Period, StreamEditor},
+    parts::validate_size,
 };
 
 /// Bounds the work of one command. The next append or tick continues.
@@ -99,6 +100,40 @@ impl Publisher<'_, '_> {
         if let Some(cursor) = self.get_publication_mut().cursors.get_mut(&track) {
             cursor.is_attached = false;
         }
+    }
+
+    /// Detaches `track`, and adds a gap that starts at the decode time `start_us`.
+    pub fn append_gap(
+        &mut self,
+        track: TrackId,
+        start_us: i64,
+        duration_us: u32,
+    ) -> Result<(), Rejection> {
+        let max_duration_us = self.editor.stream().definition.max_segment_duration_us();
+        validate_size("duration_us", duration_us.into(), max_duration_us)?;
+        let previous = (self.editor.get_newest_segment(track))
+            .filter(|segment| !segment.is_gap() && segment.header.msn < crate::MAX_MSN)
+            .ok_or_else(|| Rejection::Invalid("the track does not end with media".into()))?;
+        let mut header = SegmentHeader {
+            msn: previous.header.msn + 1,
+            date_us: (start_us + self.get_grid().publication.date_offset_us)
+                .min(DATE_RANGE_US.end)
+                .max(previous.header.date_us + 1),
+            decode_time_us: Some(start_us as u64),
+            ..previous.header
+        };
+        (header.discontinuity_sequence, header.program_date_offset_us) =
+            self.resolve_period(header.msn, header.date_us, false);
+        self.detach_track(track);
+        (self.editor).emit_change(
+            track,
+            TrackChange::GapAdded {
+                header,
+                duration_us,
+            },
+        );
+        self.editor.record_segment_time(track);
+        Ok(())
     }
 
     /// Adds `part` to the open segment of `track`, or begins segment `msn` with it.

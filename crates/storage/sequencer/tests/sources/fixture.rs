@@ -87,8 +87,11 @@ impl Fixture {
     /// Applies an operator's `command`, as an origin does.
     pub fn apply_request(&mut self, command: Command) -> Outcome {
         let now_us = ORIGIN_US + self.time_us;
-        self.apply_source_command(SourceCommand::AdvanceClock { now_us })
-            .unwrap();
+        self.apply_source_command(SourceCommand::AdvanceClock {
+            now_us,
+            wall_us: None,
+        })
+        .unwrap();
         self.apply(command).unwrap()
     }
 
@@ -126,6 +129,7 @@ impl Fixture {
             started_at_us: ORIGIN_US + encoder.start_us,
             continues_stream: encoder.continues_stream,
             tracks: vec![TrackAppend {
+                include_part: false,
                 track: upload.description.name.clone(),
                 description: Some(upload.description.clone()),
                 sections: vec![upload.section.clone()],

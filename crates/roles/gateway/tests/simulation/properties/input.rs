@@ -8,7 +8,7 @@ use super::output::Output;
 use crate::{
     encoder::{Content, Run, Track},
     gateway::REORDER_TIMEOUT_US,
-    history::History,
+    history::{History, OperationKind},
     media::{SECOND_US, SampleId},
     scenario::{FaultKind, Scenario},
 };
@@ -23,6 +23,9 @@ const MAX_TRACK_LAG_US: i64 = 2 * SECOND_US;
 /// A track that is silent for less than this must not get gaps. The origins wait for 6 s, less the
 /// interval between two uploads.
 const MIN_SILENCE_US: i64 = 4 * SECOND_US;
+
+/// A gateway reports a stream as idle after three target durations without input.
+const IDLE_US: i64 = 6 * SECOND_US;
 
 pub struct Input<'a> {
     scenario: &'a Scenario,
@@ -110,7 +113,7 @@ impl<'a> Input<'a> {
     }
 
     /// Lists the arrivals of all fragments of `run`.
-    pub fn list_receipts(&self, run: usize) -> impl Iterator<Item = &Receipt> {
+    pub fn list_receipts(&self, run: usize) -> impl Iterator<Item = &Receipt> + Clone {
         (self.tracks[run].iter()).flat_map(|track| track.fragments.iter().flatten())
     }
 
@@ -133,8 +136,11 @@ impl<'a> Input<'a> {
         let has_section = |fragment: &Receipt| {
             input.section.iter().any(|section| {
                 // The origins return the section of a named run.
-                let is_recorded =
-                    |time_us| run.settings.has_name && first_record_us < Some(time_us);
+                let is_recorded = |time_us| {
+                    run.settings.has_name
+                        && first_record_us < Some(time_us)
+                        && self.can_look_up_section(fragment)
+                };
                 section.gateway == fragment.gateway
                     && section.time_us <= fragment.time_us
                     && !self.is_rightly_refused(section, run)
@@ -146,6 +152,10 @@ impl<'a> Input<'a> {
         for (index, fragment) in track.fragments.iter().enumerate() {
             let samples = track.samples[fragment.samples.clone()].iter();
             let is_lost = samples.clone().any(|id| output.is_lost[*id]);
+            let is_lost = is_lost
+                || samples
+                    .clone()
+                    .any(|id| self.expires_during_fault(output.expired_at_us[*id]));
             let recorded_at_us = samples.map(get_record_time).max().unwrap();
             let is_late =
                 |receipt: &Receipt| receipt.time_us > fragment.due_time_us + MAX_REORDERING_US;
@@ -157,6 +167,8 @@ impl<'a> Input<'a> {
                     && !(is_late(receipt)
                         && self.ends_silence(run.settings.id, track_index, receipt))
                     && !self.is_rightly_refused(receipt, run)
+                    && (track.samples[fragment.samples.start].is_key_frame
+                        || !self.follows_idle_discontinuity(run.settings.id, receipt))
             };
             let has_predecessors = index == 0
                 || flags[index - 1]
@@ -249,6 +261,54 @@ impl<'a> Input<'a> {
             (track.fragments.iter().flatten()).any(|other| interval_us.contains(&other.time_us))
         };
         !has_input(&self.tracks[run][track_index]) && self.tracks[run].iter().any(has_input)
+    }
+
+    /// A fragment waits in memory for a section from the origins, so a crash before their reply loses it.
+    fn can_look_up_section(&self, fragment: &Receipt) -> bool {
+        let mut time_us = fragment.time_us;
+        while let Some(end_us) = (self.scenario.faults.iter())
+            .filter(|fault| {
+                fault.get_gateway() == Some(fragment.gateway) || fault.kind == FaultKind::Outage
+            })
+            .filter(|fault| fault.interval_us.start < time_us + REACTION_US)
+            .map(|fault| fault.interval_us.end)
+            .find(|&end_us| end_us > time_us)
+        {
+            time_us = end_us;
+        }
+        !self.has_crash(fragment.gateway, fragment.time_us..time_us + REACTION_US)
+    }
+
+    /// Whether media expires while a gateway that may hold what precedes it has been cut off for most of
+    /// the window.
+    fn expires_during_fault(&self, expired_at_us: Option<i64>) -> bool {
+        let Some(expired_at_us) = expired_at_us else {
+            return false;
+        };
+        let window_s = i64::from(self.scenario.window_s);
+        let disconnected_s = (1..=window_s).filter(|age_s| {
+            let time_us = expired_at_us - age_s * SECOND_US;
+            self.scenario.faults.iter().any(|fault| {
+                (fault.get_gateway().is_some() || fault.kind == FaultKind::Outage)
+                    && fault.interval_us.contains(&time_us)
+            })
+        });
+        2 * disconnected_s.count() as i64 > window_s
+    }
+
+    /// Whether an operator has closed the segments while `run` was idle, and `receipt` ends that pause.
+    fn follows_idle_discontinuity(&self, run: usize, receipt: &Receipt) -> bool {
+        self.scenario.faults.iter().any(|fault| {
+            let time_us = fault.interval_us.start;
+            let interval_us = time_us - IDLE_US..time_us;
+            let mut arrivals_us = self.list_receipts(run).map(|other| other.time_us);
+            fault.kind == FaultKind::Operation(OperationKind::Discontinuity)
+                && time_us < receipt.time_us + REACTION_US
+                && !(arrivals_us.clone()).any(|at_us| {
+                    (interval_us.start..receipt.time_us - REACTION_US).contains(&at_us)
+                })
+                && arrivals_us.any(|at_us| at_us < interval_us.start)
+        })
     }
 
     /// A request may be refused while the disk fails, and one without a run name also while its
