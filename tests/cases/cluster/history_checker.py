@@ -560,7 +560,7 @@ class Checker:
             request,
             "a delta playlist that was not requested",
         )
-        self.check("PB-5", not (playlist.skipped_count and is_ended), request, "a delta playlist with ENDLIST", "new")
+        self.check("PB-5", not (playlist.skipped_count and is_ended), request, "a delta playlist with ENDLIST")
         if msn is not None and not is_ended:
             self.check(
                 "PB-4",
