@@ -106,7 +106,7 @@ SIMULATED_MUTATIONS = [
     Mutation(
         "take every run for a restart",
         "storage/sequencer/src/sources/planner/timing.rs",
-        "is_later && Some(started_at_us + CLOCK_TOLERANCE_US) >= steady_at_us",
+        "is_later && Some(began_at_us + CLOCK_TOLERANCE_US) >= steady_at_us",
         "is_later || steady_at_us.is_some()",
     ),
     Mutation(

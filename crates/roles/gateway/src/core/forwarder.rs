@@ -183,6 +183,7 @@ impl Forwarder {
             source.status_call = Some(id);
             (source.state, source.boundary_us) = (status.state, status.boundary_us);
             source.deleted_at_us = status.deleted_at_us;
+            source.was_selected |= status.state == SourceState::Selected;
             source.refusals = (status.tracks.iter())
                 .filter_map(|(name, track)| Some((name.clone(), track.refusal.clone()?)))
                 .collect();
@@ -229,6 +230,7 @@ fn create_request(
         gateway: context.settings.gateway.clone(),
         sent_at_us: context.now_us,
         started_at_us: source.map_or(context.now_us, |source| source.started_at_us),
+        was_selected: source.is_some_and(|source| source.was_selected),
         continues_stream: id.starts_with(CONTINUING_SOURCE_PREFIX),
         settings: context.settings.source,
         ..AppendRequest::default()

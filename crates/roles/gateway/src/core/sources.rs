@@ -43,6 +43,8 @@ pub(crate) struct Source {
     pub status_call: Option<CallId>,
     pub state: SourceState,
     pub deleted_at_us: Option<i64>,
+    /// Any reply so far had [`SourceState::Selected`].
+    pub was_selected: bool,
     pub boundary_us: Option<i64>,
     /// Why the stream cannot take a track.
     pub refusals: BTreeMap<String, String>,

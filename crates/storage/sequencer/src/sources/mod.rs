@@ -231,7 +231,11 @@ impl Sequencer {
                 request,
                 received_at_us,
             } => {
-                if !self.record_request(request, *received_at_us)? {
+                let is_stored = self.record_request(request, *received_at_us)?;
+                if self.proves_lost_removal(request) {
+                    return self.delete_stream(&request.stream, records);
+                }
+                if !is_stored {
                     return Ok(Outcome::Unchanged);
                 }
                 self.publish_source(&request.stream, records);
@@ -246,6 +250,21 @@ impl Sequencer {
             }
             SourceCommand::Plan(plan) => self.apply_plan(plan, records),
         }
+    }
+
+    /// A run that began after a stream's end is selected only once that stream is gone. So if it has
+    /// been, a recovery has brought the stream back.
+    fn proves_lost_removal(&self, request: &AppendRequest) -> bool {
+        let stream = self.timeline.find_stream(&request.stream);
+        let source = self.get_source(&request.stream, &request.source);
+        let started_at_us = source.map_or(request.started_at_us, |source| source.started_at_us);
+        request.was_selected
+            && stream.is_some_and(|stream| {
+                stream.ended && !self.streams[&stream.epoch].superseded_epochs.is_empty()
+            })
+            && self
+                .get_deleted_at_us(&request.stream)
+                .is_some_and(|time_us| time_us < started_at_us)
     }
 
     /// Returns the rejection of the first action that was skipped, if any.

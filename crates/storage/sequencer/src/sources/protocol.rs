@@ -33,6 +33,9 @@ pub struct AppendRequest {
     pub is_idle: bool,
     /// The run's earlier media was published through the parts API.
     pub continues_stream: bool,
+    /// An earlier reply had [`SourceState::Selected`].
+    #[serde(skip_serializing_if = "is_default")]
+    pub was_selected: bool,
     /// Requests [`TrackStatus::section`] and [`SourceStatus::derived_sources`].
     pub include_sections: bool,
     pub settings: SourceSettings,

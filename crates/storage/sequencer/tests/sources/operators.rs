@@ -236,3 +236,30 @@ fn run_that_began_after_the_end_opens_a_stream_when_the_ended_one_is_deleted() {
     fixture.run_until(20 * SECOND);
     assert_eq!(fixture.describe_track("v0"), "B0-20 B20-40 B40-60");
 }
+
+#[test]
+fn run_that_was_published_replaces_an_ended_stream_that_a_recovery_brought_back() {
+    for (is_recovered, was_selected) in [(true, true), (true, false), (false, true)] {
+        let mut fixture = Fixture::new(&[
+            create_encoder("A", "g1", 0..4000),
+            create_encoder("B", "g1", 8000..14_000),
+        ]);
+        fixture.run_until(6 * SECOND);
+        fixture.apply_request(Command::EndStream {
+            stream: STREAM.into(),
+        });
+        if is_recovered {
+            fixture.sequencer.renew_epochs(1);
+        }
+        fixture.run_until(10 * SECOND);
+        let mut request = fixture.create_request("g1", "B");
+        request.was_selected = was_selected;
+        fixture.send_request(request);
+        fixture.run_until(15 * SECOND);
+        let expected = match is_recovered && was_selected {
+            true => "B0-20 B20-40 B40-60",
+            false => "A0-20 A20-40",
+        };
+        assert_eq!(fixture.describe_track("v0"), expected);
+    }
+}

@@ -165,7 +165,9 @@ impl<'a> Input<'a> {
                     && self.is_connected(receipt)
                     && has_section(receipt)
                     && !(is_late(receipt)
-                        && self.ends_silence(run.settings.id, track_index, receipt))
+                        && [receipt.time_us, fragment.due_time_us + MAX_REORDERING_US]
+                            .into_iter()
+                            .any(|time_us| self.is_silent(run.settings.id, track_index, time_us)))
                     && !self.is_rightly_refused(receipt, run)
                     && (track.samples[fragment.samples.start].is_key_frame
                         || !self.follows_idle_discontinuity(run.settings.id, receipt))
@@ -253,10 +255,10 @@ impl<'a> Input<'a> {
         }
     }
 
-    /// Whether `receipt` ends a long silence of its track, during which another track continued.
+    /// Whether the track has been silent for long at `time_us`, while another track continued.
     /// The origins may then have declared gaps up to the newest segment.
-    fn ends_silence(&self, run: usize, track_index: usize, receipt: &Receipt) -> bool {
-        let interval_us = receipt.time_us - MIN_SILENCE_US..receipt.time_us - MAX_REORDERING_US;
+    fn is_silent(&self, run: usize, track_index: usize, time_us: i64) -> bool {
+        let interval_us = time_us - MIN_SILENCE_US..time_us - MAX_REORDERING_US;
         let has_input = |track: &TrackInput| {
             (track.fragments.iter().flatten()).any(|other| interval_us.contains(&other.time_us))
         };

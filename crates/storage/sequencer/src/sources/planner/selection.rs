@@ -157,7 +157,13 @@ impl<'a> Planner<'a> {
                         .is_some_and(|time_us| (time_us - last_at_us).abs() <= SIMULTANEOUS_US)
                     && last_at_us - first_at_us <= SIMULTANEOUS_US
             });
+        // A track that the log does not know yet may have media before a hole in the others.
+        let has_backlog = self
+            .get_previous_source()
+            .is_some_and(|previous| std::ptr::eq(previous, source))
+            && inputs.get_watermark_us(source) < start.arrived_at_us;
         is_forwarded
+            && !has_backlog
             && (!is_tied
                 || inputs.has_waited(source, last_at_us, inputs.get_timeout_us(source, source)))
             && !inputs.awaits_unknown_gateway(first_at_us)

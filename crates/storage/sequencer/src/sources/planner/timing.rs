@@ -238,10 +238,11 @@ impl Source {
         let steady_at_us = (previous.measure_steady_delay().zip(end_us))
             .map(|(delay_us, end_us)| delay_us + end_us);
         // The requests that were steady may have expired.
-        let has_expired = (previous.tracks.values()).any(|track| track.get_removed_us().is_some());
-        let steady_at_us = steady_at_us.or(has_expired.then_some(previous.indexed_at_us));
+        let expired = (previous.tracks.values()).filter_map(|track| track.get_predecessor(0));
+        let steady_at_us = steady_at_us.or(expired.map(|part| part.arrived_at_us).max());
         // The request that starts a run can be late too.
         let is_later = started_at_us > previous.started_at_us
+            || self.compare_order(previous).is_gt()
             || (started_at_us + MAX_REQUEST_DELAY_US > previous.started_at_us
                 && self.get_last_arrival_us() > previous.get_last_arrival_us());
         is_later && Some(began_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
