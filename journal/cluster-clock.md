@@ -1,0 +1,37 @@
+# Where an origin gets the cluster time
+
+## The problem
+
+An origin started its cluster clock at its wall clock, so that the clock included a downtime of all origins. One origin that
+started with a wall clock ahead therefore moved the time of all nodes. Gateways learn such a step at different times, so media
+that had waited looked older than it was, or a run looked newer than a deletion. In the [simulation](ingest-simulation.md), that made a
+standby replay from its start, published a deleted run (seed 1058841), and froze a stream (seed 6051092).
+
+## The options
+
+Only the last one was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Never read the wall clock, and continue from the log | After a power cut of an hour, an idle gateway's clock is an hour ahead, and steps all streams whenever it next sends. A deletion before the gateways return gets too early a time. That breaks the common case to protect the rare one. |
+| Let gateways follow the origins down | Media that arrived during the outage would precede media in the log. |
+| Make the planner tolerate steps | Every comparison of two arrivals would need to know on which side of the step each gateway was. |
+| Ask the peers for their clocks | It leaves out the gateways, which are the only nodes with a clock after an outage of all origins. |
+| Take the time from the log, and use the wall clock only if no node has a running clock | Chosen |
+
+## The design
+
+Gateways already write their time to the log, and now an idle leader does too, every 0.4 s. An origin believes the log once a new
+time agrees with its wall clock, or once two new times agree with its monotonic clock. Replayed entries and repeated requests do
+neither. A leader that has seen no such time for 1.5 s adds the downtime by its wall clock. The log holds the last leader's difference between the two
+clocks, so only a jump during the outage matters.
+
+The cost is 2.5 more log entries a second in an idle cluster, and a wait of 1.5 s or more for a deletion or a new gateway after a restart of all origins.
+
+## What remains
+
+A wall clock that jumps while all origins are down, with no gateway that kept the time, still steps the clock. Nothing can tell that
+from a longer outage. A recovery from a backup that precedes a jump has the same effect (seed 7008599).
+
+A gateway had a similar fault. It set its clock by its first reply even if it had been paused before reading it, and then dated its
+arrivals too early by the pause (seed 6071763). It now skips one reply that took over 0.4 s.
