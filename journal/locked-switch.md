@@ -12,7 +12,8 @@ sections and timestamps continue. In one case it said nothing: a last frame of 4
 
 One plan continues with the partner, appends the gap and attaches all tracks, because audio that runs on first would use the gap's
 number. The first version fell back to a discontinuity in two common states: the audio was still in the previous segment, and one
-rendition's key frame had arrived a moment before the other's.
+rendition's key frame had arrived a moment before the other's. The second version still did so when the stopped encoder's last audio fragment was short, which
+is the usual end of an encoder that is stopped cleanly. That audio now gets a gap too.
 
 The log now also inserts the discontinuity by itself when a track is attached after a skip without a gap, so no tolerance in the planner can
 hide one.

@@ -19,6 +19,7 @@ impl Sequencer {
         if is_forced {
             self.names.begin_generation();
         }
+        self.sources.record_recovery();
         self.epoch_salt = id.0;
         self.timeline.begin_incarnation(id, previous_cluster);
     }
@@ -38,6 +39,7 @@ impl Sequencer {
     /// No record describes this change, so the caller must make all followers load a new tail.
     pub fn renew_epochs(&mut self, seed: u64) {
         self.names.begin_generation();
+        self.sources.record_recovery();
         self.epoch_salt = seed;
         self.timeline.clear_forks();
         let live_streams = self.timeline.streams().filter(|stream| !stream.ended);

@@ -10,6 +10,7 @@ use super::{
 
 /// Repetitions and conflicts are recognized without the origins for this long.
 const HISTORY_US: i64 = 120_000_000;
+const MAX_CONFLICT_HASHES: usize = 1024;
 const MAX_CONFLICT_ENDS: usize = 8;
 const MAX_HISTORY_LENGTH: usize = 8192;
 /// Consecutive `mfhd` numbers prove a dropout of up to this long. They can repeat after a longer one.
@@ -24,6 +25,8 @@ pub(crate) struct Track {
     history: BTreeMap<i64, KnownFragment>,
     /// The ends of the latest fragments that were refused as conflicts, oldest first.
     conflict_ends_us: VecDeque<i64>,
+    /// The starts and the hashes of the latest such fragments, which their encoder may send again.
+    conflict_hashes: VecDeque<(i64, u64)>,
     pub has_marks: bool,
     /// The duration of the latest sample, in ticks.
     pub sample_duration: Option<u32>,
@@ -65,6 +68,9 @@ impl Track {
             }
             Some((_, known)) if known.last_sample_us >= info.start_us => Relation::Conflicts,
             _ if self.conflict_ends_us.contains(&info.start_us) => Relation::Conflicts,
+            _ if (self.conflict_hashes).contains(&(info.start_us, info.hash)) => {
+                Relation::Conflicts
+            }
             _ => Relation::New,
         }
     }
@@ -72,6 +78,10 @@ impl Track {
     /// Makes the fragment that continues `info` a conflict too. Those of `info`'s encoder that arrive
     /// late must not hide that.
     pub fn record_conflict(&mut self, info: &FragmentInfo) {
+        if self.conflict_hashes.len() == MAX_CONFLICT_HASHES {
+            self.conflict_hashes.pop_front();
+        }
+        self.conflict_hashes.push_back((info.start_us, info.hash));
         let ends_us = &mut self.conflict_ends_us;
         ends_us.retain(|&end_us| end_us != info.start_us && end_us != info.end_us);
         if ends_us.len() == MAX_CONFLICT_ENDS {

@@ -43,6 +43,8 @@ use crate::{Outcome, Rejection, Sequencer, editor::StreamEditor};
 pub(crate) struct SourceTable {
     /// The highest cluster time in the log.
     clock_us: i64,
+    /// The log's time when it last may have lost entries.
+    recovered_at_us: Option<i64>,
     /// The first cluster time after the latest outage of the origins.
     resumed_at_us: i64,
     /// Added to the latest leader's wall clock, it gives the cluster time.
@@ -259,12 +261,10 @@ impl Sequencer {
         let source = self.get_source(&request.stream, &request.source);
         let started_at_us = source.map_or(request.started_at_us, |source| source.started_at_us);
         request.was_selected
-            && stream.is_some_and(|stream| {
-                stream.ended && !self.streams[&stream.epoch].superseded_epochs.is_empty()
+            && stream.is_some_and(|stream| stream.ended)
+            && (self.get_deleted_at_us(&request.stream)).is_some_and(|ended_at_us| {
+                ended_at_us < started_at_us && Some(ended_at_us) <= self.sources.recovered_at_us
             })
-            && self
-                .get_deleted_at_us(&request.stream)
-                .is_some_and(|time_us| time_us < started_at_us)
     }
 
     /// Returns the rejection of the first action that was skipped, if any.
@@ -341,6 +341,10 @@ impl Sequencer {
 }
 
 impl SourceTable {
+    pub(crate) fn record_recovery(&mut self) {
+        self.recovered_at_us = Some(self.clock_us);
+    }
+
     /// Returns the new value of the clock.
     fn raise_clock(&mut self, time_us: i64) -> i64 {
         if time_us - self.clock_us > clock::MIN_OUTAGE_US {

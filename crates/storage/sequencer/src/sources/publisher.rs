@@ -112,8 +112,10 @@ impl Publisher<'_, '_> {
         let max_duration_us = self.editor.stream().definition.max_segment_duration_us();
         validate_size("duration_us", duration_us.into(), max_duration_us)?;
         let previous = (self.editor.get_newest_segment(track))
-            .filter(|segment| !segment.is_gap() && segment.header.msn < crate::MAX_MSN)
-            .ok_or_else(|| Rejection::Invalid("the track does not end with media".into()))?;
+            .filter(|segment| segment.header.msn < crate::MAX_MSN)
+            .ok_or_else(|| {
+                Rejection::Invalid("the track has no segment that a gap can follow".into())
+            })?;
         let mut header = SegmentHeader {
             msn: previous.header.msn + 1,
             date_us: (start_us + self.get_grid().publication.date_offset_us)

@@ -423,3 +423,16 @@ fn media_after_a_hole_precedes_a_restart_that_waited_in_the_same_backlog() {
     fixture.run_until(12 * SECOND);
     assert_eq!(fixture.count_unpublished(), 0);
 }
+
+#[test]
+fn locked_encoder_that_cuts_its_audio_differently_follows_a_gap_in_all_tracks() {
+    let partner = create_locked_encoder("B", "g2", 0..12_000, 0)
+        .edit_tracks("a0", |track| track.fragment_us = 300_000);
+    let fixture = run_encoders(&[create_locked_encoder("A", "g1", 0..7000, 0), partner], 13);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "A0-20 A20-40 A40-60 A60-68 - - B80-100 B100-120"
+    );
+    let description = fixture.describe_track("a0");
+    assert!(description.contains("-68 - B69-81 B81-"), "{description}");
+}

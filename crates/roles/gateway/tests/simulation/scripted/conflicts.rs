@@ -192,3 +192,14 @@ fn run_continues_its_newest_source_after_steps_back_and_the_loss_of_the_disk() {
     start_times.sort();
     assert_eq!(start_times, [vec![10, 12], vec![500], vec![900]]);
 }
+
+#[test]
+fn refused_segment_beyond_the_recording_is_refused_again_in_any_order() {
+    let mut fixture = Fixture::start();
+    fixture.send_video(0..60).unwrap();
+    for frames in [0..60, 60..120, 120..180, 60..120, 180..240] {
+        let reply = fixture.send_file("run=a/video/1.m4s", build_video(1, frames, 10));
+        assert_eq!(reply, Err(FailureReason::RunReused));
+    }
+    assert_eq!(fixture.list_video_parts().len(), 6);
+}
