@@ -49,6 +49,7 @@ pub(crate) struct ConnectionQueue {
     gate: Arc<Gate>,
     /// The total cost of the slices that have passed `gate`.
     admitted_bytes: AtomicU64,
+    pause: RewindPause,
     _pause_task: AbortOnDropHandle<()>,
 }
 
@@ -73,7 +74,11 @@ impl ConnectionQueue {
     pub(crate) fn new(pause: RewindPause) -> Arc<Self> {
         let gate = Gate::new(CONNECTION_WINDOW_BYTES);
         Arc::new(Self {
-            _pause_task: AbortOnDropHandle::new(tokio::spawn(apply_pauses(pause, gate.clone()))),
+            _pause_task: AbortOnDropHandle::new(tokio::spawn(apply_pauses(
+                pause.clone(),
+                gate.clone(),
+            ))),
+            pause,
             gate,
             admitted_bytes: AtomicU64::new(0),
         })
@@ -146,7 +151,7 @@ impl Response {
             (length, queue.gate.acquire_permit(request).await)
         };
         let unsent_length = self.unsent.len();
-        let (length, permit) = tokio::select! {
+        let (mut length, permit) = tokio::select! {
             biased;
             turn = acquire_permit(unsent_length.min(SLICE_BYTES), None) => turn,
             turn = async {
@@ -154,6 +159,9 @@ impl Response {
                 acquire_permit(unsent_length.min(MIN_PROGRESS_BYTES), Some(Priority::Join)).await
             }, if offset > 0 => turn,
         };
+        if queue.pause.is_active() {
+            length = length.min(MIN_PROGRESS_BYTES);
+        }
         queue
             .admitted_bytes
             .fetch_add(length as u64 + SLICE_OVERHEAD_BYTES, Ordering::Relaxed);

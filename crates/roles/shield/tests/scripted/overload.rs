@@ -1,4 +1,4 @@
-//! Three real edges with live media and scanning viewers, behind two shields with saturated links.
+//! Real edges with live media and scanning viewers, behind two shields with saturated links.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -9,7 +9,7 @@ use livetier_relay::{
     testing::{ScriptedUpstream, build_definition, build_relay_options, connect_in_memory},
 };
 use livetier_shield::Shield;
-use livetier_timeline::PartKey;
+use livetier_timeline::{PartKey, StreamDefinition};
 use livetier_wire::{CallerRole, Server};
 use rand::{prelude::*, rngs::Xoshiro256PlusPlus};
 use tokio::{sync::mpsc, time::sleep};
@@ -42,6 +42,57 @@ async fn rewind_overload_keeps_live_parts_and_refusals_within_one_second() {
             "{outcome:?} at bytes_per_s={bytes_per_s}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewinds_from_two_shields_leave_live_parts_their_share_of_the_edges_link() {
+    // The live stream has 8 Mbit/s, and the link 11 Mbit/s.
+    let origin = ScriptedUpstream::new();
+    let epoch = origin.create_stream("replay", build_definition(1));
+    let definition = StreamDefinition {
+        part_target_s: 0.5,
+        ..build_definition(1)
+    };
+    origin.create_stream("final", definition);
+    for length in [vec![66_000; 600], vec![1; 120]].concat() {
+        origin.publish_next_part("replay", "v0", Bytes::from(vec![0; length]));
+    }
+    let path = create_capped_path(1.375e6);
+    let shields = [0; 2].map(|_| (start_shield(&origin), path.clone()));
+    let (mut edge, mut events) = start_edge(shields, 0);
+    let (mut commit_times_ms, mut max_delay_ms) = (BTreeMap::new(), 0);
+    let (mut next_msn, mut open_count, mut segment_bytes) = (0, 0, 0);
+    for now_ms in 0..23_000 {
+        if now_ms >= 3000 && now_ms % 500 == 0 {
+            let key = origin.publish_timed_part("final", "v0", 500_000, vec![0; 500_000].into());
+            commit_times_ms.insert(key, now_ms);
+        }
+        if now_ms >= 3000 && now_ms % 100 == 0 && open_count < 8 {
+            let id = RequestId {
+                connection: next_msn,
+                stream: 1,
+            };
+            let target = format!("/live/replay/{epoch}/v0/s{}.m4s", next_msn % 100);
+            edge.send_request(id, &target, read_clock());
+            (next_msn, open_count) = (next_msn + 1, open_count + 1);
+        }
+        sleep(Duration::from_millis(1)).await;
+        while let Ok(event) = events.try_recv() {
+            if let Event::HeldEndAdvanced { epoch, end, .. } = event {
+                commit_times_ms.retain(|key, _| key.epoch != epoch || key.index >= end);
+            }
+            edge.handle_event(event, read_clock());
+        }
+        edge.advance_to(read_clock());
+        while let Some((_, response)) = edge.poll_response() {
+            open_count -= 1;
+            segment_bytes += response.body.len() * usize::from(response.status == Some(200));
+        }
+        max_delay_ms = max_delay_ms.max(now_ms - commit_times_ms.values().min().unwrap_or(&now_ms));
+    }
+    println!("max_delay_ms={max_delay_ms}, segment_bytes={segment_bytes}");
+    // Three parts last 1.5 s, and the link has 7.5 MB to spare.
+    assert!(max_delay_ms < 1500 && segment_bytes > 3_750_000);
 }
 
 async fn run_overload(bytes_per_s: f64) -> Outcome {
@@ -122,31 +173,36 @@ fn start_edges(
     origin: &Arc<ScriptedUpstream>,
     bytes_per_s: f64,
 ) -> [(ManualEdge, mpsc::Receiver<Event>); 3] {
-    let shields = [0; 2].map(|_| {
-        let (relay, _) = Relay::start(build_relay_options(
-            RelayRole::Shield,
-            std::slice::from_ref(origin),
-        ));
-        let path = Path::new(PathSpec {
-            round_trip_ms: 2,
-            bytes_per_s: Some(bytes_per_s),
-            ..PathSpec::default()
-        });
-        (
-            Server::new(Shield::new(relay, None, None), Default::default()),
-            path,
-        )
-    });
-    [0, 1, 0].map(|preferred_index| {
-        let mut options =
-            build_relay_options(RelayRole::Edge, &[0; 2].map(|_| ScriptedUpstream::new()));
-        let (shields, first_name) = (shields.clone(), options.upstreams[0].name.clone());
-        options.connector = Arc::new(move |name| {
-            let (server, path) = &shields[preferred_index ^ usize::from(name != first_name)];
-            let transport = connect_in_memory(server, CallerRole::Edge, Default::default());
-            Box::pin(std::future::ready(Ok(path.wrap_transport(transport))))
-        });
-        let (relay, events) = Relay::start(options);
-        (ManualEdge::new(relay, read_clock()), events)
+    let shields = [0; 2].map(|_| (start_shield(origin), create_capped_path(bytes_per_s)));
+    [0, 1, 0].map(|preferred_index| start_edge(shields.clone(), preferred_index))
+}
+
+fn create_capped_path(bytes_per_s: f64) -> Arc<Path> {
+    Path::new(PathSpec {
+        round_trip_ms: 2,
+        bytes_per_s: Some(bytes_per_s),
+        ..PathSpec::default()
     })
+}
+
+fn start_shield(origin: &Arc<ScriptedUpstream>) -> Arc<Server<Shield>> {
+    let options = build_relay_options(RelayRole::Shield, std::slice::from_ref(origin));
+    let (relay, _) = Relay::start(options);
+    Server::new(Shield::new(relay, None, None), Default::default())
+}
+
+fn start_edge(
+    shields: [(Arc<Server<Shield>>, Arc<Path>); 2],
+    preferred_index: usize,
+) -> (ManualEdge, mpsc::Receiver<Event>) {
+    let mut options =
+        build_relay_options(RelayRole::Edge, &[0; 2].map(|_| ScriptedUpstream::new()));
+    let first_name = options.upstreams[0].name.clone();
+    options.connector = Arc::new(move |name| {
+        let (server, path) = &shields[preferred_index ^ usize::from(name != first_name)];
+        let transport = connect_in_memory(server, CallerRole::Edge, Default::default());
+        Box::pin(std::future::ready(Ok(path.wrap_transport(transport))))
+    });
+    let (relay, events) = Relay::start(options);
+    (ManualEdge::new(relay, read_clock()), events)
 }
