@@ -87,6 +87,11 @@ impl<T> Admission<T> {
         self.update_admitted_cost(caller, previous_cost, cost);
     }
 
+    /// Changes the window. Requests in service stay admitted.
+    pub fn set_window(&mut self, window: u64) {
+        self.window = window;
+    }
+
     /// Admits only `limit` further requests of [`Priority::Rewind`], until the next call.
     pub fn set_rewind_limit(&mut self, limit: Option<u32>) {
         self.rewind_limit = limit;

@@ -19,6 +19,7 @@ use futures::{
 };
 use livetier_relay::read_clock;
 use livetier_wire::{FetchError, MAX_FETCH_PARTS, Priority, RewindPause};
+use parking_lot::Mutex;
 use tokio::time::{sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,10 +28,16 @@ use crate::{
     schedule::{MIN_QUEUE_DELAY, Schedule},
 };
 
-/// The bytes of one connection's responses that its socket has not accepted yet.
-pub(crate) const CONNECTION_WINDOW_BYTES: u64 = 256 << 10;
-/// The unit in which responses take turns.
-const SLICE_BYTES: usize = 64 << 10;
+/// The window is the bytes of one connection's responses that its socket has not accepted yet. It is
+/// what the connection has recently sent in [`WINDOW_DURATION`], within these limits, because a pause
+/// cannot hold those bytes back.
+const MIN_WINDOW_BYTES: u64 = 32 << 10;
+pub(crate) const MAX_WINDOW_BYTES: u64 = 256 << 10;
+const WINDOW_DURATION: Duration = Duration::from_millis(40);
+/// The time constant of that rate.
+const RATE_DURATION: Duration = Duration::from_millis(320);
+/// Responses take turns by slices of half of the window, or of this.
+const MAX_SLICE_BYTES: usize = 64 << 10;
 /// The fixed CPU time of a slice, as the bytes that take as long to send.
 const SLICE_OVERHEAD_BYTES: u64 = 2 << 10;
 /// A started response that has waited this long sends [`MIN_PROGRESS_BYTES`] ahead of all rewinds. Misses
@@ -38,7 +45,7 @@ const SLICE_OVERHEAD_BYTES: u64 = 2 << 10;
 const MAX_SLICE_DELAY: Duration = Duration::from_millis(500);
 const MIN_PROGRESS_BYTES: usize = 4 << 10;
 /// An answer waits behind about this much: the window, and the buffers of TLS and the socket.
-const BACKLOG_BYTES: u64 = 3 * CONNECTION_WINDOW_BYTES;
+const BACKLOG_BYTES: u64 = 3 * MAX_WINDOW_BYTES;
 /// The most by which a refusal precedes its caller's deadline, in order to pass that backlog.
 const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(400);
 
@@ -49,6 +56,8 @@ pub(crate) struct ConnectionQueue {
     gate: Arc<Gate>,
     /// The total cost of the slices that have passed `gate`.
     admitted_bytes: AtomicU64,
+    /// The same with an exponential decay, and the time of its last update.
+    recent_bytes: Mutex<(f64, Instant)>,
     pause: RewindPause,
     _pause_task: AbortOnDropHandle<()>,
 }
@@ -72,7 +81,7 @@ struct AdmittedSlice {
 
 impl ConnectionQueue {
     pub(crate) fn new(pause: RewindPause) -> Arc<Self> {
-        let gate = Gate::new(CONNECTION_WINDOW_BYTES);
+        let gate = Gate::new(MIN_WINDOW_BYTES);
         Arc::new(Self {
             _pause_task: AbortOnDropHandle::new(tokio::spawn(apply_pauses(
                 pause.clone(),
@@ -81,6 +90,7 @@ impl ConnectionQueue {
             pause,
             gate,
             admitted_bytes: AtomicU64::new(0),
+            recent_bytes: Mutex::new((0.0, read_clock())),
         })
     }
 
@@ -114,6 +124,22 @@ impl ConnectionQueue {
             first = slices.next() => Some(stream::iter(first).chain(slices).boxed()),
             () = self.wait_for_expiry(schedule, schedule.queue_deadline) => None,
         }
+    }
+
+    fn get_window(&self) -> u64 {
+        let window = self.recent_bytes.lock().0 * WINDOW_DURATION.div_duration_f64(RATE_DURATION);
+        (window as u64).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    }
+
+    fn record_slice(&self, cost: u64) {
+        self.admitted_bytes.fetch_add(cost, Ordering::Relaxed);
+        {
+            let ((byte_count, updated_at), now) = (&mut *self.recent_bytes.lock(), read_clock());
+            let elapsed = now - std::mem::replace(updated_at, now);
+            *byte_count =
+                *byte_count * (-elapsed.div_duration_f64(RATE_DURATION)).exp() + cost as f64;
+        }
+        self.gate.set_window(self.get_window());
     }
 
     /// Returns at `deadline`, or earlier if a later answer would miss the caller's deadline behind the
@@ -153,7 +179,7 @@ impl Response {
         let unsent_length = self.unsent.len();
         let (mut length, permit) = tokio::select! {
             biased;
-            turn = acquire_permit(unsent_length.min(SLICE_BYTES), None) => turn,
+            turn = acquire_permit(unsent_length.min(MAX_SLICE_BYTES.min(queue.get_window() as usize / 2)), None) => turn,
             turn = async {
                 sleep(MAX_SLICE_DELAY).await;
                 acquire_permit(unsent_length.min(MIN_PROGRESS_BYTES), Some(Priority::Join)).await
@@ -162,9 +188,7 @@ impl Response {
         if queue.pause.is_active() {
             length = length.min(MIN_PROGRESS_BYTES);
         }
-        queue
-            .admitted_bytes
-            .fetch_add(length as u64 + SLICE_OVERHEAD_BYTES, Ordering::Relaxed);
+        queue.record_slice(length as u64 + SLICE_OVERHEAD_BYTES);
         let slice = AdmittedSlice {
             bytes: self.unsent.split_to(length),
             _permit: permit,
@@ -196,7 +220,7 @@ async fn apply_pauses(pause: RewindPause, gate: Arc<Gate>) {
 
 /// Joins the chunks that are ready together, if all `length` bytes fit in one slice.
 fn join_small_chunks(chunks: Chunks, length: u64) -> Chunks {
-    if length > SLICE_BYTES as u64 {
+    if length > MAX_SLICE_BYTES as u64 {
         return chunks;
     }
     let groups = chunks.try_ready_chunks(MAX_FETCH_PARTS.into());

@@ -32,6 +32,10 @@ impl Gate {
         permit
     }
 
+    pub(crate) fn set_window(&self, window: u64) {
+        self.update_admission(|admission| admission.set_window(window));
+    }
+
     /// See [`Admission::set_rewind_limit`].
     pub(crate) fn set_rewind_limit(&self, limit: Option<u32>) {
         self.update_admission(|admission| admission.set_rewind_limit(limit));

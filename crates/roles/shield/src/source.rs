@@ -24,7 +24,7 @@ use tokio::{
 
 use crate::{
     DiskCache,
-    connection::{CONNECTION_WINDOW_BYTES, ConnectionQueue},
+    connection::{ConnectionQueue, MAX_WINDOW_BYTES},
     lateness::LatenessMeter,
     misses::MissQueues,
     schedule::{MIN_QUEUE_DELAY, Schedule},
@@ -118,7 +118,7 @@ impl Shield {
                 "The limit for admitted bytes on each connection",
                 Gauge::<i64>::default(),
             )
-            .set(CONNECTION_WINDOW_BYTES as i64);
+            .set(MAX_WINDOW_BYTES as i64);
         let shield = self.clone();
         context.add_status_source(move |status| {
             status.requests = shield.requests.get();

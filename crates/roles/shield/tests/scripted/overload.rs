@@ -91,8 +91,8 @@ async fn rewinds_from_two_shields_leave_live_parts_their_share_of_the_edges_link
         max_delay_ms = max_delay_ms.max(now_ms - commit_times_ms.values().min().unwrap_or(&now_ms));
     }
     println!("max_delay_ms={max_delay_ms}, segment_bytes={segment_bytes}");
-    // Three parts last 1.5 s, and the link has 7.5 MB to spare.
-    assert!(max_delay_ms < 1500 && segment_bytes > 3_750_000);
+    // A part needs the link for 364 ms, and the link has 7.5 MB to spare.
+    assert!(max_delay_ms < 1100 && segment_bytes > 3_750_000);
 }
 
 async fn run_overload(bytes_per_s: f64) -> Outcome {
