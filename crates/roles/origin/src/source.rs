@@ -54,14 +54,27 @@ impl OriginSource {
                 return Err(FetchError::UNAVAILABLE);
             }
         };
-        if request.priority != Priority::Rewind {
+        if request.priority == Priority::Live {
             let bytes = self.read_any_copy(&part, Urgency::Live).await?;
-            self.record_fetch(&caller, &part, request.offset);
+            self.record_fetches(&caller, &[part], request.offset);
             return Ok(PartBody::from_bytes(&part, bytes));
         }
         let parts = self.read_timeline(|_, timeline| request.find_parts(timeline).to_vec());
         let parts = parts.filter(|parts| parts.first() == Some(&part));
         let parts = parts.unwrap_or_else(|| vec![part]);
+        let following_headers = parts[1..].iter().map(Into::into).collect();
+        if request.priority == Priority::Join {
+            let reads = parts
+                .iter()
+                .map(|part| self.read_any_copy(part, Urgency::Live));
+            let chunks = try_join_all(reads).await?;
+            self.record_fetches(&caller, &parts, request.offset);
+            return Ok(PartBody {
+                header: (&part).into(),
+                following_headers,
+                chunks: stream::iter(chunks).map(Ok).boxed(),
+            });
+        }
         let mut batches = split_into_batches(&parts).into_iter();
         let first_batch = batches.next().unwrap_or_default();
         let first_bytes = (self
@@ -73,7 +86,7 @@ impl OriginSource {
         };
         Ok(PartBody {
             header: (&part).into(),
-            following_headers: parts[1..].iter().map(Into::into).collect(),
+            following_headers,
             chunks: stream::iter([Ok(first_bytes)])
                 .chain(stream::iter(batches).then(read_later_batch))
                 .boxed(),
@@ -86,7 +99,7 @@ impl OriginSource {
         self,
         caller: Caller,
         parts: Vec<Part>,
-        mut offset: u32,
+        offset: u32,
     ) -> Result<Bytes, FetchError> {
         let budget = self.rewinds.get_budget(caller.connection_id);
         let reservation = budget
@@ -106,15 +119,15 @@ impl OriginSource {
                 join_parts(try_join_all(reads).await?)
             }
         };
-        for part in &parts {
-            self.record_fetch(&caller, part, std::mem::take(&mut offset));
-        }
+        self.record_fetches(&caller, &parts, offset);
         Ok(reservation.attach_to_bytes(bytes))
     }
 
-    fn record_fetch(&self, caller: &Caller, part: &Part, offset: u32) {
-        let byte_count = part.length.saturating_sub(offset);
-        self.origin.metrics.record_fetch(&caller.name, byte_count);
+    fn record_fetches(&self, caller: &Caller, parts: &[Part], mut offset: u32) {
+        for part in parts {
+            let byte_count = part.length.saturating_sub(std::mem::take(&mut offset));
+            self.origin.metrics.record_fetch(&caller.name, byte_count);
+        }
     }
 
     fn run_on_main_runtime<

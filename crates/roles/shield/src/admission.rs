@@ -13,8 +13,8 @@ type QueueKey = (Priority, Arc<str>);
 /// The queue and the window. `T` identifies a request.
 pub struct Admission<T> {
     window: u64,
-    /// While set, only this many further rewinds are admitted.
-    rewind_limit: Option<u32>,
+    /// While set, only this many further requests below live priority are admitted.
+    request_limit: Option<u32>,
     /// By priority and caller. No queue is empty.
     queues: BTreeMap<QueueKey, BTreeMap<PermitId, T>>,
     /// The queue and the cost of each waiting or admitted request.
@@ -48,7 +48,7 @@ impl<T> Admission<T> {
     pub fn new(window: u64) -> Self {
         Self {
             window,
-            rewind_limit: None,
+            request_limit: None,
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
             request_count: 0,
@@ -92,9 +92,9 @@ impl<T> Admission<T> {
         self.window = window;
     }
 
-    /// Admits only `limit` further requests of [`Priority::Rewind`], until the next call.
-    pub fn set_rewind_limit(&mut self, limit: Option<u32>) {
-        self.rewind_limit = limit;
+    /// Admits only `limit` further requests below [`Priority::Live`], until the next call.
+    pub fn set_request_limit(&mut self, limit: Option<u32>) {
+        self.request_limit = limit;
     }
 
     /// Admits the next request. Call it until it returns `None` after each other call.
@@ -112,9 +112,9 @@ impl<T> Admission<T> {
             })
             .min()?;
         if let Some(limit) = self
-            .rewind_limit
+            .request_limit
             .as_mut()
-            .filter(|_| priority == Priority::Rewind)
+            .filter(|_| priority != Priority::Live)
         {
             *limit = limit.checked_sub(1)?;
         }

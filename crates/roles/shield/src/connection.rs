@@ -40,7 +40,7 @@ const RATE_DURATION: Duration = Duration::from_millis(320);
 const MAX_SLICE_BYTES: usize = 64 << 10;
 /// The fixed CPU time of a slice, as the bytes that take as long to send.
 const SLICE_OVERHEAD_BYTES: u64 = 2 << 10;
-/// A started response that has waited this long sends [`MIN_PROGRESS_BYTES`] ahead of all rewinds. Misses
+/// A started response that has waited this long sends [`MIN_PROGRESS_BYTES`] ahead of all others. Misses
 /// start before their bytes load the connection, so more can have started than it carries in real time.
 const MAX_SLICE_DELAY: Duration = Duration::from_millis(500);
 const MIN_PROGRESS_BYTES: usize = 4 << 10;
@@ -182,7 +182,7 @@ impl Response {
             turn = acquire_permit(unsent_length.min(MAX_SLICE_BYTES.min(queue.get_window() as usize / 2)), None) => turn,
             turn = async {
                 sleep(MAX_SLICE_DELAY).await;
-                acquire_permit(unsent_length.min(MIN_PROGRESS_BYTES), Some(Priority::Join)).await
+                acquire_permit(unsent_length.min(MIN_PROGRESS_BYTES), Some(Priority::Live)).await
             }, if offset > 0 => turn,
         };
         if queue.pause.is_active() {
@@ -209,12 +209,12 @@ impl AsRef<[u8]> for AdmittedSlice {
 async fn apply_pauses(pause: RewindPause, gate: Arc<Gate>) {
     loop {
         pause.wait_for_start().await;
-        gate.set_rewind_limit(Some(0));
+        gate.set_request_limit(Some(0));
         while pause.is_active() {
             pause.wait_for_turn().await;
-            gate.set_rewind_limit(Some(1));
+            gate.set_request_limit(Some(1));
         }
-        gate.set_rewind_limit(None);
+        gate.set_request_limit(None);
     }
 }
 

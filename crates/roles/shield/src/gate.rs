@@ -36,9 +36,9 @@ impl Gate {
         self.update_admission(|admission| admission.set_window(window));
     }
 
-    /// See [`Admission::set_rewind_limit`].
-    pub(crate) fn set_rewind_limit(&self, limit: Option<u32>) {
-        self.update_admission(|admission| admission.set_rewind_limit(limit));
+    /// See [`Admission::set_request_limit`].
+    pub(crate) fn set_request_limit(&self, limit: Option<u32>) {
+        self.update_admission(|admission| admission.set_request_limit(limit));
     }
 
     fn update_admission<R>(

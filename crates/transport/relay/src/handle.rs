@@ -81,8 +81,8 @@ impl Relay {
         fills.swap_remove(0)
     }
 
-    /// Like [`Self::get_part`] for `part_count` parts from `key` on, on behalf of `requester`. The
-    /// missing rewind parts of a segment are fetched with one request. Below live priority, a shield
+    /// Like [`Self::get_part`] for `part_count` parts from `key` on, on behalf of `requester`. Below
+    /// live priority, the missing parts of a segment are fetched with one request, and a shield
     /// that cannot start that by `start_deadline` refuses it before then.
     pub fn get_parts(
         &self,

@@ -86,7 +86,7 @@ pub struct Probe {
     pub id: u64,
     /// A viewer waits for the answer, so a shield does not defer it to its next periodic probe.
     pub urgent: bool,
-    /// The caller's live parts are late, so the server pauses its rewinds until the next probe.
+    /// The caller's live parts are late, so the server pauses its other fetches until the next probe.
     #[serde(default)]
     pub pauses_rewinds: bool,
     /// What the caller, or a node behind it, has applied.

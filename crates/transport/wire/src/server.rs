@@ -162,9 +162,11 @@ impl<S: Source> Server<S> {
             {
                 let (request, responder) = accepted?;
                 let fetch = FetchRequest::parse_uri(request.uri());
-                if fetch.is_some_and(|fetch| fetch.priority == Priority::Rewind) {
-                    has_rewinds.store(!S::PAUSES_REWINDS, Ordering::Relaxed);
-                    if let Some(token) = first_rewind.take() {
+                if let Some(FetchRequest { priority, .. }) = fetch {
+                    if priority != Priority::Live {
+                        has_rewinds.store(!S::PAUSES_REWINDS, Ordering::Relaxed);
+                    }
+                    if let Some(token) = first_rewind.take_if(|_| priority == Priority::Rewind) {
                         token.cancel();
                     }
                 }

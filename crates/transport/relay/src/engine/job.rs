@@ -160,19 +160,16 @@ impl Job {
         }
     }
 
-    /// Returns the parent whose request for the preceding parts a rewind's first attempt can extend.
+    /// Returns the parent whose request for the preceding parts this job's first attempt can extend.
     fn find_segment_upstream(
         &self,
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) -> Option<UpstreamId> {
-        let (id, _) = environment.find_preceding_request(self.fill.key())?;
+        let (id, _) = environment.find_preceding_request(self.fill.key(), self.priority)?;
         let is_first_attempt =
             self.attempts.is_empty() && self.tried_upstreams.is_empty() && !self.has_used_origin;
-        (self.priority == Priority::Rewind
-            && self.continues_segment
-            && is_first_attempt
-            && !upstreams.get(id)?.spec.is_peer)
+        (self.continues_segment && is_first_attempt && !upstreams.get(id)?.spec.is_peer)
             .then_some(id)
     }
 
@@ -414,7 +411,7 @@ impl Job {
             let checkpoint = &attempt.checkpoint;
             let progress = attempt.offset - checkpoint.offset;
             let range_progress_at = attempt.range_progress.get_time();
-            if attempt.priority == Priority::Rewind && range_progress_at > checkpoint.instant {
+            if attempt.priority != Priority::Live && range_progress_at > checkpoint.instant {
                 return !self.has_evidence_against(upstream)
                     || now < range_progress_at + IMPAIRED_IDLE_TIMEOUT;
             }

@@ -1,4 +1,4 @@
-//! Joins the fetches of a segment's rewind parts into one request.
+//! Joins the fetches of a segment's parts into one request, below live priority.
 //!
 //! Each part keeps its own fill, job and attempt, so a part that is cached or in flight is never
 //! requested again. Only attempts that start together, at one upstream, share a request.
@@ -34,10 +34,11 @@ impl RangeProgress {
 }
 
 impl Environment {
-    /// Returns the unsent rewind request that ends just before `key`, if it has the newest attempt.
+    /// Returns the unsent request of `priority` that ends just before `key`, if it has the newest attempt.
     pub(super) fn find_preceding_request(
         &mut self,
         key: PartKey,
+        priority: Priority,
     ) -> Option<(UpstreamId, &mut FetchRequest)> {
         let next_attempt = AttemptId {
             key,
@@ -46,7 +47,8 @@ impl Environment {
         let mut actions = self.actions.iter_mut().rev().take(MAX_ACTION_DISTANCE);
         actions.find_map(|action| match action {
             Action::StartFetch(first, upstream, request)
-                if request.priority == Priority::Rewind
+                if priority != Priority::Live
+                    && request.priority == priority
                     && request.part_count < MAX_FETCH_PARTS
                     && first.skip_parts(request.part_count) == next_attempt =>
             {
@@ -64,10 +66,9 @@ impl Environment {
         request: FetchRequest,
         continues_segment: bool,
     ) -> (u64, RangeProgress) {
-        let may_extend =
-            continues_segment && request.priority == Priority::Rewind && request.offset == 0;
+        let may_extend = continues_segment && request.offset == 0;
         let (key, serial) = (request.key, self.attempt_count + 1);
-        match self.find_preceding_request(key) {
+        match self.find_preceding_request(key, request.priority) {
             Some((id, preceding)) if may_extend && id == upstream => preceding.part_count += 1,
             _ => {
                 self.range_progress = RangeProgress::new(self.now);
