@@ -19,6 +19,7 @@ from typing import Any
 SCENARIO_DIRECTORY = Path(__file__).resolve().parent.parent / "scenarios"
 MAX_TABLE_LENGTH = 1890
 CALIBRATION_PATH = Path(__file__).resolve().parent / "calibration.toml"
+PACKET_LINK_PATH = Path(__file__).resolve().parent / "packet-link"
 # The viewers per edge thread for which the audiences of SCALED_SCENARIOS are written.
 REFERENCE_CAPACITY = 4000
 SCALED_SCENARIOS = {
@@ -39,6 +40,7 @@ SCALED_SCENARIOS = {
     "goal",
     "misbehaving-viewers",
     "miss-storm",
+    "overload-calibration",
     "provider-failover",
     "shield-faults",
     "shield-region-loss",
@@ -90,6 +92,7 @@ PLACEMENTS = {
     "edge-half-cpu-spare": Placement((1, 2), 0, 4, 2, "all@oldest-half all"),
     "edge-join-burst": Placement((1,), 0, 4, 2, "join@burst"),
     "edge-link-configured": Placement((1,), 0, 2, 2, "all@established gbit"),
+    "edge-link-unknown": Placement((1,), 0, 2, 2, "all@established gbit"),
     "edge-link-overload": Placement((1, 2), 0, 2, 5, "503@displaced"),
     "edge-overload": Placement((1, 2), 0, 6, 2, "first503@surge"),
     "edge-slow-links": Placement((1,), 0, 4, 2, "all@others"),
@@ -101,6 +104,7 @@ PLACEMENTS = {
     "match": Placement((1,), 0, 3, 3),
     "misbehaving-viewers": Placement((1,), 1, 4, 3, "join"),
     "miss-storm": Placement((1,), 14, 4, 8, "rise@spread"),
+    "overload-calibration": Placement((1,), 0, 3, 2),
     "origin-loss": Placement((), 2, 1, 8, "ack"),
     "provider-failover": Placement((1, 2), 2, 6, 4, "resume silent"),
     "random": Placement((), 1, 1, 3),
@@ -124,7 +128,10 @@ class Run:
     def __init__(self, path: Path, options: argparse.Namespace) -> None:
         scenario = tomllib.loads(path.read_text())
         topology = scenario.get("topology", {})
-        self.path, self.options = path, options
+        self.path, self.name, self.options = path, path.stem, options
+        # The arguments of bench/packet-link, if the run needs it: Mbit/s and the bytes of the queue.
+        self.packet_link: tuple[int, int] | None = None
+        self.scaled_viewer_count: int | None = None
         self.placement = placement = PLACEMENTS.get(path.stem, DEFAULT_PLACEMENT)
         self.output_directory: Path = options.output_dir / path.stem
         self.duration_s: float = scenario["duration_s"]
@@ -157,15 +164,15 @@ class Run:
             for number in range(1, self.edge_count + 1)
             for _ in range(self.edge_thread_count)
         ]
-        command = [
-            "taskset",
-            "--cpu-list",
-            format_cpus(harness_cpus),
-            self.options.program.resolve(),
-            "scenario",
-        ]
+        program = self.options.program.resolve()
+        command = ["taskset", "--cpu-list", format_cpus(harness_cpus)]
+        if self.packet_link:
+            command += [str(PACKET_LINK_PATH), *map(str, self.packet_link)]
+            command += [str(self.output_directory), program]
+        else:
+            command += [program, "scenario", f"--output-dir={self.output_directory}"]
         command += [
-            self.path,
+            str(self.path),
             f"--seed={self.options.seed}",
             f"--state-dir={self.options.state_dir}",
         ]
@@ -173,13 +180,14 @@ class Run:
             f"--edge-cpus={format_cpus(edge_cpus)}",
             f"--fleet-cpus={format_cpus(fleet_cpus)}",
         ]
-        command += [f"--output-dir={self.output_directory}"]
         if self.path.stem in SCALED_SCENARIOS:
             scale = self.options.capacity / REFERENCE_CAPACITY
-            command += [f"--viewers={round(self.viewer_count * scale)}"]
+            self.scaled_viewer_count = round(self.viewer_count * scale)
+        if self.scaled_viewer_count:
+            command += [f"--viewers={self.scaled_viewer_count}"]
         self.output_directory.mkdir(parents=True, exist_ok=True)
         (self.output_directory / "report.json").unlink(missing_ok=True)
-        print(f"{self.path.stem} starts on CPUs {format_cpus(cpus)}", file=sys.stderr)
+        print(f"{self.name} starts on CPUs {format_cpus(cpus)}", file=sys.stderr)
         with (self.output_directory / "output.txt").open("w") as output:
             return subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
 
@@ -190,7 +198,7 @@ class Run:
             lines = (self.output_directory / "output.txt").read_text().splitlines() or [
                 "no output"
             ]
-            return f"{self.path.stem} ERROR", lines[-1] or "no report"
+            return f"{self.name} ERROR", lines[-1] or "no report"
         report = json.loads(report_path.read_text())
         figures = [
             format_figure(report, figure) for figure in self.placement.figures.split()
@@ -203,7 +211,7 @@ class Run:
         verdict = "ok" if report["verdict"] == "passed" else report["verdict"].upper()
         line = " ".join(
             [
-                self.path.stem,
+                self.name,
                 verdict,
                 f"{cpu_percent:.0f}/{steal_percent:.0f}%",
                 *figures,
@@ -263,10 +271,10 @@ def execute_runs(runs: list[Run]) -> None:
             time.sleep(POLL_INTERVAL_S)
 
 
-def measure_capacity(options: argparse.Namespace) -> int:
+def measure_capacity(options: argparse.Namespace, path: Path = CALIBRATION_PATH) -> int:
     """Returns the viewers whose CPU time fills one edge thread, with all CPUs in use as in the suite."""
-    run_count = len(os.sched_getaffinity(0)) // Run(CALIBRATION_PATH, options).cpu_count
-    runs = [Run(CALIBRATION_PATH, options) for _ in range(run_count)]
+    run_count = len(os.sched_getaffinity(0)) // Run(path, options).cpu_count
+    runs = [Run(path, options) for _ in range(run_count)]
     for index, run in enumerate(runs):
         run.output_directory /= str(index)
     execute_runs(runs)
