@@ -13,7 +13,7 @@ mod tls;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -358,6 +358,7 @@ impl Network {
         self.notices.push(Notice::Connecting(pool.site.clone()));
         let source = self.source_addresses.pop_front();
         self.source_addresses.extend(source);
+        let source = source.or_else(|| pool.select_loopback_address(pool_id));
         let mut connection =
             Connection::open(&pool.site, pool_id, &pool.options, source, &self.tls)?;
         let id = self.connections.vacant_key();
@@ -397,6 +398,15 @@ impl Network {
 }
 
 impl Pool {
+    /// An edge recognizes the further connections of an HTTP/1.1 viewer by their address, so on loopback
+    /// each such viewer has its own, as it would on a network.
+    fn select_loopback_address(&self, id: PoolId) -> Option<IpAddr> {
+        const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
+        let is_local = self.site.address?.ip() == Ipv4Addr::LOCALHOST;
+        (is_local && self.site.is_tls && self.options.version == HttpVersion::Http1)
+            .then(|| Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + id as u32).into())
+    }
+
     fn fail_queue(&mut self, handler: &mut impl ExchangeHandler) {
         for exchange in self.queue.drain(..) {
             handler.handle_end(exchange, Ending::ConnectionLost);
