@@ -4,7 +4,7 @@
 //! request. That connection gets the viewer's seniority, and a full edge must not refuse it.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     hash::{BuildHasher, RandomState},
     net::IpAddr,
     sync::{Arc, Weak},
@@ -22,16 +22,17 @@ const MAX_CONNECTIONS: usize = 6;
 const LINGER_TIME: Duration = Duration::from_secs(3);
 const MAX_LINGERING_SESSIONS: usize = 16_384;
 
-/// The viewers that have an admitted HTTP/1.1 connection on any thread.
+/// The viewers that are or were admitted on an HTTP/1.1 connection of any thread.
 #[derive(Default)]
 pub struct Sessions {
     hasher: RandomState,
-    sessions: Mutex<HashMap<SessionKey, Weak<Session>>>,
+    sessions: Mutex<BTreeMap<SessionKey, Weak<Session>>>,
 }
 
-/// A hash of the client's address, and of its token and CMCD session if it sends them.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// The client's address, and a hash of its token and CMCD session if it sends them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionKey {
+    client: IpAddr,
     hash: u64,
     /// The key includes a CMCD session, so it belongs to one player.
     pub has_session_id: bool,
@@ -39,11 +40,32 @@ pub struct SessionKey {
 
 struct Session {
     key: SessionKey,
-    seniority: Seniority,
+    /// `None` while the viewer is shed.
+    seniority: Mutex<Option<Seniority>>,
 }
 
 /// One connection's share of a session.
-pub struct Membership(Arc<Session>);
+pub struct Membership {
+    session: Arc<Session>,
+    /// That of the connection's last admission, until its end is recorded.
+    seniority: Option<Seniority>,
+}
+
+impl Membership {
+    /// `seniority` applies to the session unless that has one.
+    pub fn record_admission(&mut self, seniority: Seniority) {
+        self.seniority = Some(*self.session.seniority.lock().get_or_insert(seniority));
+    }
+
+    /// Records that the connection is not admitted. If it was, the viewer has been shed, and must not
+    /// return through another connection. Returns the seniority that the viewer still has.
+    pub fn record_no_admission(&mut self) -> Option<Seniority> {
+        let (mut seniority, lost_seniority) =
+            (self.session.seniority.lock(), self.seniority.take());
+        seniority.take_if(|seniority| Some(*seniority) == lost_seniority);
+        *seniority
+    }
+}
 
 /// The sessions whose last connection has just closed on one thread, oldest first.
 #[derive(Default)]
@@ -53,8 +75,9 @@ impl LingeringSessions {
     pub fn close_connection(&mut self, sessions: &Sessions, member: Membership, now: Instant) {
         // Under the lock, so that two threads cannot each take the other's connection for the last.
         let guard = sessions.sessions.lock();
-        self.0
-            .extend(Some((member, now)).filter(|(member, _)| Arc::strong_count(&member.0) == 1));
+        self.0.extend(
+            Some((member, now)).filter(|(member, _)| Arc::strong_count(&member.session) == 1),
+        );
         drop(guard);
         self.remove_expired(sessions, now);
     }
@@ -65,7 +88,7 @@ impl LingeringSessions {
             .partition_point(|(_, closed_at)| now >= *closed_at + LINGER_TIME);
         let excess_count = self.0.len().saturating_sub(MAX_LINGERING_SESSIONS);
         for (member, _) in self.0.drain(..expired_count.max(excess_count)) {
-            sessions.remove_connection(member, false);
+            sessions.remove_connection(member);
         }
     }
 }
@@ -76,40 +99,57 @@ impl Sessions {
         let session_id = cmcd.split(',').find(|field| field.starts_with("sid="));
         let token = route.find_token(request.query);
         SessionKey {
+            client,
             hash: self.hasher.hash_one((client, token, session_id)),
             has_session_id: session_id.is_some(),
         }
     }
 
-    /// Returns the seniority of the admitted viewer to which a new connection with `key` belongs.
-    pub fn find_seniority(&self, key: SessionKey) -> Option<Seniority> {
+    /// Whether a viewer with the address `client` has a session.
+    pub fn has_client(&self, client: IpAddr) -> bool {
+        let first_key = SessionKey {
+            client,
+            hash: 0,
+            has_session_id: false,
+        };
+        let sessions = self.sessions.lock();
+        (sessions.range(first_key..).next()).is_some_and(|(key, _)| key.client == client)
+    }
+
+    /// Adds a connection with `key` to its viewer's session, if there is one.
+    pub fn find_session(&self, key: SessionKey) -> Option<Membership> {
         let sessions = self.sessions.lock();
         let session =
             (sessions.get(&key)).filter(|session| session.strong_count() < MAX_CONNECTIONS)?;
-        Some(session.upgrade()?.seniority)
+        Some(Membership {
+            session: session.upgrade()?,
+            seniority: None,
+        })
     }
 
-    /// `seniority` applies if the connection is the first of its session.
-    pub fn add_connection(&self, key: SessionKey, seniority: Seniority) -> Membership {
+    /// Adds a connection to the session with `key`, which it starts if there is none.
+    pub fn add_connection(&self, key: SessionKey) -> Membership {
         let mut sessions = self.sessions.lock();
         let entry = sessions.entry(key).or_default();
-        let session = entry
-            .upgrade()
-            .unwrap_or_else(|| Arc::new(Session { key, seniority }));
+        let session = entry.upgrade().unwrap_or_else(|| {
+            Arc::new(Session {
+                key,
+                seniority: Mutex::default(),
+            })
+        });
         *entry = Arc::downgrade(&session);
-        Membership(session)
+        Membership {
+            session,
+            seniority: None,
+        }
     }
 
-    /// The session ends with its last connection, or at once if `is_shed`.
-    pub fn remove_connection(&self, Membership(session): Membership, is_shed: bool) {
+    /// The session ends with its last connection.
+    pub fn remove_connection(&self, Membership { session, .. }: Membership) {
         let mut sessions = self.sessions.lock();
         let key = session.key;
         drop(session);
-        if is_shed
-            || sessions
-                .get(&key)
-                .is_some_and(|session| session.strong_count() == 0)
-        {
+        if (sessions.get(&key)).is_some_and(|session| session.strong_count() == 0) {
             sessions.remove(&key);
         }
     }
@@ -122,6 +162,7 @@ mod tests {
     use super::*;
 
     const KEY: SessionKey = SessionKey {
+        client: IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 7)),
         hash: 1,
         has_session_id: false,
     };
@@ -132,15 +173,15 @@ mod tests {
         let mut members = Vec::new();
         for count in 0..8 {
             assert_eq!(
-                sessions.find_seniority(KEY).is_some(),
+                sessions.find_session(KEY).is_some(),
                 (1..6).contains(&count)
             );
-            members.push(sessions.add_connection(KEY, Seniority(Instant::now())));
+            members.push(sessions.add_connection(KEY));
         }
         while let Some(member) = members.pop() {
-            sessions.remove_connection(member, false);
+            sessions.remove_connection(member);
             assert_eq!(
-                sessions.find_seniority(KEY).is_some(),
+                sessions.find_session(KEY).is_some(),
                 (1..6).contains(&members.len())
             );
         }
@@ -154,32 +195,48 @@ mod tests {
             LingeringSessions::default(),
             Instant::now(),
         );
-        for member in [KEY; 2].map(|key| sessions.add_connection(key, Seniority(now))) {
+        for member in [KEY; 2].map(|key| sessions.add_connection(key)) {
             lingering.close_connection(&sessions, member, now);
         }
-        assert!(sessions.find_seniority(KEY).is_some());
+        assert!(sessions.find_session(KEY).is_some());
         lingering.remove_expired(&sessions, now + LINGER_TIME);
         assert!(sessions.sessions.lock().is_empty());
     }
 
     #[test]
-    fn further_connections_get_the_seniority_of_the_first() {
-        let (sessions, now) = (Sessions::default(), Instant::now());
-        let first = sessions.add_connection(KEY, Seniority(now));
-        let _second = sessions.add_connection(KEY, Seniority(now + LINGER_TIME));
-        sessions.remove_connection(first, false);
-        assert_eq!(sessions.find_seniority(KEY), Some(Seniority(now)));
+    fn only_the_address_of_a_session_is_expected() {
+        let sessions = Sessions::default();
+        let member = sessions.add_connection(KEY);
+        let expectations = [6, 7, 8].map(|host| sessions.has_client([192, 0, 2, host].into()));
+        assert_eq!(expectations, [false, true, false]);
+        sessions.remove_connection(member);
+        assert!(!sessions.has_client(KEY.client));
     }
 
     #[test]
-    fn shed_viewer_does_not_return_through_its_other_connection() {
-        let sessions = Sessions::default();
-        let _other = sessions.add_connection(KEY, Seniority(Instant::now()));
-        sessions.remove_connection(
-            sessions.add_connection(KEY, Seniority(Instant::now())),
-            true,
+    fn further_connections_get_the_seniority_of_the_first() {
+        let (sessions, now) = (Sessions::default(), Instant::now());
+        let [mut first, mut second] = [KEY; 2].map(|key| sessions.add_connection(key));
+        first.record_admission(Seniority(now));
+        second.record_admission(Seniority(now + LINGER_TIME));
+        sessions.remove_connection(first);
+        let mut third = sessions.find_session(KEY).unwrap();
+        assert_eq!(third.record_no_admission(), Some(Seniority(now)));
+    }
+
+    #[test]
+    fn shed_viewer_has_no_seniority_until_any_of_its_connections_is_admitted_again() {
+        let (sessions, now) = (Sessions::default(), Instant::now());
+        let mut members = [KEY; 2].map(|key| sessions.add_connection(key));
+        (members.iter_mut()).for_each(|member| member.record_admission(Seniority(now)));
+        assert_eq!(members[0].record_no_admission(), None);
+        assert_eq!(
+            sessions.find_session(KEY).unwrap().record_no_admission(),
+            None
         );
-        assert!(sessions.find_seniority(KEY).is_none());
+        let new_seniority = Seniority(now + LINGER_TIME);
+        members[0].record_admission(new_seniority);
+        assert_eq!(members[1].record_no_admission(), Some(new_seniority));
     }
 
     #[test]

@@ -256,7 +256,7 @@ impl Responder for ManualServer {
         Some(*self.seniorities.entry(id.connection).or_insert(seniority))
     }
 
-    fn is_retained(&self, id: RequestId) -> bool {
+    fn was_shed(&self, id: RequestId) -> bool {
         self.shed_connections.contains(&id.connection)
     }
 
@@ -267,6 +267,8 @@ impl Responder for ManualServer {
     fn set_link_rate(&mut self, _: Option<f64>) {}
 
     fn expedite_response(&mut self, _: RequestId) {}
+
+    fn expect_request(&mut self, _: RequestId) {}
 
     fn defer_body(&mut self, _: RequestId) {}
 

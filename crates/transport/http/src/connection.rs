@@ -293,6 +293,13 @@ impl Connection {
         limits: &Limits,
         context: &mut SessionContext,
     ) -> Result<bool, CloseReason> {
+        // Its ClientHello waits for this server, and the client decides for how long.
+        if self.awaits_client_hello() && self.is_readable {
+            return match self.has_pending_eof {
+                true => Err(CloseReason::Ended),
+                false => Ok(false),
+            };
+        }
         let is_closing = matches!(self.security, Security::Closing { .. });
         let is_idle = self.session.is_idle() && self.writer.is_empty();
         let has_partial_input =

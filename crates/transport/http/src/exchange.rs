@@ -159,6 +159,10 @@ impl Exchange {
         self.phase == Phase::Finished && self.unsent_head.is_some() && self.body.is_document()
     }
 
+    pub fn has_unsent_head(&self) -> bool {
+        self.unsent_head.is_some()
+    }
+
     /// Whether the head is yet to be sent and declares no length.
     pub fn has_unsent_head_without_length(&self) -> bool {
         self.unsent_head
@@ -197,10 +201,8 @@ impl Exchange {
     pub fn start_turn(&mut self, kind: TurnKind) {
         let is_exempt = || self.body.len() <= MAX_SMALL_BODY_BYTES || self.body.is_document();
         self.turn_offset = match kind {
-            TurnKind::Minimal | TurnKind::Expired if !is_exempt() => {
-                self.written_bytes + MINIMAL_TURN_BYTES
-            }
-            TurnKind::Minimal | TurnKind::Expired | TurnKind::Bulk => usize::MAX,
+            TurnKind::Minimal if !is_exempt() => self.written_bytes + MINIMAL_TURN_BYTES,
+            TurnKind::Minimal | TurnKind::Bulk => usize::MAX,
             TurnKind::Normal => self.bulk_offset,
             TurnKind::DueBulk => {
                 let share = (self.written_bytes + self.body.len()).div_ceil(DUE_BULK_TURN_COUNT);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use crate::{Chunk, Request, RequestId, ResponseHead};
 
 /// For this long after its admission, a new client fills its buffer, so nothing of it is deferred.
-pub const JOIN_DURATION: Duration = Duration::from_secs(1);
+pub const STARTUP_DURATION: Duration = Duration::from_secs(1);
 
 /// The application logic of one worker thread. No method may block.
 ///
@@ -17,6 +17,12 @@ pub trait Handler: 'static {
     type Message: Send + 'static;
     /// State that the server stores with each connection.
     type Connection: 'static;
+
+    /// Whether a new TLS connection may come from a client that is admitted on another one. Its handshake
+    /// then precedes those of a surge.
+    fn expects_connection(&self, _peer_address: SocketAddr) -> bool {
+        false
+    }
 
     /// Called before a connection's first request, and after its TLS handshake if it has one.
     fn open_connection(&mut self, info: &ConnectionInfo) -> Self::Connection;
@@ -101,9 +107,8 @@ pub trait Responder {
     /// until then advance by a few kilobytes at a time.
     fn admit_connection(&mut self, id: RequestId, applicant: Applicant) -> Option<Seniority>;
 
-    /// Whether the connection of `id` was shed, and the thread can afford to keep answering it late.
-    /// Otherwise the handler should refuse what it may.
-    fn is_retained(&self, id: RequestId) -> bool;
+    /// Whether the connection of `id` has ever been shed. Its client may give up at a further refusal.
+    fn was_shed(&self, id: RequestId) -> bool;
 
     /// Assigns the responses that follow in this call of the handler to `round`. Call it when an event
     /// answers the held requests of many clients.
@@ -113,9 +118,13 @@ pub trait Responder {
     /// that was held only briefly, so that its wait counts from its arrival.
     fn expedite_response(&mut self, id: RequestId);
 
+    /// Announces that the client of `id` is behind, and follows this response with a request that can be
+    /// answered at once. Input that follows a large body otherwise waits for the next round.
+    fn expect_request(&mut self, id: RequestId);
+
     /// Makes all but the first 64 KiB of the body of `id` wait for idle time. Without any, half of it is
     /// sent every 600 ms. Call it before answering a client that has a long reserve. It has no effect
-    /// for [`JOIN_DURATION`] after the first admission of a connection.
+    /// for [`STARTUP_DURATION`] after the first admission of a connection.
     fn defer_body(&mut self, id: RequestId);
 
     /// Sets whether clients that are refused can be served elsewhere. A connection is then shed as soon

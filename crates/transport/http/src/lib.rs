@@ -31,7 +31,8 @@ mod worker;
 mod writer;
 
 pub use handler::{
-    Applicant, ConnectionInfo, Handler, JOIN_DURATION, Load, Responder, Round, SendState, Seniority,
+    Applicant, ConnectionInfo, Handler, Load, Responder, Round, STARTUP_DURATION, SendState,
+    Seniority,
 };
 pub use http::{HeaderName, HeaderValue, StatusCode, header};
 pub use limits::Limits;

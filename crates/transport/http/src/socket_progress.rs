@@ -16,6 +16,8 @@ pub struct SocketProgress {
     /// The mean deviation of the round trip.
     pub jitter: Duration,
     pub max_segment_bytes: u64,
+    /// The total time for which the peer's receive window has held back output.
+    pub window_limited_time: Duration,
 }
 
 impl SocketProgress {
@@ -44,6 +46,7 @@ impl SocketProgress {
             retransmitted_bytes: info.tcpi_bytes_retrans,
             min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
             jitter: Duration::from_micros(info.tcpi_rttvar.into()),
+            window_limited_time: Duration::from_micros(info.tcpi_rwnd_limited),
             max_segment_bytes: info.tcpi_snd_mss.into(),
         })
     }

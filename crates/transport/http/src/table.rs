@@ -194,8 +194,8 @@ impl Responder for ConnectionTable {
             .admit_client(index, applicant, self.step_time)
     }
 
-    fn is_retained(&self, id: RequestId) -> bool {
-        self.is_open(id) && self.scheduler.is_retained(to_slot_index(id))
+    fn was_shed(&self, id: RequestId) -> bool {
+        self.is_open(id) && self.scheduler.was_shed(to_slot_index(id))
     }
 
     fn start_round(&mut self, round: Round) {
@@ -206,6 +206,12 @@ impl Responder for ConnectionTable {
         if self.is_open(id) {
             self.scheduler
                 .expedite_output(to_slot_index(id), self.step_time);
+        }
+    }
+
+    fn expect_request(&mut self, id: RequestId) {
+        if self.is_open(id) {
+            self.scheduler.expect_input(to_slot_index(id));
         }
     }
 

@@ -150,6 +150,9 @@ impl<H: Handler> Worker<H> {
         let index = self
             .table
             .insert(Connection::new(socket, info.is_tls), info);
+        if info.is_tls && self.handler.expects_connection(info.peer_address) {
+            self.table.scheduler.expect_client(index);
+        }
         if self.handler_states.len() <= index {
             self.handler_states.resize_with(index + 1, || None);
         }
@@ -257,11 +260,7 @@ impl<H: Handler> Worker<H> {
         }
         let sent_bytes_before = self.buffers.write.sent_bytes;
         let mut report = TurnReport::default();
-        let result = if turn.kind == TurnKind::Expired {
-            let refused_connections = &self.setup.status.refused_connections;
-            refused_connections.fetch_add(1, Ordering::Relaxed);
-            Err(CloseReason::Ended)
-        } else if self.table.slots[index].connection.is_handshaking() {
+        let result = if self.table.slots[index].connection.is_handshaking() {
             self.serve_handshake(turn, &mut report)
         } else {
             self.serve_connection(turn, &mut report)
@@ -346,11 +345,13 @@ impl<H: Handler> Worker<H> {
         let had_pipelined_input = connection.has_pipelined_input();
         let has_more_output = connection.flush(&mut self.buffers)?;
         report.has_unsent_body = connection.has_unsent_body();
-        // Output that waits for the socket or for flow control continues after their next event.
-        if report.has_unsent_body && !connection.is_blocked() {
+        if report.has_unsent_body {
+            // Output that waits for the socket or for flow control continues after their next event.
+            let is_writable = !connection.is_blocked();
             connection.session.visit_exchanges(|exchange| {
-                report.was_limited |= exchange.is_limited();
-                report.has_bulk_output |= exchange.has_bulk_output();
+                report.was_limited |= is_writable && exchange.is_limited();
+                report.has_bulk_output |= is_writable && exchange.has_bulk_output();
+                report.has_unsent_head |= exchange.has_unsent_head();
             });
         }
         let is_bulk_turn = kind == TurnKind::Bulk;

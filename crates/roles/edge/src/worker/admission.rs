@@ -10,17 +10,26 @@ use super::{
 use crate::{
     refusal::Refusal,
     route::{DocumentKind, Resource, Route, find_parameter},
+    sessions::Membership,
 };
 
 /// One viewer can start this many sessions on a connection, by reloading its page or changing streams.
 /// A connection with more is a proxy's, and each further one is a new viewer.
 const MAX_VIEWER_SESSIONS: u32 = 16;
 
+impl Connection {
+    /// Counts a new viewer. Returns whether it is behind a proxy, and the thread has no room for it.
+    fn exceeds_session_limit(&mut self, responder: &dyn Responder) -> bool {
+        self.session_count = self.session_count.saturating_add(1);
+        self.session_count > MAX_VIEWER_SESSIONS && responder.get_load().is_full
+    }
+}
+
 impl Worker {
-    /// Returns whether the connection is admitted or retained. If not, only published media is served.
+    /// Returns whether the viewer is admitted or was shed. If not, only published media is served.
     ///
     /// A viewer that was shed has had one refusal from the server, which moves a player that has another
-    /// edge. One that stays is retained if the thread can afford it, because a second refusal would end the playback of
+    /// edge. One that stays gets its playlists, because a second refusal would end the playback of
     /// stock hls.js and Shaka for good.
     #[inline]
     pub(super) fn admit_request(
@@ -36,7 +45,16 @@ impl Worker {
             Resource::Document(DocumentKind::Time) => return Ok(false),
             // These are always served, because they send the viewer to an edge that has room.
             Resource::Document(DocumentKind::Steering) => return Ok(false),
-            Resource::Document(_) if is_steered(request.query) => return Ok(false),
+            Resource::Document(_) if is_steered(request.query) => {
+                let has_no_room = !is_dash_reload(request)
+                    && connection.exceeds_session_limit(responder)
+                    && !self.environment.has_spare_edge;
+                return if has_no_room {
+                    Err(Refusal::Overloaded)
+                } else {
+                    Ok(false)
+                };
+            }
             Resource::Document(DocumentKind::Dash) if is_dash_reload(request) => {
                 Applicant::Resuming
             }
@@ -44,7 +62,8 @@ impl Worker {
         };
         let is_admitted = responder.get_seniority(request.id).is_some()
             || self.admit_connection(connection, request, route, applicant, responder);
-        let is_served = is_admitted || responder.is_retained(request.id);
+        let is_served =
+            is_admitted || responder.was_shed(request.id) || connection.membership.is_some();
         let is_refused = match route.resource {
             Resource::Track { file, .. } => {
                 self.count_viewer(connection, request, route, is_admitted);
@@ -52,12 +71,7 @@ impl Worker {
                 matches!(file, TrackFile::Playlist(_)) && !is_served
             }
             Resource::Document(_) if applicant == Applicant::Resuming => !is_served,
-            Resource::Document(_) => {
-                connection.session_count =
-                    connection.session_count.saturating_add(is_admitted.into());
-                let is_proxy = connection.session_count > MAX_VIEWER_SESSIONS;
-                !is_admitted || (is_proxy && responder.get_load().is_full)
-            }
+            Resource::Document(_) => !is_admitted || connection.exceeds_session_limit(responder),
         };
         match is_refused {
             true => Err(Refusal::Overloaded),
@@ -78,13 +92,20 @@ impl Worker {
             return responder.admit_connection(request.id, applicant).is_some();
         }
         let sessions = &self.shared.sessions;
-        if let Some(membership) = connection.membership.take() {
-            sessions.remove_connection(membership, true);
+        if connection.membership.is_none() {
+            let key = sessions.compute_key(connection.client, request, route);
+            connection.membership = sessions.find_session(key);
         }
-        let key = sessions.compute_key(connection.client, request, route);
-        let applicant = (sessions.find_seniority(key)).map_or(applicant, Applicant::Sibling);
+        let known_seniority =
+            (connection.membership.as_mut()).and_then(Membership::record_no_admission);
+        let applicant = known_seniority.map_or(applicant, Applicant::Sibling);
         let seniority = responder.admit_connection(request.id, applicant);
-        connection.membership = seniority.map(|seniority| sessions.add_connection(key, seniority));
+        if let Some(seniority) = seniority {
+            let membership = connection.membership.get_or_insert_with(|| {
+                sessions.add_connection(sessions.compute_key(connection.client, request, route))
+            });
+            membership.record_admission(seniority);
+        }
         seniority.is_some()
     }
 

@@ -4,7 +4,7 @@
 use std::{task::Poll, time::Instant};
 
 use livetier_http::{Method, Request, RequestId, Responder};
-use livetier_manifest::{Encoding, PlaylistRequest, TrackFile};
+use livetier_manifest::{Encoding, MediaFile, MediaName, PlaylistRequest, TrackFile};
 use livetier_timeline::TrackId;
 
 use super::{
@@ -126,6 +126,9 @@ impl Worker {
                     parse_track_request(stream, track, file, request, context)
                         .map(|request| {
                             stream.report_demand(&self.shared.relay, now);
+                            if is_behind(stream, track, file) {
+                                responder.expect_request(request.id);
+                            }
                             self.tracks.handle_request(stream, request, now, responder);
                         })
                         .map(Poll::Ready)
@@ -204,6 +207,13 @@ impl Worker {
         }
         wait_for_probe(self.tracks.confirmation, context, now)
     }
+}
+
+/// Whether `file` is a part whose successor is published.
+#[inline]
+fn is_behind(stream: &StreamView, track: TrackId, file: TrackFile) -> bool {
+    matches!(file, TrackFile::Media(MediaName { file: MediaFile::Part(index), .. })
+        if stream.has_published(track, MediaFile::Part(index.saturating_add(1))))
 }
 
 fn wait_for_probe(confirmation: Confirmation, context: RequestContext, now: Instant) -> Dispatch {

@@ -13,7 +13,7 @@ mod tracks;
 mod view;
 
 use std::{
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -279,6 +279,10 @@ impl Worker {
 impl Handler for Worker {
     type Message = Message;
     type Connection = Connection;
+
+    fn expects_connection(&self, peer_address: SocketAddr) -> bool {
+        self.shared.sessions.has_client(peer_address.ip())
+    }
 
     fn open_connection(&mut self, info: &ConnectionInfo) -> Connection {
         Connection {

@@ -69,7 +69,7 @@ async fn shed_viewer_that_stays_gets_its_reloads_but_no_new_session() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn full_edge_takes_a_further_connection_of_an_http1_viewer_until_it_is_shed() {
+async fn full_edge_serves_a_further_connection_of_an_http1_viewer_also_after_it_was_shed() {
     let mut playback = Playback::start(false).await;
     playback.edge.uses_http1 = true;
     playback.fetch_file(0, "/master.m3u8?token=a").await;
@@ -82,7 +82,9 @@ async fn full_edge_takes_a_further_connection_of_an_http1_viewer_until_it_is_she
     assert_eq!(fetch_status(&mut playback, 2, "b").await, 503);
     playback.edge.shed_connection(1);
     assert_eq!(fetch_status(&mut playback, 1, "a").await, 200);
-    assert_eq!(fetch_status(&mut playback, 3, "a").await, 503);
+    assert_eq!(fetch_status(&mut playback, 3, "a").await, 200);
+    let entry = playback.fetch_file(3, "/master.m3u8?token=a").await;
+    assert_eq!(entry.status, Some(503));
 }
 
 #[tokio::test(start_paused = true)]
@@ -93,6 +95,14 @@ async fn full_edge_limits_the_players_that_start_on_an_admitted_connection() {
 #[tokio::test(start_paused = true)]
 async fn full_edge_limits_the_dash_players_that_start_on_an_admitted_connection() {
     assert_eq!(count_started_players("/manifest.mpd").await, 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_edge_limits_the_steered_players_that_it_cannot_send_elsewhere() {
+    assert_eq!(
+        count_started_players("/master.m3u8?steering=true").await,
+        16
+    );
 }
 
 /// An open bug: nothing in this request differs from a present viewer's reload.

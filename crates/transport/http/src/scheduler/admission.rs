@@ -4,32 +4,38 @@ use std::time::{Duration, Instant};
 
 use super::meter::MIN_LIMIT;
 use super::queues::Class;
-use super::{Scheduler, Status};
-use crate::{Applicant, JOIN_DURATION, Load, Seniority};
+use super::{Client, Scheduler, Status};
+use crate::{Applicant, Load, STARTUP_DURATION, Seniority};
 
 /// New clients are admitted until established connections and refusals would take this share of the
-/// thread. The rest is for joins, and for a processor that slows down.
-const NEW_CLIENT_UTILIZATION: f64 = 0.92;
+/// thread. The rest is for startups, and for a processor that slows down.
+const NEW_CLIENT_UTILIZATION: f64 = 0.95;
+/// The same while others are being refused, so that the thread stays at its limit.
+const WAITING_CLIENT_UTILIZATION: f64 = 0.92;
 /// The same for clients that resume, which therefore precede new ones.
 const RESUMING_CLIENT_UTILIZATION: f64 = 1.0;
 /// The same after a refusal. Such clients take any vacancy at once, also one of a fast moment.
 const RETURNING_CLIENT_UTILIZATION: f64 = 0.95;
-/// At most this share of the limit may be joining. Their first second then takes the whole thread.
-const MAX_JOINING_SHARE: f64 = 0.3;
+/// At most this share of the limit may be starting. Their first second then takes the whole thread.
+const MAX_STARTING_SHARE: f64 = 0.3;
 /// Clients that were refused need no handshake, so thousands could start at once, and be shed. They may
-/// join into this share of the vacancies, which their first second then fills.
+/// start into this share of the vacancies, which their first second then fills.
 const RETRY_VACANCY_SHARE: f64 = 0.3;
 /// Nobody is admitted for this long after a shedding, until the meter has seen the remaining connections.
 const CLOSED_DURATION: Duration = Duration::from_secs(1);
+/// For this long after a shedding or a refusal, the strict limit applies. Waiting clients would fill any
+/// excess of the other at once, and be shed.
+const STRICT_DURATION: Duration = Duration::from_secs(3);
+/// The usual time between the largest rounds, at the next of which a late connection may be late again.
+const LATE_HOLD_TIME: Duration = Duration::from_secs(2);
 /// A client that stayed after a shedding is not told of another within this time. It has nowhere to go,
 /// and would give up after a few refusals.
 const MIN_REFUSAL_SPACING: Duration = Duration::from_secs(30);
-/// Answering a shed client in minimal turns costs a quarter of serving it, and refusing it a tenth. So the
-/// retained clients are at most this share of the admitted ones, or [`MIN_LIMIT`].
-const MAX_RETAINED_SHARE: f64 = 0.15;
-/// More waiting arrivals are a surge. A refusal costs a quarter of a join, so refusing new clients is
-/// then the fastest way to answer all of them, and to reach those that resume.
+/// More waiting arrivals are a surge, if the arrivals of the next [`SURGE_HORIZON_S`] would exceed the limit.
+/// A refusal costs a quarter of a startup, so refusing new clients is then the fastest way to answer all of
+/// them, and to reach those that resume.
 const SURGE_ARRIVAL_COUNT: usize = 256;
+const SURGE_HORIZON_S: usize = 3;
 /// Refusing clears the backlog while clients keep arriving, so a surge outlasts it.
 const SURGE_HOLD_TIME: Duration = Duration::from_secs(1);
 /// An admitted connection without a turn for this long keeps its seniority, but does not count.
@@ -43,14 +49,15 @@ const MIN_USAGE_ALLOWANCE: u64 = 8 << 20;
 
 pub struct Admission {
     /// The active admitted connections at the last sample, and the changes since.
-    admitted_count: usize,
-    /// Those of them that are joining.
-    joining_count: usize,
-    retained_count: usize,
+    pub admitted_count: usize,
+    /// Those of them that are new and starting.
+    starting_count: usize,
     pub shed_total: u64,
     closed_until: Instant,
+    strict_until: Instant,
+    /// Until then, the strict limit leaves no room, because an established connection was late.
+    late_until: Instant,
     surge_until: Instant,
-    pub refusal_time: Option<Instant>,
     pub usage_allowance: u64,
     usage_period_start: Instant,
 }
@@ -59,15 +66,22 @@ impl Admission {
     pub fn new(now: Instant) -> Self {
         Self {
             admitted_count: 0,
-            joining_count: 0,
-            retained_count: 0,
+            starting_count: 0,
             shed_total: 0,
             closed_until: now,
+            strict_until: now,
+            late_until: now,
             surge_until: now,
-            refusal_time: None,
             usage_allowance: MIN_USAGE_ALLOWANCE,
             usage_period_start: now,
         }
+    }
+}
+
+impl Client {
+    /// Whether it is still here after it was told of a recent shedding.
+    pub(super) fn has_stayed(&self, now: Instant) -> bool {
+        (self.refusal_time).is_some_and(|time| now < time + MIN_REFUSAL_SPACING)
     }
 }
 
@@ -80,9 +94,9 @@ impl Scheduler {
         }
     }
 
-    /// See [`crate::Responder::is_retained`].
-    pub fn is_retained(&self, index: usize) -> bool {
-        self.clients[index].is_retained
+    /// See [`crate::Responder::was_shed`].
+    pub fn was_shed(&self, index: usize) -> bool {
+        self.clients[index].was_shed
     }
 
     /// Whether the connection at `index` was shed, and no turn has reported a refusal since.
@@ -104,30 +118,37 @@ impl Scheduler {
             self.clients[index].status,
             Status::Undecided | Status::AwaitingHello
         );
+        if !is_retry && !matches!(applicant, Applicant::Sibling(_)) {
+            self.meter.record_applicant(applicant == Applicant::New);
+        }
         let seniority = self
             .has_room(applicant, is_retry, now)
             .then(|| match applicant {
                 Applicant::New => Seniority(now),
-                // It precedes the clients that are still joining, which have nothing to interrupt.
-                Applicant::Resuming => Seniority(now - JOIN_DURATION),
+                // It precedes the clients that are still starting, which have nothing to interrupt.
+                Applicant::Resuming => Seniority(now - STARTUP_DURATION),
                 Applicant::Sibling(seniority) => seniority,
             });
         let client = &mut self.clients[index];
         if let Some(seniority) = seniority {
             if !matches!(client.status, Status::Shed | Status::Interrupted) {
-                client.first_load_end_time = now + JOIN_DURATION;
+                client.first_load_end_time = now + STARTUP_DURATION;
             }
-            (client.status, client.is_retained) = (Status::Admitted(seniority), false);
-            client.established_time = now + JOIN_DURATION;
+            (client.status, client.was_late) = (Status::Admitted(seniority), false);
+            client.established_time = now + STARTUP_DURATION;
+            if !matches!(applicant, Applicant::Sibling(_)) {
+                client.startup_end_time = now + STARTUP_DURATION;
+                client.is_new = applicant == Applicant::New;
+                self.admission.starting_count += usize::from(client.is_new);
+            }
             self.admission.admitted_count += 1;
-            self.admission.joining_count += usize::from(applicant == Applicant::New);
         } else {
             client.status = match applicant {
                 _ if matches!(client.status, Status::Shed | Status::Interrupted) => client.status,
                 Applicant::New => Status::Refused,
                 _ => Status::Interrupted,
             };
-            self.admission.refusal_time = Some(now);
+            self.admission.strict_until = now + STRICT_DURATION;
         }
         seniority
     }
@@ -156,12 +177,12 @@ impl Scheduler {
         self.meter.record_loop_time(loop_time);
         let is_new_period = now >= self.admission.usage_period_start + USAGE_PERIOD;
         let (mut admitted_count, mut established_count, mut total_usage) = (0, 0, 0);
-        (self.admission.joining_count, self.admission.retained_count) = (0, 0);
+        self.admission.starting_count = 0;
         for (_, client) in &mut self.clients {
-            self.admission.retained_count += usize::from(client.is_retained);
             if client.is_admitted() && now < client.turn_time + ACTIVITY_TIMEOUT {
                 admitted_count += 1;
-                self.admission.joining_count += usize::from(client.is_joining(now));
+                self.admission.starting_count +=
+                    usize::from(client.is_starting(now) && client.is_new);
                 established_count += usize::from(client.is_established(now));
             }
             if is_new_period {
@@ -174,7 +195,7 @@ impl Scheduler {
             self.admission.usage_allowance = MIN_USAGE_ALLOWANCE.max(MAX_USAGE_FACTOR * mean_usage);
             self.admission.usage_period_start = now;
         }
-        self.meter.finish_sample(established_count);
+        self.meter.finish_sample(established_count, admitted_count);
         self.link.finish_sample(self.meter.get_write_rates(), now);
         if is_new_period {
             tracing::trace!(
@@ -190,19 +211,21 @@ impl Scheduler {
 
     pub(super) fn shed_client(&mut self, index: usize, now: Instant) {
         let client = &mut self.clients[index];
-        client.status = match client.refusal_time {
-            Some(time) if now < time + MIN_REFUSAL_SPACING => Status::Interrupted,
-            _ => Status::Shed,
+        client.status = match client.has_stayed(now) {
+            true => Status::Interrupted,
+            false => Status::Shed,
         };
         let admission = &mut self.admission;
         admission.admitted_count = admission.admitted_count.saturating_sub(1);
-        let max_retained_count =
-            MIN_LIMIT.max((MAX_RETAINED_SHARE * admission.admitted_count as f64) as usize);
-        client.is_retained = admission.retained_count < max_retained_count;
-        admission.retained_count += usize::from(client.is_retained);
+        client.was_shed = true;
         admission.shed_total += 1;
         admission.closed_until = now + CLOSED_DURATION;
+        admission.strict_until = now + STRICT_DURATION;
         self.meter.record_shedding();
+    }
+
+    pub(super) fn record_late_turn(&mut self, now: Instant) {
+        self.admission.late_until = now + LATE_HOLD_TIME;
     }
 
     pub(super) fn has_shed_recently(&self, now: Instant) -> bool {
@@ -210,51 +233,61 @@ impl Scheduler {
     }
 
     pub(super) fn detect_surge(&mut self, now: Instant) {
-        let counts =
-            [Class::Handshake, Class::Arrival].map(|class| self.queues.count_members(class));
-        if counts[0] + counts[1] > SURGE_ARRIVAL_COUNT {
+        let classes = [Class::Handshake, Class::Arrival, Class::Startup];
+        let waiting_count: usize = classes
+            .map(|class| self.queues.count_members(class))
+            .iter()
+            .sum();
+        if waiting_count > SURGE_ARRIVAL_COUNT
+            && let Some(arrival_count) = self.meter.count_new_arrivals()
+            && let Some(limit) = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)
+            && self.admission.admitted_count + waiting_count + SURGE_HORIZON_S * arrival_count
+                > limit
+        {
             self.admission.surge_until = now + SURGE_HOLD_TIME;
         }
     }
 
-    /// Returns the share of the thread that admitted connections leave for arrivals.
-    pub(super) fn get_spare_share(&self, now: Instant) -> f64 {
-        if self.has_shed_recently(now) {
-            return 0.0;
-        }
-        (NEW_CLIENT_UTILIZATION - self.meter.get_committed_share()).max(0.0)
+    fn has_room(&self, applicant: Applicant, is_retry: bool, now: Instant) -> bool {
+        let admission = &self.admission;
+        let limit = match (applicant, is_retry) {
+            (Applicant::Sibling(_), _) => return true,
+            _ if self.has_shed_recently(now) => return false,
+            (Applicant::Resuming, false) => {
+                let limit = self.meter.compute_limit(RESUMING_CLIENT_UTILIZATION);
+                return limit.is_none_or(|limit| admission.admitted_count < limit);
+            }
+            _ if now < admission.strict_until.min(admission.late_until) => return false,
+            (Applicant::Resuming, true) => {
+                (self.meter).compute_strict_limit(RETURNING_CLIENT_UTILIZATION)
+            }
+            (Applicant::New, _) if now < admission.surge_until => return false,
+            (Applicant::New, _) if now < admission.strict_until => {
+                self.meter.compute_strict_limit(WAITING_CLIENT_UTILIZATION)
+            }
+            (Applicant::New, _) => self.meter.compute_limit(NEW_CLIENT_UTILIZATION),
+        };
+        limit.is_none_or(|limit| admission.admitted_count < limit)
+            && (applicant != Applicant::New || self.has_startup_room(is_retry))
     }
 
-    fn has_room(&self, applicant: Applicant, is_retry: bool, now: Instant) -> bool {
+    fn has_startup_room(&self, is_retry: bool) -> bool {
         let Admission {
             admitted_count,
-            joining_count,
+            starting_count,
             ..
         } = self.admission;
-        let is_open = !self.has_shed_recently(now);
-        match applicant {
-            Applicant::Sibling(_) => true,
-            Applicant::Resuming => {
-                let limit = self.meter.compute_limit(match is_retry {
-                    true => RETURNING_CLIENT_UTILIZATION,
-                    false => RESUMING_CLIENT_UTILIZATION,
-                });
-                is_open && limit.is_none_or(|limit| admitted_count < limit)
-            }
-            Applicant::New => {
-                let has_vacancy = |limit: usize| {
-                    let max_joining_count = match is_retry {
-                        true => {
-                            RETRY_VACANCY_SHARE
-                                * (limit + joining_count).saturating_sub(admitted_count) as f64
-                        }
-                        false => (MAX_JOINING_SHARE * limit as f64).max(MIN_LIMIT as f64),
-                    };
-                    admitted_count < limit && (joining_count as f64) < max_joining_count
+        self.meter
+            .compute_limit(NEW_CLIENT_UTILIZATION)
+            .is_none_or(|limit| {
+                let max_starting_count = match is_retry {
+                    true => {
+                        RETRY_VACANCY_SHARE
+                            * (limit + starting_count).saturating_sub(admitted_count) as f64
+                    }
+                    false => (MAX_STARTING_SHARE * limit as f64).max(MIN_LIMIT as f64),
                 };
-                let limit = self.meter.compute_limit(NEW_CLIENT_UTILIZATION);
-                is_open && now >= self.admission.surge_until && limit.is_none_or(has_vacancy)
-            }
-        }
+                (starting_count as f64) < max_starting_count
+            })
     }
 }

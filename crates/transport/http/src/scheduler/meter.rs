@@ -18,10 +18,16 @@ const SHORT_SAMPLE_COUNT: usize = 20;
 const LONG_SAMPLE_COUNT: usize = 60;
 /// Below this, too much of the utilization is independent of the audience for a prediction.
 const MIN_UTILIZATION: f64 = 0.1;
-/// The mean cost of fewer connections says little about the next one, so the limit is then at least
-/// [`MIN_LIMIT`].
-const MIN_CONNECTION_COUNT: f64 = 8.0;
+/// The first connections of a crowd are still costly when they become established.
+const MIN_ESTABLISHED_SHARE: f64 = 0.4;
+/// The mean cost of fewer connections says little about the next one, so a lower limit applies only to a
+/// thread that they already fill.
 pub const MIN_LIMIT: usize = 32;
+/// The strict limit is at least the ordinary one for this share of the thread, so that connections which
+/// catch up after an overload do not delay the admission of the others.
+const SAFE_UTILIZATION: f64 = 0.78;
+/// A smaller difference between the new and the resuming clients of a second is no crowd.
+const MIN_MAJORITY: isize = 32;
 /// Refusals lower the limit by at most this share of the thread, so that they cannot keep it closed.
 const MAX_REFUSAL_SHARE: f64 = 0.3;
 
@@ -30,25 +36,32 @@ const MAX_REFUSAL_SHARE: f64 = 0.3;
 pub enum Activity {
     /// An admitted connection that costs what it will cost from now on.
     Established,
-    /// Answers to clients that are not admitted, which continue for as long as the thread is full.
-    Refusal,
-    /// Work that ends by itself or that only fills idle time: handshakes, joins and catching up.
+    /// An admitted connection that is starting or catching up, which ends by itself.
     Transient,
+    /// Turns of connections that are not admitted, for which admitted ones had to wait.
+    Refusal,
+    /// Work that only fills spare time.
+    Background,
 }
 
 /// The totals of a period.
 #[derive(Clone, Copy, Default)]
 struct Sample {
     /// By [`Activity`].
-    turn_times: [Duration; 3],
+    turn_times: [Duration; 4],
     /// Busy time outside any turn.
     loop_time: Duration,
     idle_time: Duration,
-    /// The part of `turn_times` in which the thread waited for the link.
+    /// The time in which work waited for the link.
     link_time: Duration,
-    sent_bytes: u64,
-    /// The number of established connections, integrated over the period.
-    connection_seconds: f64,
+    /// By [`Activity`].
+    sent_bytes: [u64; 4],
+    arrival_count: usize,
+    /// The first applications of new clients, less those of resuming ones.
+    new_majority: isize,
+    /// The numbers of established and of admitted connections, integrated over the period.
+    established_seconds: f64,
+    admitted_seconds: f64,
     max_wait: Duration,
 }
 
@@ -60,6 +73,8 @@ pub struct LoadMeter {
     /// The number of `samples` since the last shedding. Earlier ones overstate the capacity.
     valid_count: usize,
     pub estimate: Option<Estimate>,
+    /// From the short window alone.
+    recent_estimate: Option<Estimate>,
     report: Sample,
 }
 
@@ -67,18 +82,19 @@ pub struct LoadMeter {
 #[derive(Clone, Copy, Debug)]
 pub struct Estimate {
     established_share: f64,
+    transient_share: f64,
     refusal_share: f64,
-    connection_count: f64,
+    established_count: f64,
+    admitted_count: f64,
 }
 
 impl LoadMeter {
     pub fn record_turn(&mut self, activity: Activity, duration: Duration, sent_bytes: u64) {
         self.current.turn_times[activity as usize] += duration;
-        self.current.sent_bytes += sent_bytes;
+        self.current.sent_bytes[activity as usize] += sent_bytes;
     }
 
-    pub fn record_link_wait(&mut self, activity: Activity, duration: Duration) {
-        self.record_turn(activity, duration, 0);
+    pub fn record_link_wait(&mut self, duration: Duration) {
         self.current.link_time += duration;
     }
 
@@ -95,19 +111,40 @@ impl LoadMeter {
         self.current.max_wait = self.current.max_wait.max(wait);
     }
 
+    pub fn record_arrival(&mut self) {
+        self.current.arrival_count += 1;
+    }
+
+    pub fn record_applicant(&mut self, is_new: bool) {
+        self.current.new_majority += if is_new { 1 } else { -1 };
+    }
+
+    /// Returns the connections that were opened in the last second, if most of them were new clients'.
+    pub fn count_new_arrivals(&self) -> Option<usize> {
+        (self.report.new_majority + self.current.new_majority > MIN_MAJORITY)
+            .then_some(self.report.arrival_count + self.current.arrival_count)
+    }
+
+    /// Whether most clients of the last second came from another server.
+    pub fn are_arrivals_resuming(&self) -> bool {
+        self.report.new_majority + self.current.new_majority < -MIN_MAJORITY
+    }
+
     pub fn record_shedding(&mut self) {
         self.valid_count = 0;
     }
 
-    pub fn finish_sample(&mut self, established_count: usize) {
+    pub fn finish_sample(&mut self, established_count: usize, admitted_count: usize) {
         let mut sample = std::mem::take(&mut self.current);
-        sample.connection_seconds = established_count as f64 * sample.get_elapsed_s();
+        sample.established_seconds = established_count as f64 * sample.get_elapsed_s();
+        sample.admitted_seconds = admitted_count as f64 * sample.get_elapsed_s();
         self.samples.truncate(LONG_SAMPLE_COUNT - 1);
         self.samples.push_front(sample);
         self.valid_count = LONG_SAMPLE_COUNT.min(self.valid_count + 1);
         self.report = self.sum_samples(REPORT_SAMPLE_COUNT);
         let [short, long] = [SHORT_SAMPLE_COUNT, SHORT_SAMPLE_COUNT.max(self.valid_count)]
             .map(|count| self.sum_samples(count).to_estimate());
+        self.recent_estimate = short;
         self.estimate = short.map(|short| {
             long.filter(|long| long.compute_limit(1.0) > short.compute_limit(1.0))
                 .unwrap_or(short)
@@ -119,10 +156,21 @@ impl LoadMeter {
     pub fn compute_limit(&self, utilization: f64) -> Option<usize> {
         let estimate = self.estimate?;
         let limit = estimate.compute_limit(utilization) as usize;
-        Some(match estimate.connection_count < MIN_CONNECTION_COUNT {
+        Some(match self.get_committed_share() < utilization {
             true => limit.max(MIN_LIMIT),
             false => limit,
         })
+    }
+
+    /// Like [`Self::compute_limit`], but as if transient work lasted. A saturated thread postpones work,
+    /// which lowers the measured cost of established connections, but not the sum of all.
+    pub fn compute_strict_limit(&self, utilization: f64) -> Option<usize> {
+        let estimate = self.recent_estimate?;
+        let admitted_share = estimate.established_share + estimate.transient_share;
+        let growth = (utilization - estimate.refusal_share) / admitted_share;
+        let limit = (estimate.admitted_count * growth) as usize;
+        let min_limit = self.compute_limit(SAFE_UTILIZATION)?;
+        Some(limit.max(min_limit).min(self.compute_limit(utilization)?))
     }
 
     /// Returns the share of the thread that established connections and refusals take.
@@ -145,7 +193,7 @@ impl LoadMeter {
     }
 
     pub fn get_write_rates(&self) -> WriteRates {
-        let sent_bytes = self.report.sent_bytes as f64;
+        let sent_bytes = self.report.sum_sent_bytes();
         WriteRates {
             mean_rate: sent_bytes / self.report.get_elapsed_s(),
             busy_rate: sent_bytes / self.report.get_busy_s().max(f64::EPSILON),
@@ -164,23 +212,35 @@ impl Sample {
         self.turn_times.iter().sum::<Duration>().as_secs_f64()
     }
 
+    fn sum_sent_bytes(&self) -> f64 {
+        self.sent_bytes.iter().sum::<u64>() as f64
+    }
+
     fn get_busy_s(&self) -> f64 {
-        self.get_turn_s() + self.loop_time.as_secs_f64()
+        self.get_turn_s() + (self.loop_time + self.link_time).as_secs_f64()
     }
 
     fn get_elapsed_s(&self) -> f64 {
         (self.get_busy_s() + self.idle_time.as_secs_f64()).max(f64::EPSILON)
     }
 
-    /// The time outside any turn is divided in the same proportion as the rest.
+    /// The time outside any turn is divided in proportion to the turns, and the waits for the link in
+    /// proportion to the bytes.
     fn to_estimate(self) -> Option<Estimate> {
-        let scale = self.get_busy_s() / self.get_turn_s().max(f64::EPSILON) / self.get_elapsed_s();
-        let [established_share, refusal_share, _] =
-            self.turn_times.map(|time| scale * time.as_secs_f64());
-        (established_share >= MIN_UTILIZATION).then(|| Estimate {
+        let turn_scale = 1.0 + self.loop_time.as_secs_f64() / self.get_turn_s().max(f64::EPSILON);
+        let link_s_per_byte = self.link_time.as_secs_f64() / self.sum_sent_bytes().max(1.0);
+        let [established_share, transient_share, refusal_share] = std::array::from_fn(|index| {
+            let turn_s = turn_scale * self.turn_times[index].as_secs_f64();
+            (turn_s + link_s_per_byte * self.sent_bytes[index] as f64) / self.get_elapsed_s()
+        });
+        let is_representative =
+            self.established_seconds >= MIN_ESTABLISHED_SHARE * self.admitted_seconds;
+        (established_share >= MIN_UTILIZATION && is_representative).then(|| Estimate {
             established_share,
             refusal_share: refusal_share.min(MAX_REFUSAL_SHARE),
-            connection_count: self.connection_seconds / self.get_elapsed_s(),
+            transient_share,
+            established_count: self.established_seconds / self.get_elapsed_s(),
+            admitted_count: self.admitted_seconds / self.get_elapsed_s(),
         })
     }
 }
@@ -193,14 +253,19 @@ impl AddAssign for Sample {
         self.loop_time += other.loop_time;
         self.idle_time += other.idle_time;
         self.link_time += other.link_time;
-        self.sent_bytes += other.sent_bytes;
-        self.connection_seconds += other.connection_seconds;
+        for (count, other_count) in self.sent_bytes.iter_mut().zip(other.sent_bytes) {
+            *count += other_count;
+        }
+        self.arrival_count += other.arrival_count;
+        self.new_majority += other.new_majority;
+        self.established_seconds += other.established_seconds;
+        self.admitted_seconds += other.admitted_seconds;
         self.max_wait = self.max_wait.max(other.max_wait);
     }
 }
 
 impl Estimate {
     fn compute_limit(self, utilization: f64) -> f64 {
-        self.connection_count * (utilization - self.refusal_share) / self.established_share
+        self.established_count * (utilization - self.refusal_share) / self.established_share
     }
 }

@@ -24,11 +24,11 @@ use slab::Slab;
 
 use self::admission::Admission;
 pub use self::link::{LinkClock, LinkPacer};
+use self::meter::LoadMeter;
 pub use self::meter::SAMPLE_INTERVAL;
-use self::meter::{Activity, LoadMeter};
 use self::queues::{Class, KeyedQueue, RunQueues};
 pub use self::turns::{LARGE_WRITE_BYTES, Turn, TurnKind, TurnReport};
-use crate::{JOIN_DURATION, Round, Seniority};
+use crate::{Round, Seniority};
 
 /// The interval of a connection that no round has released.
 const DEFAULT_INTERVAL: Duration = Duration::from_millis(333);
@@ -39,10 +39,22 @@ const MIN_INTERVAL: Duration = Duration::from_millis(200);
 const DEADLINE_INTERVAL_COUNT: u32 = 2;
 /// With a spare server it is late sooner, but not before this, which leaves time for ordinary delays.
 const MIN_DEADLINE_INTERVAL_COUNT: f64 = 1.35;
+/// Arrivals may stretch a round to this share of the time until its preemption. The rest is for a
+/// processor that slows down.
+const PACED_ROUND_SHARE: f64 = 0.75;
 /// Input gets at least a minimal turn after this time, so that every response starts within 1 s.
 const MAX_INPUT_WAIT: Duration = Duration::from_millis(800);
+/// The same if the handler may hold the request briefly, so that its response needs a second turn.
+const MAX_POLL_WAIT: Duration = Duration::from_millis(400);
+/// The same for a client that was shed, once the late turns of a shedding have ended.
+const MAX_INTERRUPTED_POLL_WAIT: Duration = Duration::from_millis(650);
+/// Such a hold is expected for this long after such a response, and for the first request.
+const POLLING_DURATION: Duration = Duration::from_secs(7);
 /// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
-const MAX_RETRY_WAIT: Duration = Duration::from_millis(850);
+const MAX_RETRY_WAIT: Duration = Duration::from_millis(800);
+/// An expected handshake is served like a first request, unless this many of those wait. So a crowd that
+/// shares an admitted client's address takes at most 6% of the thread that way.
+const MAX_EXPECTED_COUNT: usize = 64;
 /// A longer step of the event loop is a pause of the host, which no connection caused. It is left out of
 /// the waits and of the load, at most once per [`MIN_PAUSE_SPACING`]. More are a slower processor.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
@@ -55,7 +67,7 @@ pub struct Scheduler {
     clients: Slab<Client>,
     queues: RunQueues,
     /// When each member of `queues` stops waiting in its class, by [`Lane`].
-    deadlines: [KeyedQueue; 2],
+    deadlines: [KeyedQueue; 3],
     /// The connections with output that waits for idle time: established ones by seniority, and then the
     /// others in arrival order.
     bulk_queue: KeyedQueue,
@@ -64,14 +76,16 @@ pub struct Scheduler {
     admission: Admission,
     meter: LoadMeter,
     latest_round: Option<StartedRound>,
+    /// The oldest round that is due and unfinished, or else the last that was.
+    current_round: Option<StartedRound>,
+    /// When the members of [`Class::Early`] become due.
+    early_end_time: Instant,
     /// Output belongs to `latest_round` until the next turn.
     is_round_open: bool,
     /// The connection whose turn it is. That turn sends its output.
     serving_index: Option<usize>,
     /// The time that the late turns of each [`Lane`] have taken beyond their share.
-    late_excess_s: [f64; 2],
-    /// A wait for the link counts for the activity that wrote last.
-    link_activity: Activity,
+    late_excess_s: [f64; 3],
     /// The end of the time that `meter` has recorded.
     clock: Instant,
     pause_time: Option<Instant>,
@@ -94,10 +108,12 @@ enum Status {
 /// Late turns of each kind have their own share of the thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Lane {
-    /// Clients that are or were being served, and so have been promised responses.
+    /// Clients that are or were being served, and so have been promised responses. A connection's first
+    /// request may come from one of them.
     Served,
-    /// Clients that have not started. They must not displace established ones.
-    Arriving,
+    /// Clients that have not started, which must not displace established ones.
+    Handshake,
+    Retry,
 }
 
 struct Client {
@@ -112,23 +128,35 @@ struct Client {
     lateness: Duration,
     /// The handler has produced output since its last turn.
     has_output: bool,
-    /// It was shed, and its handler keeps answering it.
-    is_retained: bool,
+    /// It may belong to a client that is admitted on another connection.
+    is_expected: bool,
+    /// It has lost an admission.
+    was_shed: bool,
+    /// Until this time, its requests are expected to get expedited responses.
+    polling_end_time: Instant,
+    /// Its current or last large body was announced with [`crate::Responder::expect_request`].
+    is_behind: bool,
     /// Until this time, none of its bodies is deferred.
     first_load_end_time: Instant,
+    /// Until this time, its work is in [`Class::Startup`].
+    startup_end_time: Instant,
+    /// It was admitted as [`crate::Applicant::New`].
+    is_new: bool,
     /// When it was last told that it was shed.
     refusal_time: Option<Instant>,
     /// Its last turn was late.
     was_late: bool,
-    /// The wait for the last turn that read a request.
-    request_wait: Duration,
-    /// The start and the interval of the last round that included it.
-    round_time: Instant,
+    /// The `input_deadline` of the last request that was read.
+    response_deadline: Instant,
+    /// Its last turn left a response unstarted, so `response_deadline` still applies.
+    has_unsent_head: bool,
+    /// The last round that included it.
+    round: Option<StartedRound>,
     interval: Duration,
     /// The wait after which its pending work is late.
     max_wait: Duration,
     turn_time: Instant,
-    /// From this time on, it counts as [`Activity::Established`].
+    /// From this time on, it counts as [`meter::Activity::Established`].
     established_time: Instant,
     /// The end of its last large body, unless another is in progress.
     body_end_time: Option<Instant>,
@@ -146,6 +174,8 @@ struct Client {
 struct StartedRound {
     start_time: Instant,
     preemption_time: Instant,
+    /// The time over which arrivals may stretch it.
+    paced_duration: Duration,
     interval: Duration,
     max_wait: Duration,
 }
@@ -163,10 +193,11 @@ impl Scheduler {
             admission: Admission::new(now),
             meter: LoadMeter::default(),
             latest_round: None,
+            current_round: None,
+            early_end_time: now,
             is_round_open: false,
             serving_index: None,
-            late_excess_s: [0.0; 2],
-            link_activity: Activity::Transient,
+            late_excess_s: [0.0; 3],
             clock: now,
             pause_time: None,
         }
@@ -175,6 +206,7 @@ impl Scheduler {
     /// Returns the index of the new connection. It is the key that a [`Slab`] with the same insertions
     /// and removals would return.
     pub fn add_client(&mut self, is_tls: bool, now: Instant) -> usize {
+        self.meter.record_arrival();
         self.clients.insert(Client {
             status: match is_tls {
                 true => Status::AwaitingHello,
@@ -185,12 +217,18 @@ impl Scheduler {
             input_deadline: None,
             lateness: Duration::ZERO,
             has_output: false,
-            is_retained: false,
+            is_expected: false,
+            was_shed: false,
+            polling_end_time: now,
+            is_behind: false,
             first_load_end_time: now,
+            startup_end_time: now,
+            is_new: false,
             refusal_time: None,
             was_late: false,
-            request_wait: Duration::ZERO,
-            round_time: now,
+            response_deadline: now,
+            has_unsent_head: false,
+            round: None,
             interval: DEFAULT_INTERVAL,
             max_wait: DEADLINE_INTERVAL_COUNT * DEFAULT_INTERVAL,
             turn_time: now,
@@ -203,15 +241,20 @@ impl Scheduler {
         })
     }
 
+    /// See [`crate::Handler::expects_connection`].
+    pub fn expect_client(&mut self, index: usize) {
+        self.clients[index].is_expected = true;
+    }
+
     pub fn remove_client(&mut self, index: usize) {
         self.dequeue_client(index);
         self.dequeue_bulk(index);
         self.clients.remove(index);
     }
 
-    /// Whether the client at `index` has loaded its first media since it arrived.
+    /// Whether the client at `index` has a reserve, from its first second or from another server.
     pub fn may_defer_body(&self, index: usize, now: Instant) -> bool {
-        now >= self.clients[index].first_load_end_time
+        now >= self.clients[index].first_load_end_time || self.meter.are_arrivals_resuming()
     }
 
     /// See [`crate::Responder::start_round`].
@@ -222,6 +265,7 @@ impl Scheduler {
         let round = StartedRound {
             start_time: now,
             preemption_time: now + round.max_delay,
+            paced_duration: round.max_duration.mul_f64(PACED_ROUND_SHARE),
             interval,
             // The late turns of a shedding delay everyone, which is no reason to shed more.
             max_wait: match self.has_spare_server && !self.has_shed_recently(now) {
@@ -239,17 +283,38 @@ impl Scheduler {
 
     /// The socket at `index` has become readable or writable.
     pub fn schedule_input(&mut self, index: usize, now: Instant) {
+        let has_shed_recently = self.has_shed_recently(now);
         let client = &mut self.clients[index];
-        client.input_deadline.get_or_insert(now + MAX_INPUT_WAIT);
-        if !client.is_admitted() || !client.defers_input || client.is_joining(now) {
+        if client.status == Status::AwaitingHello
+            && client.class.is_none()
+            && client.is_expected
+            && self.queues.count_members(Class::Arrival) < MAX_EXPECTED_COUNT
+        {
+            client.status = Status::Undecided;
+        }
+        let max_wait = match now < client.polling_end_time || client.status == Status::Undecided {
+            true if client.status == Status::Interrupted && !has_shed_recently => {
+                MAX_INTERRUPTED_POLL_WAIT
+            }
+            true => MAX_POLL_WAIT,
+            false => MAX_INPUT_WAIT,
+        };
+        client
+            .input_deadline
+            .get_or_insert(match client.has_unsent_head {
+                true => client.response_deadline,
+                false => now + max_wait,
+            });
+        if !client.is_admitted() || !client.defers_input || client.is_starting(now) {
             return self.schedule_work(index, now);
         }
         // Its next requests must not overtake clients that still wait for the current round. Reading
         // them in the next round also saves a turn.
-        let next_round_time = client.round_time + client.interval * 3 / 4;
+        let next_round_time =
+            (client.round).map_or(now, |round| round.start_time + round.interval * 3 / 4);
         match self.latest_round {
             _ if client.class.is_some() => self.update_deadline(index),
-            Some(round) if round.start_time >= next_round_time => {
+            Some(round) if round.start_time >= next_round_time || client.is_behind => {
                 self.join_round(index, round, now)
             }
             _ => self.enqueue_client(index, Class::Deferred, next_round_time, now),
@@ -274,11 +339,17 @@ impl Scheduler {
         }
     }
 
+    /// See [`crate::Responder::expect_request`].
+    pub fn expect_input(&mut self, index: usize) {
+        self.clients[index].is_behind = true;
+    }
+
     /// See [`crate::Responder::expedite_response`].
     pub fn expedite_output(&mut self, index: usize, now: Instant) {
         if self.serving_index != Some(index) {
             let client = &mut self.clients[index];
-            let deadline = now + MAX_INPUT_WAIT.saturating_sub(client.request_wait);
+            client.polling_end_time = now + POLLING_DURATION;
+            let deadline = client.response_deadline;
             client.input_deadline = Some(deadline.min(client.input_deadline.unwrap_or(deadline)));
             self.schedule_work(index, now);
         }
@@ -287,8 +358,12 @@ impl Scheduler {
     /// Returns when [`Self::poll_turn`] may have a turn again after it had none, without a new event.
     pub fn get_wake_time(&self, now: Instant) -> Option<Instant> {
         let deadlines = self.deadlines.iter().chain([&self.bulk_deadlines]);
-        let (deadline, _) = deadlines.filter_map(KeyedQueue::peek_first).min()?;
-        Some(deadline.min(self.link.get_resume_time(now).unwrap_or(now)))
+        let turn_time = (deadlines.filter_map(KeyedQueue::peek_first).min())
+            .map(|(deadline, _)| deadline.min(self.link.get_resume_time(now).unwrap_or(now)));
+        turn_time
+            .into_iter()
+            .chain(self.link.get_probe_time())
+            .min()
     }
 
     /// Records that the thread slept from `start_time` until `now`. Call it before reporting the events.
@@ -300,7 +375,7 @@ impl Scheduler {
             self.clock = now;
         } else {
             let link_time = self.advance_clock(now);
-            self.meter.record_link_wait(self.link_activity, link_time);
+            self.meter.record_link_wait(link_time);
         }
     }
 
@@ -309,6 +384,9 @@ impl Scheduler {
         let client = &self.clients[index];
         let status = client.status;
         let (class, key) = match status {
+            Status::Admitted(_) if client.is_starting(now) => {
+                (Class::Startup, self.get_rank(index, now))
+            }
             Status::Admitted(_) => (Class::Due, self.get_rank(index, now)),
             Status::AwaitingHello => (Class::Handshake, now),
             Status::Undecided => (Class::Arrival, now),
@@ -330,7 +408,7 @@ impl Scheduler {
 
     fn join_round(&mut self, index: usize, round: StartedRound, now: Instant) {
         let client = &mut self.clients[index];
-        (client.round_time, client.interval) = (round.start_time, round.interval);
+        (client.round, client.interval) = (Some(round), round.interval);
         let ready_time = round.start_time.max(now - round.interval);
         client.max_wait = round.max_wait;
         self.enqueue_client(index, Class::Released, round.preemption_time, ready_time);
@@ -405,13 +483,14 @@ impl Client {
 
     fn get_lane(&self) -> Lane {
         match self.status {
-            Status::Admitted(_) | Status::Shed | Status::Interrupted => Lane::Served,
-            Status::AwaitingHello | Status::Undecided | Status::Refused => Lane::Arriving,
+            Status::AwaitingHello => Lane::Handshake,
+            Status::Refused => Lane::Retry,
+            _ => Lane::Served,
         }
     }
 
-    fn is_joining(&self, now: Instant) -> bool {
-        matches!(self.status, Status::Admitted(Seniority(time)) if now < time + JOIN_DURATION)
+    fn is_starting(&self, now: Instant) -> bool {
+        self.is_admitted() && now < self.startup_end_time
     }
 
     /// Returns when its pending work is late.
@@ -422,8 +501,9 @@ impl Client {
     /// Returns when it stops waiting in its class.
     fn compute_deadline(&self) -> Instant {
         let deadline = match (self.status, self.class) {
-            (Status::AwaitingHello, _) => return self.ready_time + turns::HANDSHAKE_TIMEOUT,
+            (Status::AwaitingHello, _) => return self.ready_time + turns::MAX_HANDSHAKE_WAIT,
             (Status::Refused, _) => return self.ready_time + MAX_RETRY_WAIT,
+            (Status::Interrupted, _) if !self.has_output => self.ready_time + MAX_INPUT_WAIT,
             (_, Some(Class::Deferred)) => self.ready_time + self.interval * 5 / 4,
             _ => self.get_late_time(),
         };

@@ -8,7 +8,12 @@ use std::time::Instant;
 pub enum Class {
     /// Work of an admitted connection, by seniority.
     Due,
-    /// The same for a round that has not started, by the time at which it preempts older work.
+    /// The same within [`crate::STARTUP_DURATION`] of its admission, except for rounds.
+    Startup,
+    /// Like `Due`, for a round that has started before it may preempt older work. It yields to the
+    /// requests with which clients react to the previous round.
+    Early,
+    /// Like `Due`, for a round that has not started, by the time at which it preempts older work.
     Released,
     /// Input that follows a large body, by the time from which it may join a round.
     Deferred,

@@ -11,6 +11,7 @@ const LARGE_BODY: TurnReport = TurnReport {
     was_limited: false,
     has_bulk_output: false,
     has_unsent_body: false,
+    has_unsent_head: false,
 };
 
 struct Thread {
@@ -46,6 +47,27 @@ impl Thread {
         for _ in 0..duration_ms {
             self.now += Duration::from_millis(1);
             self.scheduler.advance_clock(self.now);
+        }
+    }
+
+    fn add_arrivals(&mut self, count: usize, is_tls: bool) {
+        for _ in 0..count {
+            let index = self.scheduler.add_client(is_tls, self.now);
+            self.scheduler.schedule_input(index, self.now);
+        }
+    }
+
+    /// The first `count` clients take `busy_percent` of the thread for 8 s.
+    fn measure_load(&mut self, count: usize, busy_percent: u64) {
+        for _ in 0..80 {
+            for index in 0..count {
+                self.scheduler.schedule_input(index, self.now);
+                let turn = self.scheduler.poll_turn(self.now).unwrap();
+                self.now += Duration::from_millis(busy_percent) / count as u32;
+                (self.scheduler).finish_turn(turn, TurnReport::default(), self.now);
+            }
+            self.sleep_for(100 - busy_percent);
+            self.scheduler.finish_sample(self.now);
         }
     }
 
@@ -99,35 +121,86 @@ fn input_after_a_large_body_overtakes_nobody_but_a_window_update_does() {
 
 #[test]
 fn arrivals_follow_admitted_clients_and_long_handshake_queue_is_served_newest_first() {
-    let mut thread = Thread::with_clients(1);
-    for is_tls in (0..2050).map(|count| count < 2049) {
-        let index = thread.scheduler.add_client(is_tls, thread.now);
-        thread.scheduler.schedule_input(index, thread.now);
+    for (elapsed_ms, expected) in [(300, [0, 3, 1, 2]), (1400, [2, 0, 3, 1])] {
+        let mut thread = Thread::with_clients(1);
+        thread.add_arrivals(1, true);
+        thread.work_for(elapsed_ms);
+        thread.add_arrivals(1, true);
+        thread.add_arrivals(1, false);
+        thread.scheduler.schedule_input(0, thread.now);
+        let indexes = std::iter::from_fn(|| {
+            let turn = thread.scheduler.poll_turn(thread.now)?;
+            thread.now += Duration::from_micros(10);
+            (thread.scheduler).finish_turn(turn, TurnReport::default(), thread.now);
+            Some(turn.index)
+        });
+        assert_eq!(Vec::from_iter(indexes), expected);
     }
-    thread.scheduler.schedule_input(0, thread.now);
-    assert_eq!(thread.serve_all()[..5], [0, 2050, 2049, 1, 2]);
 }
 
 #[test]
-fn surge_of_handshakes_refuses_new_clients_but_not_those_that_resume() {
-    let mut thread = Thread::with_clients(0);
-    for _ in 0..300 {
-        let index = thread.scheduler.add_client(true, thread.now);
-        thread.scheduler.schedule_input(index, thread.now);
+fn arrivals_precede_a_round_only_while_that_is_ahead_of_its_pace() {
+    for (elapsed_ms, expected) in [(187, [4, 1, 0]), (188, [1, 4, 0])] {
+        let mut thread = Thread::with_clients(4);
+        thread.start_round(0, &[0, 1, 2, 3]);
+        thread.serve_turn(LARGE_BODY);
+        thread.serve_turn(LARGE_BODY);
+        thread.work_for(elapsed_ms);
+        thread.add_arrivals(1, true);
+        assert_eq!(thread.serve_all(), expected);
     }
-    thread.serve_all();
-    let Thread { scheduler, now } = &mut thread;
-    assert_eq!(scheduler.admit_client(0, Applicant::New, *now), None);
-    assert!(
-        scheduler
-            .admit_client(1, Applicant::Resuming, *now)
-            .is_some()
-    );
-    assert!(
-        scheduler
-            .admit_client(0, Applicant::New, *now + Duration::from_secs(1))
-            .is_some()
-    );
+}
+
+#[test]
+fn reaction_to_a_round_precedes_the_next_until_that_preempts_it() {
+    for (elapsed_ms, expected) in [(99, [0, 1]), (100, [1, 0])] {
+        let mut thread = Thread::with_clients(3);
+        thread.start_round(100, &[1, 2]);
+        assert_eq!(thread.serve_turn(LARGE_BODY).unwrap().index, 2);
+        thread.work_for(elapsed_ms);
+        thread.scheduler.schedule_input(0, thread.now);
+        assert_eq!(thread.serve_all(), expected);
+    }
+}
+
+#[test]
+fn crowd_is_refused_only_if_it_is_new_and_would_exceed_the_limit() {
+    for (applicant, arrival_count, is_surge) in [
+        (Applicant::New, 1500, true),
+        (Applicant::New, 400, false),
+        (Applicant::Resuming, 1500, false),
+    ] {
+        let mut thread = Thread::with_clients(1000);
+        thread.measure_load(1000, 25);
+        thread.add_arrivals(arrival_count - 1, true);
+        for index in 1000..1040 {
+            thread.scheduler.admit_client(index, applicant, thread.now);
+        }
+        thread.add_arrivals(1, true);
+        let Thread { scheduler, now } = &mut thread;
+        assert_eq!(
+            scheduler.admit_client(1040, Applicant::New, *now).is_none(),
+            is_surge
+        );
+        assert!(
+            scheduler
+                .admit_client(1041, Applicant::Resuming, *now)
+                .is_some()
+        );
+    }
+}
+
+#[test]
+fn few_costly_connections_leave_room_unless_they_fill_the_thread() {
+    for (busy_percent, expected_count) in [(70, 22), (100, 0)] {
+        let mut thread = Thread::with_clients(10);
+        thread.measure_load(10, busy_percent);
+        thread.add_arrivals(40, false);
+        let Thread { scheduler, now } = &mut thread;
+        let admitted =
+            (10..50).filter_map(|index| scheduler.admit_client(index, Applicant::New, *now));
+        assert_eq!(admitted.count(), expected_count);
+    }
 }
 
 #[test]
@@ -162,6 +235,15 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
     for has_refused in [true, false] {
         thread.start_round(0, &[0]);
         thread.work_for(500);
+        if !has_refused {
+            // It has nowhere to go, so it is shed only when it is late again.
+            thread.serve_turn(TurnReport {
+                was_limited: true,
+                ..TurnReport::default()
+            });
+            assert!(thread.scheduler.get_seniority(0).is_some());
+            thread.work_for(500);
+        }
         let turn = thread.scheduler.poll_turn(thread.now).unwrap();
         assert_eq!(thread.scheduler.get_seniority(0), None);
         assert_eq!(thread.scheduler.needs_refusal(0), has_refused);
@@ -179,18 +261,21 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
 }
 
 #[test]
-fn only_some_clients_of_a_large_shedding_are_retained() {
-    let mut thread = Thread::with_clients(1000);
-    thread.scheduler.has_spare_server = true;
-    thread.start_round(0, &Vec::from_iter(0..500));
-    thread.work_for(500);
-    thread.serve_all();
-    let retained_count = (0..1000)
-        .filter(|&index| thread.scheduler.is_retained(index))
-        .count();
+fn response_that_waits_behind_a_full_socket_keeps_the_deadline_of_its_request() {
+    let mut thread = Thread::with_clients(1);
+    thread.scheduler.schedule_input(0, thread.now);
+    thread.work_for(600);
+    thread.serve_turn(TurnReport {
+        request_count: 1,
+        has_unsent_body: true,
+        has_unsent_head: true,
+        ..LARGE_BODY
+    });
+    thread.scheduler.schedule_input(0, thread.now);
+    thread.work_for(200);
     assert_eq!(
-        (thread.scheduler.count_shed_clients(), retained_count),
-        (500, 130)
+        thread.serve_turn(LARGE_BODY).unwrap().kind,
+        TurnKind::Minimal
     );
 }
 

@@ -4,34 +4,35 @@ use std::time::{Duration, Instant};
 
 use super::meter::Activity;
 use super::queues::Class;
-use super::{DEADLINE_INTERVAL_COUNT, DEFAULT_INTERVAL, Lane, Scheduler, Status};
-use crate::JOIN_DURATION;
+use super::{DEADLINE_INTERVAL_COUNT, DEFAULT_INTERVAL, Lane, MAX_POLL_WAIT, Scheduler, Status};
+use crate::STARTUP_DURATION;
 
 /// More than the documents and the small bodies of one round.
 pub const LARGE_WRITE_BYTES: u64 = 16 * 1024;
 /// A request costs about as much time as this much output.
 const REQUEST_COST_BYTES: u64 = 16 * 1024;
-/// A ClientHello that has waited this long is dropped, so that its client tries another server.
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same, for [`REFUSAL_HOLD_TIME`] after a refusal, or while newer handshakes overtake the oldest.
-const OVERLOAD_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1400);
-const REFUSAL_HOLD_TIME: Duration = Duration::from_secs(1);
-/// A ClientHello gets a late turn after this time, because it may come from an admitted client that
-/// needs a further connection.
-const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(400);
-/// A longer queue is served newest first. In arrival order, every client would wait until its timeout.
-const MAX_FIFO_HANDSHAKES: usize = 2048;
+/// A ClientHello gets a late turn after this time. It is never dropped, because it may come from an
+/// admitted client that needs a further connection.
+pub const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(400);
+/// While a ClientHello has waited longer, the newest is served first. In arrival order, every client would
+/// wait until it gives up.
+const MAX_FIFO_HANDSHAKE_WAIT: Duration = Duration::from_millis(1400);
 /// Bulk output waits this long for idle time. With the deadline that follows, a body never pauses for 1.5 s.
 const BULK_TIMEOUT: Duration = Duration::from_millis(600);
 /// The same for a connection that is not admitted, which then gets a minimal turn at once.
 const MAX_BODY_PAUSE: Duration = Duration::from_millis(1100);
-/// A round waits for arrivals for this long, times the share of the thread that is spare. The largest
-/// round would take 530 ms at that share, so the last admitted client is served sooner than on a full thread.
-const MAX_ARRIVAL_TIME: Duration = Duration::from_millis(350);
-/// The least such time, so that a join on a full thread advances in every round.
-const MIN_ARRIVAL_TIME: Duration = Duration::from_millis(10);
-/// The share of a busy thread that the late turns of each lane may take.
-const LATE_SHARES: [(Lane, f64); 2] = [(Lane::Served, 0.5), (Lane::Arriving, 0.12)];
+/// The share of a busy thread that the late turns of each lane may take, without and with a spare server.
+/// Arrivals at a full thread are only refused, which is worth more to a client that can go elsewhere.
+const LATE_SHARES: [(Lane, [f64; 2]); 3] = [
+    (Lane::Served, [0.5, 0.5]),
+    (Lane::Handshake, [0.02, 0.08]),
+    (Lane::Retry, [0.03, 0.18]),
+];
+/// A crowd that resumes is as short of time as the admitted clients, so it may stretch a round to this share
+/// of the time at which they are late. The round then starts as late as the pace of a thread with the
+/// following utilization allows.
+const RESUMING_PACE_SHARE: f64 = 0.85;
+const RESUMING_PACE_UTILIZATION: f64 = 0.8;
 /// A lane may be this far ahead of its share, or behind it.
 const MAX_LATE_EXCESS_S: f64 = 0.001;
 /// A client that takes a further large body within this time is filling its buffer.
@@ -45,6 +46,7 @@ pub struct Turn {
     /// The class from which it came, unless that is the bulk queue.
     class: Option<Class>,
     wait: Duration,
+    input_deadline: Option<Instant>,
     /// Present if it is a late turn.
     lane: Option<Lane>,
 }
@@ -60,8 +62,6 @@ pub enum TurnKind {
     DueBulk,
     /// Everything.
     Bulk,
-    /// Nothing: the connection is to be closed before any TLS work.
-    Expired,
 }
 
 /// What a turn did.
@@ -81,6 +81,8 @@ pub struct TurnReport {
     pub has_bulk_output: bool,
     /// Some body is unfinished, for whichever reason.
     pub has_unsent_body: bool,
+    /// A response waits behind such a body.
+    pub has_unsent_head: bool,
 }
 
 impl Scheduler {
@@ -89,12 +91,12 @@ impl Scheduler {
         let loop_time = self.advance_clock(now);
         self.meter.record_loop_time(loop_time);
         self.is_round_open = false;
-        if let Some(index) = self.find_expired_handshake(now) {
-            return Some(self.start_turn(index, TurnKind::Expired, now));
-        }
         let late_clients = [
             (self.find_late_client(now)).map(|index| (Lane::Served, index)),
-            (self.find_late_arrival(now)).map(|index| (Lane::Arriving, index)),
+            (self.deadlines[Lane::Retry as usize].peek_expired(now))
+                .map(|index| (Lane::Retry, index)),
+            (self.deadlines[Lane::Handshake as usize].peek_expired(now))
+                .and_then(|_| Some((Lane::Handshake, self.select_handshake(now)?))),
         ];
         let mut late_clients = late_clients.into_iter().flatten();
         let has_credit = |&(lane, _): &(Lane, usize)| self.late_excess_s[lane as usize] <= 0.0;
@@ -109,11 +111,15 @@ impl Scheduler {
             }
         };
         let client = &mut self.clients[index];
-        if client.is_admitted()
-            && now >= client.get_late_time()
-            && (std::mem::replace(&mut client.was_late, true) || self.has_spare_server)
-        {
-            self.shed_client(index, now);
+        if client.is_admitted() && now >= client.get_late_time() {
+            let was_late = std::mem::replace(&mut client.was_late, true);
+            let can_move = self.has_spare_server && !client.has_stayed(now);
+            if client.is_established(now) {
+                self.record_late_turn(now);
+            }
+            if was_late || can_move {
+                self.shed_client(index, now);
+            }
         }
         Some(Turn {
             lane: Some(lane),
@@ -146,17 +152,13 @@ impl Scheduler {
         let client = &self.clients[index];
         let activity = match client.status {
             _ if client.is_established(now) => Activity::Established,
-            Status::Shed | Status::Interrupted | Status::Refused if turn.kind != TurnKind::Bulk => {
-                Activity::Refusal
-            }
-            _ => Activity::Transient,
+            Status::Admitted(_) if turn.kind != TurnKind::Bulk => Activity::Transient,
+            _ if turn.lane.is_some() && self.peek_next_index().is_some() => Activity::Refusal,
+            _ => Activity::Background,
         };
         self.meter
             .record_turn(activity, duration, report.sent_bytes);
         self.link.record_write(report.sent_bytes, now);
-        if report.sent_bytes >= LARGE_WRITE_BYTES {
-            self.link_activity = activity;
-        }
 
         let is_admitted = client.is_admitted();
         if report.has_bulk_output || (report.was_limited && !is_admitted) {
@@ -171,19 +173,23 @@ impl Scheduler {
 
     /// Returns the connection that is likely to get the next turn.
     pub fn peek_next_index(&self) -> Option<usize> {
-        self.queues.peek_first(Class::Due).map(|(_, index)| index)
+        let first = self.queues.peek_first(Class::Due);
+        Some(first.or_else(|| self.queues.peek_first(Class::Early))?.1)
     }
 
     fn start_turn(&mut self, index: usize, kind: TurnKind, now: Instant) -> Turn {
         let client = &mut self.clients[index];
-        let class = client.class;
+        let (class, input_deadline) = (client.class, client.input_deadline);
         let wait = class.map_or(Duration::ZERO, |_| now - client.ready_time);
         let kind = match kind {
             TurnKind::Normal if std::mem::take(&mut client.is_bulk_due) => TurnKind::DueBulk,
             kind => kind,
         };
-        if class == Some(Class::Due) {
+        if matches!(class, Some(Class::Due | Class::Early)) {
             self.meter.record_wait(wait);
+        }
+        if client.defers_input && input_deadline.is_some() {
+            client.is_behind = false;
         }
         self.dequeue_client(index);
         self.serving_index = Some(index);
@@ -192,13 +198,15 @@ impl Scheduler {
             kind,
             class,
             wait,
+            input_deadline,
             lane: None,
         }
     }
 
     /// Records a turn of `duration`, which was late if it has a `lane`.
     fn charge_lanes(&mut self, lane: Option<Lane>, duration: Duration) {
-        for (charged_lane, share) in LATE_SHARES {
+        for (charged_lane, shares) in LATE_SHARES {
+            let share = shares[usize::from(self.has_spare_server)];
             let excess_s = &mut self.late_excess_s[charged_lane as usize];
             *excess_s += duration.as_secs_f64() * (f64::from(lane == Some(charged_lane)) - share);
             *excess_s = excess_s.clamp(-MAX_LATE_EXCESS_S, MAX_LATE_EXCESS_S);
@@ -216,19 +224,26 @@ impl Scheduler {
         client.turn_time = now;
         client.was_late &= turn.lane.is_some();
         client.usage += report.sent_bytes + REQUEST_COST_BYTES * report.request_count as u64;
-        if report.request_count > 0 {
-            client.request_wait = turn.wait;
+        let had_unsent_head =
+            std::mem::replace(&mut client.has_unsent_head, report.has_unsent_head);
+        if report.request_count > 0 && !(had_unsent_head && report.has_unsent_head) {
+            client.response_deadline = turn.input_deadline.unwrap_or(now + MAX_POLL_WAIT);
         }
         let has_output = std::mem::take(&mut client.has_output);
         client.lateness = match turn.class {
             // The output of a client that is not admitted is fresh, unless it was held.
-            Some(class @ (Class::Due | Class::Released | Class::Retry))
-                if has_output || (client.is_admitted() && class != Class::Retry) =>
-            {
+            Some(
+                class @ (Class::Due
+                | Class::Early
+                | Class::Released
+                | Class::Startup
+                | Class::Retry),
+            ) if has_output || (client.is_admitted() && class != Class::Retry) => {
                 (turn.wait.saturating_sub(client.interval)).min(client.interval)
             }
             // Its first request was issued before the handshake.
             Some(Class::Handshake) => turn.wait.min(MAX_HANDSHAKE_WAIT),
+            None if report.request_count == 0 => client.lateness,
             _ => Duration::ZERO,
         };
         if !client.is_admitted() {
@@ -240,10 +255,10 @@ impl Scheduler {
         client.is_sending_bulk |= report.has_bulk_output;
         if let Some(end_time) = client.body_end_time.take_if(|_| is_large)
             && now < end_time + MAX_CATCH_UP_GAP
-            && (client.is_sending_bulk || turn.class == Some(Class::Deferred))
+            && (client.is_sending_bulk || client.is_behind)
         {
             // It takes whatever time is idle, which says nothing about the capacity.
-            client.established_time = now + JOIN_DURATION;
+            client.established_time = now + STARTUP_DURATION;
         }
         let has_ended_body = is_large && !report.has_unsent_body;
         client.defers_input = has_ended_body && !client.is_sending_bulk;
@@ -268,28 +283,6 @@ impl Scheduler {
         } else if self.bulk_deadlines.find_key(index).is_none() {
             self.bulk_deadlines.insert(now + BULK_TIMEOUT, index);
         }
-    }
-
-    fn find_expired_handshake(&self, now: Instant) -> Option<usize> {
-        let (arrival_time, index) = self.queues.peek_first(Class::Handshake)?;
-        let refusal_time = self.admission.refusal_time;
-        let is_overloaded = refusal_time.is_some_and(|time| now < time + REFUSAL_HOLD_TIME)
-            || self.queues.count_members(Class::Handshake) > MAX_FIFO_HANDSHAKES;
-        let timeout = match is_overloaded {
-            true => OVERLOAD_HANDSHAKE_TIMEOUT,
-            false => HANDSHAKE_TIMEOUT,
-        };
-        (now >= arrival_time + timeout).then_some(index)
-    }
-
-    /// A handshake comes last, because the first request of an earlier one is more urgent.
-    fn find_late_arrival(&self, now: Instant) -> Option<usize> {
-        let deadlines = &self.deadlines[Lane::Arriving as usize];
-        deadlines.peek_expired(now).or_else(|| {
-            let (arrival_time, _) = self.queues.peek_first(Class::Handshake)?;
-            self.select_handshake()
-                .filter(|_| now >= arrival_time + MAX_HANDSHAKE_WAIT)
-        })
     }
 
     /// Promotes the connections that have waited long enough for idle time, and returns the first one
@@ -320,61 +313,105 @@ impl Scheduler {
     /// Makes each round due that may no longer wait, or the oldest if nothing precedes it.
     fn start_due_rounds(&mut self, now: Instant) {
         while let Some((preemption_time, index)) = self.queues.peek_first(Class::Released) {
-            let arrival_time = MAX_ARRIVAL_TIME.mul_f64(self.get_spare_share(now));
-            let arrival_end_time =
-                self.clients[index].round_time + arrival_time.max(MIN_ARRIVAL_TIME);
-            let start_time = match self.peek_next_index() {
-                Some(next) if self.clients[next].is_established(now) => preemption_time,
-                Some(_) => preemption_time.max(arrival_end_time),
-                None if self.select_arrival().is_some() => arrival_end_time,
-                None => now,
-            };
-            if now < start_time {
-                return;
+            if self.peek_next_index().is_none() {
+                self.current_round = self.clients[index].round;
+                self.early_end_time = preemption_time;
+            } else if now < preemption_time {
+                break;
             }
+            let class = match now < preemption_time {
+                true => Class::Early,
+                false => Class::Due,
+            };
             while let Some((time, index)) = self.queues.peek_first(Class::Released)
                 && time == preemption_time
             {
-                // The time that the round has yielded to arrivals makes nobody late sooner.
-                let client = &mut self.clients[index];
-                let max_wait = client.max_wait + (now - preemption_time);
-                client.max_wait = max_wait.min(DEADLINE_INTERVAL_COUNT * client.interval);
-                self.schedule_work(index, now);
+                self.move_client(index, class, now);
             }
+            self.early_end_time = self.early_end_time.min(preemption_time);
         }
+        while now >= self.early_end_time
+            && let Some((_, index)) = self.queues.peek_first(Class::Early)
+        {
+            self.move_client(index, Class::Due, now);
+        }
+    }
+
+    /// Queues the admitted connection at `index` in `class`, by seniority.
+    fn move_client(&mut self, index: usize, class: Class, now: Instant) {
+        self.clients[index].class = Some(class);
+        self.queues.insert(class, self.get_rank(index, now), index);
+    }
+
+    /// Whether the current round would end in time at an even pace, so that arrivals may go first.
+    /// A thread that is short of time falls behind that pace at once, so this needs no estimate of costs.
+    fn is_ahead_of_pace(&self, now: Instant) -> bool {
+        let classes = [Class::Due, Class::Early, Class::Released];
+        let waiting_count: usize = classes
+            .map(|class| self.queues.count_members(class))
+            .iter()
+            .sum();
+        let admitted_count = self.admission.admitted_count.max(1) as f64;
+        self.current_round.is_some_and(|round| {
+            let (duration, full_count) = match self.meter.compute_limit(RESUMING_PACE_UTILIZATION) {
+                Some(limit) if self.meter.are_arrivals_resuming() => (
+                    round.max_wait.mul_f64(RESUMING_PACE_SHARE),
+                    admitted_count.max(limit as f64),
+                ),
+                _ => (round.paced_duration, admitted_count),
+            };
+            (now - round.start_time).div_duration_f64(duration) + waiting_count as f64 / full_count
+                < 1.0
+        })
+    }
+
+    /// Returns the first established connection that has bulk output.
+    fn peek_established_bulk(&self, now: Instant) -> Option<usize> {
+        let (_, index) = self.bulk_queue.peek_first()?;
+        self.clients[index].is_established(now).then_some(index)
     }
 
     fn select_by_priority(&self, now: Instant) -> Option<(usize, TurnKind)> {
         let peek = |class| self.queues.peek_first(class).map(|(_, index)| index);
         if self.link.get_resume_time(now).is_some() {
-            // The processor is free for work that writes little.
-            let index = self.select_arrival().or_else(|| peek(Class::Retry))?;
-            return Some((index, TurnKind::Minimal));
+            // The processor is free for work that writes little. Retries could fill the link with minimal turns.
+            return Some((self.select_arrival(now)?, TurnKind::Minimal));
         }
         let to_normal_turn = |index| (index, TurnKind::Normal);
-        let bulk_turn = (self.bulk_queue.peek_first()).map(|(_, index)| (index, TurnKind::Bulk));
+        let to_bulk_turn = |index| (index, TurnKind::Bulk);
         // Established clients need their bulk output soon in any case, so arrivals would only borrow its time.
-        let is_established = |&(index, _): &(usize, _)| self.clients[index].is_established(now);
-        (peek(Class::Due).map(to_normal_turn))
-            .or_else(|| bulk_turn.filter(is_established))
-            .or_else(|| self.select_arrival().map(to_normal_turn))
+        let is_bulk_urgent = || {
+            let deadline = (self.peek_established_bulk(now))
+                .and_then(|index| self.bulk_deadlines.find_key(index));
+            deadline.is_some_and(|deadline| deadline < now + BULK_TIMEOUT / 2)
+        };
+        (peek(Class::Startup))
+            .or_else(|| self.select_arrival(now).filter(|_| !is_bulk_urgent()))
+            .filter(|_| self.is_ahead_of_pace(now))
+            .or_else(|| peek(Class::Due))
+            .or_else(|| peek(Class::Startup))
+            .or_else(|| peek(Class::Early))
+            .map(to_normal_turn)
+            .or_else(|| self.peek_established_bulk(now).map(to_bulk_turn))
+            .or_else(|| self.select_arrival(now).map(to_normal_turn))
             .or_else(|| peek(Class::Deferred).map(to_normal_turn))
-            .or(bulk_turn)
+            .or_else(|| Some(to_bulk_turn(self.bulk_queue.peek_first()?.1)))
             .or_else(|| peek(Class::Retry).map(to_normal_turn))
     }
 
-    fn select_arrival(&self) -> Option<usize> {
+    fn select_arrival(&self, now: Instant) -> Option<usize> {
         let arrival = self.queues.peek_first(Class::Arrival);
         arrival
             .map(|(_, index)| index)
-            .or_else(|| self.select_handshake())
+            .or_else(|| self.select_handshake(now))
     }
 
-    fn select_handshake(&self) -> Option<usize> {
-        let (_, index) = match self.queues.count_members(Class::Handshake) {
-            0..=MAX_FIFO_HANDSHAKES => self.queues.peek_first(Class::Handshake),
-            _ => self.queues.peek_last(Class::Handshake),
-        }?;
+    fn select_handshake(&self, now: Instant) -> Option<usize> {
+        let (arrival_time, oldest_index) = self.queues.peek_first(Class::Handshake)?;
+        let index = match now < arrival_time + MAX_FIFO_HANDSHAKE_WAIT {
+            true => oldest_index,
+            false => self.queues.peek_last(Class::Handshake)?.1,
+        };
         Some(index)
     }
 }

@@ -62,7 +62,7 @@ async fn connection_is_served_before_and_after_its_admission() {
 }
 
 #[tokio::test]
-async fn client_hello_that_waits_too_long_is_dropped_and_counted() {
+async fn client_hello_that_waits_for_the_server_is_answered_however_late() {
     const CLIENT_COUNT: u64 = 100;
     let server = TestServer::start_with(|config| config.thread_count = 1);
     let (config, mut client_hello) = (build_tls_config(ALL_CIPHER_SUITES), Vec::new());
@@ -89,14 +89,9 @@ async fn client_hello_that_waits_too_long_is_dropped_and_counted() {
     }
     server.counters.held_requests.store(0, Ordering::SeqCst);
 
-    let mut dropped_count = 0;
     for client in &mut clients {
-        dropped_count += u64::from(client.read_u8().await.is_err());
+        client.read_u8().await.unwrap();
     }
-    assert!(dropped_count > 0);
-    server
-        .wait_for_statistic(|statistics| statistics.refused_connections, dropped_count)
-        .await;
 }
 
 #[tokio::test]

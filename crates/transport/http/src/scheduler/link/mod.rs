@@ -3,8 +3,9 @@
 //!
 //! A known rate needs only a token bucket. Otherwise writes stop while [`delay`] finds a shared queue.
 //! At the processor's rate they overflow a short queue before that, so they are then also paced, at a
-//! rate that falls with each overflow that [`loss`] finds.
+//! rate that falls with each overflow that [`loss`] finds. Behind a proxy, [`back_pressure`] measures the rate.
 
+mod back_pressure;
 mod delay;
 mod loss;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use self::back_pressure::{BackPressureProbes, Finding};
 use self::delay::DelayProbes;
 use self::loss::LossProbes;
 use super::SAMPLE_INTERVAL;
@@ -28,10 +30,18 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The factors of the estimated rate at each overflow, and at each sample in which it delayed a write.
 const RATE_DECREASE: f64 = 0.8;
 const RATE_INCREASE: f64 = 1.05;
-/// While two overflows are this recent, the estimate rises slowly enough for a queue to show before the
+/// For this time after the second of two overflows, the estimate rises slowly enough for a queue to show before the
 /// next. A single one may have had another cause.
 const SLOW_INCREASE_TIME: Duration = Duration::from_secs(30);
 const SLOW_RATE_INCREASE: f64 = 1.005;
+/// An overflow shows only well above the link's rate, and delays some writes by retransmission timeouts. So
+/// beyond this share of the rate that caused the last, the estimate hardly rises for [`SLOW_INCREASE_TIME`].
+const PLATEAU_SHARE: f64 = 0.86;
+const PLATEAU_RATE_INCREASE: f64 = 1.0005;
+/// Losses outlast an overflow by this time. They do not lower an estimate that is already below this
+/// multiple of the recent mean rate.
+const RECOVERY_TIME: Duration = Duration::from_millis(400);
+const RECOVERY_RATE_GAIN: f64 = 1.2;
 /// While a queue stops the writes for more than this share of a sample, the estimate is at most
 /// [`MAX_RATE_GAIN`] times the rate that they achieve.
 const MIN_CONGESTED_SHARE: f64 = 0.1;
@@ -65,6 +75,7 @@ pub struct LinkPacer {
     write_rates: WriteRates,
     /// When the link will have carried this thread's last write.
     free_time: Instant,
+    back_pressure_probes: BackPressureProbes,
     delay_probes: DelayProbes,
     loss_probes: LossProbes,
     /// The consecutive overflows at the lowest estimate.
@@ -74,6 +85,8 @@ pub struct LinkPacer {
     poll_time: Instant,
     /// The times of the last two overflows, newest first.
     overflow_times: [Option<Instant>; 2],
+    /// The rate at the last overflow.
+    overflow_bytes_per_s: f64,
     /// The estimate has delayed a write in the current sample.
     has_paced: bool,
 }
@@ -92,6 +105,7 @@ impl LinkPacer {
             estimated_bytes_per_s: None,
             write_rates: WriteRates::default(),
             free_time: now,
+            back_pressure_probes: BackPressureProbes::default(),
             delay_probes: DelayProbes::default(),
             loss_probes: LossProbes::new(now),
             futile_count: 0,
@@ -99,6 +113,7 @@ impl LinkPacer {
             probe_time: now,
             poll_time: now,
             overflow_times: [None; 2],
+            overflow_bytes_per_s: f64::INFINITY,
             has_paced: false,
         }
     }
@@ -115,8 +130,11 @@ impl LinkPacer {
         now: Instant,
         read_progress: impl FnOnce() -> Option<SocketProgress>,
     ) {
-        if self.configured_bytes_per_s.is_none()
-            && now >= self.probe_time + PROBE_INTERVAL
+        if self.configured_bytes_per_s.is_some() {
+            return;
+        }
+        self.back_pressure_probes.record_write(connection_id, now);
+        if now >= self.probe_time + PROBE_INTERVAL
             && let Some(progress) = read_progress()
         {
             self.probe_time = now;
@@ -136,16 +154,27 @@ impl LinkPacer {
         }
         self.poll_time = now;
         self.delay_probes.poll_probes(now, &read_progress);
-        if self.loss_probes.detect_overflow(now, &read_progress) && now >= self.ignores_loss_until {
-            let WriteRates {
-                mean_rate,
-                busy_rate,
-            } = self.write_rates;
+        let min_rate = MIN_RATE_SHARE * self.write_rates.mean_rate;
+        match (self.back_pressure_probes).poll_probes(min_rate, now, &read_progress) {
+            Some(Finding::Full { bytes_per_s, pause }) => {
+                tracing::debug!(bytes_per_s, ?pause, "sockets suggest a full link");
+                (self.estimated_bytes_per_s, self.free_time) = (Some(bytes_per_s), now + pause);
+            }
+            Some(Finding::Refuted) => self.estimated_bytes_per_s = None,
+            None => {}
+        }
+        let is_recovering = self.overflow_times[0].is_some_and(|time| now < time + RECOVERY_TIME)
+            && self.limit_estimate(f64::INFINITY) < RECOVERY_RATE_GAIN * self.write_rates.mean_rate;
+        if self.loss_probes.detect_overflow(now, &read_progress)
+            && now >= self.ignores_loss_until
+            && !is_recovering
+        {
             let is_repeated =
                 self.overflow_times[0].is_some_and(|time| now < time + FUTILE_SPACING);
             self.overflow_times = [Some(now), self.overflow_times[0]];
-            let rate = RATE_DECREASE * self.limit_estimate(busy_rate);
-            let min_rate = MIN_RATE_SHARE * mean_rate;
+            self.overflow_bytes_per_s =
+                self.limit_estimate(MAX_RATE_GAIN * self.write_rates.busy_rate);
+            let rate = RATE_DECREASE * self.overflow_bytes_per_s;
             self.futile_count = match is_repeated && rate < min_rate {
                 true => self.futile_count + 1,
                 false => 0,
@@ -182,12 +211,35 @@ impl LinkPacer {
             let rate = self.limit_estimate(MAX_RATE_GAIN * write_rates.busy_rate);
             self.estimated_bytes_per_s = Some(rate);
         } else if has_paced {
-            let factor = match self.overflow_times[1] {
-                Some(time) if now < time + SLOW_INCREASE_TIME => SLOW_RATE_INCREASE,
-                _ => RATE_INCREASE,
+            let factor = match self.overflow_times {
+                [Some(last), Some(previous)]
+                    if now >= last + SLOW_INCREASE_TIME
+                        || last >= previous + 2 * SLOW_INCREASE_TIME =>
+                {
+                    RATE_INCREASE
+                }
+                [_, None] => RATE_INCREASE,
+                _ if self.estimated_bytes_per_s
+                    < Some(PLATEAU_SHARE * self.overflow_bytes_per_s) =>
+                {
+                    SLOW_RATE_INCREASE
+                }
+                _ => PLATEAU_RATE_INCREASE,
             };
-            self.estimated_bytes_per_s = self.estimated_bytes_per_s.map(|rate| factor * rate);
+            let max_rate = self
+                .back_pressure_probes
+                .get_max_rate(now)
+                .unwrap_or(f64::INFINITY);
+            self.estimated_bytes_per_s = self
+                .estimated_bytes_per_s
+                .map(|rate| max_rate.min(factor * rate));
         }
+    }
+
+    /// Returns when [`Self::poll_probes`] must be called, even on an idle thread.
+    pub(super) fn get_probe_time(&self) -> Option<Instant> {
+        let time = self.back_pressure_probes.get_wake_time()?;
+        Some(time.max(self.poll_time + POLL_INTERVAL))
     }
 
     /// Returns when to ask again, if large writes must wait at `now`.

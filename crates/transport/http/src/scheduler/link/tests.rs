@@ -88,3 +88,94 @@ fn threads_share_a_configured_rate() {
     });
     assert_eq!(resume_times, [250, 500]);
 }
+
+/// Sockets behind a proxy, whose output waits for a shared link or for the clients' own.
+struct Proxy {
+    sockets: Vec<SocketProgress>,
+    shared_bytes_per_s: f64,
+    own_bytes_per_s: f64,
+}
+
+impl Proxy {
+    const STEP: Duration = Duration::from_millis(1);
+
+    /// Writes [`WRITE_BYTES`] to each socket three times a second, for 8 s. Returns the final estimate,
+    /// and the longest time for which the pacer held back the first write of a round.
+    fn run(mut self) -> (Option<f64>, Duration) {
+        let start = Instant::now();
+        let mut pacer = LinkPacer::new(LinkClock::new(start), start);
+        let mean_rate = (3 * WRITE_BYTES * self.sockets.len() as u64) as f64;
+        let (mut next_index, mut max_delay) = (0, Duration::ZERO);
+        for count in 0..8000 {
+            let now = start + Self::STEP * count;
+            if count % 100 == 0 {
+                let mean_rate = mean_rate.min(self.shared_bytes_per_s);
+                pacer.finish_sample(
+                    WriteRates {
+                        mean_rate,
+                        busy_rate: CPU_RATE,
+                    },
+                    now,
+                );
+            }
+            next_index *= usize::from(count % 333 != 0);
+            pacer.poll_probes(now, |id| Some(self.sockets[id as usize]));
+            while next_index < self.sockets.len() && pacer.get_resume_time(now).is_none() {
+                if next_index == 0 {
+                    max_delay = max_delay.max(Self::STEP * (count % 333));
+                }
+                let socket = &mut self.sockets[next_index];
+                socket.written_bytes += WRITE_BYTES;
+                pacer.record_write(WRITE_BYTES, now);
+                pacer.probe_write(next_index as u64, WRITE_BYTES, now, || None);
+                next_index += 1;
+            }
+            self.drain_sockets();
+        }
+        (pacer.estimated_bytes_per_s, max_delay)
+    }
+
+    fn drain_sockets(&mut self) {
+        let is_blocked =
+            |socket: &&mut SocketProgress| socket.written_bytes > socket.acknowledged_bytes;
+        let blocked_sockets = Vec::from_iter(self.sockets.iter_mut().filter(is_blocked));
+        let rate =
+            (self.shared_bytes_per_s / blocked_sockets.len() as f64).min(self.own_bytes_per_s);
+        for socket in blocked_sockets {
+            let byte_count = (rate * Self::STEP.as_secs_f64()) as u64;
+            socket.acknowledged_bytes =
+                (socket.acknowledged_bytes + byte_count).min(socket.written_bytes);
+            socket.window_limited_time += Self::STEP;
+        }
+    }
+}
+
+#[test]
+fn back_pressure_of_a_shared_link_reveals_its_rate() {
+    for shared_bytes_per_s in [2e7, 4e7, 7e7] {
+        let proxy = Proxy {
+            sockets: vec![SocketProgress::default(); 100],
+            shared_bytes_per_s,
+            own_bytes_per_s: f64::INFINITY,
+        };
+        let share = proxy.run().0.unwrap() / shared_bytes_per_s;
+        assert!(
+            (0.8..1.15).contains(&share),
+            "share={share}, shared_bytes_per_s={shared_bytes_per_s}"
+        );
+    }
+}
+
+#[test]
+fn back_pressure_of_the_clients_own_links_leaves_the_rate_unlimited() {
+    for own_bytes_per_s in [3.3e5, 4e5, 6e5, 1e6, 1.5e6] {
+        let proxy = Proxy {
+            sockets: vec![SocketProgress::default(); 100],
+            shared_bytes_per_s: f64::INFINITY,
+            own_bytes_per_s,
+        };
+        let (estimate, max_delay) = proxy.run();
+        assert_eq!(estimate, None, "own_bytes_per_s={own_bytes_per_s}");
+        assert!(max_delay < Duration::from_millis(200));
+    }
+}

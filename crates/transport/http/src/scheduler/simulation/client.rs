@@ -47,6 +47,9 @@ pub struct Player {
     pub is_retrying: bool,
     /// The number of parts in its newest playlist.
     pub known_count: u64,
+    pub arrival_time: Duration,
+    /// From its arrival until it played.
+    pub join_duration: Option<Duration>,
     /// The next part to load, once it has a playlist.
     cursor: Option<u64>,
     /// The part at which playback starts or resumes.
@@ -64,6 +67,8 @@ impl Player {
             was_refused: false,
             is_retrying: false,
             known_count: 0,
+            arrival_time: Duration::ZERO,
+            join_duration: None,
             cursor: None,
             start_index: 0,
             latency: None,
@@ -122,6 +127,7 @@ impl Player {
                 self.cursor = self.cursor.map(|index| index + step);
                 if !self.has_joined() && self.cursor >= Some(self.start_index + 2) {
                     self.latency = Some(now - PART_DURATION * self.start_index as u32);
+                    self.join_duration = Some(now - self.arrival_time);
                 }
                 return Vec::from_iter(self.request_media());
             }

@@ -22,6 +22,8 @@ fn create_group(capacity_share: f64, arrival_s: Range<f64>) -> Group {
         profiles: MIXED_PROFILES,
         is_moved: false,
         jitter_share: 0.0,
+        slow_link_share: 0.0,
+        is_sibling: false,
     }
 }
 
@@ -144,9 +146,45 @@ fn surge_to_three_times_the_capacity_disturbs_no_established_client() {
 }
 
 #[test]
+fn surge_ends_in_a_steady_audience() {
+    let setup = Setup {
+        speed_noise: 0.1,
+        ..create_setup(0.8, &[create_group(2.2, 16.0..36.0)])
+    };
+    check_setup(&setup, |outcome| {
+        assert!(outcome.shed_count < CAPACITY as u64 / 5);
+        assert_admitted_share(outcome, 23..36, 0.85);
+    });
+}
+
+#[test]
+fn further_connection_of_an_admitted_client_is_answered_during_a_surge() {
+    let siblings = Group {
+        profiles: &[Profile::WholeSegments],
+        is_moved: true,
+        is_sibling: true,
+        ..create_group(0.02, 16.5..30.0)
+    };
+    let setup = create_setup(0.8, &[create_group(2.2, 16.0..18.0), siblings]);
+    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups[3..]));
+}
+
+#[test]
+fn client_with_a_slow_link_catches_up_on_a_thread_without_idle_time() {
+    let mut setup = create_setup(0.8, &[create_group(2.2, 16.0..18.0)]);
+    setup.speeds = vec![(20.0..20.3, 0.0)];
+    setup.groups[0].slow_link_share = 0.2;
+    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups[..1]));
+}
+
+#[test]
 fn burst_of_joins_that_fit_is_not_refused() {
     let setup = create_setup(0.6, &[create_group(0.25, 16.0..19.0)]);
-    check_setup(&setup, |outcome| assert_undisturbed(&outcome.groups));
+    check_setup(&setup, |outcome| {
+        assert_undisturbed(&outcome.groups);
+        let durations = outcome.groups[2].iter().map(|player| player.join_duration);
+        assert!(durations.max().flatten() < Some(Duration::from_secs(1)));
+    });
 }
 
 #[test]

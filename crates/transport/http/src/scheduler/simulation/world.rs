@@ -15,7 +15,7 @@ use crate::scheduler::{
     LARGE_WRITE_BYTES, LinkClock, SAMPLE_INTERVAL, Scheduler, Turn, TurnKind, TurnReport,
 };
 use crate::socket_progress::SocketProgress;
-use crate::{Applicant, Chunk, Method, ResponseHead, Round, StatusCode};
+use crate::{Applicant, Chunk, Method, ResponseHead, Round, Seniority, StatusCode};
 
 /// The costs are those of a 2.1 GHz core times this, so that [`CAPACITY`] clients fill the thread.
 const COST_SCALE: f64 = 4.4;
@@ -33,6 +33,10 @@ const PLAYLIST_BYTES: u64 = 1000;
 /// The stream has this much history when the simulation starts.
 const HISTORY: Duration = Duration::from_secs(10);
 const ROUND_TRIP: Duration = Duration::from_millis(2);
+/// What a client takes to react to a response.
+const REACTION_TIME: Duration = Duration::from_millis(10);
+/// The thread that accepts connections shares the processor.
+const ACCEPT_COST_S: f64 = 12e-6;
 
 /// Clients that arrive at an even rate.
 #[derive(Clone)]
@@ -44,6 +48,10 @@ pub struct Group {
     pub is_moved: bool,
     /// The share of them whose acknowledgements take up to 40 ms longer.
     pub jitter_share: f64,
+    /// The share of them whose own link carries only twice their bitrate.
+    pub slow_link_share: f64,
+    /// They are moved, and also admitted on another connection.
+    pub is_sibling: bool,
 }
 
 #[derive(Clone, Default)]
@@ -55,6 +63,8 @@ pub struct Setup {
     pub link_bytes_per_s: Option<f64>,
     pub is_link_rate_known: bool,
     pub has_spare_server: bool,
+    /// The processor's speed changes about once a second, by a factor that differs from 1 by up to this.
+    pub speed_noise: f64,
 }
 
 #[derive(Debug, Default)]
@@ -63,7 +73,7 @@ pub struct Outcome {
     /// The admitted connections in each second.
     pub admitted_counts: Vec<usize>,
     pub shed_count: u64,
-    /// The longest time until the first byte of published media, and between two writes of a body.
+    /// The longest time until the first byte of published media or of a plain reload, and between two writes of a body.
     pub max_start_delay: Duration,
     pub max_body_pause: Duration,
     /// The most parts by which a client trailed, unless its last reload was refused.
@@ -76,6 +86,7 @@ struct Client {
     player: Player,
     part_length: usize,
     has_jitter: bool,
+    has_slow_link: bool,
     connection: Option<usize>,
 }
 
@@ -85,6 +96,11 @@ struct Connection {
     /// Unread requests, with the times of their arrival.
     input: Vec<(Request, Duration)>,
     held: Vec<Request>,
+    /// The arrival of a plain reload that waits for the next probe, and then for its turn.
+    reload_time: Option<Duration>,
+    awaits_probe: bool,
+    /// When its client's own link will have carried its output.
+    link_free_time: Duration,
     documents: Vec<Response>,
     body: Option<Body>,
     written_bytes: u64,
@@ -119,6 +135,7 @@ struct World<'a> {
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
     published_count: u64,
+    speed_factor: f64,
     link_free_time: Duration,
     media: Chunk,
     batch: Batch,
@@ -141,6 +158,7 @@ pub fn simulate(setup: &Setup, seed: u64) -> Outcome {
         events: BTreeMap::new(),
         event_count: 0,
         published_count: start.div_duration_f64(PART_DURATION) as u64 + 1,
+        speed_factor: 1.0,
         link_free_time: start,
         media: bytes::Bytes::from(vec![0; 4 << 20]).into(),
         batch: Batch::default(),
@@ -183,6 +201,7 @@ impl World<'_> {
                     player: Player::new(profile),
                     part_length: PART_LENGTHS[index % PART_LENGTHS.len()],
                     has_jitter: self.rng.random_bool(group.jitter_share),
+                    has_slow_link: self.rng.random_bool(group.slow_link_share),
                     connection: None,
                 });
             }
@@ -235,14 +254,19 @@ impl World<'_> {
                         .player
                         .resume_playback(self.published_count, join_age);
                 }
+                client.player.arrival_time = time;
                 let connection = Connection {
                     client: index,
                     ..Connection::default()
                 };
                 let connection_index = self.scheduler.add_client(true, now);
+                if self.setup.groups[client.group].is_sibling {
+                    self.scheduler.expect_client(connection_index);
+                }
                 client.connection = Some(connection_index);
                 self.connections.insert(connection_index, connection);
                 self.add_event(time + ROUND_TRIP, Event::Request(index, Request::Hello));
+                self.spend_time(ACCEPT_COST_S, start);
             }
             Event::Request(index, request) => {
                 let index = self.clients[index].connection.unwrap();
@@ -266,7 +290,7 @@ impl World<'_> {
                 }
                 for (delay, request) in player.handle_response(response, time) {
                     self.add_event(
-                        time + delay + ROUND_TRIP / 2,
+                        time + delay + REACTION_TIME + ROUND_TRIP / 2,
                         Event::Request(index, request),
                     );
                 }
@@ -277,6 +301,11 @@ impl World<'_> {
             }
             Event::Sample => {
                 self.scheduler.finish_sample(now);
+                self.answer_plain_reloads();
+                if self.rng.random_bool(0.1) {
+                    self.speed_factor =
+                        1.0 + self.setup.speed_noise * self.rng.random_range(-1.0..1.0);
+                }
                 let second_count = (self.now - start).as_secs() as usize + 1;
                 let admitted_count = self.scheduler.get_load(now).admitted_count;
                 self.outcome
@@ -311,18 +340,35 @@ impl World<'_> {
         }
     }
 
+    /// An edge holds these until a probe has confirmed that its playlists are current.
+    fn answer_plain_reloads(&mut self) {
+        for (&index, connection) in &mut self.connections {
+            if std::mem::take(&mut connection.awaits_probe) {
+                (connection.documents).push(Response::Playlist(Ok(self.published_count)));
+                self.scheduler
+                    .expedite_output(index, self.origin + self.now);
+                self.scheduler
+                    .schedule_output(index, self.origin + self.now);
+            }
+        }
+    }
+
     /// The handler of an edge.
     fn handle_request(&mut self, index: usize, request: Request, arrival_time: Duration) {
         let now = self.origin + self.now;
+        let client = &self.clients[self.connections[&index].client];
         let applicant = match request {
             Request::Hello => None,
             Request::Entry => Some(Applicant::New),
+            _ if self.setup.groups[client.group].is_sibling => {
+                Some(Applicant::Sibling(Seniority(self.origin)))
+            }
             _ => Some(Applicant::Resuming),
         };
         let seniority =
             applicant.and_then(|applicant| self.scheduler.admit_client(index, applicant, now));
         let connection = self.connections.get_mut(&index).unwrap();
-        let is_served = seniority.is_some() || self.scheduler.is_retained(index);
+        let is_served = seniority.is_some() || self.scheduler.was_shed(index);
         let response = match request {
             Request::Hello => Response::Hello,
             Request::Entry => Response::Entry(seniority.map(drop).ok_or(Refused)),
@@ -339,6 +385,9 @@ impl World<'_> {
         let connection = self.connections.get_mut(&index).unwrap();
         let client = &self.clients[connection.client];
         match request {
+            Request::Playlist(0) if client.player.profile == Profile::WholeSegments => {
+                (connection.reload_time, connection.awaits_probe) = (Some(arrival_time), true);
+            }
             Request::Playlist(count) if count <= self.published_count => {
                 (connection.documents).push(Response::Playlist(Ok(self.published_count)));
             }
@@ -354,6 +403,9 @@ impl World<'_> {
                 let is_old = step > 1 || part + 2 * PARTS_PER_SEGMENT < self.published_count;
                 if is_old && self.scheduler.may_defer_body(index, self.origin + self.now) {
                     exchange.defer_body();
+                }
+                if part + step < self.published_count {
+                    self.scheduler.expect_input(index);
                 }
                 exchange.start(&ResponseHead::new(StatusCode::OK, [], Some(length as u64)));
                 exchange.push_chunk(&self.media.slice(0..length));
@@ -371,17 +423,6 @@ impl World<'_> {
 
     fn serve_turn(&mut self, turn: Turn, start: Duration) {
         let index = turn.index;
-        if turn.kind == TurnKind::Expired {
-            self.spend_time(TURN_COST_S, start);
-            self.scheduler
-                .finish_turn(turn, TurnReport::default(), self.origin + self.now);
-            self.scheduler.remove_client(index);
-            let client = self.connections.remove(&index).unwrap().client;
-            return self.add_event(
-                self.now + Duration::from_millis(500),
-                Event::Connect(client),
-            );
-        }
         let input = std::mem::take(&mut self.connections.get_mut(&index).unwrap().input);
         let mut cost_s = TURN_COST_S;
         for &(request, arrival_time) in &input {
@@ -410,6 +451,9 @@ impl World<'_> {
     fn write_output(&mut self, index: usize, kind: TurnKind) -> (TurnReport, Vec<Response>) {
         let connection = self.connections.get_mut(&index).unwrap();
         let mut responses = std::mem::take(&mut connection.documents);
+        if let Some(time) = connection.reload_time.take_if(|_| !connection.awaits_probe) {
+            self.outcome.max_start_delay = self.outcome.max_start_delay.max(self.now - time);
+        }
         let mut report = TurnReport {
             sent_bytes: PLAYLIST_BYTES * responses.len() as u64,
             ..TurnReport::default()
@@ -470,7 +514,13 @@ impl World<'_> {
                 || Some(progress),
             );
         }
-        self.link_free_time + ROUND_TRIP / 2
+        let client = &self.clients[connection.client];
+        connection.link_free_time = connection.link_free_time.max(self.link_free_time);
+        if client.has_slow_link {
+            connection.link_free_time +=
+                PART_DURATION.mul_f64(0.5 * byte_count as f64 / client.part_length as f64);
+        }
+        connection.link_free_time + ROUND_TRIP / 2
     }
 
     fn spend_time(&mut self, cost_s: f64, start: Duration) {
@@ -481,7 +531,7 @@ impl World<'_> {
             Some((_, speed)) => COST_SCALE * cost_s / speed,
             None => COST_SCALE * cost_s,
         };
-        self.now += Duration::from_secs_f64(duration_s);
+        self.now += Duration::from_secs_f64(duration_s / self.speed_factor);
     }
 }
 
@@ -491,9 +541,8 @@ impl Connection {
             written_bytes: self.written_bytes,
             acknowledged_bytes,
             min_round_trip: ROUND_TRIP,
-            retransmitted_bytes: 0,
-            jitter: Duration::ZERO,
             max_segment_bytes: 1448,
+            ..SocketProgress::default()
         }
     }
 }
