@@ -22,7 +22,7 @@ mod status;
 use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
-use clock::OriginClock;
+use clock::SharedClock;
 use encoders::EncoderMonitor;
 use futures::{FutureExt, future::BoxFuture};
 use host::Host;
@@ -54,15 +54,13 @@ pub async fn run(context: NodeContext) -> Result<()> {
             .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
     let is_copy = log::is_copied_directory(&data_dir)
         .inspect_err(|error| tracing::warn!(%error, "cannot read the stamp of data_dir"));
-    if is_copy.unwrap_or(true) {
-        driver.mark_copied_disk();
-    }
+    let is_reported_copy = is_copy.unwrap_or(true) && driver.mark_copied_disk();
     status::register_reports(&origin);
 
     let mut tasks = JoinSet::new();
     let replication = bind_listener(origin.context.node().replication.as_ref())?;
     tasks.spawn(peers::serve_peers(origin.clone(), replication));
-    tasks.spawn(log::update_stamp(origin.clone()));
+    tasks.spawn(log::update_stamp(origin.clone(), is_reported_copy));
     for task in origin.create_background_tasks() {
         tasks.spawn(task);
     }
@@ -88,7 +86,7 @@ struct Origin {
     peers: Peers,
     metrics: Metrics,
     encoders: EncoderMonitor,
-    clock: OriginClock,
+    clock: SharedClock,
     planner: PlannerQueue,
 }
 
@@ -133,7 +131,7 @@ impl Origin {
             peers,
             metrics: Metrics::register(&context),
             encoders: EncoderMonitor::default(),
-            clock: OriginClock::start(),
+            clock: SharedClock::start(),
             planner: PlannerQueue::default(),
             context,
             host,
@@ -156,12 +154,13 @@ impl Origin {
         }
     }
 
-    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 6] {
+    fn create_background_tasks(self: &Arc<Self>) -> [BoxFuture<'static, ()>; 7] {
         [
             peers::stream_messages(self.clone()).boxed(),
             parts::repair_parts(self.clone()).boxed(),
             parts::scrub_parts(self.clone()).boxed(),
             parts::collect_garbage(self.clone()).boxed(),
+            clock::share_cluster_time(self.clone()).boxed(),
             planner::run_planner(self.clone()).boxed(),
             status::update_readiness(self.clone()).boxed(),
         ]

@@ -8,12 +8,12 @@ use livetier_timeline::InitId;
 
 use super::{
     cutter::Grid,
+    runs::Runs,
     sources::{Source, Sources},
     spool::FragmentInfo,
     types::{Action, CallError, CallId, Context},
     upload::{Upload, UploadContext},
 };
-use crate::declarations::Declarations;
 
 /// Starts the identifier of a source whose earlier media was published through the parts API.
 pub(crate) const CONTINUING_SOURCE_PREFIX: &str = "upgraded.";
@@ -41,19 +41,13 @@ pub(crate) struct Forwarder {
 pub(crate) struct Call {
     pub source: String,
     pub kind: CallKind,
+    sent_at_us: i64,
 }
 
 pub(crate) enum CallKind {
     Upload { track: String },
     Heartbeat { is_last: bool },
-    SectionLookup,
-}
-
-/// What uploads need to know about the encoders' requests.
-pub(crate) trait Inputs {
-    fn get_declarations(&self, source: &str) -> Option<&Declarations>;
-    /// Whether an open request may still bring the samples of `hole_us`, which `next` follows.
-    fn may_fill_hole(&self, hole_us: Range<i64>, next: &FragmentInfo) -> bool;
+    Lookup { run: String },
 }
 
 impl Forwarder {
@@ -61,12 +55,18 @@ impl Forwarder {
         self.limits
     }
 
+    /// Returns the cluster time at which the call `id` began.
+    pub fn get_call_time_us(&self, id: CallId) -> Option<i64> {
+        Some(self.calls.get(&id)?.sent_at_us)
+    }
+
     /// Returns the uploads that are due.
     pub fn start_uploads(
         &mut self,
         stream: &str,
         sources: &mut Sources,
-        inputs: &dyn Inputs,
+        runs: &Runs,
+        may_fill_hole: &dyn Fn(Range<i64>, &FragmentInfo) -> bool,
         context: &Context,
     ) -> Vec<Action> {
         let tracks = sources
@@ -90,11 +90,11 @@ impl Forwarder {
                         limits: context.limits,
                         boundary_us: source.boundary_us,
                     },
-                    declaration: (inputs.get_declarations(id)).and_then(|tracks| tracks.get(name)),
+                    declaration: (runs.get_declarations(id)).and_then(|tracks| tracks.get(name)),
                     published_section: self.published_sections.get(name).copied(),
                     is_selected: source.state == SourceState::Selected,
                     max_arrival_us,
-                    may_fill_hole: &|hole_us, next| inputs.may_fill_hole(hole_us, next),
+                    may_fill_hole,
                 };
                 let upload = uploader.start_upload(track, &mut sources.spool, &upload_context);
                 uploads.extend(upload.map(|upload| (id.clone(), upload)));
@@ -139,20 +139,20 @@ impl Forwarder {
         Some(self.start_call(request, CallKind::Heartbeat { is_last }, Vec::new()))
     }
 
-    /// Returns a request for the initialization sections of `source`, unless one is in progress.
-    pub fn start_section_lookup(
+    /// Returns a request for the sections and the derived sources of `source`, unless one is in progress.
+    pub fn start_lookup(
         &mut self,
         stream: &str,
-        source: &str,
+        (run, source): (&str, String),
         context: &Context,
     ) -> Option<Action> {
         let mut calls = self.calls.values();
-        if calls.any(|call| matches!(call.kind, CallKind::SectionLookup) && call.source == source) {
+        if calls.any(|call| matches!(call.kind, CallKind::Lookup { .. }) && call.source == source) {
             return None;
         }
-        let mut request = create_request(stream, source, None, context);
+        let mut request = create_request(stream, &source, None, context);
         request.include_sections = true;
-        Some(self.start_call(request, CallKind::SectionLookup, Vec::new()))
+        Some(self.start_call(request, CallKind::Lookup { run: run.into() }, Vec::new()))
     }
 
     /// Passes the result of the call `id` to its source and its track, and returns the call.
@@ -178,10 +178,11 @@ impl Forwarder {
         };
         if let Ok(status) = result
             && Some(id) > source.status_call
-            && !matches!(call.kind, CallKind::SectionLookup)
+            && !matches!(call.kind, CallKind::Lookup { .. })
         {
             source.status_call = Some(id);
             (source.state, source.boundary_us) = (status.state, status.boundary_us);
+            source.deleted_at_us = status.deleted_at_us;
             source.refusals = (status.tracks.iter())
                 .filter_map(|(name, track)| Some((name.clone(), track.refusal.clone()?)))
                 .collect();
@@ -204,7 +205,14 @@ impl Forwarder {
         let (id, source) = (self.next_call, request.source.clone());
         self.next_call += 1;
         self.is_registered = true;
-        self.calls.insert(id, Call { source, kind });
+        self.calls.insert(
+            id,
+            Call {
+                source,
+                kind,
+                sent_at_us: request.sent_at_us,
+            },
+        );
         Action::CallOrigin(id, Box::new(request), bodies)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io};
 
-use livetier_sequencer::sources::SourceState;
+use livetier_sequencer::sources::{SourceState, format_derived_prefix};
 
 use super::{
     clock::TimeShift,
@@ -42,6 +42,7 @@ pub(crate) struct Source {
     /// The following fields are from the reply to this call, which is the latest that has one.
     pub status_call: Option<CallId>,
     pub state: SourceState,
+    pub deleted_at_us: Option<i64>,
     pub boundary_us: Option<i64>,
     /// Why the stream cannot take a track.
     pub refusals: BTreeMap<String, String>,
@@ -85,7 +86,7 @@ impl Sources {
         match track.classify_fragment(&info) {
             Relation::Repeats(id) => return Ok(id),
             Relation::Conflicts => {
-                track.conflict_end_us = Some(info.end_us);
+                track.record_conflict(&info);
                 return Err(describe_conflict(&info));
             }
             Relation::New => {}
@@ -154,14 +155,14 @@ impl Sources {
                     Ok(count) => stored_count += count,
                     Err(mismatch) => {
                         let ids = detach_mismatch(track, &self.spool, mismatch);
-                        mismatches.push((ids, mismatch, source.state));
+                        mismatches.push((ids, mismatch, source.deleted_at_us));
                     }
                 }
             }
         }
-        for (ids, mismatch, state) in mismatches {
+        for (ids, mismatch, deleted_at_us) in mismatches {
             for id in ids {
-                self.resolve_mismatch(id, mismatch, state, context);
+                self.resolve_mismatch(id, mismatch, deleted_at_us, context);
             }
         }
         stored_count
@@ -202,6 +203,24 @@ impl Sources {
         }
     }
 
+    /// Replaces the start `old_us` of any source and its fragments by `new_us`.
+    pub fn replace_start(&mut self, old_us: i64, new_us: i64) {
+        let sources = self
+            .sources
+            .values_mut()
+            .map(|source| &mut source.started_at_us);
+        let fragments = self
+            .spool
+            .list_infos_mut()
+            .map(|info| &mut info.started_at_us);
+        for time_us in sources
+            .chain(fragments)
+            .filter(|time_us| **time_us == old_us)
+        {
+            *time_us = new_us;
+        }
+    }
+
     fn check_capacity(&self, info: &FragmentInfo) -> Result<(), Failure> {
         let max_tracks = livetier_timeline::MAX_TRACKS;
         match self.sources.get(&info.source) {
@@ -223,7 +242,7 @@ impl Sources {
         &mut self,
         id: FragmentId,
         mismatch: Mismatch,
-        state: SourceState,
+        deleted_at_us: Option<i64>,
         context: &Context,
     ) {
         let Some(fragment) = self.spool.find_fragment_mut(id) else {
@@ -231,11 +250,17 @@ impl Sources {
         };
         let (info, settings) = (&mut fragment.info, context.settings);
         let window_us = i64::from(settings.source.window_s) * 1_000_000;
-        let is_deleted = state == SourceState::Deleted;
-        let is_obsolete = mismatch == Mismatch::Expired
-            && (is_deleted || context.now_us - info.arrived_at_us > window_us);
+        let is_deleted = deleted_at_us.is_some();
+        let is_obsolete = match mismatch {
+            Mismatch::OtherSamples => false,
+            Mismatch::Expired if is_deleted => Some(info.arrived_at_us) <= deleted_at_us,
+            _ => context.now_us - info.arrived_at_us > window_us,
+        };
         if fragment.is_confirmed && !is_obsolete {
             info.source = derive_source_id(&info.source, &settings.gateway);
+            // Another gateway may have seen the run before the deletion.
+            info.started_at_us =
+                deleted_at_us.map_or(info.started_at_us, |at_us| at_us.min(info.started_at_us));
             fragment.pending_from_us = info.start_us;
             return self.attach_fragment(id, &settings.gateway);
         }
@@ -276,9 +301,11 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
     let mut ids: Vec<FragmentId> = Vec::new();
     for id in track.list_pending() {
         let continues_previous = ids.last().is_none_or(|&previous| {
+            let [earlier, later] = [previous, id].map(|id| &spool.get_fragment(id).info);
             mismatch == Mismatch::OtherSamples
                 && previous < id
-                && spool.get_fragment(previous).info.end_us == spool.get_fragment(id).info.start_us
+                && earlier.end_us == later.start_us
+                && !later.has_other_predecessor(earlier.get_last_sample())
         });
         if !continues_previous {
             break;
@@ -289,7 +316,7 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
         let info = &spool.get_fragment(id).info;
         track.forget_fragment(id, info);
         if mismatch == Mismatch::OtherSamples {
-            track.conflict_end_us = Some(info.end_us);
+            track.record_conflict(info);
         }
     }
     ids
@@ -299,7 +326,7 @@ fn detach_mismatch(track: &mut Track, spool: &Spool, mismatch: Mismatch) -> Vec<
 /// that a fragment is never stored in two of them.
 pub(crate) fn derive_source_id(source: &str, suffix: &str) -> String {
     let hash = compute_hash([source.as_bytes(), b"/", suffix.as_bytes()]);
-    format!("{source:.47}.{hash:016x}")
+    format!("{}{hash:016x}", format_derived_prefix(source))
 }
 
 fn describe_deletion() -> Failure {

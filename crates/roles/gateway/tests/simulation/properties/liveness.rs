@@ -24,7 +24,8 @@ impl Checker<'_> {
                 if self.input.is_publishable(id) && receipts.last().unwrap().time_us < end_us {
                     sample_count += 1;
                     require!(
-                        self.output.published_at_us[id].is_some(),
+                        self.output.published_at_us[id].is_some()
+                            || self.resumes_inside_segment(id),
                         "4: on time and not published",
                         "{id:?}, {receipts:?}"
                     );
@@ -32,6 +33,23 @@ impl Checker<'_> {
             }
         }
         Ok(sample_count)
+    }
+
+    /// Whether the rendition of `id` has ended a segment at a hole, and another rendition has the time of
+    /// `id` in that segment. One number means one time in all renditions, so `id` has no segment.
+    fn resumes_inside_segment(&self, id: SampleId) -> bool {
+        let video_track_count = self.scenario.runs[id.run].settings.video_track_count;
+        let samples = (self.output.tracks.iter().flatten())
+            .filter(|sample| sample.id.run == id.run && sample.id.track < video_track_count);
+        let previous = (samples.clone())
+            .rfind(|sample| sample.id.track == id.track && sample.id.index < id.index);
+        previous.is_some_and(|previous| {
+            let next = self.scenario.get_track(id).samples[previous.id.index + 1];
+            !self.input.is_publishable(next)
+                && (samples.clone()).any(|other| {
+                    other.id.index == id.index && other.header.msn == previous.header.msn
+                })
+        })
     }
 
     /// Returns the time before which media of `run` must have arrived to be owed to the viewers, or
@@ -76,8 +94,9 @@ impl Checker<'_> {
             }
             switch_count += 1;
             let (last, end_us) = self.find_newest_sample(first);
-            let delay_difference_us =
-                self.find_largest_delay_us(first) - self.get_delay_us(first.id);
+            // A late request of the new source does not make its media newer.
+            let delay_difference_us = self.find_largest_delay_us(first)
+                - self.scenario.runs[first.id.run].settings.input_delay_us;
             let limit_us =
                 self.scenario.segment_us + delay_difference_us.max(0) + self.get_clock_error_us();
             let earlier = &self.scenario.get_track(first.id).samples[..first.id.index];

@@ -28,17 +28,17 @@ type MappedTracks<'a> = BTreeMap<TrackId, (&'a str, &'a Recording)>;
 
 impl Planner<'_> {
     pub(super) fn plan_repairs(&self, grid: Grid, source: &Source) -> Option<Decision> {
-        let has_begun = get_next_common_msn(self.stream) > grid.publication.first_msn;
-        if has_begun
-            && grid
-                .publication
-                .cursors
-                .values()
-                .all(|cursor| !cursor.is_attached)
+        let next_msn = get_next_common_msn(self.stream);
+        let tracks = self.list_mapped_tracks(source, Some(grid.publication));
+        let has_earlier_media = |(&track, (_, recording)): (&TrackId, &(&str, &Recording))| {
+            (self.find_resumption(grid, track, recording)).is_some_and(|(_, msn)| msn < next_msn)
+        };
+        if next_msn > grid.publication.first_msn
+            && (grid.publication.cursors.values()).all(|cursor| !cursor.is_attached)
+            && !tracks.iter().any(has_earlier_media)
         {
             return self.plan_selection(&|_| true);
         }
-        let tracks = self.list_mapped_tracks(source, Some(grid.publication));
         // Whether one track or all have a hole is known only once each has been detached at its own.
         let (mut breaks, mut decision) = (Decision::default(), Decision::default());
         let mut ids = Vec::from_iter(self.stream.definition.track_ids());
@@ -199,9 +199,8 @@ impl Planner<'_> {
     /// Returns the segment at which a track that the stream lacks would start.
     pub(super) fn find_first_msn(&self, grid: Grid, recording: &Recording) -> Option<u64> {
         let limit_msn = self.get_gap_limit(grid, recording.description.kind);
-        let period_msn = self.state.period.map_or(0, |period| period.first_msn);
-        let first_msn = (grid.publication.first_msn.max(period_msn))
-            .max(limit_msn.saturating_sub(MAX_TRAILING_SEGMENTS));
+        let first_msn =
+            (grid.publication.first_msn).max(limit_msn.saturating_sub(MAX_TRAILING_SEGMENTS));
         let (_, msn) = self.find_start(grid, recording, None, first_msn, [false; 2])?;
         Some(msn.min(limit_msn))
     }
@@ -220,8 +219,17 @@ impl Planner<'_> {
         let is_video = recording.description.kind == TrackKind::Video;
         let is_follower = is_video && grid.has_attached_video();
         let is_first = next_msn == publication.first_msn;
+        let source = &self.inputs.entry.sources[&publication.source];
+        let mut leading_parts = source.find_leading_track()?.1.parts.iter();
+        let is_start_of_run = (leading_parts.find(|part| part.independent))
+            .is_none_or(|part| part.start_us >= publication.start_us);
         let earliest_us = match recording.parts.front() {
-            Some(first) if publication.start_us - first.start_us <= MAX_AUDIO_LEAD_US => 0,
+            Some(first)
+                if is_start_of_run
+                    && publication.start_us - first.start_us <= MAX_AUDIO_LEAD_US =>
+            {
+                0
+            }
             _ => publication.start_us - AUDIO_TOLERANCE_US,
         };
         let passed_us = [
@@ -247,11 +255,7 @@ impl Planner<'_> {
                 (false, _) => part.start_us + part.duration_us().min(duration_us) / 2,
             };
             let msn = find_msn(grid, time_us, next_msn.saturating_sub(1));
-            let is_aligned = part.start_us - grid.get_boundary(msn) < duration_us / 2;
-            let is_placed = match msn >= next_msn {
-                true => is_aligned || !is_key_frame || !is_follower,
-                false => is_first || (is_after_media && !is_follower),
-            };
+            let is_placed = msn >= next_msn || is_first || (is_after_media && !is_follower);
             let is_decodable = part.independent
                 || (continuing == Some((part, true))
                     && msn == next_msn
