@@ -69,7 +69,8 @@ def main() -> int:
     options.output_dir = options.output_dir or Path(f"runs/overload-{options.seed}")
     paths = sorted(SCENARIO_DIRECTORY.glob("edge-*.toml"))
     all_names = [path.stem.removeprefix("edge-") for path in paths] + list(QUEUE_MS)
-    all_names.remove("link-unknown")
+    # The limits of edge-overload are for the size that bench/scenarios gives it.
+    all_names = [name for name in all_names if name not in ("link-unknown", "overload")]
     options.capacity = options.capacity or measure_match_capacity(options)
     runs = [create_run(name, options) for name in options.names or all_names]
     execute_runs(runs)
