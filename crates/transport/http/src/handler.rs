@@ -18,8 +18,8 @@ pub trait Handler: 'static {
     /// State that the server stores with each connection.
     type Connection: 'static;
 
-    /// Whether a new TLS connection may come from a client that is admitted on another one. Its handshake
-    /// then precedes those of a surge.
+    /// Whether a new connection may come from a client that is admitted on another one. It then precedes
+    /// those of a surge.
     fn expects_connection(&self, _peer_address: SocketAddr) -> bool {
         false
     }

@@ -150,7 +150,7 @@ impl<H: Handler> Worker<H> {
         let index = self
             .table
             .insert(Connection::new(socket, info.is_tls), info);
-        if info.is_tls && self.handler.expects_connection(info.peer_address) {
+        if self.handler.expects_connection(info.peer_address) {
             self.table.scheduler.expect_client(index);
         }
         if self.handler_states.len() <= index {
@@ -394,6 +394,9 @@ impl<H: Handler> Worker<H> {
             let state = self.handler_states[index].get_or_insert_with(|| {
                 let slot = &mut self.table.slots[index];
                 slot.info.is_http1 = matches!(slot.connection.session, Session::Http1(_));
+                if slot.info.is_http1 {
+                    self.table.scheduler.expect_siblings(index);
+                }
                 self.handler.open_connection(&slot.info)
             });
             self.handler

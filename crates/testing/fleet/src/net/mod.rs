@@ -405,7 +405,7 @@ impl Pool {
     fn select_loopback_address(&self, id: PoolId) -> Option<IpAddr> {
         const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
         let is_local = self.site.address?.ip() == Ipv4Addr::LOCALHOST;
-        (is_local && self.site.is_tls && self.options.version == HttpVersion::Http1)
+        (is_local && self.options.version == HttpVersion::Http1)
             .then(|| Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + id as u32).into())
     }
 

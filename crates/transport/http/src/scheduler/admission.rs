@@ -79,6 +79,11 @@ impl Admission {
 }
 
 impl Client {
+    /// Returns the connections that it adds to those which are new and starting.
+    fn count_startups(&self, now: Instant) -> usize {
+        self.connection_count * usize::from(self.is_new && self.is_starting(now))
+    }
+
     /// Whether it is still here after it was told of a recent shedding.
     pub(super) fn has_stayed(&self, now: Instant) -> bool {
         (self.refusal_time).is_some_and(|time| now < time + MIN_REFUSAL_SPACING)
@@ -139,7 +144,7 @@ impl Scheduler {
             if !matches!(applicant, Applicant::Sibling(_)) {
                 client.startup_end_time = now + STARTUP_DURATION;
                 client.is_new = applicant == Applicant::New;
-                self.admission.starting_count += usize::from(client.is_new);
+                self.admission.starting_count += client.count_startups(now);
             }
             self.admission.admitted_count += 1;
         } else {
@@ -181,8 +186,7 @@ impl Scheduler {
         for (_, client) in &mut self.clients {
             if client.is_admitted() && now < client.turn_time + ACTIVITY_TIMEOUT {
                 admitted_count += 1;
-                self.admission.starting_count +=
-                    usize::from(client.is_starting(now) && client.is_new);
+                self.admission.starting_count += client.count_startups(now);
                 established_count += usize::from(client.is_established(now));
             }
             if is_new_period {
@@ -232,8 +236,17 @@ impl Scheduler {
         now < self.admission.closed_until
     }
 
+    pub(super) fn is_in_surge(&self, now: Instant) -> bool {
+        now < self.admission.surge_until
+    }
+
     pub(super) fn detect_surge(&mut self, now: Instant) {
-        let classes = [Class::Handshake, Class::Arrival, Class::Startup];
+        let classes = [
+            Class::Startup,
+            Class::Arrival,
+            Class::ExpectedHandshake,
+            Class::Handshake,
+        ];
         let waiting_count: usize = classes
             .map(|class| self.queues.count_members(class))
             .iter()
@@ -241,10 +254,15 @@ impl Scheduler {
         if waiting_count > SURGE_ARRIVAL_COUNT
             && let Some(arrival_count) = self.meter.count_new_arrivals()
             && let Some(limit) = self.meter.compute_limit(NEW_CLIENT_UTILIZATION)
-            && self.admission.admitted_count + waiting_count + SURGE_HORIZON_S * arrival_count
-                > limit
         {
-            self.admission.surge_until = now + SURGE_HOLD_TIME;
+            // The first audience of a thread fits more often than not, and its estimate is still low.
+            let horizon_s = match self.is_in_surge(now) || self.meter.has_steady_audience() {
+                true => SURGE_HORIZON_S,
+                false => 0,
+            };
+            if self.admission.admitted_count + waiting_count + horizon_s * arrival_count > limit {
+                self.admission.surge_until = now + SURGE_HOLD_TIME;
+            }
         }
     }
 
@@ -261,7 +279,7 @@ impl Scheduler {
             (Applicant::Resuming, true) => {
                 (self.meter).compute_strict_limit(RETURNING_CLIENT_UTILIZATION)
             }
-            (Applicant::New, _) if now < admission.surge_until => return false,
+            (Applicant::New, _) if self.is_in_surge(now) => return false,
             (Applicant::New, _) if now < admission.strict_until => {
                 self.meter.compute_strict_limit(WAITING_CLIENT_UTILIZATION)
             }

@@ -20,6 +20,7 @@ const LONG_SAMPLE_COUNT: usize = 60;
 const MIN_UTILIZATION: f64 = 0.1;
 /// The first connections of a crowd are still costly when they become established.
 const MIN_ESTABLISHED_SHARE: f64 = 0.4;
+const STEADY_ESTABLISHED_SHARE: f64 = 0.8;
 /// The mean cost of fewer connections says little about the next one, so a lower limit applies only to a
 /// thread that they already fill.
 pub const MIN_LIMIT: usize = 32;
@@ -123,6 +124,13 @@ impl LoadMeter {
     pub fn count_new_arrivals(&self) -> Option<usize> {
         (self.report.new_majority + self.current.new_majority > MIN_MAJORITY)
             .then_some(self.report.arrival_count + self.current.arrival_count)
+    }
+
+    /// Whether few of the recently admitted connections were starting.
+    pub fn has_steady_audience(&self) -> bool {
+        self.recent_estimate.is_some_and(|estimate| {
+            estimate.established_count >= STEADY_ESTABLISHED_SHARE * estimate.admitted_count
+        })
     }
 
     /// Whether most clients of the last second came from another server.

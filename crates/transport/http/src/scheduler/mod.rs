@@ -43,7 +43,7 @@ const MIN_DEADLINE_INTERVAL_COUNT: f64 = 1.35;
 /// processor that slows down.
 const PACED_ROUND_SHARE: f64 = 0.75;
 /// Input gets at least a minimal turn after this time, so that every response starts within 1 s.
-const MAX_INPUT_WAIT: Duration = Duration::from_millis(800);
+const MAX_INPUT_WAIT: Duration = Duration::from_millis(750);
 /// The same if the handler may hold the request briefly, so that its response needs a second turn.
 const MAX_POLL_WAIT: Duration = Duration::from_millis(400);
 /// The same for a client that was shed, once the late turns of a shedding have ended.
@@ -51,10 +51,12 @@ const MAX_INTERRUPTED_POLL_WAIT: Duration = Duration::from_millis(650);
 /// Such a hold is expected for this long after such a response, and for the first request.
 const POLLING_DURATION: Duration = Duration::from_secs(7);
 /// A new client's retry waits this long for idle time, which also lowers the rate of its retries.
-const MAX_RETRY_WAIT: Duration = Duration::from_millis(800);
+const MAX_RETRY_WAIT: Duration = Duration::from_millis(750);
 /// An expected handshake is served like a first request, unless this many of those wait. So a crowd that
 /// shares an admitted client's address takes at most 6% of the thread that way.
 const MAX_EXPECTED_COUNT: usize = 64;
+/// The usual connections of a client that has one request at a time on each.
+const SERIAL_CONNECTION_COUNT: usize = 4;
 /// A longer step of the event loop is a pause of the host, which no connection caused. It is left out of
 /// the waits and of the load, at most once per [`MIN_PAUSE_SPACING`]. More are a slower processor.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(80);
@@ -130,6 +132,9 @@ struct Client {
     has_output: bool,
     /// It may belong to a client that is admitted on another connection.
     is_expected: bool,
+    has_had_input: bool,
+    /// The connections that its client will use.
+    connection_count: usize,
     /// It has lost an admission.
     was_shed: bool,
     /// Until this time, its requests are expected to get expedited responses.
@@ -218,6 +223,8 @@ impl Scheduler {
             lateness: Duration::ZERO,
             has_output: false,
             is_expected: false,
+            has_had_input: false,
+            connection_count: 1,
             was_shed: false,
             polling_end_time: now,
             is_behind: false,
@@ -244,6 +251,11 @@ impl Scheduler {
     /// See [`crate::Handler::expects_connection`].
     pub fn expect_client(&mut self, index: usize) {
         self.clients[index].is_expected = true;
+    }
+
+    /// The client at `index` has one request at a time on a connection, and so opens further ones.
+    pub fn expect_siblings(&mut self, index: usize) {
+        self.clients[index].connection_count = SERIAL_CONNECTION_COUNT;
     }
 
     pub fn remove_client(&mut self, index: usize) {
@@ -284,14 +296,8 @@ impl Scheduler {
     /// The socket at `index` has become readable or writable.
     pub fn schedule_input(&mut self, index: usize, now: Instant) {
         let has_shed_recently = self.has_shed_recently(now);
+        self.classify_arrival(index, now);
         let client = &mut self.clients[index];
-        if client.status == Status::AwaitingHello
-            && client.class.is_none()
-            && client.is_expected
-            && self.queues.count_members(Class::Arrival) < MAX_EXPECTED_COUNT
-        {
-            client.status = Status::Undecided;
-        }
         let max_wait = match now < client.polling_end_time || client.status == Status::Undecided {
             true if client.status == Status::Interrupted && !has_shed_recently => {
                 MAX_INTERRUPTED_POLL_WAIT
@@ -379,6 +385,21 @@ impl Scheduler {
         }
     }
 
+    /// Decides at its first input whether the connection at `index` is promised a timely response.
+    fn classify_arrival(&mut self, index: usize, now: Instant) {
+        let is_surge = self.is_in_surge(now);
+        let client = &mut self.clients[index];
+        if std::mem::replace(&mut client.has_had_input, true) {
+            return;
+        }
+        let has_room = self.queues.count_members(Class::Arrival) < MAX_EXPECTED_COUNT;
+        client.status = match (client.status, client.is_expected) {
+            (Status::AwaitingHello, true) if has_room => Status::Undecided,
+            (Status::Undecided, false) if is_surge => Status::AwaitingHello,
+            (status, _) => status,
+        };
+    }
+
     /// Queues the connection at `index` in the highest class that its status allows.
     fn schedule_work(&mut self, index: usize, now: Instant) {
         let client = &self.clients[index];
@@ -388,6 +409,7 @@ impl Scheduler {
                 (Class::Startup, self.get_rank(index, now))
             }
             Status::Admitted(_) => (Class::Due, self.get_rank(index, now)),
+            Status::AwaitingHello if client.is_expected => (Class::ExpectedHandshake, now),
             Status::AwaitingHello => (Class::Handshake, now),
             Status::Undecided => (Class::Arrival, now),
             Status::Shed | Status::Interrupted | Status::Refused => (Class::Retry, now),
@@ -398,10 +420,7 @@ impl Scheduler {
             Some(_) => client.ready_time,
         };
         self.enqueue_client(index, class, key, ready_time);
-        if matches!(
-            (class, status),
-            (Class::Handshake, _) | (Class::Arrival, Status::Undecided)
-        ) {
+        if matches!(status, Status::AwaitingHello | Status::Undecided) {
             self.detect_surge(now);
         }
     }

@@ -19,7 +19,9 @@ pub enum Class {
     Deferred,
     /// Work of a connection that is not admitted, in arrival order.
     Arrival,
-    /// A ClientHello, in arrival order.
+    /// A ClientHello that may come from an admitted client, in arrival order.
+    ExpectedHandshake,
+    /// Any other, or during a surge the first request of a cleartext connection.
     Handshake,
     /// Work of a connection whose admission was refused, in arrival order.
     Retry,

@@ -264,7 +264,7 @@ fn client_that_stays_is_not_told_of_its_next_shedding() {
 fn response_that_waits_behind_a_full_socket_keeps_the_deadline_of_its_request() {
     let mut thread = Thread::with_clients(1);
     thread.scheduler.schedule_input(0, thread.now);
-    thread.work_for(600);
+    thread.work_for(550);
     thread.serve_turn(TurnReport {
         request_count: 1,
         has_unsent_body: true,

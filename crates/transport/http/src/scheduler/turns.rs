@@ -26,7 +26,7 @@ const MAX_BODY_PAUSE: Duration = Duration::from_millis(1100);
 const LATE_SHARES: [(Lane, [f64; 2]); 3] = [
     (Lane::Served, [0.5, 0.5]),
     (Lane::Handshake, [0.02, 0.08]),
-    (Lane::Retry, [0.03, 0.18]),
+    (Lane::Retry, [0.03, 0.3]),
 ];
 /// A crowd that resumes is as short of time as the admitted clients, so it may stretch a round to this share
 /// of the time at which they are late. The round then starts as late as the pace of a thread with the
@@ -242,7 +242,7 @@ impl Scheduler {
                 (turn.wait.saturating_sub(client.interval)).min(client.interval)
             }
             // Its first request was issued before the handshake.
-            Some(Class::Handshake) => turn.wait.min(MAX_HANDSHAKE_WAIT),
+            Some(Class::Handshake | Class::ExpectedHandshake) => turn.wait.min(MAX_HANDSHAKE_WAIT),
             None if report.request_count == 0 => client.lateness,
             _ => Duration::ZERO,
         };
@@ -407,10 +407,14 @@ impl Scheduler {
     }
 
     fn select_handshake(&self, now: Instant) -> Option<usize> {
-        let (arrival_time, oldest_index) = self.queues.peek_first(Class::Handshake)?;
+        let class = match self.queues.count_members(Class::ExpectedHandshake) {
+            0 => Class::Handshake,
+            _ => Class::ExpectedHandshake,
+        };
+        let (arrival_time, oldest_index) = self.queues.peek_first(class)?;
         let index = match now < arrival_time + MAX_FIFO_HANDSHAKE_WAIT {
             true => oldest_index,
-            false => self.queues.peek_last(Class::Handshake)?.1,
+            false => self.queues.peek_last(class)?.1,
         };
         Some(index)
     }
