@@ -32,9 +32,13 @@ impl Gate {
         permit
     }
 
-    /// See [`Admission::set_rewind_limit`].
-    pub(crate) fn set_rewind_limit(&self, limit: Option<u32>) {
-        self.update_admission(|admission| admission.set_rewind_limit(limit));
+    pub(crate) fn set_window(&self, window: u64) {
+        self.update_admission(|admission| admission.set_window(window));
+    }
+
+    /// See [`Admission::set_request_limit`].
+    pub(crate) fn set_request_limit(&self, limit: Option<u32>) {
+        self.update_admission(|admission| admission.set_request_limit(limit));
     }
 
     fn update_admission<R>(
