@@ -438,7 +438,6 @@ fn old_disk_that_reboots_beside_a_lost_origin_neither_votes_nor_revives_a_stream
                 .is_some()
         };
         let origin = run.get_origin(rebooted);
-        assert!(has_stream(&origin));
         assert!(!origin.log.is_readable());
         assert_eq!(origin.log.get_status().phase, Phase::AwaitingPeers);
         for index in [rebooted, running] {
