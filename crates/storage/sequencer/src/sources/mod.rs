@@ -43,6 +43,8 @@ use crate::{Outcome, Rejection, Sequencer, editor::StreamEditor};
 pub(crate) struct SourceTable {
     /// The highest cluster time in the log.
     clock_us: i64,
+    /// The log's time when it last may have lost entries.
+    recovered_at_us: Option<i64>,
     /// The first cluster time after the latest outage of the origins.
     resumed_at_us: i64,
     /// Added to the latest leader's wall clock, it gives the cluster time.
@@ -231,7 +233,11 @@ impl Sequencer {
                 request,
                 received_at_us,
             } => {
-                if !self.record_request(request, *received_at_us)? {
+                let is_stored = self.record_request(request, *received_at_us)?;
+                if self.proves_lost_removal(request) {
+                    return self.delete_stream(&request.stream, records);
+                }
+                if !is_stored {
                     return Ok(Outcome::Unchanged);
                 }
                 self.publish_source(&request.stream, records);
@@ -246,6 +252,19 @@ impl Sequencer {
             }
             SourceCommand::Plan(plan) => self.apply_plan(plan, records),
         }
+    }
+
+    /// A run that began after a stream's end is selected only once that stream is gone. So if it has
+    /// been, a recovery has brought the stream back.
+    fn proves_lost_removal(&self, request: &AppendRequest) -> bool {
+        let stream = self.timeline.find_stream(&request.stream);
+        let source = self.get_source(&request.stream, &request.source);
+        let started_at_us = source.map_or(request.started_at_us, |source| source.started_at_us);
+        request.was_selected
+            && stream.is_some_and(|stream| stream.ended)
+            && (self.get_deleted_at_us(&request.stream)).is_some_and(|ended_at_us| {
+                ended_at_us < started_at_us && Some(ended_at_us) <= self.sources.recovered_at_us
+            })
     }
 
     /// Returns the rejection of the first action that was skipped, if any.
@@ -322,6 +341,10 @@ impl Sequencer {
 }
 
 impl SourceTable {
+    pub(crate) fn record_recovery(&mut self) {
+        self.recovered_at_us = Some(self.clock_us);
+    }
+
     /// Returns the new value of the clock.
     fn raise_clock(&mut self, time_us: i64) -> i64 {
         if time_us - self.clock_us > clock::MIN_OUTAGE_US {
