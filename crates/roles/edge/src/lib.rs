@@ -6,12 +6,12 @@
 
 mod access_log;
 mod audience;
+mod environment_builder;
 mod heads;
 mod health_meter;
 mod key_loader;
 mod lister;
 mod metrics;
-mod monitor;
 mod player;
 mod range;
 mod refusal;

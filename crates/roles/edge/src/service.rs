@@ -17,12 +17,13 @@ use tokio::sync::mpsc::Receiver;
 use crate::{
     access_log,
     audience::Audience,
+    environment_builder::EnvironmentBuilder,
+    health_meter::HealthMeter,
     lister::Lister,
     metrics::Metrics,
-    monitor::Monitor,
     player::PlayerFiles,
     sessions::Sessions,
-    steering::Availability,
+    steering::{Availability, Health},
     worker::{InboxSender, Message, Shared, Worker},
 };
 
@@ -42,7 +43,7 @@ pub struct Edge {
     context: NodeContext,
     shared: Arc<Shared>,
     server: Server<Message>,
-    monitor: Monitor,
+    environment_builder: EnvironmentBuilder,
     events: Receiver<Event>,
 }
 
@@ -50,13 +51,13 @@ impl Edge {
     /// Opens the listeners. Requests are held until [`Self::run`] has listed the live tail.
     pub fn start(context: NodeContext, relay: Relay, events: Receiver<Event>) -> Result<Self> {
         let config = build_server_config(&context)?;
-        let monitor = Monitor::new(context.clone(), relay.clone())?;
+        let mut environment_builder = EnvironmentBuilder::new(context.clone(), relay.clone())?;
         let shared = Arc::new(Shared {
             relay,
             metrics: Metrics::register(&context),
             player: PlayerFiles::load(&context)?,
             access_log: access_log::spawn_writer(),
-            environment: Mutex::new(monitor.build_environment()),
+            environment: Mutex::new(environment_builder.build_environment(Health::MISSING)),
             reports: (0..config.thread_count).map(|_| Mutex::default()).collect(),
             is_closing: false.into(),
             sessions: Sessions::default(),
@@ -78,7 +79,7 @@ impl Edge {
             context,
             shared,
             server,
-            monitor,
+            environment_builder,
             events,
         })
     }
@@ -89,16 +90,20 @@ impl Edge {
             context,
             shared,
             server,
-            mut monitor,
+            mut environment_builder,
             events,
         } = self;
-        let mut monitor_until = async |is_done: &(dyn Fn(&Monitor) -> bool + Sync)| {
+        let mut health_meter =
+            HealthMeter::new(context.clone(), shared.relay.clone(), Instant::now());
+        let mut monitor_until = async |is_done: &(dyn Fn(Availability) -> bool + Sync)| {
             loop {
                 ensure!(!server.has_failed(), "a playback worker thread has failed");
                 let threads = server.get_statistics();
                 (shared.metrics).record_statistics(&threads, shared.audience.count_viewers());
-                monitor.update(&shared, &threads);
-                if is_done(&monitor) {
+                health_meter.update(&shared, &threads, Instant::now());
+                *shared.environment.lock() =
+                    environment_builder.build_environment(health_meter.health);
+                if is_done(health_meter.health.availability) {
                     return Ok(());
                 }
                 tokio::time::sleep(MONITOR_INTERVAL).await;
@@ -109,9 +114,9 @@ impl Edge {
             monitor_until(&|_| context.shutdown_token().is_cancelled()).await?;
             let deadline =
                 Instant::now() + Duration::from_secs(context.config().edge.drain_timeout_s.into());
-            monitor_until(&|monitor| {
+            monitor_until(&|availability| {
                 shared.audience.count_viewers() == 0
-                    || monitor.availability() == Availability::Down
+                    || availability == Availability::Down
                     || Instant::now() >= deadline
             })
             .await?;

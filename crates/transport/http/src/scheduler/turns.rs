@@ -33,6 +33,9 @@ const LATE_SHARES: [(Lane, [f64; 2]); 3] = [
 /// following utilization allows.
 const RESUMING_PACE_SHARE: f64 = 0.85;
 const RESUMING_PACE_UTILIZATION: f64 = 0.8;
+/// Beyond this delay of its late turns, [`Lane::Served`] would soon break a time limit, and takes a larger share.
+const MAX_LANE_DELAY: Duration = Duration::from_millis(60);
+const BEHIND_SERVED_SHARE: f64 = 0.85;
 /// A lane may be this far ahead of its share, or behind it.
 const MAX_LATE_EXCESS_S: f64 = 0.001;
 /// A client that takes a further large body within this time is filling its buffer.
@@ -146,7 +149,7 @@ impl Scheduler {
     pub fn finish_turn(&mut self, turn: Turn, report: TurnReport, now: Instant) {
         let (index, duration) = (turn.index, self.advance_clock(now));
         self.serving_index = None;
-        self.charge_lanes(turn.lane, duration);
+        self.charge_lanes(turn, duration);
         self.update_client(turn, report, now);
 
         let client = &self.clients[index];
@@ -203,14 +206,23 @@ impl Scheduler {
         }
     }
 
-    /// Records a turn of `duration`, which was late if it has a `lane`.
-    fn charge_lanes(&mut self, lane: Option<Lane>, duration: Duration) {
+    /// Records that `turn` took `duration`.
+    fn charge_lanes(&mut self, turn: Turn, duration: Duration) {
         for (charged_lane, shares) in LATE_SHARES {
-            let share = shares[usize::from(self.has_spare_server)];
+            let share = match charged_lane {
+                Lane::Served if self.is_served_lane_behind() => BEHIND_SERVED_SHARE,
+                _ => shares[usize::from(self.has_spare_server)],
+            };
             let excess_s = &mut self.late_excess_s[charged_lane as usize];
-            *excess_s += duration.as_secs_f64() * (f64::from(lane == Some(charged_lane)) - share);
+            *excess_s +=
+                duration.as_secs_f64() * (f64::from(turn.lane == Some(charged_lane)) - share);
             *excess_s = excess_s.clamp(-MAX_LATE_EXCESS_S, MAX_LATE_EXCESS_S);
         }
+    }
+
+    fn is_served_lane_behind(&self) -> bool {
+        let first = self.deadlines[Lane::Served as usize].peek_first();
+        first.is_some_and(|(deadline, _)| self.clock > deadline + MAX_LANE_DELAY)
     }
 
     fn update_client(&mut self, turn: Turn, report: TurnReport, now: Instant) {
@@ -365,10 +377,13 @@ impl Scheduler {
         })
     }
 
-    /// Returns the first established connection that has bulk output.
-    fn peek_established_bulk(&self, now: Instant) -> Option<usize> {
+    /// Returns the first connection whose bulk output precedes arrivals. During a surge, which leaves no idle
+    /// time, that includes admitted ones that are catching up.
+    fn peek_priority_bulk(&self, now: Instant) -> Option<usize> {
         let (_, index) = self.bulk_queue.peek_first()?;
-        self.clients[index].is_established(now).then_some(index)
+        let client = &self.clients[index];
+        (client.is_established(now) || (client.is_admitted() && self.is_in_surge(now)))
+            .then_some(index)
     }
 
     fn select_by_priority(&self, now: Instant) -> Option<(usize, TurnKind)> {
@@ -381,7 +396,7 @@ impl Scheduler {
         let to_bulk_turn = |index| (index, TurnKind::Bulk);
         // Established clients need their bulk output soon in any case, so arrivals would only borrow its time.
         let is_bulk_urgent = || {
-            let deadline = (self.peek_established_bulk(now))
+            let deadline = (self.peek_priority_bulk(now))
                 .and_then(|index| self.bulk_deadlines.find_key(index));
             deadline.is_some_and(|deadline| deadline < now + BULK_TIMEOUT / 2)
         };
@@ -392,7 +407,7 @@ impl Scheduler {
             .or_else(|| peek(Class::Startup))
             .or_else(|| peek(Class::Early))
             .map(to_normal_turn)
-            .or_else(|| self.peek_established_bulk(now).map(to_bulk_turn))
+            .or_else(|| self.peek_priority_bulk(now).map(to_bulk_turn))
             .or_else(|| self.select_arrival(now).map(to_normal_turn))
             .or_else(|| peek(Class::Deferred).map(to_normal_turn))
             .or_else(|| Some(to_bulk_turn(self.bulk_queue.peek_first()?.1)))

@@ -6,51 +6,37 @@ use std::{
 };
 
 use anyhow::Result;
-use livetier_http::Statistics;
 use livetier_node::NodeContext;
 use livetier_relay::Relay;
 
 use crate::{
-    health_meter::HealthMeter,
     key_loader::KeyLoader,
-    steering::{Availability, Directory, HealthReports},
-    worker::{Environment, Shared},
+    steering::{Directory, Health, HealthReports},
+    worker::Environment,
 };
 
 /// An older table of the region's reports is ignored.
 const MAX_TABLE_AGE: Duration = Duration::from_secs(5);
 
-pub struct Monitor {
+pub struct EnvironmentBuilder {
     context: NodeContext,
     relay: Relay,
     key_loader: KeyLoader,
-    health_meter: HealthMeter,
 }
 
-impl Monitor {
+impl EnvironmentBuilder {
     /// Fails if a stream is protected and the playback keys cannot be read.
     pub fn new(context: NodeContext, relay: Relay) -> Result<Self> {
-        let now = Instant::now();
         Ok(Self {
-            key_loader: KeyLoader::new(context.clone(), now)?,
-            health_meter: HealthMeter::new(context.clone(), relay.clone(), now),
+            key_loader: KeyLoader::new(context.clone(), Instant::now())?,
             context,
             relay,
         })
     }
 
-    pub fn availability(&self) -> Availability {
-        self.health_meter.health.availability
-    }
-
-    pub fn update(&mut self, shared: &Shared, threads: &[Statistics]) {
-        let now = Instant::now();
-        self.health_meter.update(shared, threads, now);
-        self.key_loader.update(now);
-        *shared.environment.lock() = self.build_environment();
-    }
-
-    pub fn build_environment(&self) -> Arc<Environment> {
+    /// Reloads the keys first, if they are due.
+    pub fn build_environment(&mut self, local_health: Health) -> Arc<Environment> {
+        self.key_loader.update(Instant::now());
         let config = self.context.config();
         let policy = self
             .relay
@@ -62,7 +48,7 @@ impl Monitor {
         let table = table.filter(|table| table.received_at.elapsed() < MAX_TABLE_AGE);
         let reports = HealthReports {
             local: self.context.node(),
-            local_health: self.health_meter.health,
+            local_health,
             table: table.as_ref().map(|table| &*table.entries),
         };
         let directory = Directory::build(&config, &policy, &reports);
