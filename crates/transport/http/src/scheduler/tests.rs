@@ -120,6 +120,20 @@ fn input_after_a_large_body_overtakes_nobody_but_a_window_update_does() {
 }
 
 #[test]
+fn client_that_is_behind_gets_a_further_body_in_the_same_round() {
+    for (is_behind, expected) in [(false, [0, 1]), (true, [1, 0])] {
+        let mut thread = Thread::with_clients(2);
+        thread.start_round(0, &[0, 1]);
+        if is_behind {
+            thread.scheduler.expect_input(1);
+        }
+        thread.serve_turn(LARGE_BODY);
+        thread.scheduler.schedule_input(1, thread.now);
+        assert_eq!(thread.serve_all(), expected);
+    }
+}
+
+#[test]
 fn arrivals_follow_admitted_clients_and_long_handshake_queue_is_served_newest_first() {
     for (elapsed_ms, expected) in [(300, [0, 3, 1, 2]), (1400, [2, 0, 3, 1])] {
         let mut thread = Thread::with_clients(1);

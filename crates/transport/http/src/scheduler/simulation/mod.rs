@@ -170,7 +170,7 @@ fn further_connection_of_an_admitted_client_is_answered_during_a_surge() {
 }
 
 #[test]
-fn client_with_a_slow_link_catches_up_on_a_thread_without_idle_time() {
+fn clients_with_slow_links_outlast_a_pause_during_a_surge() {
     let mut setup = create_setup(0.8, &[create_group(2.2, 16.0..18.0)]);
     setup.speeds = vec![(20.0..20.3, 0.0)];
     setup.groups[0].slow_link_share = 0.2;
