@@ -143,12 +143,13 @@ class Cluster:
             node.pid = self._spawn_process(node.command, node.name).pid
 
     async def wait_until_ready(self, *nodes: Node) -> None:
+        timeout_s = 300 if self.is_untimed else 30
         for node in nodes:
             client = self.connect(node, "admin")
-            response = await retry_request(partial(client.get, "/readyz"), 30)
+            response = await retry_request(partial(client.get, "/readyz"), timeout_s)
             client.close()
             if not response.succeeded:
-                raise TimeoutError(f"{node.name} is not ready after 30 s: {response}")
+                raise TimeoutError(f"{node.name} is not ready after {timeout_s} s: {response}")
 
     async def replace_nodes(self, *nodes: Node) -> None:
         """Restarts `nodes` with empty data directories, without waiting for readiness."""

@@ -21,6 +21,7 @@ TIMED_CASES = {
     "storage.idle_beyond_window",
     "storage.uploads_across_long_pause",
     "timeline.dates",
+    "timeline.idle_publisher",
     "timeline.lagging_and_silent_tracks",
     "timeline.short_window",
 }
