@@ -412,16 +412,22 @@ fn standby_on_the_same_gateway_is_no_restart_after_a_long_burst() {
 }
 
 #[test]
-fn media_after_a_hole_precedes_a_restart_that_waited_in_the_same_backlog() {
-    let first = create_encoder("A", "g1", 0..4000)
-        .edit_tracks("v0", |track| track.holes.push(2 * SECOND..i64::MAX))
-        .edit_tracks("a0", |track| track.holes.push(2 * SECOND..i64::MAX))
-        .edit_tracks("v1", |track| track.holes.push(0..2 * SECOND))
-        .edit_tracks("v", |track| track.key_frame_intervals_us = vec![2 * SECOND]);
-    let mut fixture = Fixture::new(&[first, create_encoder("B", "g1", 4100..10_100)]);
-    fixture.outages.push(("g1", 0..8 * SECOND));
-    fixture.run_until(12 * SECOND);
-    assert_eq!(fixture.count_unpublished(), 0);
+fn media_between_two_holes_of_a_backlog_precedes_the_next_period() {
+    let encoder = create_encoder("A", "g1", 0..14_000)
+        .edit_tracks("", |track| track.holes.push(8_400_000..10 * SECOND))
+        .edit_tracks("v0", |track| track.holes.push(2 * SECOND..4 * SECOND));
+    let mut fixture = Fixture::new(&[encoder]);
+    // The whole backlog is in the log before the first plan.
+    fixture.plan_editor = Some(Box::new(|_, _| None));
+    fixture.run_until(15 * SECOND);
+    fixture.plan_editor = None;
+    fixture.run_until(17 * SECOND);
+    assert_eq!(
+        fixture.count_unpublished(),
+        0,
+        "{}",
+        fixture.describe_track("v0")
+    );
 }
 
 #[test]
