@@ -34,4 +34,8 @@ A wall clock that jumps while all origins are down, with no gateway that kept th
 from a longer outage. A recovery from a backup that precedes a jump has the same effect (seed 7008599).
 
 A gateway had a similar fault. It set its clock by its first reply even if it had been paused before reading it, and then dated its
-arrivals too early by the pause (seed 6071763). It now skips one reply that took over 0.4 s.
+arrivals too early by the pause (seed 6071763). It now skips one reply that took over 0.4 s. It also corrected its spool's
+arrival times only in memory, so a second restart brought back the estimates, and a standby replayed 6 s (seed 9011609). The corrections are now stored.
+
+A wrong guess: the first version took only the log's time, which trails the leader by one commit. A run that began a few milliseconds after a
+deletion then got 409 from a follower, in about one of six runs of a test with real processes. An origin now takes its wall clock if that is within 150 ms of the log.

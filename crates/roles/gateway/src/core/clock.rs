@@ -10,6 +10,7 @@ const REACHABLE_US: i64 = 400_000;
 
 /// The time in a slower reply may be that much too early, as after a pause of the gateway.
 const MAX_ROUND_TRIP_US: i64 = 400_000;
+const MAX_STORED_SHIFTS: usize = 8;
 
 /// Until an origin has answered, the clock continues from its highest stored value. That is a lower
 /// bound, which the first reply corrects by a [`TimeShift`].
@@ -22,6 +23,7 @@ pub(crate) struct StreamClock {
     inherited_estimate: Option<(i64, i64)>,
     /// A reply was too slow to correct the estimates. The next one does, however slow.
     has_slow_reply: bool,
+    shifts: Vec<TimeShift>,
     replied_at_running_us: Option<i64>,
     /// The reachable time up to the latest reply.
     reachable_us: i64,
@@ -34,12 +36,16 @@ pub(crate) struct StoredClock {
     pub time_us: i64,
     wall_us: i64,
     estimated_from_us: Option<i64>,
+    /// The latest corrections, which the spool's earlier files lack.
+    pub shifts: Vec<TimeShift>,
 }
 
 /// Corrects the readings from `from_us` on.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TimeShift {
     pub from_us: i64,
+    /// The last reading before the correction.
+    until_us: i64,
     pub delta_us: i64,
     inherited_estimate: Option<(i64, i64)>,
 }
@@ -56,6 +62,7 @@ impl StreamClock {
             estimated_from_us: Some(start_us),
             inherited_estimate: stored.estimated_from_us.zip(Some(downtime_us.max(0))),
             has_slow_reply: false,
+            shifts: stored.shifts.clone(),
             replied_at_running_us: None,
             reachable_us: 0,
         }
@@ -67,6 +74,7 @@ impl StreamClock {
             time_us: self.get_time_us(time),
             wall_us: time.wall_us,
             estimated_from_us: inherited_from_us.or(self.estimated_from_us),
+            shifts: self.shifts.clone(),
         }
     }
 
@@ -118,15 +126,29 @@ impl StreamClock {
             return None;
         }
         self.clock.raise(time.monotonic_us, sent_at_us);
-        Some(TimeShift {
+        let shift = TimeShift {
             from_us: self.estimated_from_us.take()?,
+            until_us: previous_us,
             delta_us: self.get_time_us(time) - previous_us,
             inherited_estimate: self.inherited_estimate.take(),
-        })
+        };
+        if self.shifts.len() == MAX_STORED_SHIFTS {
+            self.shifts.remove(0);
+        }
+        self.shifts.push(shift);
+        Some(shift)
     }
 }
 
 impl TimeShift {
+    /// Whether the uncorrected reading `time_us` is one of those that this shift corrects.
+    pub fn covers(self, time_us: i64) -> bool {
+        let from_us = self
+            .inherited_estimate
+            .map_or(self.from_us, |(from_us, _)| from_us);
+        (from_us..=self.until_us).contains(&time_us)
+    }
+
     /// Also corrects an arrival that an earlier process has estimated. Its lower bound can be years
     /// too early, and gives the media its date. A wrong wall clock still leaves the result between
     /// that bound and this process's start.

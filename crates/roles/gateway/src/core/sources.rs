@@ -52,8 +52,13 @@ pub(crate) struct Source {
 
 impl Sources {
     /// Loads the spool. Also returns the number of corrupt files.
-    pub fn load(disk: &dyn Disk, gateway: &str) -> io::Result<(Self, usize)> {
-        let (spool, corrupt_count) = Spool::load(disk)?;
+    pub fn load(disk: &dyn Disk, gateway: &str, shifts: &[TimeShift]) -> io::Result<(Self, usize)> {
+        let (mut spool, corrupt_count) = Spool::load(disk)?;
+        for info in spool.list_infos_mut().filter(|info| !info.is_corrected) {
+            if let Some(shift) = shifts.iter().find(|shift| shift.covers(info.arrived_at_us)) {
+                shift.apply_to_arrival(&mut info.arrived_at_us);
+            }
+        }
         let ids = Vec::from_iter(spool.list_fragments().map(|(id, _)| *id));
         let mut sources = Self {
             spool,
@@ -202,6 +207,7 @@ impl Sources {
         for info in self.spool.list_infos_mut() {
             shift.apply_to(&mut info.started_at_us);
             shift.apply_to_arrival(&mut info.arrived_at_us);
+            info.is_corrected = true;
         }
     }
 

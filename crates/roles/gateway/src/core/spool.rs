@@ -72,6 +72,8 @@ pub(crate) struct FragmentInfo {
     /// That of the source.
     pub started_at_us: i64,
     pub arrived_at_us: i64,
+    /// A correction of the clock has been applied to `arrived_at_us`.
+    pub is_corrected: bool,
     /// The time for which this process had reached the origins when the fragment arrived.
     #[serde(skip)]
     pub reachable_at_us: i64,

@@ -88,7 +88,8 @@ impl Stream {
         let unusable_count = convert_old_spool(disk)?;
         let (clock_file, stored_clock) = StateFile::load::<StoredClock>(disk, CLOCK_FILE)?;
         let runs = Runs::load(disk)?;
-        let (sources, corrupt_count) = Sources::load(disk, &settings.gateway)?;
+        let (sources, corrupt_count) =
+            Sources::load(disk, &settings.gateway, &stored_clock.shifts)?;
         let arrivals = (sources.spool.list_fragments()).map(|(_, next)| next.info.arrived_at_us);
         let latest_us = (arrivals.chain(runs.find_latest_time_us())).fold(0, i64::max);
         let mut stream = Self {

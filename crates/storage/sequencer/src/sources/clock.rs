@@ -63,8 +63,14 @@ impl OriginClock {
         let previous_us = self.log_time_us.replace(log_time_us);
         if !self.is_synchronized && previous_us.is_some_and(|old_us| old_us < log_time_us) {
             let estimate_us = time.wall_us + sequencer.sources.wall_offset_us;
-            self.is_synchronized = (estimate_us - log_time_us).abs() <= AGREEMENT_TOLERANCE_US
-                || self.agrees_with_reference(time.monotonic_us, log_time_us);
+            let agrees = (estimate_us - log_time_us).abs() <= AGREEMENT_TOLERANCE_US;
+            self.is_synchronized =
+                agrees || self.agrees_with_reference(time.monotonic_us, log_time_us);
+            // The log's time is as old as its commit, so a wall clock that agrees is more exact. Otherwise a
+            // run that starts just after a deletion at another origin would seem to precede it.
+            if agrees {
+                self.clock.raise(time.monotonic_us, estimate_us);
+            }
         }
         (self.clock.get_time_us(time.monotonic_us)).filter(|_| self.is_synchronized)
     }

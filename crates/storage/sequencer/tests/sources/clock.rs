@@ -86,3 +86,20 @@ fn replayed_entries_set_no_clock() {
         assert_eq!(clock.read_time_us(&sequencer, time), None);
     }
 }
+
+#[test]
+fn follower_with_a_right_wall_clock_does_not_trail_by_the_commit_latency() {
+    let (mut sequencer, mut clock) = (Sequencer::default(), OriginClock::default());
+    let create_time = |time_us| LocalTime {
+        monotonic_us: time_us,
+        wall_us: ORIGIN_US + time_us,
+    };
+    assert_eq!(clock.read_time_us(&sequencer, create_time(0)), None);
+    let command = SourceCommand::AdvanceClock {
+        now_us: ORIGIN_US,
+        wall_us: Some(ORIGIN_US),
+    };
+    apply_command(&mut sequencer, command);
+    let now_us = clock.read_time_us(&sequencer, create_time(60_000));
+    assert_eq!(now_us, Some(ORIGIN_US + 60_000));
+}

@@ -115,3 +115,25 @@ fn restarted_gateway_without_an_encoder_reports_that_it_is_idle() {
     let mut reports = fixture.origins.sequencer.list_backlogs(STREAM_NAME);
     assert!(reports.next().unwrap().1.is_idle);
 }
+
+#[test]
+fn corrected_arrival_of_a_spooled_fragment_survives_a_restart() {
+    let mut fixture = Fixture::start();
+    fixture.advance_time(1_000_000);
+    fixture.time.monotonic_us += 60_000_000;
+    fixture.time.wall_us += 60_000_000;
+    fixture.is_reachable = false;
+    fixture.restart_gateway();
+    let arrived_at_us = (fixture.origins).read_cluster_time_us(fixture.time.monotonic_us);
+    // The hole before these frames keeps them in the spool for a while after the first reply.
+    fixture.send_video(60..120).unwrap();
+    fixture.is_reachable = true;
+    fixture.advance_time(260_000);
+    assert!(fixture.list_video_parts().is_empty());
+    fixture.restart_gateway();
+    fixture.advance_time(2_000_000);
+    assert_eq!(
+        Some(fixture.list_parts("a", "video")[0].arrived_at_us),
+        arrived_at_us
+    );
+}
