@@ -442,3 +442,23 @@ fn locked_encoder_that_cuts_its_audio_differently_follows_a_gap_in_all_tracks() 
     let description = fixture.describe_track("a0");
     assert!(description.contains("-68 - B69-81 B81-"), "{description}");
 }
+
+#[test]
+fn late_run_does_not_interrupt_its_stalled_successor() {
+    let mut fixture = Fixture::new(&[
+        create_encoder("A", "g1", 0..1600),
+        create_encoder("B", "g1", 2000..16_000),
+    ]);
+    fixture.delay_uploads(|upload| {
+        match (upload.encoder.id, upload.part.arrived_at_us - ORIGIN_US) {
+            ("A", time_us) => 10 * SECOND - time_us,
+            (_, time_us @ 7_000_000..12_000_000) => 12 * SECOND - time_us,
+            _ => 0,
+        }
+    });
+    fixture.run_until(17 * SECOND);
+    assert_eq!(
+        fixture.describe_track("v0"),
+        "B0-20 B20-40 B40-60 B60-80 B80-100 B100-120 B120-140"
+    );
+}

@@ -245,6 +245,10 @@ impl Source {
             || self.compare_order(previous).is_gt()
             || (started_at_us + MAX_REQUEST_DELAY_US > previous.started_at_us
                 && self.get_last_arrival_us() > previous.get_last_arrival_us());
+        // Steady requests show that `previous` began no earlier than it seems to have.
+        let has_earlier_start = steady_at_us.is_some()
+            && self.started_at_us + MAX_REQUEST_DELAY_US < previous.started_at_us;
+        let is_later = is_later && !has_earlier_start;
         is_later && Some(began_at_us + CLOCK_TOLERANCE_US) >= steady_at_us
     }
 }
