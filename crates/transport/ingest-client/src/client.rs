@@ -9,20 +9,19 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use livetier_sequencer::sources::{AppendRequest, SourceStatus};
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
 use serde::Deserialize;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     api::{ConflictReason, PartUpload, StreamDefinition, StreamStatus, TrackDefinition},
     exchange::{Attempt, Reply, Request, get_unix_time_us},
     generation::GenerationFence,
-    hedging::{HedgeSchedule, OriginHistory},
-    proximity::find_faster_origin,
+    hedging::{HedgeSchedule, OriginHistory, PROBE_INTERVAL},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -352,21 +351,22 @@ impl IngestClient {
     /// Compares the origins if that is due. A read of the stream takes the same path as an upload: to
     /// the origin, and from there to the leader and back.
     fn start_probe(&self, endpoints: &Arc<Endpoints>, request: &Request) {
-        let mut history = self.shared.history.lock();
-        if !history.start_probe(Instant::now()) {
+        if !self.shared.history.lock().start_probe(Instant::now()) {
             return;
         }
         let stream = request.target.split(['/', '?']).next().unwrap_or_default();
         let read = Request::new(Method::GET, stream.into(), Bytes::new());
-        let (client, endpoints, preferred) = (self.clone(), endpoints.clone(), history.preferred);
+        let probes = join_all((0..endpoints.origins.len()).map(|origin| {
+            let attempt = self.spawn_attempt(endpoints.clone(), origin, read.clone());
+            async {
+                let (_, latency, result) = timeout(PROBE_INTERVAL, attempt).await.ok()?;
+                result.ok()?.status.is_success().then_some(latency)
+            }
+        }));
+        let shared = self.shared.clone();
         tokio::spawn(async move {
-            let probe = |origin| {
-                let attempt = client.spawn_attempt(endpoints.clone(), origin, read.clone());
-                async { (attempt.await.2).is_ok_and(|reply| reply.status.is_success()) }
-            };
-            let faster = find_faster_origin(endpoints.origins.len(), preferred, probe).await;
-            let history = &mut client.shared.history.lock();
-            history.preferred = faster.unwrap_or(history.preferred);
+            let latencies = probes.await;
+            shared.history.lock().record_probes(latencies);
         });
     }
 

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::proximity::ProbeHistory;
+
 /// With a 250 ms failover budget, this leaves time for a second and a third origin.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(60);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Also the timeout of a probe.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const LATENCY_SAMPLE_COUNT: usize = 64;
 
 /// What earlier requests have shown about the origins.
@@ -19,6 +22,7 @@ pub(crate) struct OriginHistory {
     pub preferred: usize,
     latencies: [Duration; LATENCY_SAMPLE_COUNT],
     next_probe_time: Option<Instant>,
+    probes: ProbeHistory,
 }
 
 /// The attempts of one request. Each origin has at most one in progress.
@@ -37,6 +41,7 @@ impl OriginHistory {
             preferred: 0,
             latencies: [Duration::ZERO; LATENCY_SAMPLE_COUNT],
             next_probe_time: None,
+            probes: ProbeHistory::default(),
         }
     }
 
@@ -53,6 +58,12 @@ impl OriginHistory {
             self.next_probe_time = Some(now + PROBE_INTERVAL);
         }
         is_due
+    }
+
+    /// Takes each origin's latency in one round of probes, and prefers a faster origin if there is one.
+    pub fn record_probes(&mut self, latencies: Vec<Option<Duration>>) {
+        self.probes.record_round(latencies);
+        self.preferred = (self.probes.find_faster_origin(self.preferred)).unwrap_or(self.preferred);
     }
 
     fn get_median_latency(&self) -> Duration {
