@@ -126,6 +126,31 @@ async fn shed_segment_is_retried_only_at_a_shield_that_is_not_overloaded() {
     assert_eq!(fixture.list_requests(), [(0, 1), (0, 1), (6, 1)]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn edge_sends_overloaded_shields_few_requests_until_their_retry_after_ends() {
+    let fixture = Fixture::start(RelayRole::Edge, 1100).await;
+    let mut fills = Vec::new();
+    for msn in 0..1000 {
+        for upstream in &fixture.upstreams {
+            upstream.script_refusal(fixture.get_key(6 * msn), FetchError::OVERLOADED);
+        }
+        fills.extend(fixture.request_segment(msn));
+        sleep(Duration::from_millis(1)).await;
+    }
+    // Each shield gets 50 segments a second.
+    assert!((100..=105).contains(&fixture.list_requests().len()));
+    sleep(Duration::from_millis(500)).await;
+    let is_refused = |fill: &Arc<Fill>| fill.get_result() == Some(Err(FillError::Unavailable));
+    assert!(fills.iter().all(is_refused));
+    sleep(Duration::from_millis(500)).await;
+    assert_complete(
+        (1000..1090)
+            .flat_map(|msn| fixture.request_segment(msn))
+            .collect(),
+    )
+    .await;
+}
+
 impl Fixture {
     async fn start(role: RelayRole, segment_count: u64) -> Self {
         let upstreams = [(); 2].map(|()| ScriptedUpstream::new());

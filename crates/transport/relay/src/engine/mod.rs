@@ -19,6 +19,7 @@ mod prefetch;
 mod ranges;
 mod retry_budget;
 mod routing;
+mod throttle;
 mod transfers;
 mod upstream;
 mod upstreams;
@@ -30,7 +31,7 @@ use std::{
 };
 
 use livetier_node::status::UpstreamStatus;
-use livetier_wire::ClusterId;
+use livetier_wire::{ClusterId, Priority};
 
 pub use self::messages::{Action, AttemptId, Input, RelayRole, UpstreamId, UpstreamSpec};
 use self::{
@@ -38,6 +39,7 @@ use self::{
     history::HistoryLoader,
     prefetch::Prefetcher,
     ranges::RangeProgress,
+    throttle::RewindThrottle,
     transfers::Transfers,
     upstreams::Upstreams,
 };
@@ -80,6 +82,7 @@ struct Environment {
     attempt_count: u64,
     /// That of the newest attempt.
     range_progress: RangeProgress,
+    throttle: RewindThrottle,
     /// See [`congestion`].
     pauses_rewinds: bool,
     /// That of the timeline.
@@ -98,6 +101,7 @@ impl Engine {
                 actions: VecDeque::new(),
                 attempt_count: 0,
                 range_progress: RangeProgress::new(now),
+                throttle: RewindThrottle::new(now),
                 pauses_rewinds: false,
                 cluster: None,
                 starved_until: now,
@@ -158,10 +162,13 @@ impl Engine {
                 transfers.handle_disk_read(key, header, bytes, upstreams, environment)
             }
             Input::PartsRequested {
-                fills,
+                mut fills,
                 priority,
                 requester,
             } => {
+                if priority == Priority::Rewind && !environment.is_shield() {
+                    fills = environment.throttle.filter_request(fills, upstreams, now);
+                }
                 for fill in fills {
                     transfers.handle_request(fill, priority, requester, upstreams, environment);
                 }
@@ -275,6 +282,9 @@ impl Engine {
     fn handle_tick(&mut self) {
         self.next_tick_at = self.environment.now + TICK_INTERVAL;
         self.tick_count += 1;
+        while let Some(fill) = (self.environment.throttle).pop_refused_fill(self.environment.now) {
+            self.transfers.refuse_request(fill, &mut self.environment);
+        }
         self.upstreams
             .send_periodic_probes(self.tick_count, &mut self.environment);
         self.transfers

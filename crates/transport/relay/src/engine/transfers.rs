@@ -122,6 +122,14 @@ impl Transfers {
         );
     }
 
+    /// Fails a rewind's fill, unless it has a job or a result already.
+    pub(super) fn refuse_request(&mut self, fill: Arc<Fill>, environment: &mut Environment) {
+        if fill.get_result().is_none() && self.jobs.get_job(fill.key()).is_none() {
+            let job = Job::new(fill, Priority::Rewind, true, environment.now);
+            self.abort_job(job, FillError::Unavailable, environment);
+        }
+    }
+
     /// Starts the timeouts of newly committed parts, and ends the jobs of parts that cannot arrive.
     pub(super) fn apply_track(
         &mut self,
@@ -480,7 +488,8 @@ impl Transfers {
                 upstream.refuses_until = environment.now + retry_after
             }
             (Some(FetchError::Overloaded { retry_after }), Some(upstream)) => {
-                upstream.overloaded_until = environment.now + retry_after
+                // The remainder is for the transit of this refusal and of the ones that it causes.
+                upstream.overloaded_until = environment.now + retry_after * 3 / 4
             }
             (None, Some(upstream)) => {
                 job.has_used_origin |=
@@ -538,6 +547,9 @@ impl Transfers {
                 .filter(|_| environment.is_shield())
                 .map(|header| (key, header)),
         );
+        if is_complete && job.priority == Priority::Rewind {
+            environment.throttle.record_completed_part();
+        }
         self.finished_keys.push((key, job.priority, is_complete));
     }
 
