@@ -6,7 +6,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use bytes::Bytes;
 use http::HeaderName;
 use livetier_node::{InvalidToken, Permission, extract_token};
-use livetier_sequencer::{Command, Outcome, Precondition, Rejection};
+use livetier_sequencer::{Command, Outcome, Precondition};
 use livetier_timeline::Epoch;
 use serde::{Deserialize, de::DeserializeOwned};
 
@@ -208,20 +208,19 @@ impl Proposer {
             .origin
             .require_quorum(self.origin.log.create_proposal_id())
             .await?;
-        Ok(self.commit_commands(id, commands).await??)
+        let commit = self
+            .origin
+            .log
+            .commit_proposal(self.create_proposal(id, commands));
+        Ok(self.origin.require_quorum(commit).await??)
     }
 
-    pub async fn commit_commands(
-        &self,
-        id: ProposalId,
-        commands: Vec<Command>,
-    ) -> IngestResult<Result<Outcome, Rejection>> {
+    pub fn create_proposal(&self, id: ProposalId, commands: Vec<Command>) -> Proposal {
         let operation = Operation::Request {
             precondition: self.precondition,
             commands,
         };
-        let commit = self.origin.log.commit_proposal(Proposal { id, operation });
-        self.origin.require_quorum(commit).await
+        Proposal { id, operation }
     }
 }
 
