@@ -563,6 +563,6 @@ async fn start_edge_of_overloaded_shields() -> ([Arc<ScriptedUpstream>; 2], Rela
         upstreams[1].script_refusal(key, FetchError::OVERLOADED);
         relay.get_part(key, Priority::Rewind)
     }));
-    sleep(Duration::from_millis(300)).await;
+    sleep(Duration::from_millis(100)).await;
     (upstreams, relay, key)
 }

@@ -74,7 +74,7 @@ impl RewindThrottle {
             return true;
         };
         self.part_count += elapsed.as_secs_f64().min(1.0) * rate;
-        let is_allowed = self.part_count > 0.0;
+        let is_allowed = self.part_count >= 0.0;
         if is_allowed {
             self.part_count -= part_count as f64;
         }
