@@ -136,9 +136,11 @@ impl TappedCluster {
 
 impl Connection {
     async fn send_fetch(&mut self) -> Fetch {
-        let request = Request::get(format!(
-            "https://node/v1/parts/{EPOCH}/0/0?offset=0&priority=live"
-        ));
+        self.send_request("0?offset=0&priority=live").await
+    }
+
+    async fn send_request(&mut self, target: &str) -> Fetch {
+        let request = Request::get(format!("https://node/v1/parts/{EPOCH}/0/{target}"));
         let (response, _) = self
             .sender
             .send_request(request.body(()).unwrap(), true)
@@ -193,6 +195,32 @@ async fn shield_that_fetches_a_part_twice_breaks_p5a() {
                 .transfer_part()
                 .await;
         }
+        assert_eq!(cluster.get_status(Predicate::P5a).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn part_that_is_fetched_again_after_its_segment_breaks_p5a() {
+    for (index, expected) in [(1, Status::Failed), (2, Status::Passed)] {
+        let mut cluster = TappedCluster::new();
+        let mut connection = cluster.connect_nodes("shield-1", "origin-1").await;
+        // The response has only the first two parts, in one frame.
+        let mut fetch = connection
+            .send_request("0?offset=0&priority=rewind&count=3")
+            .await;
+        let response = Response::builder()
+            .header("livetier-parts", "2:a,3:b")
+            .body(());
+        let mut sender = fetch
+            .responder
+            .send_response(response.unwrap(), false)
+            .unwrap();
+        sender.send_data("aabbb".into(), true).unwrap();
+        fetch.response.await.unwrap().into_body().data().await;
+        let fetch = connection
+            .send_request(&format!("{index}?offset=0&priority=rewind"))
+            .await;
+        fetch.start_body().await.finish_body().await;
         assert_eq!(cluster.get_status(Predicate::P5a).await, expected);
     }
 }

@@ -151,6 +151,18 @@ async fn edge_sends_overloaded_shields_few_requests_until_their_retry_after_ends
     .await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn edge_cancels_the_whole_request_of_a_started_segment_that_has_no_reader() {
+    let fixture = Fixture::start(RelayRole::Edge, 100).await;
+    let script = fixture.upstreams[0].script_fetch(fixture.get_key(0));
+    let fills = fixture.request_segment(0);
+    script.send_chunk(build_part(0).slice(..3));
+    sleep(Duration::from_millis(10)).await;
+    drop(fills);
+    sleep(Duration::from_millis(300)).await;
+    assert!((0..6).all(|index| fixture.relay.find_fill(fixture.get_key(index)).is_none()));
+}
+
 impl Fixture {
     async fn start(role: RelayRole, segment_count: u64) -> Self {
         let upstreams = [(); 2].map(|()| ScriptedUpstream::new());

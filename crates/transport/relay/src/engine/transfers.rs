@@ -181,7 +181,7 @@ impl Transfers {
         }
     }
 
-    /// Cancels the fills that have no reader and no bytes. A shield completes those of committed
+    /// Cancels the fills that have no reader, except started live ones. A shield completes those of committed
     /// parts, because a later request would otherwise need a second origin fetch.
     pub(super) fn cancel_unread_jobs(
         &mut self,
@@ -192,8 +192,9 @@ impl Transfers {
         let jobs = self.jobs.take_jobs(.., |job| {
             let may_be_committed =
                 job.due_at.is_some() || environment.now < job.last_progress_at + FILL_IDLE_TIMEOUT;
-            let is_started =
-                job.received_bytes > 0 || (environment.is_shield() && may_be_committed);
+            // A started part would keep its request open, with the bytes of the cancelled ones.
+            let has_live_bytes = job.received_bytes > 0 && job.priority == Priority::Live;
+            let is_started = has_live_bytes || (environment.is_shield() && may_be_committed);
             !is_started
                 && !is_prefetched(job.fill.key())
                 && environment
