@@ -123,7 +123,13 @@ impl Ingest {
     pub fn audit_stream(&self, testbed: &Testbed) -> Result<()> {
         let mut faults = testbed.run.lock().faults.clone();
         faults.retain(|fault| fault.kind != FaultKind::EncoderStall);
-        let ack_limit_ms = testbed.run.lock().gates.get_limit(Metric::AckP99Ms);
+        // A limit for p99 that allows for faults would be too wide for the undisturbed parts.
+        let get_limit = |metric| testbed.run.lock().gates.get_limit(metric);
+        let limits_ms = [
+            get_limit(Metric::AckP99Ms),
+            get_limit(Metric::AckP50Ms).map(|limit_ms| 2.0 * limit_ms),
+        ];
+        let ack_limit_ms = limits_ms.into_iter().flatten().reduce(f64::min);
         let audit = IngestAudit {
             record: &self.record.lock(),
             discontinuities: audit::list_discontinuities(&History::read_directory(

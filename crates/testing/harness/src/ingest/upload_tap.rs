@@ -72,7 +72,11 @@ impl UploadTap {
     async fn record_request(&self, request: Request) -> Result<Response<Bytes>> {
         let (head, body) = request.into_parts();
         let body = to_bytes(body, usize::MAX).await?;
-        let checksums = self.record_append(body.clone())?;
+        // A gateway also reads its stream, to find the nearest origin.
+        let checksums = match head.method.is_safe() {
+            true => Vec::new(),
+            false => self.record_append(body.clone())?,
+        };
         let response = self.forward_request(&head, body).await?;
         let mut record = self.record.lock();
         for checksum in checksums.iter().filter(|_| response.status().is_success()) {
