@@ -126,6 +126,43 @@ async fn shed_segment_is_retried_only_at_a_shield_that_is_not_overloaded() {
     assert_eq!(fixture.list_requests(), [(0, 1), (0, 1), (6, 1)]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn edge_sends_overloaded_shields_few_requests_until_their_retry_after_ends() {
+    let fixture = Fixture::start(RelayRole::Edge, 1100).await;
+    let mut fills = Vec::new();
+    for msn in 0..1000 {
+        for upstream in &fixture.upstreams {
+            upstream.script_refusal(fixture.get_key(6 * msn), FetchError::OVERLOADED);
+        }
+        fills.extend(fixture.request_segment(msn));
+        sleep(Duration::from_millis(1)).await;
+    }
+    // Each shield gets 30 segments a second.
+    assert!((60..=65).contains(&fixture.list_requests().len()));
+    sleep(Duration::from_millis(500)).await;
+    let is_refused = |fill: &Arc<Fill>| fill.get_result() == Some(Err(FillError::Unavailable));
+    assert!(fills.iter().all(is_refused));
+    sleep(Duration::from_millis(500)).await;
+    assert_complete(
+        (1000..1090)
+            .flat_map(|msn| fixture.request_segment(msn))
+            .collect(),
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn edge_cancels_the_whole_request_of_a_started_segment_that_has_no_reader() {
+    let fixture = Fixture::start(RelayRole::Edge, 100).await;
+    let script = fixture.upstreams[0].script_fetch(fixture.get_key(0));
+    let fills = fixture.request_segment(0);
+    script.send_chunk(build_part(0).slice(..3));
+    sleep(Duration::from_millis(10)).await;
+    drop(fills);
+    sleep(Duration::from_millis(300)).await;
+    assert!((0..6).all(|index| fixture.relay.find_fill(fixture.get_key(index)).is_none()));
+}
+
 impl Fixture {
     async fn start(role: RelayRole, segment_count: u64) -> Self {
         let upstreams = [(); 2].map(|()| ScriptedUpstream::new());
