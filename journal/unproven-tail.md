@@ -68,7 +68,7 @@ works later, for a machine that has started its origin by itself. The default st
 
 ## Tests
 
-`crates/roles/origin/src/simulation/restores/tails.rs` runs the 16 other pairs with and without a reboot of the survivor, and each single loss just after an acknowledgement.
+`crates/roles/origin/src/simulation/restores/tails.rs` runs the 16 other pairs with and without a reboot of the survivor, and each single loss but a volume snapshot just after an acknowledgement.
 The seeded schedules have both as events. `bench/origin/mutate_incarnations.py` has the mutations, and `crates/cli/tests/origin/restarts.rs` the marker on real processes.
 
 All 16 mutations of the paths' rules were detected, through an environment switch in one build, and so were the two new ones of the log.

@@ -12,6 +12,8 @@ use crate::{
 
 /// P4a allows retries for this long, for media that the edge itself has not named.
 const RETRY_PERIOD_US: u64 = 3 * SECOND;
+/// Players replace a cancelled hint within this time after the origins have returned.
+const CANCELLATION_US: u64 = 5 * SECOND;
 
 pub fn check_refusals(context: &Context, findings: &mut Findings) {
     if context.evidence.run.nodes.is_empty() {
@@ -76,7 +78,7 @@ fn index_acknowledgements<'a>(context: &Context<'a>) -> HashMap<&'a str, u64> {
         .collect()
 }
 
-/// Whether the edge held the hint of an idle track in vain, or a restart of origins had cancelled its name.
+/// Whether the edge held the hint of an idle track in vain, or a reboot or a lost disk of origins had cancelled its name.
 fn lacks_hinted_part(
     context: &Context,
     key: &FailureKey,
@@ -88,8 +90,10 @@ fn lacks_hinted_part(
     let was_held = request.length_us() > FailureKey::START_LIMIT_US;
     let follows_restart = || {
         context.availability.list_faults().any(|fault| {
-            fault.fault.kind.ends_process()
-                && fault.interval.start_us < request.end_us
+            let end_us = fault.refill_end_us().max(fault.interval.end_us);
+            (fault.fault.reboot || fault.fault.kind.destroys_data())
+                && (fault.interval.start_us..end_us.saturating_add(CANCELLATION_US))
+                    .contains(&request.end_us)
                 && (fault.targets.iter()).any(|name| context.has_role(name, Role::Origin))
         })
     };

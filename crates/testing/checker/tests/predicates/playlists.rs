@@ -424,6 +424,18 @@ fn edge_with_a_path_refuses_no_hint_or_join_and_a_moved_viewer_for_at_most_three
 }
 
 #[test]
+fn reboot_of_an_origin_can_cancel_a_hint_but_a_crash_cannot() {
+    for (reboot, expected) in [(true, &[][..]), (false, &[P3a])] {
+        let mut fixture = Fixture::new();
+        fixture.add_failure(RequestClass::Hint, FailureKind::Refused, 16);
+        fixture
+            .add_fault(FaultKind::Kill, "origin-1", [2000, 3000])
+            .reboot = reboot;
+        fixture.assert_broken(expected);
+    }
+}
+
+#[test]
 fn held_hint_may_be_refused_only_before_its_part_can_arrive() {
     for (index, expected) in [(10, &[P3a][..]), (20, &[])] {
         let mut fixture = Fixture::new();
