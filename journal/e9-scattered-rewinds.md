@@ -1,4 +1,6 @@
-# E9: scattered rewinders stall (open)
+# E9: scattered rewinders stall
+
+**Since redesigned:** the edge's own limits, which refused the rewinds, are gone. See [rewinds by segment](rewinds-by-segment.md). The text below describes the earlier design.
 
 **Found by:** A model tester of the edge.
 

@@ -1,5 +1,7 @@
 # J5: an edge gave up while its shield still queued the fetch
 
+**Since redesigned:** the edge has one timeout, and the shield's refusal precedes it. See [rewinds by segment](rewinds-by-segment.md). The text below describes the earlier design.
+
 **Found by:** A model's scenario runs with a strict checker.
 
 **How it showed:** At the start of an overload, an edge refused rewinds after 0.87 s, before any shield had shed one.

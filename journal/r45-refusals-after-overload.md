@@ -1,4 +1,6 @@
-# R45: shields refuse rewinds after the overload has ended (open)
+# R45: shields refuse rewinds after the overload has ended
+
+**Since redesigned:** the edge no longer queues rewinds, and cancels those of viewers who have left. See [rewinds by segment](rewinds-by-segment.md). The text below describes the earlier design.
 
 **Found by:** a model's runs with the narrowed checker, which no longer accepts refusals for 2 s after an overload.
 

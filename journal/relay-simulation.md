@@ -67,7 +67,7 @@ Viewers send HTTP requests and judge the bodies by the publisher's record. 1,100
 | A stale edge keeps holding | `RequestIsAnswered` |
 | 400 or 404 without a barrier | **Survived**: no viewer was ever ahead of its edge. With one that asks the other edge for a named part, `RefusalIs503` in 19 of 400 schedules. |
 | An edge is never full; it refuses its own viewers | `EdgeAdmitsItsCapacity`; `RequestSucceeds` |
-| A shield ignores its window, or priorities; it never sheds | `ShieldAdmitsByPriority`; `ShieldDecidesInTime` |
+| A shield ignores its window, or priorities; it never sheds | `ShieldAdmitsByPriority`; `ShieldDecidesInTime` (since replaced by `ShieldQueuesOnlyWhenFull`) |
 
 The first runs failed, and each cause was in the new rules or in the model:
 

@@ -1,5 +1,7 @@
 # S32: the first part of a large segment waited behind the others at the origin
 
+**Since redesigned:** a segment is one response, which yields while it is ahead of real time. See [rewinds by segment](rewinds-by-segment.md). The text below describes the earlier design.
+
 **Found by** a model tester of the origins and caches. The only viewer got 503 for 6 of 8 segments of 15 MB, with 60 Mbit/s between
 shield and origin. This is [R17](r17-large-segment-refused.md), one tier higher.
 

@@ -6,7 +6,7 @@ A shield must start or refuse each request within 1.5 s, never refuse a live one
 capacity, whether CPU, disk or link is short. An operator should not have to state the capacity.
 
 Nor may it refuse anything without an overload. The first design measured delay, and broke that rule. The
-second, which is in use, measures nothing.
+second measures nothing. Its windows remain, but [rewinds by segment](rewinds-by-segment.md) replaced its order of service and its refusals on arrival.
 
 # Second design: back-pressure
 
