@@ -56,6 +56,11 @@ impl<M> Acceptor<M> {
         if let Err(error) = lower_retransmission_timeout(&socket) {
             tracing::debug!(%error, "cannot set TCP_RTO_MIN_US");
         }
+        // Behind a short queue, Reno's losses delay responses beyond their limits: see `journal/seniority.md`.
+        #[cfg(target_os = "linux")]
+        if let Err(error) = socket.set_tcp_congestion(b"bbr") {
+            tracing::debug!(%error, "cannot set TCP_CONGESTION to bbr");
+        }
         socket.bind(&address.into()).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot bind {address}: {error}"))
         })?;
