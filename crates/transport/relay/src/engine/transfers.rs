@@ -122,6 +122,14 @@ impl Transfers {
         );
     }
 
+    /// Fails a rewind's fill, unless it has a job or a result already.
+    pub(super) fn refuse_request(&mut self, fill: Arc<Fill>, environment: &mut Environment) {
+        if fill.get_result().is_none() && self.jobs.get_job(fill.key()).is_none() {
+            let job = Job::new(fill, Priority::Rewind, true, environment.now);
+            self.abort_job(job, FillError::Unavailable, environment);
+        }
+    }
+
     /// Starts the timeouts of newly committed parts, and ends the jobs of parts that cannot arrive.
     pub(super) fn apply_track(
         &mut self,
@@ -173,7 +181,7 @@ impl Transfers {
         }
     }
 
-    /// Cancels the fills that have no reader and no bytes. A shield completes those of committed
+    /// Cancels the fills that have no reader, except started live ones. A shield completes those of committed
     /// parts, because a later request would otherwise need a second origin fetch.
     pub(super) fn cancel_unread_jobs(
         &mut self,
@@ -184,8 +192,9 @@ impl Transfers {
         let jobs = self.jobs.take_jobs(.., |job| {
             let may_be_committed =
                 job.due_at.is_some() || environment.now < job.last_progress_at + FILL_IDLE_TIMEOUT;
-            let is_started =
-                job.received_bytes > 0 || (environment.is_shield() && may_be_committed);
+            // A started part would keep its request open, with the bytes of the cancelled ones.
+            let has_live_bytes = job.received_bytes > 0 && job.priority == Priority::Live;
+            let is_started = has_live_bytes || (environment.is_shield() && may_be_committed);
             !is_started
                 && !is_prefetched(job.fill.key())
                 && environment
@@ -480,7 +489,8 @@ impl Transfers {
                 upstream.refuses_until = environment.now + retry_after
             }
             (Some(FetchError::Overloaded { retry_after }), Some(upstream)) => {
-                upstream.overloaded_until = environment.now + retry_after
+                // The remainder is for the transit of this refusal and of the ones that it causes.
+                upstream.overloaded_until = environment.now + retry_after * 3 / 4
             }
             (None, Some(upstream)) => {
                 job.has_used_origin |=
@@ -538,6 +548,9 @@ impl Transfers {
                 .filter(|_| environment.is_shield())
                 .map(|header| (key, header)),
         );
+        if is_complete && job.priority == Priority::Rewind {
+            environment.throttle.record_completed_part();
+        }
         self.finished_keys.push((key, job.priority, is_complete));
     }
 
