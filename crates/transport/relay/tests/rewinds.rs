@@ -137,8 +137,8 @@ async fn edge_sends_overloaded_shields_few_requests_until_their_retry_after_ends
         fills.extend(fixture.request_segment(msn));
         sleep(Duration::from_millis(1)).await;
     }
-    // Each shield gets 30 segments a second.
-    assert!((60..=65).contains(&fixture.list_requests().len()));
+    // Each shield gets 50 segments a second.
+    assert!((100..=105).contains(&fixture.list_requests().len()));
     sleep(Duration::from_millis(500)).await;
     let is_refused = |fill: &Arc<Fill>| fill.get_result() == Some(Err(FillError::Unavailable));
     assert!(fills.iter().all(is_refused));

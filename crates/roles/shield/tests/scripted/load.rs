@@ -38,11 +38,14 @@ struct Load {
     edge_path: PathSpec,
     /// When the edge requests one further segment.
     segment_times_ms: Vec<u64>,
+    /// The load starts before the shield has its history, so responses may have one part.
+    is_cold: bool,
 }
 
 /// Times count from the start of the load.
 #[derive(Debug)]
 struct Transfer {
+    priority: Priority,
     sent_at: Duration,
     ended_at: Duration,
     /// The time and the length of each chunk of the complete body. A refusal has none.
@@ -82,6 +85,7 @@ async fn burst_at_a_cold_distant_shield_causes_no_refusal() {
         origin_path: create_path(160),
         edge_path: create_path(160),
         segment_times_ms: vec![0; 60],
+        is_cold: true,
     })
     .await;
 }
@@ -98,6 +102,7 @@ async fn slow_start_causes_no_refusal() {
             ..create_path(4)
         },
         segment_times_ms: vec![0; 16],
+        is_cold: false,
     })
     .await;
 }
@@ -105,11 +110,12 @@ async fn slow_start_causes_no_refusal() {
 #[tokio::test(start_paused = true)]
 async fn fivefold_overload_of_the_link_to_edges_is_shed_in_time_and_keeps_goodput() {
     for (origin_round_trip_ms, edge_round_trip_ms) in [(4, 4), (160, 4), (4, 160)] {
-        assert_orderly_overload(
+        let refused_join_count = assert_orderly_overload(
             create_path(origin_round_trip_ms),
             create_capped_path(edge_round_trip_ms),
         )
         .await;
+        assert_eq!(refused_join_count, 0);
     }
 }
 
@@ -117,6 +123,16 @@ async fn fivefold_overload_of_the_link_to_edges_is_shed_in_time_and_keeps_goodpu
 async fn fivefold_overload_of_the_link_from_origins_is_shed_in_time_and_keeps_goodput() {
     for round_trip_ms in [4, 160] {
         assert_orderly_overload(create_capped_path(round_trip_ms), create_path(4)).await;
+    }
+}
+
+/// A known issue: rewinds that are behind real time keep the window for that link full.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a join was refused")]
+async fn overload_of_the_link_from_origins_refuses_no_join() {
+    for round_trip_ms in [4, 160] {
+        let overload = assert_orderly_overload(create_capped_path(round_trip_ms), create_path(4));
+        assert_eq!(overload.await, 0, "a join was refused");
     }
 }
 
@@ -145,6 +161,7 @@ async fn assert_no_refusal_on_either_path(path: PathSpec) {
             origin_path,
             edge_path,
             segment_times_ms,
+            is_cold: false,
         })
         .await;
     }
@@ -167,8 +184,8 @@ async fn assert_no_refusal(load: Load) {
     assert!(longest_wait <= START_LIMIT);
 }
 
-/// Offers half of the capacity, five times the capacity, and half again.
-async fn assert_orderly_overload(origin_path: PathSpec, edge_path: PathSpec) {
+/// Offers half of the capacity, five times the capacity, and half again. Returns the number of refused joins.
+async fn assert_orderly_overload(origin_path: PathSpec, edge_path: PathSpec) -> usize {
     let phases = [
         (0..OVERLOAD_MS.start, 0.5),
         (OVERLOAD_MS, 5.0),
@@ -181,6 +198,7 @@ async fn assert_orderly_overload(origin_path: PathSpec, edge_path: PathSpec) {
         origin_path,
         edge_path,
         segment_times_ms: times_ms.concat(),
+        is_cold: false,
     };
     let transfers = run_load(&load).await;
     let get_end_ms = |transfer: &Transfer| transfer.ended_at.as_millis() as u64;
@@ -212,6 +230,9 @@ async fn assert_orderly_overload(origin_path: PathSpec, edge_path: PathSpec) {
     assert!(longest_wait.max(longest_pause) <= PROMISED_DELAY);
     assert!(refusals_ms.start >= OVERLOAD_MS.start && refusals_ms.end <= OVERLOAD_MS.end + 2000);
     assert!(goodput_ratio >= 0.8);
+    let is_refused_join =
+        |transfer: &&Transfer| transfer.priority == Priority::Join && transfer.chunks.is_empty();
+    transfers.iter().filter(is_refused_join).count()
 }
 
 fn find_longest_wait(transfers: &[Transfer]) -> Duration {
@@ -245,7 +266,7 @@ async fn run_load(load: &Load) -> Vec<Transfer> {
     let is_loaded =
         |timeline: &Timeline| timeline.find_part(keys[0]) != Some(PartLookup::NotLoaded);
     wait_until("the history is loaded", || {
-        relay.read_timeline(|_, timeline| is_loaded(timeline)) == Some(true)
+        load.is_cold || relay.read_timeline(|_, timeline| is_loaded(timeline)) == Some(true)
     })
     .await;
     let server = Server::new(Shield::new(relay, None, None), Default::default());
@@ -260,7 +281,16 @@ async fn run_load(load: &Load) -> Vec<Transfer> {
         .zip(keys.chunks(PARTS_PER_SEGMENT))
     {
         sleep_until(start + Duration::from_millis(time_ms)).await;
-        transfers.spawn(measure_transfer(connection.clone(), keys[0], start));
+        let priority = match transfers.len() % 20 {
+            19 => Priority::Join,
+            _ => Priority::Rewind,
+        };
+        transfers.spawn(measure_transfer(
+            connection.clone(),
+            keys[0],
+            priority,
+            start,
+        ));
     }
     transfers.join_all().await
 }
@@ -283,19 +313,31 @@ fn publish_segments(segment_count: usize) -> (Arc<ScriptedUpstream>, Vec<PartKey
     (origin, keys)
 }
 
-async fn measure_transfer(connection: Connection, key: PartKey, start: Instant) -> Transfer {
+/// Requests the rest of the segment after a response with fewer parts, as a relay does.
+async fn measure_transfer(
+    connection: Connection,
+    key: PartKey,
+    priority: Priority,
+    start: Instant,
+) -> Transfer {
     let (sent_at, mut chunks) = (start.elapsed(), Vec::new());
-    let request = FetchRequest {
+    let mut request = FetchRequest {
         part_count: PARTS_PER_SEGMENT as u8,
-        ..FetchRequest::new(key, Priority::Rewind)
+        ..FetchRequest::new(key, priority)
     };
-    if let Ok(mut response) = connection.fetch_part(request).await.unwrap() {
-        assert_eq!(response.headers.len(), PARTS_PER_SEGMENT);
+    while request.part_count > 0 {
+        let Ok(mut response) = connection.fetch_part(request).await.unwrap() else {
+            chunks.clear();
+            break;
+        };
         while let Some(chunk) = response.chunks.try_next().await.unwrap() {
             chunks.push((start.elapsed(), chunk.len()));
         }
+        request.key.index += response.headers.len() as u64;
+        request.part_count -= response.headers.len() as u8;
     }
     Transfer {
+        priority,
         sent_at,
         ended_at: start.elapsed(),
         chunks,

@@ -47,30 +47,45 @@ struct ObservedShield {
 #[tokio::test(start_paused = true)]
 async fn lone_viewer_gets_a_large_segment_and_its_audio_on_any_link_that_carries_them() {
     for part_length in [100_000, 800_000, 2_500_000] {
-        for transfer_s in [0.3, 1.2, 2.0, 5.0] {
-            let bytes_per_s = 6.0 * part_length as f64 / transfer_s;
-            let mut tiers = Tiers::start(&[part_length, 4000], 2, bytes_per_s).await;
-            tiers.request_segment(FIRST_MSN);
-            tiers.run_for(100).await;
-            tiers.request_segment(FIRST_MSN + 1);
-            tiers.run_for(6000).await;
-            let case = format!("part_length={part_length}, transfer_s={transfer_s}");
-            assert_eq!(
-                tiers.get_result(FIRST_MSN),
-                (Some(200), 6 * part_length),
-                "{case}"
-            );
-            // On a slower link, the buffers of the sockets alone hold more than a second, or the
-            // segments of 2 s overload it.
-            if bytes_per_s >= 1e6 && transfer_s <= 2.0 {
-                assert_eq!(tiers.shield.refusal_times.lock().len(), 0, "{case}");
-                assert_eq!(
-                    tiers.get_result(FIRST_MSN + 1),
-                    (Some(200), 6 * 4000),
-                    "{case}"
-                );
-            }
+        for transfer_s in [0.3, 1.2, 2.0] {
+            assert_lone_viewer_is_served(part_length, transfer_s).await;
         }
+    }
+    assert_lone_viewer_is_served(100_000, 5.0).await;
+}
+
+/// A known issue: a segment that is behind real time precedes every new request on its connection.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the audio was refused")]
+async fn audio_passes_a_segment_whose_bitrate_exceeds_the_link() {
+    for part_length in [800_000, 2_500_000] {
+        assert_lone_viewer_is_served(part_length, 5.0).await;
+    }
+}
+
+/// The video segment of 2 s needs the link for `transfer_s`.
+async fn assert_lone_viewer_is_served(part_length: usize, transfer_s: f64) {
+    let bytes_per_s = 6.0 * part_length as f64 / transfer_s;
+    let mut tiers = Tiers::start(&[part_length, 4000], 2, bytes_per_s).await;
+    tiers.request_segment(FIRST_MSN);
+    tiers.run_for(100).await;
+    tiers.request_segment(FIRST_MSN + 1);
+    tiers.run_for(6000).await;
+    let case = format!("part_length={part_length}, transfer_s={transfer_s}");
+    assert_eq!(
+        tiers.get_result(FIRST_MSN),
+        (Some(200), 6 * part_length),
+        "{case}"
+    );
+    let refusal_count = tiers.shield.refusal_times.lock().len();
+    assert_eq!(refusal_count, 0, "the audio was refused at {case}");
+    // On a slower link, the buffers of the sockets alone hold more than a second.
+    if bytes_per_s >= 1e6 {
+        assert_eq!(
+            tiers.get_result(FIRST_MSN + 1),
+            (Some(200), 6 * 4000),
+            "{case}"
+        );
     }
 }
 

@@ -15,7 +15,7 @@ use crate::Fill;
 /// The parts that may be requested for each one that has arrived.
 const PARTS_PER_COMPLETION: f64 = 2.0;
 /// The further parts for each shield. They keep its queue full, and its `Retry-After` current.
-const EXTRA_PARTS_PER_S: f64 = 180.0;
+const EXTRA_PARTS_PER_S: f64 = 300.0;
 /// Players that ignore `Retry-After` would repeat an immediate refusal many times a second.
 const REFUSAL_DELAY: Duration = Duration::from_millis(400);
 
