@@ -31,7 +31,7 @@ The cost is 2.5 more log entries a second in an idle cluster, and a wait of 1.5 
 ## What remains
 
 A wall clock that jumps while all origins are down, with no gateway that kept the time, still steps the clock. Nothing can tell that
-from a longer outage. A recovery from a backup that precedes a jump has the same effect (seed 7008599).
+from a longer outage. A recovery from a backup that precedes a jump has the same effect (seeds 7008599 and 10004944).
 
 A gateway had a similar fault. It set its clock by its first reply even if it had been paused before reading it, and then dated its
 arrivals too early by the pause (seed 6071763). It now skips one reply that took over 0.4 s. It also corrected its spool's

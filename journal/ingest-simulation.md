@@ -77,6 +77,31 @@ Two encoders on one URL do not explain that: 825 of the failures have one encode
 
 So the test of all properties without run names is ignored by default, and only the test for lost samples runs.
 
+## The causes behind the failures with run names
+
+The failing seeds were sorted by cause. Almost every fix changed the timing of all seeds, so each stage was judged on new ones.
+
+| Cause | Example | Fix |
+|---|---|---|
+| An origin's wall clock moved the cluster clock | 1058841, 6051092 | [The clock comes from the log.](cluster-clock.md) |
+| A deleted recording counted its holes as stored | 6054689, 2032050, 2031338 | The log keeps the holes, and a confirmed fragment in one gets a source of its own. |
+| A deleted run's source expired while its encoder ran | 6097451 | Each request that names it renews it. |
+| A run began with its section, and a fragment arrived when that did | 1086534, 6010769 | Both count from the true arrival. |
+| A gateway remembered one refused fragment of a reused name | 6030014, 6115294 | It remembers several chains, and the refused fragments themselves. |
+| The 400 ms by which a run's first audio may lead applied to a standby too | 6021600 | It applies only from a run's first key frame. |
+| Steady requests were sought in the newest 16 parts of each track alone | 6085879, 6061693 | They are sought in 1,024 parts, and compared across tracks. A pause of the encoder needs three requests. |
+| Runs were ordered by their first request alone | 6051146, 6039862 | The majority of three signals orders them. |
+| A new period discarded what a detached track could still publish | 6008880, 6027825, 6012845 | That media comes first. |
+| Only a stream's known gateways were awaited after an outage | 6010438 | A step of the log's time shows the outage. |
+| A skip could hide in a tolerance | 6036240 | [The log declares every skip.](locked-switch.md) |
+
+| Stage | New seeds | Failed | Of those, properties 1 to 3 with unique names |
+|---|---|---|---|
+| Before | 100,000 | 106 | 43 or fewer; not all were sorted by name |
+STAGEROW
+| Commit 9cbf30d | 48,000 | 3 | 1 |
+FINALROW
+
 ## Mutations
 
 `bench/origin/mutate_ingest.py` removes 22 rules of the gateway, the log and the planner, and 3 of the origin's server. Each
@@ -97,7 +122,21 @@ followed a failing seed, so they are listed here.
 | Unlocked runs are ordered within the network's latency | Within 100 ms, and not after a run that only arrived in bursts on the same gateway | The planner cannot know the latency, and the second case equals a restart with late requests. |
 | No run is published after a deletion | Without a name, a section that arrives later opens a run. The deletion of an ended stream counts from its end. | Both are documented behaviour. |
 
-A review by a model that wrote none of this found three further exceptions without a reason, which are gone: a punctual last fragment
+These later changes also followed failing seeds. Only the first two rest on inputs that are indistinguishable. The others follow from
+documented behaviour, which another design might avoid.
+
+| Before | Now | Why |
+|---|---|---|
+| A second run on one gateway may count as a restart only if the first never had two punctual uploads | Also if the first run's last published sample was due before the latest start that the second's arrivals allow. A section counts as a run's first request. Punctual uploads must be recorded before the switch, and 434 ms apart. | Take one encoder whose old run's last request is late, and whose new run starts at that latest time. It produces the same arrivals, and property 4 demands its new run from the start. The two cases differ only in input delays, which nothing shows. Joined fragments have one arrival in the log. |
+| A switch may skip the old source's delay less the new one's, both with their late requests | Less the new one's input delay only | A standby's burst looks the same whether the input delays are equal or not. Starting at the first key frame that arrived later repeats the whole burst if they are equal. Going by capture estimates skips their difference if not. The property allows the latter. |
+| A rendition's on-time media after a hole is published | Not inside a segment that it has ended, and that another rendition has continued | One number means one time in all renditions, and the others' later parts are published already. It needs stream segments that span several of the encoder's. |
+| Frames that continue after a pause are published | Not without a key frame, if an operator's `discontinuity` closed the segments of the idle encoder | Publishing them would break property 2. |
+| A single gateway always counts as connected | Not for media that expires while a gateway is cut off for over half the window, nor for a fragment whose gateway crashes while it waits for the origins' copy of its section | The planner awaits a gateway's backlog for up to 30 s, which exceeds the simulated window of 12 s. That fragment was never confirmed. |
+| Late media is excused if it ends a silence of its track | Also if it was due in such a silence | The gap was declared then, whichever request ends the silence. |
+| A clock jump excuses an unpublished run after a deletion | It does not | Stricter |
+| The origins keep their clock through every restart | An outage loses all their clocks, and the restart at a clock jump loses the leader's | The simulation now runs the real `OriginClock`. |
+
+A review of the first table by a model that wrote none of this found three further exceptions without a reason, which are gone: a punctual last fragment
 of a segment, a standby that arrived before the run that it seemed to restart, and a repeated start with an MPD. Only the run from 6,000,000 has that checker.
 
 The exemption for requests without a name is coarse: a seed that contains one of the listed sequences is checked only for
@@ -109,6 +148,6 @@ lost samples if anything else fails in it. It can hide an unrelated fault in suc
   whole segments, or one plain restart.
 - Starting an origin's cluster clock at its wall clock was meant to cover a downtime of all origins. It also lets one wrong
   wall clock move the clock of all nodes forward, which gateways learn at different times. Starting it from the log alone
-  would stamp a deletion too early after an idle time. Neither was measured against the other.
+  would stamp a deletion too early after an idle time. [The present design](cluster-clock.md) does neither.
 - The simulation has no jumps of timestamps and at most six runs. Tests with real processes then found a freeze after a step
   of an encoder's clock, and a planner whose cost grew with thousands of stopped runs.
