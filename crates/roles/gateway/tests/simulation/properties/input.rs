@@ -155,7 +155,7 @@ impl<'a> Input<'a> {
             let is_lost = is_lost
                 || samples
                     .clone()
-                    .any(|id| self.expires_during_fault(output.expired_at_us[*id]));
+                    .any(|id| self.expires_during_fault(run, output.expired_at_us[*id]));
             let recorded_at_us = samples.map(get_record_time).max().unwrap();
             let is_late =
                 |receipt: &Receipt| receipt.time_us > fragment.due_time_us + MAX_REORDERING_US;
@@ -281,9 +281,9 @@ impl<'a> Input<'a> {
         !self.has_crash(fragment.gateway, fragment.time_us..time_us + REACTION_US)
     }
 
-    /// Whether media expires while a gateway that may hold what precedes it has been cut off for most of
+    /// Whether media expires while a gateway of `run` has been cut off for most of
     /// the window.
-    fn expires_during_fault(&self, expired_at_us: Option<i64>) -> bool {
+    fn expires_during_fault(&self, run: &Run, expired_at_us: Option<i64>) -> bool {
         let Some(expired_at_us) = expired_at_us else {
             return false;
         };
@@ -291,7 +291,10 @@ impl<'a> Input<'a> {
         let disconnected_s = (1..=window_s).filter(|age_s| {
             let time_us = expired_at_us - age_s * SECOND_US;
             self.scenario.faults.iter().any(|fault| {
-                (fault.get_gateway().is_some() || fault.kind == FaultKind::Outage)
+                (fault
+                    .get_gateway()
+                    .is_some_and(|gateway| run.settings.gateways.contains(&gateway))
+                    || fault.kind == FaultKind::Outage)
                     && fault.interval_us.contains(&time_us)
             })
         });

@@ -85,8 +85,8 @@ impl Output {
         for part in &history.appends {
             for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
                 output.recorded_at_us[id].get_or_insert(part.time_us);
-                output.expired_at_us[id] = part.removed_at_us;
                 let expiry_us = part.time_us + i64::from(scenario.window_s) * SECOND_US;
+                output.expired_at_us[id] = part.removed_at_us.filter(|&at_us| at_us >= expiry_us);
                 output.is_retrievable[id] |= part.removed_at_us >= Some(expiry_us);
             }
         }

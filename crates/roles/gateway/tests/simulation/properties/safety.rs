@@ -187,7 +187,7 @@ impl Checker<'_> {
         let end_us = previous.capture_time_us + old.settings.input_delay_us;
         let tolerance_us = CLOCK_TOLERANCE_US + self.get_clock_error_us();
         old.settings.gateways == new.settings.gateways
-            && find_start_us(previous.run) <= first_arrival_us + CLOCK_TOLERANCE_US
+            && find_start_us(previous.run) <= find_start_us(next.id.run) + CLOCK_TOLERANCE_US
             && (!is_old_steady || end_us <= latest_start_us + tolerance_us)
     }
 
