@@ -98,9 +98,8 @@ The failing seeds were sorted by cause. Almost every fix changed the timing of a
 | Stage | New seeds | Failed | Of those, properties 1 to 3 with unique names |
 |---|---|---|---|
 | Before | 100,000 | 106 | 43 or fewer; not all were sorted by name |
-STAGEROW
+| Most fixes above | 98,000 | 11 | 0 |
 | Commit 9cbf30d | 48,000 | 3 | 1 |
-FINALROW
 
 ## Mutations
 
@@ -127,11 +126,11 @@ documented behaviour, which another design might avoid.
 
 | Before | Now | Why |
 |---|---|---|
-| A second run on one gateway may count as a restart only if the first never had two punctual uploads | Also if the first run's last published sample was due before the latest start that the second's arrivals allow. A section counts as a run's first request. Punctual uploads must be recorded before the switch, and 434 ms apart. | Take one encoder whose old run's last request is late, and whose new run starts at that latest time. It produces the same arrivals, and property 4 demands its new run from the start. The two cases differ only in input delays, which nothing shows. Joined fragments have one arrival in the log. |
+| A second run on one gateway may count as a restart only if the first never had two punctual uploads | Also if the first run's last published sample was due before the latest start that the second's arrivals allow. The first run must have begun no more than 100 ms after the second, and a section counts as a run's first request. Punctual uploads must be recorded before the switch, and 434 ms apart. | Take one encoder whose old run's last request is late, and whose new run starts at that latest time. It produces the same arrivals, and property 4 demands its new run from the start. The two cases differ only in input delays, which nothing shows. Joined fragments have one arrival in the log. |
 | A switch may skip the old source's delay less the new one's, both with their late requests | Less the new one's input delay only | A standby's burst looks the same whether the input delays are equal or not. Starting at the first key frame that arrived later repeats the whole burst if they are equal. Going by capture estimates skips their difference if not. The property allows the latter. |
 | A rendition's on-time media after a hole is published | Not inside a segment that it has ended, and that another rendition has continued | One number means one time in all renditions, and the others' later parts are published already. It needs stream segments that span several of the encoder's. |
 | Frames that continue after a pause are published | Not without a key frame, if an operator's `discontinuity` closed the segments of the idle encoder | Publishing them would break property 2. |
-| A single gateway always counts as connected | Not for media that expires while a gateway is cut off for over half the window, nor for a fragment whose gateway crashes while it waits for the origins' copy of its section | The planner awaits a gateway's backlog for up to 30 s, which exceeds the simulated window of 12 s. That fragment was never confirmed. |
+| A single gateway always counts as connected | Not for media that expires after its window while a gateway of its run is cut off for over half the window, nor for a fragment whose gateway crashes while it waits for the origins' copy of its section | The planner awaits a gateway's backlog for up to 30 s, which exceeds the simulated window of 12 s. That fragment was never confirmed. |
 | Late media is excused if it ends a silence of its track | Also if it was due in such a silence | The gap was declared then, whichever request ends the silence. |
 | A clock jump excuses an unpublished run after a deletion | It does not | Stricter |
 | The origins keep their clock through every restart | An outage loses all their clocks, and the restart at a clock jump loses the leader's | The simulation now runs the real `OriginClock`. |
