@@ -231,7 +231,7 @@ impl LocalParts {
     }
 
     /// Returns when this process has synced all of `checksums`, and pinned them until `until_ms`.
-    pub(super) async fn wait_until_synced(&self, checksums: &[Checksum], until_ms: u64) {
+    pub async fn wait_until_synced(&self, checksums: &[Checksum], until_ms: u64) {
         let is_synced = |checksum| {
             (self.pins.lock().get(checksum)).is_some_and(|pin| pin.synced_until_ms >= until_ms)
         };

@@ -177,3 +177,18 @@ fn proposal_is_dropped_if_its_sender_loses_its_disk_before_the_leader_has_synced
         Ok(())
     });
 }
+
+#[test]
+fn failed_write_does_not_release_a_delegated_proposal() {
+    Sites::run_test(async |sites| {
+        sites.break_store(LEADER)?;
+        let leader = sites.cluster.machines[LEADER].origin.clone().unwrap();
+        let staged = leader.stage_parts(vec!["<part>".into()], u64::MAX).await;
+        let permit = leader.parts.write_budget.reserve_write(&staged).await;
+        let checksums = staged.list_checksums();
+        ensure!(leader.write_local_parts(staged, permit).await.is_err());
+        let sync = leader.parts.wait_until_synced(&checksums, u64::MAX);
+        ensure!(timeout(Duration::from_secs(1), sync).await.is_err());
+        Ok(())
+    });
+}

@@ -99,3 +99,17 @@ fn read_includes_the_entries_that_a_follower_has_committed_first() {
         cluster.measure_requests(&[reader]).unwrap();
     }
 }
+
+#[test]
+fn follower_commits_nothing_that_only_the_leader_has_synced() {
+    let mut cluster = start_sites(1);
+    run_uploads(&mut cluster, &[First], 10_000);
+    cluster.run_for(500).unwrap();
+    for follower in [First, Third] {
+        cluster.machines[follower.index()].sync_ms = 600..=600;
+    }
+    let applied = cluster.get_status(0).applied;
+    cluster.submit_requests(First);
+    cluster.run_for(500).unwrap();
+    assert_eq!(cluster.get_status(0).applied, applied);
+}
