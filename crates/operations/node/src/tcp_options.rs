@@ -38,6 +38,21 @@ pub fn configure_node_socket(socket: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// Makes BBR forget its bandwidth estimate and probe the path as at the start. The socket keeps its
+/// congestion window. It does nothing while BBR is still probing, or with another congestion control.
+pub fn restart_congestion_control(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(socket);
+        if socket.tcp_congestion()?.starts_with(b"bbr") && !linux::is_in_bbr_startup(&socket)? {
+            // Selecting the current algorithm has no effect. Every kernel has Reno.
+            socket.set_tcp_congestion(b"reno")?;
+            socket.set_tcp_congestion(b"bbr")?;
+        }
+    }
+    Ok(())
+}
+
 /// Adds the options that the kernel has refused to `status`.
 pub(crate) fn report_refused_options(status: &mut NodeStatus) {
     for (setting, error) in REFUSED_OPTIONS.lock().iter() {
@@ -87,6 +102,27 @@ mod linux {
     }
 
     #[allow(unsafe_code)]
+    pub(super) fn is_in_bbr_startup(socket: &SockRef) -> io::Result<bool> {
+        // `struct tcp_bbr_info`, whose gains are in units of 1/256.
+        let mut info = [0u32; 5];
+        let mut length = size_of_val(&info) as libc::socklen_t;
+        // SAFETY: the kernel writes at most `length` bytes to `info`, for which any bytes are valid.
+        let result = unsafe {
+            libc::getsockopt(
+                socket.as_raw_fd(),
+                libc::IPPROTO_TCP,
+                libc::TCP_CC_INFO,
+                info.as_mut_ptr().cast(),
+                &raw mut length,
+            )
+        };
+        let [_, _, _, pacing_gain, _] = info;
+        (result == 0)
+            .then_some(pacing_gain > 2 * 256)
+            .ok_or_else(io::Error::last_os_error)
+    }
+
+    #[allow(unsafe_code)]
     fn set_min_retransmission_timeout(socket: &SockRef) -> io::Result<()> {
         const TCP_RTO_MIN_US: libc::c_int = 45;
         // SAFETY: the pointer and the length describe one `c_int`, which outlives the call.
@@ -125,6 +161,9 @@ mod tests {
             socket.tcp_congestion().unwrap().starts_with(b"bbr"),
             has_bbr
         );
+        if has_bbr {
+            assert!(linux::is_in_bbr_startup(&socket).unwrap());
+        }
         assert!(socket.tcp_thin_linear_timeouts().unwrap());
         assert!(socket.tcp_nodelay().unwrap());
     }

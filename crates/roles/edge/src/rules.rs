@@ -14,6 +14,8 @@ use crate::refusal::Refusal;
 const STALE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The same while the origins report an election, during which no other edge has a newer part.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The same while a majority of them does, so that this edge is not merely beside a cut-off origin.
+const MAJORITY_ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Even a stale edge holds a request for this long, in case its path has just returned.
 const MIN_HOLD: Duration = Duration::from_millis(100);
 /// A request for existing media starts or is refused within this time and one timer interval: 1 s.
@@ -57,6 +59,8 @@ pub struct Confirmation {
     pub round_trip: Duration,
     /// When the best upstream last reported that its origins have no leader.
     pub leaderless_at: Option<Instant>,
+    /// When it last reported that of a majority of the origins.
+    pub majority_leaderless_at: Option<Instant>,
     /// The process is about to exit, so no further probe will be answered.
     pub is_closing: bool,
 }
@@ -125,6 +129,7 @@ impl Confirmation {
             running_since,
             round_trip: Duration::ZERO,
             leaderless_at: None,
+            majority_leaderless_at: None,
             is_closing: false,
         }
     }
@@ -141,6 +146,12 @@ impl Confirmation {
 
     pub fn is_stale(self, now: Instant) -> bool {
         let timeout = match self.leaderless_at > self.probe_sent_at {
+            // The first confirmation after the election needs time to arrive.
+            true if (self.majority_leaderless_at)
+                .is_some_and(|instant| now < instant + STALE_TIMEOUT) =>
+            {
+                MAJORITY_ELECTION_TIMEOUT
+            }
             true => ELECTION_TIMEOUT,
             false => STALE_TIMEOUT,
         };

@@ -325,10 +325,10 @@ impl Source for Shield {
         let mut commit = Err(ProbeError::NoPath);
         let is_decided = states.wait_for(|state| {
             let freshness = select_freshness(state, caller);
-            let error = if freshness.path == PathState::NoLeader {
-                ProbeError::NoLeader
-            } else {
-                ProbeError::NoPath
+            let error = match freshness.path {
+                PathState::NoLeaderAtMajority => ProbeError::NoLeaderAtMajority,
+                PathState::NoLeader => ProbeError::NoLeader,
+                PathState::Available | PathState::NoPath => ProbeError::NoPath,
             };
             commit = freshness.get_cursor_after(arrived_at).ok_or(error);
             commit.is_ok() || freshness.path != PathState::Available

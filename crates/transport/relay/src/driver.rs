@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 use livetier_node::status::UpstreamStatus;
 use livetier_timeline::PartKey;
+use livetier_timeline::TrackId;
 use livetier_wire::{
     FetchError, FetchRequest, HistoryRequest, PartHeader, Priority, client::Connection,
 };
@@ -26,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Connector, Event, LoadTable, RelayState, Shared,
-    engine::{Action, AttemptId, Engine, Input, RelayRole, UpstreamId, UpstreamSpec},
+    engine::{Action, AttemptId, Engine, IDLE_TIMEOUT, Input, RelayRole, UpstreamId, UpstreamSpec},
     link::{Command, Link},
     read_clock,
 };
@@ -38,7 +39,6 @@ const MAX_QUEUED_EVENTS: usize = 16_384;
 const MAX_URGENT_INPUTS: usize = 2048;
 /// The same for the chunks of other parts. A live part waits behind at most these 2 MiB.
 const MAX_BULK_INPUTS: usize = 128;
-const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The parameters of a relay.
@@ -247,13 +247,18 @@ impl Driver {
         }
     }
 
-    fn get_connection(&self, id: UpstreamId, priority: Priority) -> Option<Connection> {
-        self.links.get(&id)?.get_connection(priority)
+    fn get_connection(
+        &self,
+        id: UpstreamId,
+        priority: Priority,
+        track: TrackId,
+    ) -> Option<Connection> {
+        self.links.get(&id)?.get_connection(priority, track)
     }
 
     fn start_history_fetch(&mut self, id: UpstreamId, request: HistoryRequest) {
         let (connection, channels) = (
-            self.get_connection(id, Priority::Rewind),
+            self.get_connection(id, Priority::Rewind, request.track),
             self.channels.clone(),
         );
         let progress_channels = channels.clone();
@@ -287,7 +292,7 @@ impl Driver {
         }
         let channels = self.channels.clone();
         tokio::spawn(async move {
-            if let Ok(bytes) = timeout(DISK_TIMEOUT, read).await {
+            if let Ok(bytes) = timeout(IDLE_TIMEOUT, read).await {
                 channels.send_input(Input::DiskRead(key, header, bytes));
             }
         });
@@ -295,7 +300,7 @@ impl Driver {
 
     fn start_part_fetch(&mut self, attempt: AttemptId, id: UpstreamId, request: FetchRequest) {
         let (connection, channels) = (
-            self.get_connection(id, request.priority),
+            self.get_connection(id, request.priority, request.key.track),
             self.channels.clone(),
         );
         let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {

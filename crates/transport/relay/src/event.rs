@@ -44,6 +44,8 @@ pub struct Confirmation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PathState {
     Available,
+    /// A majority of the origins reaches no leader, so no other node can have a newer record.
+    NoLeaderAtMajority,
     /// Origins answer, but none reaches a leader.
     NoLeader,
     #[default]

@@ -1,7 +1,8 @@
 //! The connections to one upstream.
 //!
 //! Feeds and probes, live parts, and everything else each have their own connection, so that a
-//! record never waits behind media and a live part never waits behind rewind traffic.
+//! record never waits behind media and a live part never waits behind rewind traffic. The tracks of
+//! live parts are spread over further connections, which open when they are first needed.
 //! Probes reveal a silent control connection. A silent connection for media is replaced by itself.
 
 use std::{
@@ -15,22 +16,24 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, try_join},
+    future::{BoxFuture, select_all, try_join},
 };
+use livetier_timeline::TrackId;
 use livetier_wire::{
     Cursor, Priority, Probe, WireError,
     client::{Connection, Progress},
+    is_padding,
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    sync::{mpsc, watch},
+    sync::{Notify, mpsc, watch},
     time::{Instant, sleep, timeout},
 };
 use tokio_util::{io::InspectReader, task::AbortOnDropHandle};
 
 use crate::{
     driver::Channels,
-    engine::{Input, UpstreamId},
+    engine::{Input, LIVE_CONNECTION_COUNT, UpstreamId, select_live_connection},
 };
 
 /// The pause after a refused or lost connection.
@@ -59,6 +62,7 @@ pub(crate) struct Link {
     commands: mpsc::UnboundedSender<Command>,
     media: watch::Receiver<Option<MediaConnections>>,
     live_byte_count: Arc<AtomicU64>,
+    dial_requests: Arc<[Notify; LIVE_CONNECTION_COUNT]>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -71,13 +75,14 @@ pub(crate) enum Command {
 
 #[derive(Clone)]
 struct MediaConnections {
-    live: Connection,
+    /// The first is always open.
+    live: [Option<Connection>; LIVE_CONNECTION_COUNT],
     bulk: Connection,
 }
 
 struct Connections {
     control: OpenConnection,
-    live: OpenConnection,
+    live: [Option<OpenConnection>; LIVE_CONNECTION_COUNT],
     bulk: OpenConnection,
 }
 
@@ -92,7 +97,8 @@ struct OpenConnection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Purpose {
     Control,
-    Live,
+    /// With its index among the connections for live parts.
+    Live(usize),
     Bulk,
 }
 
@@ -103,6 +109,8 @@ struct LinkTask {
     channels: Arc<Channels>,
     media: watch::Sender<Option<MediaConnections>>,
     live_byte_count: Arc<AtomicU64>,
+    /// For each connection for live parts, whether a fetch has found it closed.
+    dial_requests: Arc<[Notify; LIVE_CONNECTION_COUNT]>,
 }
 
 impl OpenConnection {
@@ -131,11 +139,13 @@ impl Link {
             channels,
             media: watch::Sender::new(None),
             live_byte_count: Arc::default(),
+            dial_requests: Arc::default(),
         };
         Self {
             commands,
             media: task.media.subscribe(),
             live_byte_count: task.live_byte_count.clone(),
+            dial_requests: task.dial_requests.clone(),
             _task: AbortOnDropHandle::new(tokio::spawn(sleep(delay).then(|()| task.run(receiver)))),
         }
     }
@@ -144,22 +154,22 @@ impl Link {
         let _ = self.commands.send(command);
     }
 
-    /// Returns the bytes that the connection for live parts has read since the previous call.
+    /// Returns the bytes that the connections for live parts have read since the previous call.
     pub(crate) fn take_live_byte_count(&self) -> u64 {
         self.live_byte_count.swap(0, Ordering::Relaxed)
     }
 
-    pub(crate) fn get_connection(&self, priority: Priority) -> Option<Connection> {
+    pub(crate) fn get_connection(&self, priority: Priority, track: TrackId) -> Option<Connection> {
         let media = self.media.borrow();
         let MediaConnections { live, bulk } = media.as_ref()?;
-        Some(
-            if priority == Priority::Live {
-                live
-            } else {
-                bulk
-            }
-            .clone(),
-        )
+        if priority != Priority::Live {
+            return Some(bulk.clone());
+        }
+        let index = select_live_connection(track);
+        if live[index].is_none() {
+            self.dial_requests[index].notify_waiters();
+        }
+        live[index].as_ref().or(live[0].as_ref()).cloned()
     }
 }
 
@@ -169,7 +179,8 @@ impl LinkTask {
         loop {
             while commands.try_recv().is_ok() {}
             self.media.send_replace(Some(MediaConnections {
-                live: connections.live.connection.clone(),
+                live: (connections.live.each_ref())
+                    .map(|live| Some(live.as_ref()?.connection.clone())),
                 bulk: connections.bulk.connection.clone(),
             }));
             self.channels.send_input(Input::Connected(self.id));
@@ -208,10 +219,13 @@ impl LinkTask {
     ) -> Result<Connections, WireError> {
         let control = &connections.control.connection.clone();
         let mut failure = Box::pin(async {
+            let live = connections.live.iter_mut().enumerate();
+            let live = live
+                .map(|(index, slot)| Box::pin(self.maintain_live_connection(index, slot, control)));
             tokio::select! {
                 biased;
                 error = connections.control.wait_for_failure() => error,
-                error = self.maintain_media_connection(&mut connections.live, control) => error,
+                (error, ..) = select_all(live) => error,
                 error = self.maintain_media_connection(&mut connections.bulk, control) => error,
             }
         });
@@ -242,7 +256,11 @@ impl LinkTask {
                     control.request_progress_check();
                     // A followed upstream takes over the live parts at the next failure.
                     if let Some(media) = self.media.borrow().as_ref().filter(|_| is_followed) {
-                        media.live.request_progress_check();
+                        media
+                            .live
+                            .iter()
+                            .flatten()
+                            .for_each(Connection::request_progress_check);
                     }
                 }
                 Command::OpenFeed(cursor) => {
@@ -255,6 +273,36 @@ impl LinkTask {
                 Command::SetReconnecting(false) => replacement = std::future::pending().boxed(),
             }
         }
+    }
+
+    /// Opens the connection for live parts with `index` once it is needed, and then maintains it.
+    async fn maintain_live_connection(
+        &self,
+        index: usize,
+        slot: &mut Option<OpenConnection>,
+        control: &Connection,
+    ) -> WireError {
+        let current = match slot {
+            Some(current) => current,
+            None => {
+                self.dial_requests[index].notified().await;
+                let dial = |_| self.dial_replacement(Purpose::Live(index), control);
+                let opened = self.retry_dial(dial).await;
+                self.publish_connection(&opened);
+                slot.insert(opened)
+            }
+        };
+        self.maintain_media_connection(current, control).await
+    }
+
+    fn publish_connection(&self, opened: &OpenConnection) {
+        let connection = opened.connection.clone();
+        self.media
+            .send_modify(|media| match (media, opened.purpose) {
+                (Some(media), Purpose::Live(index)) => media.live[index] = Some(connection),
+                (Some(media), _) => media.bulk = connection,
+                (None, _) => {}
+            });
     }
 
     /// Replaces `current` whenever it is silent, until it fails.
@@ -275,11 +323,7 @@ impl LinkTask {
                 ?purpose,
                 "replaced a silent connection"
             );
-            self.media.send_modify(|media| match (media, purpose) {
-                (Some(media), Purpose::Live) => media.live = replacement.connection.clone(),
-                (Some(media), _) => media.bulk = replacement.connection.clone(),
-                (None, _) => {}
-            });
+            self.publish_connection(&replacement);
             *current = replacement;
             self.report_media_silence();
         }
@@ -309,8 +353,7 @@ impl LinkTask {
 
     fn report_media_silence(&self) {
         let is_silent = self.media.borrow().as_ref().is_some_and(|media| {
-            [&media.live, &media.bulk]
-                .iter()
+            (media.live.iter().flatten().chain([&media.bulk]))
                 .any(|connection| *connection.watch_progress().borrow() == Progress::Silent)
         });
         self.channels
@@ -363,16 +406,17 @@ impl LinkTask {
     async fn dial_connections(&self, is_upstream_silent: bool) -> Result<Connections, WireError> {
         let control = self.dial_connection(Purpose::Control);
         let media = try_join(
-            self.dial_connection(Purpose::Live),
+            self.dial_connection(Purpose::Live(0)),
             self.dial_connection(Purpose::Bulk),
         );
         let (control, (live, bulk)) = match is_upstream_silent {
             true => (control.await?, media.await?),
             false => try_join(control, media).await?,
         };
+        let mut first_live = Some(live);
         Ok(Connections {
             control,
-            live,
+            live: std::array::from_fn(|_| first_live.take()),
             bulk,
         })
     }
@@ -399,7 +443,7 @@ impl LinkTask {
     async fn dial_connection(&self, purpose: Purpose) -> Result<OpenConnection, WireError> {
         let live_byte_count = self.live_byte_count.clone();
         let count_bytes = move |bytes: &[u8]| {
-            if purpose == Purpose::Live {
+            if matches!(purpose, Purpose::Live(_)) && !is_padding(bytes) {
                 live_byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
             }
         };

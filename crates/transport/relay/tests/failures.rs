@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use livetier_relay::{
-    FillError, Priority, Relay, RelayOptions, RelayRole, Requester,
+    FillError, PathState, Priority, Relay, RelayOptions, RelayRole, Requester,
     testing::{ProbeMode, ScriptedUpstream, build_definition, build_relay_options},
 };
 use livetier_sequencer::Command;
@@ -229,6 +229,35 @@ async fn shield_without_a_quorum_gets_every_rewind_that_its_preferred_origin_lac
         let fill = relay.get_part(key, Priority::Rewind);
         assert_eq!(fill.wait_for_result().await, Ok("part".into()), "{index}");
         assert_eq!(origins[0].count_fetches(key), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shield_reports_whether_a_majority_of_the_origins_has_no_leader() {
+    for (leaderless_count, expected) in
+        [(1, PathState::NoLeader), (2, PathState::NoLeaderAtMajority)]
+    {
+        let (origins, _) = create_replicas::<3>(1);
+        let relay = start_relay(build_relay_options(RelayRole::Shield, &origins)).await;
+        for (index, origin) in origins.iter().enumerate() {
+            origin.set_probe_mode(match index < leaderless_count {
+                true => ProbeMode::Fail(ProbeError::NoLeader),
+                false => ProbeMode::Hold,
+            });
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(relay.get_state().freshness.path, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn live_parts_open_one_connection_for_each_track_up_to_four() {
+    for (track_count, expected_count) in [(1, 3), (3, 5), (7, 6)] {
+        let upstream = ScriptedUpstream::new();
+        upstream.create_stream("final", build_definition(track_count));
+        let (options, switches) = build_switched_options(RelayRole::Edge, &upstream, usize::MAX);
+        let _relay = start_relay(options).await;
+        assert_eq!(switches.lock().len(), expected_count);
     }
 }
 

@@ -1,6 +1,14 @@
 //! The requesting side of the protocol.
 
-use std::{io, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    io,
+    str::FromStr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
@@ -23,6 +31,7 @@ use crate::{
     PartHeader, Probe, ProbeAnswer, WireError,
     callers::MAX_REQUESTS,
     framing::{MAX_RESPONSE_BYTES, encode_message, read_chunks},
+    padding::PaddedTransport,
     progress::ProgressMonitor,
 };
 pub use crate::{framing::MessageReader, progress::Progress};
@@ -37,6 +46,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 pub struct Connection {
     sender: SendRequest<Bytes>,
     monitor: Arc<ProgressMonitor>,
+    is_padded: Arc<AtomicBool>,
 }
 
 /// The sending half of a probe stream.
@@ -62,6 +72,8 @@ impl Connection {
         let (read_monitor, ping_monitor) = (monitor.clone(), monitor.clone());
         let transport =
             InspectReader::new(transport, move |_| read_monitor.record_received_bytes());
+        let is_padded = Arc::new(AtomicBool::new(false));
+        let transport = PaddedTransport::new(transport, is_padded.clone());
         let (sender, mut connection) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -79,7 +91,14 @@ impl Connection {
                 result = ping_monitor.send_pings(ping_pong) => result,
             }
         };
-        Ok((Self { sender, monitor }, future))
+        Ok((
+            Self {
+                sender,
+                monitor,
+                is_padded,
+            },
+            future,
+        ))
     }
 
     /// Checks an idle connection's progress as if it had sent a request.
@@ -188,19 +207,20 @@ impl Connection {
         method: Method,
         path: &str,
     ) -> Result<(ResponseFuture, SendStream<Bytes>), WireError> {
-        let has_no_body = method == Method::GET;
+        let is_fetch = method == Method::GET;
         let request = Request::builder()
             .method(method)
             .uri(format!("https://livetier{path}"))
             .header(PROTOCOL_HEADER, SUPPORTED_VERSIONS.to_string())
             .body(())?;
+        (self.is_padded).fetch_or(is_fetch || path == "/v1/feed", Ordering::Relaxed);
         self.monitor.record_request();
         Ok(self
             .sender
             .clone()
             .ready()
             .await?
-            .send_request(request, has_no_body)?)
+            .send_request(request, is_fetch)?)
     }
 }
 

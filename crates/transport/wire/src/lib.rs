@@ -6,11 +6,13 @@
 mod backlog;
 mod callers;
 pub mod client;
+mod congestion;
 mod connection_map;
 mod fetch;
 mod framing;
 mod load;
 mod message;
+mod padding;
 mod precedence;
 mod progress;
 mod server;
@@ -25,6 +27,7 @@ pub use message::{
     AppliedPrefix, ClusterId, Commit, Cursor, FeedMessage, HistoryRequest, Probe, ProbeAnswer,
     ProbeError,
 };
+pub use padding::is_padding;
 pub use precedence::RewindPause;
 pub use server::Server;
 pub use source::{Caller, CallerRole, Source, Tier, wait_for_record};

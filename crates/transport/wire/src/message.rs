@@ -66,6 +66,9 @@ pub enum ProbeError {
     /// are about to become another cluster.
     #[error("the origins have lost records that the caller has applied")]
     LostRecords,
+    /// A majority of the origins has told the shield [`Self::NoLeader`], so nothing is being committed.
+    #[error("a majority of the origins has no leader")]
+    NoLeaderAtMajority,
 }
 
 /// One message of a feed.

@@ -28,7 +28,9 @@ use tokio_util::{
 use crate::{
     Caller, CallerRole, FetchRequest, Priority, Source, Tier, WireError,
     callers::{CallerRegistry, MAX_REQUESTS},
+    congestion::RestartingTransport,
     load::LoadRegistry,
+    padding::PaddedTransport,
     precedence::PausedTransport,
     session::Session,
 };
@@ -121,6 +123,8 @@ impl<S: Source> Server<S> {
     ) -> Result<(), WireError> {
         caller.rewind_pause = self.callers.lock().get_rewind_pause(&caller.name);
         let has_rewinds = Arc::<AtomicBool>::default();
+        let is_padded = Arc::<AtomicBool>::default();
+        let transport = PaddedTransport::new(transport, is_padded.clone());
         let transport =
             PausedTransport::new(transport, caller.rewind_pause.clone(), has_rewinds.clone());
         let mut connection = h2::server::Builder::new()
@@ -162,6 +166,8 @@ impl<S: Source> Server<S> {
             {
                 let (request, responder) = accepted?;
                 let fetch = FetchRequest::parse_uri(request.uri());
+                let needs_padding = fetch.is_some() || request.uri().path() == "/v1/feed";
+                is_padded.fetch_or(needs_padding, Ordering::Relaxed);
                 if let Some(FetchRequest { priority, .. }) = fetch {
                     if priority != Priority::Live {
                         has_rewinds.store(!S::PAUSES_REWINDS, Ordering::Relaxed);
@@ -213,7 +219,7 @@ impl<S: Source> Server<S> {
         };
         let caller = Caller::new(identity.name.as_str(), role);
         tokio::select! {
-            result = self.serve_connection(transport, caller) => result,
+            result = self.serve_connection(RestartingTransport::new(transport), caller) => result,
             () = tls.wait_until_removed(&identity) => Ok(()),
         }
     }

@@ -343,8 +343,15 @@ impl Handler for Worker {
         self.detect_pause(now);
         self.timer_fired_at = now;
         self.tracks.confirmation.is_closing = self.shared.is_closing.load(Ordering::Relaxed);
-        if self.shared.relay.get_state().freshness.path == PathState::NoLeader {
-            self.tracks.confirmation.leaderless_at = Some(now);
+        let (path, confirmation) = (
+            self.shared.relay.get_state().freshness.path,
+            &mut self.tracks.confirmation,
+        );
+        if path == PathState::NoLeaderAtMajority {
+            confirmation.majority_leaderless_at = Some(now);
+        }
+        if matches!(path, PathState::NoLeader | PathState::NoLeaderAtMajority) {
+            confirmation.leaderless_at = Some(now);
         }
         self.lingering_sessions
             .remove_expired(&self.shared.sessions, now);

@@ -12,6 +12,7 @@ use crate::playback::Playback;
 #[tokio::test(start_paused = true)]
 async fn reload_is_held_longer_during_an_election_than_without_a_path() {
     for (error, expected_ms) in [
+        (ProbeError::NoLeaderAtMajority, 4800..5100),
         (ProbeError::NoLeader, 2300..2600),
         (ProbeError::NoPath, 1000..1300),
     ] {

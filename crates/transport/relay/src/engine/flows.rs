@@ -14,13 +14,13 @@ use livetier_wire::Priority;
 
 use super::{
     Environment, UpstreamId,
+    estimator::MARGIN,
     job::{Attempt, Checkpoint, Job},
     job_table::JobTable,
+    select_live_connection,
     upstreams::Upstreams,
 };
 
-/// Allows for jitter, and for the bytes of an incomplete TLS record.
-const TOLERANCE: Duration = Duration::from_millis(60);
 /// A connection has stalled once it has been idle for this long, or for half of its transfer.
 /// The pings of an idle connection are further apart.
 const MAX_IDLE_DURATION: Duration = Duration::from_millis(340);
@@ -71,18 +71,26 @@ impl Flows {
         job.attempts.iter().any(|attempt| {
             attempt.priority == Priority::Live
                 && (self.0.get(&attempt.upstream))
-                    .is_some_and(|flow| flow.is_serving(attempt, upstreams, now))
+                    .is_some_and(|flow| flow.is_serving(job, attempt, upstreams, now))
         })
     }
 }
 
 impl Flow {
-    fn is_serving(&self, attempt: &Attempt, upstreams: &Upstreams, now: Instant) -> bool {
+    fn is_serving(
+        &self,
+        job: &Job,
+        attempt: &Attempt,
+        upstreams: &Upstreams,
+        now: Instant,
+    ) -> bool {
         let Some(upstream) = upstreams.get(attempt.upstream) else {
             return false;
         };
-        // A hedge has overtaken it, so the bottleneck is not this node's link.
-        if upstream.is_penalized
+        // A hedge has overtaken it, so the bottleneck is not this node's link. Only a fetch from an
+        // origin shows that, because any other is cancelled by its hedge.
+        if upstream.is_slow
+            && upstream.is_origin
             && upstreams
                 .iter_ranked()
                 .any(|(_, other)| !other.is_impaired())
@@ -90,7 +98,8 @@ impl Flow {
             return false;
         }
         // Responses take turns, so the upstream lacks a part that later ones have passed.
-        if upstream.newest_served_start > attempt.last_activity_at + TOLERANCE {
+        let index = select_live_connection(job.fill.key().track);
+        if upstream.newest_served_starts[index] > attempt.last_activity_at + 2 * MARGIN {
             return false;
         }
         let elapsed = now - self.start.instant;
@@ -100,7 +109,8 @@ impl Flow {
         }
         let total_bytes = upstreams.read_byte_count - self.start.total_read_byte_count;
         let byte_count = total_bytes.clamp(own_bytes, own_bytes * MAX_SHARE_DIVISOR);
-        let latency = TOLERANCE + upstream.min_round_trip.unwrap_or_default();
+        // This allows for jitter, and for the bytes of an incomplete TLS record.
+        let latency = MARGIN / 2 + upstream.min_round_trip.unwrap_or_default();
         byte_count as f64 >= self.media_bytes_per_s * elapsed.saturating_sub(latency).as_secs_f64()
     }
 }

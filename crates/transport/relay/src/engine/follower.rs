@@ -9,12 +9,11 @@ use std::time::Duration;
 use livetier_timeline::{Record, Timeline};
 use livetier_wire::{ClusterId, Cursor, FeedMessage};
 
-use super::Environment;
+use super::{Environment, upstream::MAX_PENDING_PROBES};
 use crate::{Confirmation, Event};
 
 /// How long the followed cluster must have answered no probe before another one replaces it.
 const CLUSTER_CHANGE_DELAY: Duration = Duration::from_secs(1);
-const MAX_UNAPPLIED_ANSWERS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Follower {
@@ -103,7 +102,7 @@ impl Follower {
             (self.confirmation, self.direct_confirmation) = (None, None);
         }
         replace_if_newer(&mut self.newest_answer, answer);
-        if self.unapplied_answers.len() < MAX_UNAPPLIED_ANSWERS {
+        if self.unapplied_answers.len() < MAX_PENDING_PROBES {
             self.unapplied_answers.push((answer, is_direct));
         }
         if is_other_cluster {
@@ -206,7 +205,7 @@ impl Follower {
             self.needs_tail = true;
             return FeedOutcome::Invalid;
         }
-        if environment.is_shield() {
+        if environment.policy.has_followers() {
             environment
                 .shared
                 .backlog

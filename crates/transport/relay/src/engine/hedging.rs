@@ -1,63 +1,86 @@
-//! Decides when a fill is next checked for a hedge, from the measured duration of live fetches.
+//! The hedging rule: a fetch that does not progress waits for as long as the alternative would take.
+//!
+//! A wrong guess then costs at most twice the time of the right one. A fetch from an upstream that is
+//! known to be impaired does not wait. Every other hedge is charged to a budget.
 
 use std::time::{Duration, Instant};
 
 use livetier_wire::Priority;
 
 use super::{
-    estimator::Estimator,
-    job::{Attempt, IMPAIRED_IDLE_TIMEOUT, Job},
+    Environment, UpstreamId,
+    estimator::{CHECK_INTERVAL, Estimator, MARGIN},
+    job::Job,
+    retry_budget::RetryBudget,
+    upstream::Upstream,
     upstreams::Upstreams,
 };
 
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(120);
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// Longer than a shield queues a rewind, or a hedge would cancel bytes that are already in transit.
-/// It leaves a second upstream time to start within the 1 s that a viewer is promised.
-const REWIND_HEDGE_DELAY: Duration = Duration::from_millis(600);
-const JOIN_HEDGE_DELAY: Duration = Duration::from_millis(750);
-/// The pause after every upstream has failed once.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// General slowness raises the wait of a live fetch up to this.
+const MAX_USUAL_WAIT: Duration = Duration::from_millis(400);
+/// The wait below live priority. A shorter one would cancel bytes that a shield has already queued,
+/// and a longer one would leave the alternative too little of a viewer's 1 s.
+const BULK_WAIT: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
-pub(super) struct HedgePolicy {
+pub(super) struct Hedger {
+    /// Over all upstreams, because it mostly depends on this node's link and on the parts' sizes.
     live_fetch_duration: Estimator,
+    live_budget: RetryBudget,
+    /// Also pays for retries. It is separate so that a rewind surge cannot prevent a live hedge.
+    pub(super) bulk_budget: RetryBudget,
+    /// Shared by all overdue jobs, because a check of a live one visits the others.
+    next_check_at: Option<Instant>,
 }
 
-impl HedgePolicy {
+impl Hedger {
     /// Returns `None` while the job only waits for its part to be committed.
-    pub(super) fn get_check_delay(
-        &self,
+    pub(super) fn get_check_time(
+        &mut self,
         job: &Job,
         upstreams: &Upstreams,
         now: Instant,
-    ) -> Option<Duration> {
-        let has_alternative = upstreams.iter_ranked().next().is_some_and(|(_, best)| {
-            // Without a quorum every upstream is impaired, but one that answers still has the window.
-            let is_worse = |attempt: &Attempt| {
-                upstreams
-                    .get(attempt.upstream)
-                    .is_none_or(|used| used.health > best.health)
-            };
-            !best.is_impaired() || job.attempts.iter().all(is_worse)
-        });
-        match job.get_newest_attempt() {
-            None if job.is_reading_disk && job.priority == Priority::Live => Some(MIN_HEDGE_DELAY),
-            None if job.is_reading_disk => Some(REWIND_HEDGE_DELAY),
-            None => Some(RETRY_DELAY),
-            Some(_) if job.due_at.is_none() => None,
-            Some(attempt) if has_alternative && job.is_impaired(upstreams) => {
-                let elapsed = now - job.due_at?.max(attempt.started_at);
-                Some(
-                    IMPAIRED_IDLE_TIMEOUT
-                        + get_request_delay(job, attempt, upstreams).saturating_sub(elapsed),
-                )
-            }
-            Some(attempt) => Some(self.get_hedge_delay(job, attempt, upstreams)),
+    ) -> Option<Instant> {
+        if job.attempts.is_empty() && !job.is_reading_disk {
+            return Some(now + 2 * CHECK_INTERVAL);
+        }
+        let start = get_response_time(job, upstreams)?;
+        let (earliest, is_urgent) = match (job.priority, is_stalled(job, upstreams)) {
+            (_, true) => (start + CHECK_INTERVAL, true),
+            (Priority::Live, false) => (start + MARGIN, true),
+            (_, false) => (start.max(job.last_progress_at) + BULK_WAIT, false),
+        };
+        self.next_check_at.take_if(|instant| *instant <= now);
+        Some(match is_urgent {
+            _ if earliest > now => earliest,
+            true => *self.next_check_at.get_or_insert(now + CHECK_INTERVAL),
+            false => now + BULK_WAIT,
+        })
+    }
+
+    /// Starts a further fetch for `job`, which does not progress, if the rule and the budget allow it.
+    pub(super) fn start_hedge_if_due(
+        &mut self,
+        job: &mut Job,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        let policy = environment.policy;
+        let Some(target) = policy.choose_upstream(job, upstreams, environment) else {
+            return;
+        };
+        let hedge_time = self.get_hedge_time(job, target, upstreams, environment);
+        if hedge_time.is_none_or(|instant| environment.now < instant) {
+            return;
+        }
+        if job.is_impaired(upstreams) || self.select_budget(job).try_acquire_retry() {
+            let replaced_index = policy.choose_replaced_attempt(job, upstreams);
+            job.start_hedge(target, replaced_index, upstreams, environment);
         }
     }
 
-    /// Learns from the attempt that completed `job`, and penalizes the upstreams that it overtook.
+    /// Learns from the attempt at `index`, which has completed `job`. If it was quick, each upstream
+    /// that it overtook is charged with the time that it had, and with that of the replacement.
     pub(super) fn record_success(
         &mut self,
         job: &Job,
@@ -65,58 +88,91 @@ impl HedgePolicy {
         upstreams: &mut Upstreams,
         now: Instant,
     ) {
+        self.live_budget.record_completed_fill();
+        self.bulk_budget.record_completed_fill();
         let attempt = &job.attempts[index];
         let Some(due_at) = job.due_at.filter(|_| attempt.priority == Priority::Live) else {
             return;
         };
-        let duration = now - due_at.max(attempt.started_at);
-        let hedge_delay = self.get_hedge_delay(job, attempt, upstreams);
-        if duration < hedge_delay {
-            for &id in job
-                .slow_upstreams
-                .iter()
-                .filter(|id| **id != attempt.upstream)
-            {
-                upstreams
-                    .get_mut(id)
-                    .into_iter()
-                    .for_each(|upstream| upstream.record_slow_fetch(now));
+        let duration = now.saturating_duration_since(attempt.get_response_time(due_at, upstreams));
+        let winner = upstreams.get(attempt.upstream);
+        let round_trip = winner.and_then(|winner| winner.min_round_trip);
+        let expected = MARGIN + 2 * round_trip.unwrap_or_default();
+        if duration < expected {
+            for &(id, wait) in &job.slow_upstreams {
+                if let Some(upstream) = upstreams.get_mut(id).filter(|_| id != attempt.upstream) {
+                    // The loss against a near upstream does not show that a distant one is faster.
+                    let delay = wait + (now - attempt.transfer_start.instant);
+                    upstream.record_slow_fetch(delay.min(2 * expected), now);
+                }
             }
         }
-        self.live_fetch_duration.add_sample(
-            duration
-                .saturating_sub(get_request_delay(job, attempt, upstreams))
-                .min(MAX_HEDGE_DELAY),
-        );
+        (self.live_fetch_duration).add_sample(duration.min(MAX_USUAL_WAIT));
     }
 
-    /// The time after which `attempt` is judged by its progress.
-    fn get_hedge_delay(&self, job: &Job, attempt: &Attempt, upstreams: &Upstreams) -> Duration {
-        let delay = match attempt.priority {
-            // The origin's failure has raised the measured durations, and the peer may have failed with it.
-            Priority::Live if job.is_peer_replacing_origin(attempt, upstreams) => MIN_HEDGE_DELAY,
-            Priority::Live => self
-                .live_fetch_duration
-                .get_upper_bound(MIN_HEDGE_DELAY)
-                .unwrap_or(MAX_HEDGE_DELAY)
-                .min(MAX_HEDGE_DELAY),
-            Priority::Join => JOIN_HEDGE_DELAY,
-            Priority::Rewind => REWIND_HEDGE_DELAY,
-        };
-        delay * job.hedge_count.saturating_sub(1).clamp(1, 4)
-            + get_request_delay(job, attempt, upstreams)
+    /// Lets hedges and retries resume while no fill completes.
+    pub(super) fn refill_budgets(&mut self) {
+        self.live_budget.refill_one_retry();
+        self.bulk_budget.refill_one_retry();
+    }
+
+    /// Returns when `job` is to be hedged to `target`, or `None` while the policy forbids that.
+    fn get_hedge_time(
+        &self,
+        job: &Job,
+        target: UpstreamId,
+        upstreams: &Upstreams,
+        environment: &Environment,
+    ) -> Option<Instant> {
+        let (target, now) = (upstreams.get(target)?, environment.now);
+        let min_wait = (environment.policy).get_min_hedge_wait(job, target, upstreams, now)?;
+        let start = get_response_time(job, upstreams)?;
+        let idle_since = start.max(job.last_progress_at);
+        if is_stalled(job, upstreams) && is_better(target, job, upstreams) {
+            return Some(idle_since + CHECK_INTERVAL);
+        }
+        let backoff = job.hedge_count.saturating_sub(1).clamp(1, 4);
+        Some(match job.priority {
+            Priority::Live => (start + self.get_usual_wait() * backoff)
+                .max(job.due_at? + MARGIN + min_wait.max(target.estimate_fetch_duration())),
+            Priority::Join | Priority::Rewind => idle_since + BULK_WAIT * backoff,
+        })
+    }
+
+    fn get_usual_wait(&self) -> Duration {
+        let estimator = &self.live_fetch_duration;
+        let wait = estimator.mean().map(|mean| mean + estimator.get_margin());
+        wait.unwrap_or(MAX_USUAL_WAIT).min(MAX_USUAL_WAIT)
+    }
+
+    fn select_budget(&mut self, job: &Job) -> &mut RetryBudget {
+        match job.priority {
+            Priority::Live => &mut self.live_budget,
+            Priority::Join | Priority::Rewind => &mut self.bulk_budget,
+        }
     }
 }
 
-/// The round trip that a fetch needs before its first byte, unless it was held upstream already.
-fn get_request_delay(job: &Job, attempt: &Attempt, upstreams: &Upstreams) -> Duration {
-    let round_trip = upstreams
-        .get(attempt.upstream)
-        .map(|upstream| upstream.get_link_round_trip());
-    let held = job
-        .due_at
-        .map(|due_at| due_at.saturating_duration_since(attempt.started_at));
-    round_trip
-        .unwrap_or_default()
-        .saturating_sub(held.unwrap_or_default())
+/// Returns when the first byte of the newest attempt can arrive, or `None` if the part is not due.
+fn get_response_time(job: &Job, upstreams: &Upstreams) -> Option<Instant> {
+    let due_at = job.due_at?;
+    let attempt = job.get_newest_attempt();
+    Some(attempt.map_or(due_at, |attempt| {
+        attempt.get_response_time(due_at, upstreams)
+    }))
+}
+
+/// Whether there is evidence against every upstream of `job`. Below live priority, a late probe
+/// answer is enough: its viewer's 1 s may have to cover two failures on a long path.
+pub(super) fn is_stalled(job: &Job, upstreams: &Upstreams) -> bool {
+    job.is_impaired(upstreams)
+        || (job.priority != Priority::Live
+            && !job.is_reading_disk
+            && (job.iter_attempts(upstreams)).all(|(_, upstream)| upstream.is_answer_late))
+}
+
+/// Without a quorum every upstream is impaired, but one that answers still has the window.
+fn is_better(target: &Upstream, job: &Job, upstreams: &Upstreams) -> bool {
+    !(target.is_impaired() || target.is_answer_late)
+        || (job.iter_attempts(upstreams)).all(|(_, used)| used.health > target.health)
 }

@@ -8,7 +8,10 @@ use std::{
 use livetier_timeline::{Segment, Stream, Timeline};
 use livetier_wire::{ClusterId, HistoryRequest};
 
-use super::{Action, Environment, UpstreamId, demand::Demand, upstreams::Upstreams};
+use super::{
+    Action, Environment, UpstreamId, job::MAX_ATTEMPTS, selection::StreamSelection,
+    transfers::IDLE_TIMEOUT, upstreams::Upstreams,
+};
 use crate::{Event, cache::TrackKey};
 
 /// A page for which a viewer or a downstream node may be waiting starts while fewer are pending.
@@ -21,9 +24,6 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// One page at a time is also repeated after this long although its upstream is sending, because
 /// only that upstream may be slow.
 const SLOW_PAGE_DELAY: Duration = Duration::from_millis(1500);
-/// A page starts anew after this long without a byte of history.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_ATTEMPTS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct HistoryLoader {
@@ -81,7 +81,7 @@ impl HistoryLoader {
 
     pub(super) fn request_pages(
         &mut self,
-        demand: &Demand,
+        selection: &StreamSelection,
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
@@ -94,9 +94,9 @@ impl HistoryLoader {
             environment.push_action(Action::CloseHistoryFetches(page.request));
         }
         if std::mem::take(&mut self.is_scan_due) {
-            environment
-                .shared
-                .read_timeline(|cluster, timeline| self.add_pages(cluster, timeline, demand, now));
+            environment.shared.read_timeline(|cluster, timeline| {
+                self.add_pages(cluster, timeline, selection, now)
+            });
         }
         let mut pages = self.pending_pages.values();
         let repeated_page = pages.find(|page| page.is_repeated_as_slow);
@@ -152,12 +152,12 @@ impl HistoryLoader {
         }
     }
 
-    /// Adds the next pages of `requested_tracks`, then those of the streams in `demand`, and then others.
+    /// Adds the next pages of `requested_tracks`, then those of the streams in `selection`, and then others.
     fn add_pages(
         &mut self,
         cluster: ClusterId,
         timeline: &Timeline,
-        demand: &Demand,
+        selection: &StreamSelection,
         now: Instant,
     ) {
         let find_request = |(epoch, track): TrackKey| {
@@ -171,7 +171,7 @@ impl HistoryLoader {
         };
         self.requested_tracks
             .retain(|key| find_request(*key).is_some());
-        let selected_tracks = demand
+        let selected_tracks = selection
             .iter_streams()
             .filter_map(|epoch| timeline.get_stream(epoch))
             .flat_map(iter_track_keys);

@@ -1,4 +1,4 @@
-//! The fetches that supply one fill: how they start and end, and when they are too slow.
+//! The fetches that supply one fill: how they start and end.
 
 use std::{
     sync::Arc,
@@ -9,17 +9,15 @@ use livetier_wire::{FetchRequest, PartHeader, Priority};
 
 use super::{
     Action, AttemptId, Environment, UpstreamId,
+    estimator::{CHECK_INTERVAL, MARGIN},
     ranges::RangeProgress,
     upstream::{Health, Upstream},
     upstreams::Upstreams,
 };
-use crate::{Fill, PathState};
+use crate::Fill;
 
-/// An attempt on an impaired upstream is slow once it has received nothing for this long.
-pub(super) const IMPAIRED_IDLE_TIMEOUT: Duration = Duration::from_millis(30);
-/// A link that carries this many bytes a second is busy, not slow.
-const BUSY_LINK_BYTES_PER_S: f64 = 12.5e6;
-const MAX_ATTEMPTS: usize = 3;
+/// The fetches that run at once for one part, or for one page of history.
+pub(super) const MAX_ATTEMPTS: usize = 3;
 
 pub(super) struct Job {
     pub(super) fill: Arc<Fill>,
@@ -36,10 +34,10 @@ pub(super) struct Job {
     pub(super) attempts: Vec<Attempt>,
     /// Upstreams whose attempt failed or was replaced, oldest first.
     pub(super) tried_upstreams: Vec<UpstreamId>,
-    /// Upstreams whose attempt caused a hedge.
-    pub(super) slow_upstreams: Vec<UpstreamId>,
+    /// Upstreams whose attempt caused a hedge, each with the time that it had.
+    pub(super) slow_upstreams: Vec<(UpstreamId, Duration)>,
     pub(super) hedge_count: u32,
-    pub(super) move_count: u32,
+    pub(super) move_count: usize,
     pub(super) is_reading_disk: bool,
     /// False while only peers request the part.
     pub(super) may_use_peers: bool,
@@ -48,7 +46,7 @@ pub(super) struct Job {
     /// This shield has had the part before, and its disk lacks it.
     pub(super) is_lost: bool,
     /// The last check found no reason for a hedge.
-    pub(super) was_progressing: bool,
+    pub(super) is_progressing: bool,
     /// A redundant attempt has supplied some of the fill's bytes.
     pub(super) has_redundant_bytes: bool,
 }
@@ -62,7 +60,6 @@ pub(super) struct Attempt {
     /// The offset in the part of the attempt's next byte.
     pub(super) offset: u32,
     pub(super) range_progress: RangeProgress,
-    pub(super) checkpoint: Checkpoint,
     /// When the attempt had started and its part was committed.
     pub(super) transfer_start: Checkpoint,
     /// That time, or the arrival of its last chunk.
@@ -71,12 +68,11 @@ pub(super) struct Attempt {
     pub(super) is_redundant: bool,
 }
 
-/// The start of the interval over which an attempt's rate is measured.
+/// The start of the interval over which the rates of an attempt and its connection are measured.
 #[derive(Clone, Copy)]
 pub(super) struct Checkpoint {
     pub(super) instant: Instant,
     offset: u32,
-    pub(super) link_byte_count: u64,
     /// See [`Upstream::read_byte_count`].
     pub(super) read_byte_count: u64,
     /// See [`Upstreams::read_byte_count`].
@@ -94,7 +90,6 @@ impl Checkpoint {
         Self {
             instant,
             offset,
-            link_byte_count: upstream.map_or(0, |upstream| upstream.live_byte_count),
             read_byte_count: upstream.map_or(0, |upstream| upstream.read_byte_count),
             total_read_byte_count: upstreams.read_byte_count,
         }
@@ -126,7 +121,7 @@ impl Job {
             may_use_peers,
             has_used_origin: false,
             is_lost: false,
-            was_progressing: false,
+            is_progressing: false,
             has_redundant_bytes: false,
         }
     }
@@ -135,16 +130,11 @@ impl Job {
     pub(super) fn mark_due(&mut self, upstreams: &Upstreams, now: Instant) {
         if self.due_at.is_none() {
             (self.due_at, self.last_progress_at) = (Some(now), now);
-            self.reset_checkpoints(upstreams, now);
             for attempt in &mut self.attempts {
-                (attempt.transfer_start, attempt.last_activity_at) = (attempt.checkpoint, now);
+                attempt.transfer_start =
+                    Checkpoint::new(attempt.offset, attempt.upstream, upstreams, now);
+                attempt.last_activity_at = now;
             }
-        }
-    }
-
-    pub(super) fn reset_checkpoints(&mut self, upstreams: &Upstreams, now: Instant) {
-        for attempt in &mut self.attempts {
-            attempt.checkpoint = Checkpoint::new(attempt.offset, attempt.upstream, upstreams, now);
         }
     }
 
@@ -153,8 +143,11 @@ impl Job {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        let target = (self.find_segment_upstream(upstreams, environment))
-            .or_else(|| self.choose_upstream(upstreams, environment));
+        let target = (self.find_segment_upstream(upstreams, environment)).or_else(|| {
+            environment
+                .policy
+                .choose_upstream(self, upstreams, environment)
+        });
         if let Some(target) = target {
             self.start_attempt(target, upstreams, environment);
         }
@@ -184,9 +177,7 @@ impl Job {
             cluster: environment.cluster.filter(|_| self.header.is_none()),
             offset,
             timeout_ms: self.compute_timeout_ms(upstream, upstreams, environment.now),
-            lacks_origin: environment.is_shield()
-                && priority != Priority::Live
-                && upstreams.get_path_state(false) == PathState::NoPath,
+            lacks_origin: priority != Priority::Live && upstreams.lacks_origin(),
             ..FetchRequest::new(self.fill.key(), priority)
         };
         // A peer may have lost only some parts of the segment, and refuses a request as a whole.
@@ -212,7 +203,6 @@ impl Job {
             started_at: environment.now,
             offset,
             range_progress,
-            checkpoint,
             transfer_start: checkpoint,
             last_activity_at: environment.now,
             is_redundant: false,
@@ -239,24 +229,6 @@ impl Job {
         timeout.as_millis().try_into().ok()
     }
 
-    /// Also holds a prefetch at an edge's standby, or at a shield's redundant peers.
-    pub(super) fn start_parallel_attempts(
-        &mut self,
-        upstreams: &Upstreams,
-        environment: &mut Environment,
-    ) {
-        if let Some(standby) = upstreams.find_standby(environment) {
-            self.start_attempt(standby, upstreams, environment);
-        }
-        for peer in upstreams.iter_redundant_peers() {
-            if self.attempts.iter().all(|attempt| attempt.upstream != peer) {
-                let index = self.attempts.len();
-                self.start_attempt(peer, upstreams, environment);
-                self.attempts[index].is_redundant = true;
-            }
-        }
-    }
-
     /// Asks one more peer for a lost part for each that has refused it, so that the search takes
     /// few round trips.
     pub(super) fn ask_further_peers(
@@ -265,12 +237,15 @@ impl Job {
         environment: &mut Environment,
     ) {
         for _ in 0..self.tried_upstreams.len() {
-            let target = self.choose_upstream(upstreams, environment).filter(|id| {
-                !self.tried_upstreams.contains(id)
-                    && upstreams
-                        .get(*id)
-                        .is_some_and(|target| target.spec.is_peer && !target.is_impaired())
-            });
+            let target = environment
+                .policy
+                .choose_upstream(self, upstreams, environment)
+                .filter(|id| {
+                    !self.tried_upstreams.contains(id)
+                        && upstreams
+                            .get(*id)
+                            .is_some_and(|target| target.spec.is_peer && !target.is_impaired())
+                });
             let Some(target) = target else { return };
             self.start_attempt(target, upstreams, environment);
         }
@@ -283,7 +258,7 @@ impl Job {
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        self.move_count += u32::from(!self.attempts.is_empty());
+        self.move_count += usize::from(!self.attempts.is_empty());
         let redundant_attempts = self
             .attempts
             .extract_if(.., |attempt| attempt.is_redundant)
@@ -300,20 +275,13 @@ impl Job {
             .max_by_key(|attempt| !attempt.is_redundant)
     }
 
-    /// Returns until when an edge's shield may itself be waiting for this live part. The region's
-    /// other shields then lack it too, so a hedge would only cancel the best fetch.
-    pub(super) fn get_transit_deadline(
+    /// Returns the attempts that are not redundant, each with its upstream.
+    pub(super) fn iter_attempts<'a>(
         &self,
-        upstreams: &Upstreams,
-        environment: &Environment,
-    ) -> Option<Instant> {
-        let attempt = self
-            .get_newest_attempt()
-            .filter(|attempt| attempt.priority == Priority::Live && !environment.is_shield())?;
-        upstreams
-            .get(attempt.upstream)?
-            .get_transit_deadline(self.due_at?)
-            .filter(|deadline| environment.now < *deadline)
+        upstreams: &'a Upstreams,
+    ) -> impl DoubleEndedIterator<Item = (&Attempt, &'a Upstream)> {
+        let attempts = self.attempts.iter().filter(|attempt| !attempt.is_redundant);
+        attempts.filter_map(|attempt| Some((attempt, upstreams.get(attempt.upstream)?)))
     }
 
     /// A peer must not wait for a fill that waits only for peers, since they may be the same node.
@@ -329,25 +297,22 @@ impl Job {
         }
     }
 
-    pub(super) fn start_hedge(&mut self, upstreams: &Upstreams, environment: &mut Environment) {
-        let Some(target) = self.choose_upstream(upstreams, environment) else {
-            return;
-        };
-        if self.is_hedge_futile(target, upstreams, environment) {
-            return;
-        }
-        let is_peer = upstreams
-            .get(target)
-            .is_some_and(|upstream| upstream.spec.is_peer);
-        if self.is_reading_disk && self.has_used_origin && !is_peer {
-            return;
-        }
-        if !environment.is_shield() && self.is_faster_than(target, upstreams, environment.now) {
-            return;
-        }
-        let slow_upstream = self.get_newest_attempt().map(|attempt| attempt.upstream);
+    /// Starts an attempt at `target`, in place of the one at `replaced_index`.
+    pub(super) fn start_hedge(
+        &mut self,
+        target: UpstreamId,
+        replaced_index: Option<usize>,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        let slow_upstream = self.get_newest_attempt().map(|attempt| {
+            (
+                attempt.upstream,
+                environment.now - attempt.transfer_start.instant,
+            )
+        });
         self.slow_upstreams.extend(slow_upstream);
-        if let Some(index) = self.choose_replaced_attempt(upstreams, environment) {
+        if let Some(index) = replaced_index {
             self.close_attempt(index, environment);
         }
         self.hedge_count += 1;
@@ -388,116 +353,73 @@ impl Job {
     /// Whether no attempt, except redundant ones, is on an upstream that can be expected to deliver.
     pub(super) fn is_impaired(&self, upstreams: &Upstreams) -> bool {
         !self.is_reading_disk
-            && self.attempts.iter().all(|attempt| {
-                attempt.is_redundant
-                    || upstreams
-                        .get(attempt.upstream)
-                        .is_none_or(|upstream| self.has_evidence_against(upstream))
+            && (self.iter_attempts(upstreams)).all(|(attempt, upstream)| {
+                self.has_evidence_against(upstream) || attempt.is_outranked(upstreams)
             })
     }
 
-    /// After a hedge, an earlier penalty does not count: the alternative was slow more recently, and
+    /// Whether it has attempts, and [`Attempt::is_outranked`] holds for all.
+    pub(super) fn is_outranked(&self, upstreams: &Upstreams) -> bool {
+        !self.attempts.is_empty()
+            && (self.attempts.iter()).all(|attempt| attempt.is_outranked(upstreams))
+    }
+
+    /// After a hedge, earlier slowness does not count: the alternative was slow more recently, and
     /// each move leaves cancelled bytes in the queue of a saturated link.
     fn has_evidence_against(&self, upstream: &Upstream) -> bool {
-        upstream.health > Health::Unknown || (upstream.is_penalized && self.hedge_count == 0)
+        upstream.health > Health::Unknown || (upstream.is_slow && self.hedge_count == 0)
     }
 
-    /// Whether some attempt has made enough progress since its checkpoint.
-    pub(super) fn is_progressing(&self, upstreams: &Upstreams, now: Instant) -> bool {
-        self.attempts.iter().any(|attempt| {
-            let Some(upstream) = upstreams.get(attempt.upstream) else {
-                return false;
-            };
-            let checkpoint = &attempt.checkpoint;
-            let progress = attempt.offset - checkpoint.offset;
-            let range_progress_at = attempt.range_progress.get_time();
-            if attempt.priority != Priority::Live && range_progress_at > checkpoint.instant {
-                return !self.has_evidence_against(upstream)
-                    || now < range_progress_at + IMPAIRED_IDLE_TIMEOUT;
+    /// Counts the bytes of the earlier parts of a request as progress of the later ones.
+    pub(super) fn apply_range_progress(&mut self) {
+        for attempt in &self.attempts {
+            let progress_at = attempt.range_progress.get_time();
+            if attempt.priority != Priority::Live && progress_at > attempt.started_at {
+                self.last_progress_at = self.last_progress_at.max(progress_at);
             }
-            if self.has_evidence_against(upstream)
-                && now >= self.last_progress_at + IMPAIRED_IDLE_TIMEOUT
-            {
-                return false;
-            }
-            if attempt.priority != Priority::Live {
-                return progress > 0;
-            }
-            let remaining = self.header.map_or(u32::MAX, |header| {
-                header.length.saturating_sub(attempt.offset)
-            });
-            let link_bytes = (upstream.live_byte_count - checkpoint.link_byte_count) as f64;
-            progress >= remaining
-                || link_bytes > BUSY_LINK_BYTES_PER_S * (now - checkpoint.instant).as_secs_f64()
-        })
-    }
-
-    /// Whether `attempt` is at a peer, while this shield's fetch at a failed origin is still open.
-    pub(super) fn is_peer_replacing_origin(
-        &self,
-        attempt: &Attempt,
-        upstreams: &Upstreams,
-    ) -> bool {
-        let find_upstream = |attempt: &Attempt| upstreams.get(attempt.upstream);
-        let mut used = self.attempts.iter().filter_map(find_upstream);
-        find_upstream(attempt)
-            .is_some_and(|upstream| upstream.spec.is_peer && !attempt.is_redundant)
-            && used.any(|upstream| !upstream.spec.is_peer && upstream.health == Health::Failing)
-    }
-
-    /// Returns the index of the attempt that a hedge replaces, if any.
-    ///
-    /// An edge's hedge replaces the slow fetch and resumes from its offset, so a mistaken hedge
-    /// transfers nothing twice. Hedges after the first run beside fetches from failing shields.
-    /// A shield never gives up a fetch from an origin, which it may not repeat.
-    fn choose_replaced_attempt(
-        &self,
-        upstreams: &Upstreams,
-        environment: &Environment,
-    ) -> Option<usize> {
-        let is_answering = |attempt: &Attempt| {
-            upstreams
-                .get(attempt.upstream)
-                .is_some_and(|upstream| upstream.health <= Health::Unknown)
-        };
-        if !environment.is_shield()
-            && self.hedge_count > 0
-            && let Some(index) = self.attempts.iter().rposition(is_answering)
-        {
-            return Some(index);
         }
-        let limit = if self.hedge_count == 0 && !environment.is_shield() {
-            1
-        } else {
-            MAX_ATTEMPTS
-        };
-        let is_replaceable = |attempt: &Attempt| {
-            !environment.is_shield()
-                || upstreams
-                    .get(attempt.upstream)
-                    .is_none_or(|upstream| upstream.spec.is_peer && !attempt.is_redundant)
-        };
-        let attempt_count = self
-            .attempts
-            .iter()
-            .filter(|attempt| !attempt.is_redundant)
-            .count();
-        self.attempts
-            .iter()
-            .position(is_replaceable)
-            .filter(|_| attempt_count >= limit)
+    }
+
+    /// Whether some attempt is receiving bytes, and at its rate so far will end within [`MARGIN`].
+    pub(super) fn is_about_to_end(&self, now: Instant) -> bool {
+        let length = self.header.map_or(u32::MAX, |header| header.length);
+        self.attempts.iter().any(|attempt| {
+            let start = &attempt.transfer_start;
+            now < attempt.last_activity_at + 2 * CHECK_INTERVAL
+                && (now - start.instant) * length.saturating_sub(attempt.offset)
+                    < MARGIN * (attempt.offset - start.offset)
+        })
     }
 
     /// Returns a shield's newest open fetch from an origin.
     pub(super) fn find_origin_attempt<'a>(
         &self,
         upstreams: &'a Upstreams,
-        environment: &Environment,
     ) -> Option<(&Attempt, &'a Upstream)> {
-        let mut attempts = self
-            .attempts
-            .iter()
-            .filter_map(|attempt| Some((attempt, upstreams.get(attempt.upstream)?)));
-        attempts.rfind(|(_, upstream)| environment.is_shield() && !upstream.spec.is_peer)
+        (self.iter_attempts(upstreams)).rfind(|(_, upstream)| upstream.is_origin)
+    }
+}
+
+impl Attempt {
+    /// Whether it is a live fetch, and a much faster upstream has returned since it started.
+    fn is_outranked(&self, upstreams: &Upstreams) -> bool {
+        let pair = upstreams
+            .iter_ranked()
+            .next()
+            .zip(upstreams.get(self.upstream));
+        self.priority == Priority::Live
+            && pair.is_some_and(|((_, best), used)| {
+                !best.is_impaired()
+                    && best.has_returned_since(self.started_at)
+                    && best.estimate_class + 1 < used.estimate_class
+                    && !used.is_origin
+            })
+    }
+
+    /// Returns when its first byte can arrive. A fetch that was held upstream needs no round trip.
+    pub(super) fn get_response_time(&self, due_at: Instant, upstreams: &Upstreams) -> Instant {
+        let upstream = upstreams.get(self.upstream);
+        let round_trip = upstream.map(Upstream::get_link_round_trip);
+        due_at.max(self.started_at + round_trip.unwrap_or_default())
     }
 }

@@ -11,6 +11,15 @@ use livetier_wire::{
 
 use crate::{Event, Fill, Requester};
 
+/// The connections to one upstream over which live parts are spread. Where jitter exceeds the
+/// propagation delay, BBR keeps a window that carries only about 20 Mbit/s.
+pub(crate) const LIVE_CONNECTION_COUNT: usize = 4;
+
+/// Returns the index of the connection for the live parts of `track`.
+pub(crate) fn select_live_connection(track: TrackId) -> usize {
+    usize::from(track.0) % LIVE_CONNECTION_COUNT
+}
+
 /// The tier in which a relay runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RelayRole {

@@ -5,7 +5,6 @@
 
 mod burst;
 mod congestion;
-mod demand;
 mod estimator;
 mod flows;
 mod follower;
@@ -15,10 +14,11 @@ mod job;
 mod job_table;
 mod messages;
 mod overtaken;
+mod policy;
 mod prefetch;
 mod ranges;
 mod retry_budget;
-mod routing;
+mod selection;
 mod throttle;
 mod transfers;
 mod upstream;
@@ -34,9 +34,13 @@ use livetier_node::status::UpstreamStatus;
 use livetier_wire::{ClusterId, Priority};
 
 pub use self::messages::{Action, AttemptId, Input, RelayRole, UpstreamId, UpstreamSpec};
+pub(crate) use self::messages::{LIVE_CONNECTION_COUNT, select_live_connection};
+pub(crate) use self::transfers::IDLE_TIMEOUT;
 use self::{
+    estimator::CHECK_INTERVAL,
     follower::{FeedOutcome, Follower},
     history::HistoryLoader,
+    policy::{Policy, select_policy},
     prefetch::Prefetcher,
     ranges::RangeProgress,
     throttle::RewindThrottle,
@@ -51,8 +55,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const TICKS_PER_SWEEP: u64 = 5;
 /// A timer that is later than this means that this process did not run.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(30);
-/// After a late timer, the time to read the sockets before any upstream is judged slow.
-const RESUME_DELAY: Duration = Duration::from_millis(25);
 /// How long after a late timer this process counts as short of CPU.
 const STARVATION_DURATION: Duration = Duration::from_secs(1);
 /// With a confirmation older than this, all upstreams are followed.
@@ -70,13 +72,14 @@ pub struct Engine {
     tick_count: u64,
     next_tick_at: Instant,
     next_deadline: Instant,
-    /// No timeout is evaluated before this instant.
+    /// After a late timer, the sockets are read until this instant before any timeout is evaluated.
     resumes_at: Option<Instant>,
 }
 
 /// What every component of the engine uses.
 struct Environment {
     now: Instant,
+    policy: &'static dyn Policy,
     shared: Arc<Shared>,
     actions: VecDeque<Action>,
     attempt_count: u64,
@@ -97,6 +100,7 @@ impl Engine {
         Self {
             environment: Environment {
                 now,
+                policy: select_policy(shared.role),
                 shared,
                 actions: VecDeque::new(),
                 attempt_count: 0,
@@ -166,7 +170,7 @@ impl Engine {
                 priority,
                 requester,
             } => {
-                if priority == Priority::Rewind && !environment.is_shield() {
+                if priority == Priority::Rewind && !environment.policy.has_followers() {
                     fills = environment.throttle.filter_request(fills, upstreams, now);
                 }
                 for fill in fills {
@@ -188,7 +192,7 @@ impl Engine {
         self.environment.now = now;
         self.follower.confirm_applied_answers(&mut self.environment);
         self.resumes_at = match self.resumes_at {
-            None => (now > self.next_deadline + MAX_TIMER_LATENESS).then(|| now + RESUME_DELAY),
+            None => (now > self.next_deadline + MAX_TIMER_LATENESS).then(|| now + CHECK_INTERVAL),
             Some(resumes_at) => (now < resumes_at).then_some(resumes_at),
         };
         if self.resumes_at.is_some() {
@@ -225,7 +229,7 @@ impl Engine {
         self.prefetcher
             .update_tracks(&mut self.transfers, &self.upstreams, &mut self.environment);
         self.history.request_pages(
-            self.prefetcher.demand(),
+            self.prefetcher.selection(),
             &self.upstreams,
             &mut self.environment,
         );
@@ -338,10 +342,6 @@ impl Engine {
 }
 
 impl Environment {
-    fn is_shield(&self) -> bool {
-        self.shared.role == RelayRole::Shield
-    }
-
     fn push_action(&mut self, action: Action) {
         self.actions.push_back(action);
     }

@@ -1,25 +1,16 @@
-//! Live fetches over long paths whose part another upstream has already supplied.
+//! A shield's live fetches whose part another upstream has already supplied.
 //!
 //! They run to their end. That keeps their congestion windows large, and is the only way to notice
 //! a slow upstream while redundant fetches hide its delay.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Instant};
 
 use livetier_wire::Priority;
 
 use super::{
-    Action, AttemptId, Environment, UpstreamId, job::Job, upstream::SLOW_START_ROUND_TRIPS,
-    upstreams::Upstreams,
+    Action, AttemptId, Environment, MAX_CONFIRMATION_AGE, UpstreamId, job::Job,
+    upstream::SLOW_START_ROUND_TRIPS, upstreams::Upstreams,
 };
-
-const MIN_TIMEOUT: Duration = Duration::from_millis(400);
-/// Allows a paced burst and two retransmissions.
-const TIMEOUT_ROUND_TRIPS: u32 = 4;
-/// A connection that has carried less is in TCP slow start.
-const SLOW_START_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct OvertakenFetches(BTreeMap<AttemptId, OvertakenFetch>);
@@ -27,32 +18,31 @@ pub(super) struct OvertakenFetches(BTreeMap<AttemptId, OvertakenFetch>);
 struct OvertakenFetch {
     upstream: UpstreamId,
     remaining_bytes: usize,
+    overtaken_at: Instant,
     deadline: Instant,
 }
 
 impl OvertakenFetches {
-    /// Takes over the unfinished attempts on long paths of `job`, which is complete.
+    /// Takes over the unfinished attempts of `job`, which is complete, if it had redundant ones.
     pub(super) fn take_attempts(&mut self, job: &mut Job, upstreams: &Upstreams, now: Instant) {
         let (key, length) = (job.fill.key(), job.received_bytes);
+        if !job.attempts.iter().any(|attempt| attempt.is_redundant) {
+            return;
+        }
         job.attempts.retain(|attempt| {
             let Some(upstream) = upstreams.get(attempt.upstream).filter(|upstream| {
                 attempt.priority == Priority::Live
                     && attempt.offset < length
-                    && upstream.is_distant()
                     && !upstream.is_impaired()
             }) else {
                 return true;
             };
-            let round_trip_count = if upstream.count_connection_bytes() < SLOW_START_BYTES {
-                SLOW_START_ROUND_TRIPS
-            } else {
-                TIMEOUT_ROUND_TRIPS
-            };
-            let timeout = upstream.min_round_trip.unwrap_or_default() * round_trip_count;
+            let round_trip = upstream.min_round_trip.unwrap_or_default();
             let fetch = OvertakenFetch {
                 upstream: attempt.upstream,
                 remaining_bytes: (length - attempt.offset) as usize,
-                deadline: now + timeout.max(MIN_TIMEOUT),
+                overtaken_at: now,
+                deadline: now + MAX_CONFIRMATION_AGE + round_trip * SLOW_START_ROUND_TRIPS,
             };
             let serial = attempt.serial;
             self.0.insert(AttemptId { key, serial }, fetch);
@@ -64,15 +54,11 @@ impl OvertakenFetches {
         &mut self,
         id: AttemptId,
         byte_count: usize,
-        upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
         let Some(fetch) = self.0.get_mut(&id) else {
             return;
         };
-        if let Some(upstream) = upstreams.get_mut(fetch.upstream) {
-            upstream.live_byte_count += byte_count as u64;
-        }
         fetch.remaining_bytes = fetch.remaining_bytes.saturating_sub(byte_count);
         if fetch.remaining_bytes == 0 {
             self.close_fetch(id, environment);
@@ -97,7 +83,7 @@ impl OvertakenFetches {
             if let Some(upstream) = upstreams.get_mut(fetch.upstream)
                 && now >= environment.starved_until
             {
-                upstream.record_slow_fetch(now);
+                upstream.record_slow_fetch(now - fetch.overtaken_at, now);
             }
         }
     }

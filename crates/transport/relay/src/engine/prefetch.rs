@@ -13,7 +13,8 @@ use livetier_timeline::{
 use livetier_wire::{PartHeader, Priority};
 
 use super::{
-    Environment, burst::BurstDetector, demand::Demand, transfers::Transfers, upstreams::Upstreams,
+    Environment, burst::BurstDetector, selection::StreamSelection, transfers::Transfers,
+    upstreams::Upstreams,
 };
 use crate::{
     Event,
@@ -34,7 +35,7 @@ const FAILED_TAIL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
-    demand: Demand,
+    selection: StreamSelection,
     tracks: BTreeMap<TrackKey, TrackState>,
     changed_tracks: BTreeSet<TrackKey>,
     /// Tracks in a burst or with a failed fill. They are updated at the next sweep.
@@ -68,12 +69,12 @@ struct Candidate {
 }
 
 impl Prefetcher {
-    pub(super) fn demand(&self) -> &Demand {
-        &self.demand
+    pub(super) fn selection(&self) -> &StreamSelection {
+        &self.selection
     }
 
     pub(super) fn handle_stream_request(&mut self, epoch: Epoch, now: Instant) {
-        if self.demand.record_request(epoch, now) {
+        if self.selection.record_request(epoch, now) {
             self.mark_stream_changed(epoch);
         }
     }
@@ -82,7 +83,7 @@ impl Prefetcher {
         match record {
             Record::TrackChanged { epoch, track, .. } => {
                 self.changed_tracks.insert((*epoch, *track));
-                if self.demand.record_publication(*epoch, environment) {
+                if self.selection.record_publication(*epoch, environment) {
                     self.mark_stream_changed(*epoch);
                 }
             }
@@ -92,12 +93,12 @@ impl Prefetcher {
             | Record::DefinitionChanged {
                 epoch, definition, ..
             } => {
-                self.demand.record_publication(*epoch, environment);
+                self.selection.record_publication(*epoch, environment);
                 self.changed_tracks
                     .extend(definition.track_ids().map(|track| (*epoch, track)));
             }
             Record::StreamEnded { epoch } | Record::StreamDeleted { epoch } => {
-                self.demand.remove_stream(*epoch);
+                self.selection.remove_stream(*epoch);
                 self.mark_stream_changed(*epoch);
             }
             Record::SteeringChanged(_) => {}
@@ -111,7 +112,7 @@ impl Prefetcher {
             streams.sort_by_cached_key(|stream| Reverse(find_end_date_us(stream)));
             for stream in streams {
                 if !stream.ended {
-                    self.demand.offer_stream(stream.epoch, environment.now);
+                    self.selection.offer_stream(stream.epoch, environment.now);
                 }
                 self.changed_tracks.extend(
                     stream
@@ -126,7 +127,7 @@ impl Prefetcher {
     /// Retries the deferred tracks, and stops prefetching the streams that have become idle.
     pub(super) fn sweep_tracks(&mut self, environment: &Environment) {
         self.changed_tracks.append(&mut self.deferred_tracks);
-        for epoch in self.demand.remove_idle_streams(environment) {
+        for epoch in self.selection.remove_idle_streams(environment) {
             self.mark_stream_changed(epoch);
         }
     }
@@ -206,7 +207,7 @@ impl Prefetcher {
         if self.changed_tracks.is_empty() {
             return;
         }
-        let round_trip = upstreams.estimate_round_trip(environment);
+        let round_trip = upstreams.estimate_round_trip();
         let mut candidates = Vec::new();
         environment.shared.clone().read_timeline(|_, timeline| {
             for key in std::mem::take(&mut self.changed_tracks) {
@@ -219,7 +220,7 @@ impl Prefetcher {
                 };
                 transfers.apply_track(key, track, stream.ended, upstreams, environment);
                 let state = self.tracks.entry(key).or_default();
-                let is_selected = self.demand.contains_stream(stream.epoch);
+                let is_selected = self.selection.contains_stream(stream.epoch);
                 state.update_indices(stream, track, is_selected, round_trip, environment.now);
                 if state.burst.is_bursting() {
                     self.deferred_tracks.insert(key);
@@ -266,7 +267,7 @@ impl Prefetcher {
         environment: &mut Environment,
     ) {
         self.tracks.remove(&key);
-        self.demand.remove_stream(key.0);
+        self.selection.remove_stream(key.0);
         transfers.remove_parts(key, 0..u64::MAX, environment);
         environment.shared.cache.lock().remove_track(key);
     }

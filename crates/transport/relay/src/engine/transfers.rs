@@ -14,11 +14,11 @@ use livetier_wire::{FetchError, PartHeader, Priority};
 use super::{
     Action, AttemptId, Environment,
     flows::Flows,
-    hedging::HedgePolicy,
-    job::{IMPAIRED_IDLE_TIMEOUT, Job},
+    hedging::{Hedger, is_stalled},
+    job::Job,
     job_table::JobTable,
     overtaken::OvertakenFetches,
-    retry_budget::RetryBudget,
+    select_live_connection,
     upstream::Health,
     upstreams::Upstreams,
 };
@@ -27,14 +27,10 @@ use crate::{
     cache::{TrackKey, build_key_range},
 };
 
-/// A fill of a committed part is aborted after this long without a new byte.
-const FILL_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A fill of a committed part, a disk read or a page of history ends after this long without a new byte.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same while an origin fetch is open, which the next fill would have to repeat.
 const ORIGIN_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How often an edge moves one held fetch, so that general slowness does not multiply requests.
-const MAX_EDGE_MOVES: u32 = 2;
-/// The period of the checks of a slow live fetch whose connection keeps up.
-const FLOW_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -44,10 +40,7 @@ pub(super) struct Transfers {
     obtained_parts: BTreeMap<PartKey, PartHeader>,
     /// The keys of ended jobs, each with whether its fill is complete.
     finished_keys: Vec<(PartKey, Priority, bool)>,
-    hedge_policy: HedgePolicy,
-    retry_budget: RetryBudget,
-    /// Shared by all jobs, because each check visits all of them.
-    next_flow_check_at: Option<Instant>,
+    hedger: Hedger,
 }
 
 impl Transfers {
@@ -83,7 +76,7 @@ impl Transfers {
             .take_jobs(key..=key, |job| job.due_at.is_none())
             .pop()
         {
-            job.start_parallel_attempts(upstreams, environment);
+            (environment.policy).start_parallel_attempts(&mut job, upstreams, environment);
             self.store_job(job, upstreams, environment.now);
         }
     }
@@ -188,13 +181,14 @@ impl Transfers {
         is_prefetched: impl Fn(PartKey) -> bool,
         environment: &mut Environment,
     ) {
-        self.retry_budget.refill_one_retry();
+        self.hedger.refill_budgets();
         let jobs = self.jobs.take_jobs(.., |job| {
             let may_be_committed =
-                job.due_at.is_some() || environment.now < job.last_progress_at + FILL_IDLE_TIMEOUT;
+                job.due_at.is_some() || environment.now < job.last_progress_at + IDLE_TIMEOUT;
             // A started part would keep its request open, with the bytes of the cancelled ones.
             let has_live_bytes = job.received_bytes > 0 && job.priority == Priority::Live;
-            let is_started = has_live_bytes || (environment.is_shield() && may_be_committed);
+            let is_started =
+                has_live_bytes || (environment.policy.has_followers() && may_be_committed);
             !is_started
                 && !is_prefetched(job.fill.key())
                 && environment
@@ -261,7 +255,7 @@ impl Transfers {
         let Some((mut job, index)) = self.jobs.take_attempt(id) else {
             return self
                 .overtaken_fetches
-                .handle_chunk(id, chunk.len(), upstreams, environment);
+                .handle_chunk(id, chunk.len(), environment);
         };
         let now = environment.now;
         if *job.header.get_or_insert(header) != header {
@@ -277,11 +271,10 @@ impl Transfers {
         }
         match upstreams.get_mut(attempt.upstream) {
             Some(upstream) if attempt.priority == Priority::Live => {
-                upstream.live_byte_count += chunk.len() as u64;
                 upstream.last_live_byte_at = now;
-                upstream.newest_served_start = upstream
-                    .newest_served_start
-                    .max(attempt.transfer_start.instant);
+                let start =
+                    &mut upstream.newest_served_starts[select_live_connection(id.key.track)];
+                *start = attempt.transfer_start.instant.max(*start);
             }
             Some(upstream) => upstream.last_bulk_byte_at = now,
             None => {}
@@ -297,10 +290,8 @@ impl Transfers {
         match job.fill.get_result() {
             None => self.store_job(job, upstreams, now),
             Some(Ok(bytes)) => {
-                self.retry_budget.record_completed_fill();
-                self.hedge_policy
-                    .record_success(&job, index, upstreams, now);
-                if environment.is_shield() {
+                self.hedger.record_success(&job, index, upstreams, now);
+                if environment.policy.has_followers() {
                     environment.push_action(Action::WriteDisk(header, bytes));
                     self.overtaken_fetches
                         .take_attempts(&mut job, upstreams, now);
@@ -312,7 +303,7 @@ impl Transfers {
                     tracing::warn!(key = %id.key, upstream = &*upstream.spec.name, "received a corrupt part");
                     // A peer relays bytes before it has verified them. The retry has one source.
                     if !job.has_redundant_bytes {
-                        upstream.apply_penalty(now);
+                        upstream.record_slow_fetch(IDLE_TIMEOUT, now);
                     }
                 }
                 self.abort_job(job, error, environment);
@@ -334,87 +325,61 @@ impl Transfers {
     }
 
     /// Moves held fetches off impaired upstreams, and brings the checks of running ones forward.
-    /// A shield leaves a fetch that is held at an origin: cancelling it could race with its bytes.
     pub(super) fn leave_impaired_upstreams(
         &mut self,
         upstreams: &Upstreams,
         environment: &mut Environment,
     ) {
-        if !environment.is_shield() && upstreams.find_standby(environment).is_none() {
-            for mut job in self
-                .jobs
-                .take_jobs(.., |job| job.due_at.is_none() && job.attempts.len() > 1)
-            {
-                let redundant_index = usize::from(!upstreams.is_impaired(job.attempts[0].upstream));
-                job.close_attempt(redundant_index, environment);
-                self.jobs.insert_job(job);
+        let policy = environment.policy;
+        let is_affected = |job: &Job| match job.due_at {
+            None => job.attempts.len() > 1 || job.is_impaired(upstreams),
+            Some(_) => is_stalled(job, upstreams),
+        };
+        for mut job in self.jobs.take_jobs(.., is_affected) {
+            let is_held = job.due_at.is_none();
+            if is_held {
+                policy.close_parallel_attempts(&mut job, upstreams, environment);
             }
-        }
-        for mut job in self.jobs.take_jobs(.., |job| job.is_impaired(upstreams)) {
-            let target = job
-                .choose_upstream(upstreams, environment)
-                .filter(|id| !upstreams.is_impaired(*id));
-            let is_movable = job.due_at.is_none()
-                && (environment.is_shield() || job.move_count < MAX_EDGE_MOVES)
-                && job.find_origin_attempt(upstreams, environment).is_none();
-            if let Some(target) = target.filter(|_| is_movable || job.attempts.is_empty()) {
+            let is_movable = is_held && policy.may_move_held_job(&job, upstreams);
+            if job.is_impaired(upstreams)
+                && (is_movable || job.attempts.is_empty())
+                && let Some(target) = policy.choose_upstream(&job, upstreams, environment)
+                && !upstreams.is_impaired(target)
+            {
                 job.move_attempts(target, upstreams, environment);
             }
             self.store_job(job, upstreams, environment.now);
         }
     }
 
-    pub(super) fn handle_timeouts(
-        &mut self,
-        upstreams: &mut Upstreams,
-        environment: &mut Environment,
-    ) {
+    pub(super) fn handle_timeouts(&mut self, upstreams: &Upstreams, environment: &mut Environment) {
         let (now, mut flows) = (environment.now, None);
         while let Some((_, key)) = self.jobs.get_next_timer().filter(|timer| timer.0 <= now)
             && let Some(job) = self.jobs.get_job(key)
         {
-            let is_progressing = job.is_progressing(upstreams, now);
-            let is_keeping_up = !is_progressing
-                && job.priority == Priority::Live
-                && flows
-                    .get_or_insert_with(|| Flows::collect_from(&self.jobs, environment))
-                    .is_keeping_up(job, upstreams, now);
+            let is_progressing = job.priority == Priority::Live
+                && !job.is_outranked(upstreams)
+                && (job.is_about_to_end(now)
+                    || flows
+                        .get_or_insert_with(|| Flows::collect_from(&self.jobs, environment))
+                        .is_keeping_up(job, upstreams, now));
             let Some(mut job) = self.jobs.take_job(key) else {
                 return;
             };
-            job.was_progressing = is_progressing || is_keeping_up;
-            job.check_at = job.get_transit_deadline(upstreams, environment);
-            if job.check_at.is_some() {
-                self.jobs.insert_job(job);
-                continue;
-            }
-            let idle_timeout = job
-                .find_origin_attempt(upstreams, environment)
-                .map_or(FILL_IDLE_TIMEOUT, |_| ORIGIN_IDLE_TIMEOUT);
-            if is_keeping_up {
-                self.next_flow_check_at.take_if(|instant| *instant <= now);
-                job.check_at = Some(
-                    *self
-                        .next_flow_check_at
-                        .get_or_insert(now + FLOW_CHECK_INTERVAL),
-                );
-            }
-            if job.was_progressing {
-                job.last_progress_at = job.last_progress_at.max(now - IMPAIRED_IDLE_TIMEOUT);
+            (job.is_progressing, job.check_at) = (is_progressing, None);
+            job.apply_range_progress();
+            let origin_attempt = job.find_origin_attempt(upstreams);
+            let idle_timeout = origin_attempt.map_or(IDLE_TIMEOUT, |_| ORIGIN_IDLE_TIMEOUT);
+            if is_progressing {
+                job.last_progress_at = now;
             } else if job.due_at.is_some() && now >= job.last_progress_at + idle_timeout {
                 self.abort_job(job, FillError::Unavailable, environment);
                 continue;
             } else if job.attempts.is_empty() && !job.is_reading_disk {
                 job.start_best_attempt(upstreams, environment);
-            } else if job.priority == Priority::Live
-                || job.is_impaired(upstreams)
-                || self.retry_budget.try_acquire_retry()
-            {
-                // A hedge that starts replaces this time.
-                job.check_at = job.get_origin_silence_deadline(upstreams, environment);
-                job.start_hedge(upstreams, environment);
+            } else {
+                (self.hedger).start_hedge_if_due(&mut job, upstreams, environment);
             }
-            job.reset_checkpoints(upstreams, now);
             self.store_job(job, upstreams, now);
         }
     }
@@ -448,7 +413,7 @@ impl Transfers {
         if job.priority != Priority::Live {
             job.mark_due(upstreams, now);
         }
-        match job.header.filter(|_| environment.is_shield()) {
+        match job.header.filter(|_| environment.policy.has_followers()) {
             Some(header) => {
                 job.mark_due(upstreams, now);
                 job.is_reading_disk = true;
@@ -476,9 +441,7 @@ impl Transfers {
         // Nor is that of an origin without a leader, which cannot obtain the parts that it has missed.
         let is_miss = is_peer_miss
             || upstream.as_ref().is_some_and(|upstream| {
-                environment.is_shield()
-                    && !upstream.spec.is_peer
-                    && upstream.health == Health::Leaderless
+                upstream.is_origin && upstream.health == Health::Leaderless
             });
         let is_shed = matches!(error, Some(FetchError::Overloaded { .. }));
         match (error, upstream) {
@@ -493,14 +456,14 @@ impl Transfers {
                 upstream.overloaded_until = environment.now + retry_after * 3 / 4
             }
             (None, Some(upstream)) => {
-                job.has_used_origin |=
-                    environment.is_shield() && !upstream.spec.is_peer && job.due_at.is_some()
+                job.has_used_origin |= upstream.is_origin && job.due_at.is_some()
             }
             (_, None) => {}
         }
         if job.is_impaired(upstreams) {
-            let target = job
-                .choose_upstream(upstreams, environment)
+            let target = environment
+                .policy
+                .choose_upstream(&job, upstreams, environment)
                 .filter(|id| !job.tried_upstreams.contains(id))
                 .filter(|id| {
                     !(is_shed
@@ -511,7 +474,7 @@ impl Transfers {
             if error.is_some()
                 && job.priority != Priority::Live
                 && job.attempts.is_empty()
-                && (target.is_none() || !(is_miss || self.retry_budget.try_acquire_retry()))
+                && (target.is_none() || !(is_miss || self.hedger.bulk_budget.try_acquire_retry()))
             {
                 return self.abort_job(job, FillError::Unavailable, environment);
             }
@@ -545,7 +508,7 @@ impl Transfers {
         environment.shared.cache.lock().finish_fill(key, header);
         self.obtained_parts.extend(
             header
-                .filter(|_| environment.is_shield())
+                .filter(|_| environment.policy.has_followers())
                 .map(|header| (key, header)),
         );
         if is_complete && job.priority == Priority::Rewind {
@@ -556,13 +519,8 @@ impl Transfers {
 
     /// Stores `job` with the time of its next check.
     fn store_job(&mut self, mut job: Job, upstreams: &Upstreams, now: Instant) {
-        let latest_check_at = self
-            .hedge_policy
-            .get_check_delay(&job, upstreams, now)
-            .map(|delay| now + delay);
-        let peer_deadline = (job.get_peer_deadline(upstreams)).filter(|&deadline| now < deadline);
-        let check_times = [job.check_at, peer_deadline].into_iter().flatten();
-        job.check_at = latest_check_at.map(|latest| check_times.fold(latest, Instant::min));
+        let latest = self.hedger.get_check_time(&job, upstreams, now);
+        job.check_at = latest.map(|latest| job.check_at.unwrap_or(latest).min(latest));
         self.jobs.insert_job(job);
     }
 }

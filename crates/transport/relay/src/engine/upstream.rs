@@ -7,37 +7,24 @@ use std::{
 };
 
 use livetier_node::status::UpstreamStatus;
+use livetier_wire::ProbeError;
 
-use super::{UpstreamSpec, estimator::Estimator};
+use super::{
+    LIVE_CONNECTION_COUNT, MAX_CONFIRMATION_AGE, UpstreamSpec,
+    estimator::{CHECK_INTERVAL, DecayingDelay, Estimator, MARGIN},
+};
 use crate::PathState;
 
-const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-/// The least time by which an answer must be overdue before the upstream counts as silent.
-pub(super) const MIN_SILENCE_MARGIN: Duration = Duration::from_millis(120);
-/// TCP's retransmission backoff can outlast an outage, so a silent connection is replaced.
-const RECONNECT_AFTER: Duration = Duration::from_millis(1500);
-/// The same for peers and remote shields, whose handshakes would add to a general overload.
-const FALLBACK_RECONNECT_AFTER: Duration = Duration::from_secs(5);
-/// The answers that arrive together after a stall count as one round-trip sample.
-const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// A fault that has lasted this long is not transient. TCP's retransmission backoff can outlast an
+/// outage, so a silent connection is then replaced.
+const LASTING_DURATION: Duration = Duration::from_millis(1500);
 /// "No leader" counts as healthy for this long, so that an election changes no upstream.
 const ELECTION_GRACE: Duration = Duration::from_millis(320);
-const MAX_PENDING_PROBES: usize = 256;
-/// Below this round trip, neither a retransmission nor TCP slow start delays a part noticeably.
-const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(30);
-/// An edge probes a followed shield every 100 ms, and the answer waits up to 50 ms for the shield's.
-const MAX_ANSWER_INTERVAL: Duration = Duration::from_millis(170);
-/// The time for which a paced burst of parts is on a long path, beyond its propagation delay.
-const BURST_DURATION: Duration = Duration::from_millis(80);
-/// A long path is penalized only when its fetches have been slow for this long. Under BBR, a
-/// healthy one stalls for 200 ms and a round trip every 10 to 20 s.
-const MIN_DISTANT_SLOW_DURATION: Duration = Duration::from_millis(600);
-/// Slow fetches that are further apart than this are unrelated.
-const MAX_SLOW_FETCH_INTERVAL: Duration = Duration::from_millis(1100);
+pub(super) const MAX_PENDING_PROBES: usize = 1024;
+/// A fetch on an idle connection needs one for its request, and two while the window grows.
+const FETCH_ROUND_TRIPS: u32 = 3;
 /// About as many as TCP needs until it has sent a cold start's backlog.
 pub(super) const SLOW_START_ROUND_TRIPS: u32 = 10;
-const MIN_PENALTY: Duration = Duration::from_secs(4);
-const MAX_PENALTY: Duration = Duration::from_secs(64);
 
 /// In the order of preference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,13 +40,16 @@ pub(super) enum Health {
 
 pub(super) struct Upstream {
     pub(super) spec: UpstreamSpec,
+    pub(super) is_origin: bool,
     /// The index in the configured order.
     pub(super) preference: usize,
     /// The result of the last [`Self::update_health`].
     pub(super) health: Health,
     pub(super) answering_since: Option<Instant>,
-    /// Its transfers were slow or `is_media_silent` is set, although its probes may succeed.
-    pub(super) is_penalized: bool,
+    /// An answer is overdue by [`MARGIN`], which one retransmission on a long path also explains.
+    pub(super) is_answer_late: bool,
+    /// Its `delay` exceeds the cost of a change of upstream, or `is_media_silent` is set.
+    pub(super) is_slow: bool,
     pub(super) is_media_silent: bool,
     pub(super) is_followed: bool,
     pub(super) is_reconnecting: bool,
@@ -70,21 +60,21 @@ pub(super) struct Upstream {
     /// Each open rewind fetch holds a clone.
     pub(super) rewind_token: Arc<()>,
     pub(super) next_report_at: Instant,
-    /// All live bytes received from it.
-    pub(super) live_byte_count: u64,
-    live_byte_count_at_connect: u64,
     /// See [`super::Input::LiveBytesRead`].
     pub(super) read_byte_count: u64,
     pub(super) last_read_at: Instant,
     pub(super) last_live_byte_at: Instant,
     pub(super) last_bulk_byte_at: Instant,
-    /// The latest start of a live transfer of which bytes have arrived.
-    pub(super) newest_served_start: Instant,
+    /// The latest start of a live transfer of which bytes have arrived, for each connection.
+    pub(super) newest_served_starts: [Instant; LIVE_CONNECTION_COUNT],
     /// The health according to the newest answer, and since when answers have said so.
     answered_health: (Health, Instant),
+    /// The error of the newest answer, until the upstream has been silent for long.
+    pub(super) answered_error: Option<ProbeError>,
     newest_answered_id: u64,
     connected_at: Instant,
     last_answer_at: Instant,
+    first_sample_at: Option<Instant>,
     last_sample_at: Option<Instant>,
     /// The identifiers and send times of the unanswered probes.
     pending_probes: VecDeque<(u64, Instant)>,
@@ -92,20 +82,28 @@ pub(super) struct Upstream {
     link_round_trip: Estimator,
     /// The lowest on the current connection, and so without any queue.
     pub(super) min_round_trip: Option<Duration>,
-    /// The times of the first and the last of a series of slow fetches.
-    slow_interval: Option<(Instant, Instant)>,
-    penalty: Duration,
-    penalized_until: Instant,
+    delay: DecayingDelay,
+    /// The value of `delay` at the last [`Self::update_health`], if `is_slow` is set.
+    ranked_delay: Duration,
+    /// [`Self::estimate_fetch_duration`] in multiples of [`MARGIN`]. Smaller differences change no rank.
+    pub(super) estimate_class: u32,
 }
 
 impl Upstream {
-    pub(super) fn new(spec: UpstreamSpec, preference: usize, now: Instant) -> Self {
+    pub(super) fn new(
+        spec: UpstreamSpec,
+        is_origin: bool,
+        preference: usize,
+        now: Instant,
+    ) -> Self {
         Self {
             spec,
+            is_origin,
             preference,
             health: Health::Disconnected,
             answering_since: None,
-            is_penalized: false,
+            is_answer_late: false,
+            is_slow: false,
             is_media_silent: false,
             is_followed: false,
             is_reconnecting: false,
@@ -113,25 +111,25 @@ impl Upstream {
             overloaded_until: now,
             rewind_token: Arc::default(),
             next_report_at: now,
-            live_byte_count: 0,
-            live_byte_count_at_connect: 0,
             read_byte_count: 0,
             last_read_at: now,
             last_live_byte_at: now,
             last_bulk_byte_at: now,
-            newest_served_start: now,
+            newest_served_starts: [now; LIVE_CONNECTION_COUNT],
             answered_health: (Health::Disconnected, now),
+            answered_error: None,
             newest_answered_id: 0,
             connected_at: now,
             last_answer_at: now,
+            first_sample_at: None,
             last_sample_at: None,
             pending_probes: VecDeque::new(),
             path_round_trip: Estimator::default(),
             link_round_trip: Estimator::default(),
             min_round_trip: None,
-            slow_interval: None,
-            penalty: Duration::ZERO,
-            penalized_until: now,
+            delay: DecayingDelay::default(),
+            ranked_delay: Duration::ZERO,
+            estimate_class: 0,
         }
     }
 
@@ -145,8 +143,7 @@ impl Upstream {
             now,
         );
         self.pending_probes.clear();
-        self.is_media_silent = false;
-        self.live_byte_count_at_connect = self.live_byte_count;
+        (self.is_media_silent, self.answered_error) = (false, None);
         (self.connected_at, self.min_round_trip) = (now, None);
         (self.is_followed, self.is_reconnecting) = (false, false);
     }
@@ -165,22 +162,17 @@ impl Upstream {
 
     /// Whether there is evidence against using it.
     pub(super) fn is_impaired(&self) -> bool {
-        self.health > Health::Unknown || self.is_penalized
+        self.health > Health::Unknown || self.is_slow
     }
 
-    pub(super) fn is_distant(&self) -> bool {
-        self.min_round_trip >= Some(MIN_DISTANT_ROUND_TRIP)
+    /// Returns how much longer than usual a live fetch would take if it started here now.
+    pub(super) fn estimate_fetch_duration(&self) -> Duration {
+        self.min_round_trip.unwrap_or(MAX_CONFIRMATION_AGE) * FETCH_ROUND_TRIPS + self.ranked_delay
     }
 
-    /// Whether its connections are distant and were new at `instant`.
+    /// Whether its connections were new at `instant`.
     pub(super) fn is_in_slow_start(&self, instant: Instant) -> bool {
-        self.is_distant()
-            && instant < self.connected_at + self.get_link_round_trip() * SLOW_START_ROUND_TRIPS
-    }
-
-    /// Returns the live bytes received on the current connection.
-    pub(super) fn count_connection_bytes(&self) -> u64 {
-        self.live_byte_count - self.live_byte_count_at_connect
+        instant < self.connected_at + self.get_link_round_trip() * SLOW_START_ROUND_TRIPS
     }
 
     /// Returns how long this shield takes to confirm a probe with an origin.
@@ -189,13 +181,6 @@ impl Upstream {
             .mean()
             .unwrap_or_default()
             .saturating_sub(self.get_link_round_trip())
-    }
-
-    /// Returns until when a part that was due at `due_at` may still be on its way to this shield.
-    /// A record outruns its part by a round trip to the origins if one packet is lost.
-    pub(super) fn get_transit_deadline(&self, due_at: Instant) -> Option<Instant> {
-        let deadline = due_at + self.get_origin_round_trip() + BURST_DURATION;
-        (!self.is_impaired()).then(|| deadline.min(self.last_answer_at + MAX_ANSWER_INTERVAL))
     }
 
     pub(super) fn count_rewinds(&self) -> usize {
@@ -214,7 +199,8 @@ impl Upstream {
     pub(super) fn register_probe(&mut self, id: u64, now: Instant) -> bool {
         let is_allowed = self.is_connected()
             && self.pending_probes.len() < MAX_PENDING_PROBES
-            && !self.is_silent_for(self.get_silence_timeout(), now);
+            && !(self.health == Health::Failing
+                && (self.get_silence_deadline()).is_some_and(|deadline| now >= deadline));
         if is_allowed {
             self.pending_probes.push_back((id, now));
         }
@@ -232,14 +218,13 @@ impl Upstream {
         let index = self.pending_probes.iter().position(|probe| probe.0 == id)?;
         let (_, sent_at) = self.pending_probes.remove(index)?;
         self.last_answer_at = now;
-        if is_success
-            && self
-                .last_sample_at
-                .is_none_or(|instant| now >= instant + MIN_SAMPLE_INTERVAL)
+        // The answers that arrive together after a stall count as one sample.
+        if is_success && (self.last_sample_at).is_none_or(|instant| now >= instant + CHECK_INTERVAL)
         {
+            self.first_sample_at.get_or_insert(now);
             self.last_sample_at = Some(now);
             // An outage must not slow the detection of the next one.
-            let limit = self.get_silence_timeout();
+            let limit = self.get_expected_round_trip() + self.path_round_trip.get_margin();
             self.path_round_trip.add_sample(limit.min(now - sent_at));
             let sample = limit.min((now - sent_at).saturating_sub(held));
             self.link_round_trip.add_sample(sample);
@@ -248,7 +233,16 @@ impl Upstream {
         Some(sent_at)
     }
 
-    pub(super) fn set_answered_health(&mut self, id: u64, health: Health, now: Instant) {
+    pub(super) fn set_answered_health(
+        &mut self,
+        id: u64,
+        health: Health,
+        error: Option<ProbeError>,
+        now: Instant,
+    ) {
+        if id > self.newest_answered_id {
+            self.answered_error = error;
+        }
         if id > self.newest_answered_id && health != self.answered_health.0 {
             self.answered_health = (health, now);
         }
@@ -262,9 +256,14 @@ impl Upstream {
         }
     }
 
-    /// Returns whether `health` or `is_penalized` changed.
+    /// Returns whether anything changed by which upstreams are ranked or fetches are judged.
     pub(super) fn update_health(&mut self, now: Instant) -> bool {
-        let previous = (self.health, self.is_penalized);
+        let previous = (
+            self.health,
+            self.is_answer_late,
+            self.is_slow,
+            self.estimate_class,
+        );
         self.health = match self.answered_health {
             _ if self
                 .get_silence_deadline()
@@ -281,74 +280,70 @@ impl Upstream {
         };
         self.answering_since = matches!(self.health, Health::Healthy | Health::Leaderless)
             .then(|| self.answering_since.unwrap_or(now));
-        self.is_penalized = now < self.penalized_until || self.is_media_silent;
-        previous != (self.health, self.is_penalized)
+        if self.is_silent_for(LASTING_DURATION, now) {
+            self.answered_error = None;
+        }
+        self.is_answer_late = self.get_late_time().is_some_and(|instant| now >= instant);
+        let delay = self.delay.get_value(now);
+        let change_cost = self.min_round_trip.unwrap_or_default() * (FETCH_ROUND_TRIPS - 1);
+        self.is_slow = delay > change_cost + CHECK_INTERVAL || self.is_media_silent;
+        self.ranked_delay = delay * u32::from(self.is_slow);
+        self.estimate_class = self.estimate_fetch_duration().div_duration_f64(MARGIN) as u32;
+        previous
+            != (
+                self.health,
+                self.is_answer_late,
+                self.is_slow,
+                self.estimate_class,
+            )
     }
 
-    /// Returns how long an answer may be overdue.
-    pub(super) fn get_silence_margin(&self) -> Duration {
-        self.path_round_trip
-            .mean()
-            .map_or(MIN_SILENCE_MARGIN, |mean| self.get_silence_timeout() - mean)
+    /// Returns when [`Self::is_answer_late`] and then [`Self::health`] change without a further answer.
+    pub(super) fn list_deadlines(&self) -> [Option<Instant>; 2] {
+        [self.get_late_time(), self.get_silence_deadline()]
     }
 
-    pub(super) fn get_silence_deadline(&self) -> Option<Instant> {
-        Some(self.get_silence_start()? + self.get_silence_timeout())
+    /// Returns how long the oldest probe has been unanswered, not counting the time in which it waited
+    /// behind earlier answers.
+    pub(super) fn get_silence_duration(&self, now: Instant) -> Duration {
+        self.get_expected_answer_time()
+            .map_or(Duration::ZERO, |expected_at| {
+                (now + self.get_expected_round_trip()).saturating_duration_since(expected_at)
+            })
     }
 
-    /// Unlike the silence timeout, this allows nothing for the deviation, which one earlier fault
-    /// inflates for many idle probes.
-    pub(super) fn is_answer_late(&self, now: Instant) -> bool {
-        let timeout = self.path_round_trip.mean().unwrap_or_default() + MIN_SILENCE_MARGIN;
-        self.get_silence_start()
-            .is_some_and(|start| now >= start + timeout)
-    }
-
+    /// Peers and remote shields wait longer, because their handshakes would add to a general overload.
+    /// So does a connection that has never answered: it is new, and not in retransmission backoff.
     pub(super) fn needs_reconnect(&self, now: Instant) -> bool {
         let is_preferred = !self.spec.is_remote && !self.spec.is_peer;
-        // A connection that has never answered is new, so it is not in retransmission backoff.
-        let is_preferred = is_preferred && self.last_answer_at > self.connected_at;
-        self.is_silent_for(
-            if is_preferred {
-                RECONNECT_AFTER
-            } else {
-                FALLBACK_RECONNECT_AFTER
-            },
-            now,
-        )
+        let is_urgent = is_preferred && self.last_answer_at > self.connected_at;
+        self.is_silent_for(LASTING_DURATION * if is_urgent { 1 } else { 3 }, now)
     }
 
     /// Whether it has failed for longer than a transient fault lasts.
     pub(super) fn is_down(&self, now: Instant) -> bool {
         let (health, since) = self.answered_health;
-        self.is_silent_for(RECONNECT_AFTER, now)
-            || (health >= Health::Failing && now >= since + RECONNECT_AFTER)
+        self.is_silent_for(LASTING_DURATION, now)
+            || (health >= Health::Failing && now >= since + LASTING_DURATION)
     }
 
-    pub(super) fn record_slow_fetch(&mut self, now: Instant) {
-        let series = self
-            .slow_interval
-            .filter(|(_, last)| now < *last + MAX_SLOW_FETCH_INTERVAL);
-        let first = series.map_or(now, |(first, _)| first);
-        self.slow_interval = Some((first, now));
-        if !self.is_distant() || now >= first + MIN_DISTANT_SLOW_DURATION {
-            self.apply_penalty(now);
-        }
+    /// Whether it had worked before `instant`, has failed, and has been answering again since then.
+    pub(super) fn has_returned_since(&self, instant: Instant) -> bool {
+        self.first_sample_at.is_some_and(|first| first < instant)
+            && self.answering_since > Some(instant)
     }
 
-    /// Ranks the upstream lower for a time, which doubles while the slowness recurs.
-    pub(super) fn apply_penalty(&mut self, now: Instant) {
-        if now < self.penalized_until || self.health > Health::Unknown {
-            return;
+    /// Whether it has answered for longer than a transient fault lasts.
+    pub(super) fn is_stable(&self, now: Instant) -> bool {
+        (self.answering_since).is_some_and(|since| now >= since + LASTING_DURATION)
+    }
+
+    /// Records a fetch that was incomplete after `duration`, although another upstream had its part.
+    /// A failure that the probes have shown ends with the next answer, and so does not count.
+    pub(super) fn record_slow_fetch(&mut self, duration: Duration, now: Instant) {
+        if self.health <= Health::Unknown {
+            self.delay.add_sample(duration, now);
         }
-        let has_recurred = now < self.penalized_until + MIN_PENALTY;
-        let penalty = if has_recurred {
-            self.penalty * 2
-        } else {
-            MIN_PENALTY
-        };
-        self.penalty = penalty.clamp(MIN_PENALTY, MAX_PENALTY);
-        self.penalized_until = now + self.penalty;
     }
 
     pub(super) fn to_status(&self) -> UpstreamStatus {
@@ -363,20 +358,31 @@ impl Upstream {
         }
     }
 
-    pub(super) fn is_silent_for(&self, duration: Duration, now: Instant) -> bool {
+    fn is_silent_for(&self, duration: Duration, now: Instant) -> bool {
         self.health == Health::Failing
-            && self
-                .get_silence_start()
-                .is_some_and(|start| now >= start + duration)
+            && (self.get_expected_answer_time()).is_some_and(|instant| now >= instant + duration)
     }
 
-    pub(super) fn get_silence_start(&self) -> Option<Instant> {
-        Some(self.pending_probes.front()?.1.max(self.last_answer_at))
+    fn get_expected_round_trip(&self) -> Duration {
+        self.path_round_trip.mean().unwrap_or(MAX_CONFIRMATION_AGE)
     }
 
-    fn get_silence_timeout(&self) -> Duration {
-        self.path_round_trip
-            .get_upper_bound(MIN_SILENCE_MARGIN)
-            .unwrap_or(FIRST_PROBE_TIMEOUT)
+    fn get_expected_answer_time(&self) -> Option<Instant> {
+        let (_, sent_at) = *self.pending_probes.front()?;
+        Some(
+            self.last_answer_at
+                .max(sent_at + self.get_expected_round_trip()),
+        )
+    }
+
+    /// This allows nothing for the deviation, which one earlier fault inflates for many idle probes.
+    fn get_late_time(&self) -> Option<Instant> {
+        Some(self.get_expected_answer_time()? + MARGIN)
+    }
+
+    /// This allows for one retransmission on the link.
+    fn get_silence_deadline(&self) -> Option<Instant> {
+        let margin = self.path_round_trip.get_margin() + self.get_link_round_trip();
+        Some(self.get_expected_answer_time()? + margin)
     }
 }

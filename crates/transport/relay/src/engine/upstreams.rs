@@ -8,29 +8,16 @@ use std::{
 use livetier_wire::{Cursor, LoadReport, Probe, ProbeAnswer, ProbeError};
 
 use super::{
-    Action, Environment, UpstreamId, UpstreamSpec,
+    Action, Environment, MAX_CONFIRMATION_AGE, UpstreamId, UpstreamSpec,
+    estimator::MARGIN,
     follower::{AnswerOutcome, Follower},
     upstream::{Health, Upstream},
 };
 use crate::{Confirmation, PathState};
 
-const FOLLOWED_COUNT: usize = 2;
-/// An upstream that is not followed is probed once in this many ticks.
-const TICKS_PER_IDLE_PROBE: u64 = 20;
-/// The same for a remote shield of an edge, whose probes carry its load report. Any shield may
-/// supply the region's table, and viewers are steered off an edge whose report there is 800 ms old.
-const TICKS_PER_REMOTE_REPORT: u64 = 9;
-/// The same for the other shields of an edge's region, and for a followed upstream beyond the best two.
-const TICKS_PER_WIDE_PROBE: u64 = 5;
-/// Spreads the handshakes of nodes that start together, after those with the preferred upstreams.
-const DIAL_INTERVAL: Duration = Duration::from_millis(120);
-/// Once all upstreams are followed, they stay so for this long.
-const MIN_WIDE_DURATION: Duration = Duration::from_millis(500);
-const STANDBY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const FOLLOWED_COUNT: usize = 2;
 const MIN_URGENT_INTERVAL: Duration = Duration::from_millis(5);
 const REPORT_INTERVAL: Duration = Duration::from_millis(190);
-/// Remote upstreams whose round trips differ by less than about this are equally near.
-const ROUND_TRIP_BUCKET_MS: u128 = 50;
 
 pub(super) struct Upstreams {
     upstreams: BTreeMap<UpstreamId, Upstream>,
@@ -42,8 +29,8 @@ pub(super) struct Upstreams {
     is_urgent_probe_requested: bool,
     next_urgent_probe_at: Instant,
     follows_all_until: Instant,
-    /// See [`Self::select_redundant_peers`].
-    redundant_peers: [Option<UpstreamId>; 2],
+    /// See [`super::policy::Policy::list_further_feeds`].
+    further_feeds: [Option<UpstreamId>; 2],
     load_report: Option<LoadReport>,
     /// The sum of [`Upstream::read_byte_count`], and the parts below live priority, which share the link.
     pub(super) read_byte_count: u64,
@@ -60,7 +47,7 @@ impl Upstreams {
             is_urgent_probe_requested: false,
             next_urgent_probe_at: now,
             follows_all_until: now,
-            redundant_peers: [None; 2],
+            further_feeds: [None; 2],
             load_report: None,
             read_byte_count: 0,
         }
@@ -84,61 +71,16 @@ impl Upstreams {
             .filter_map(|&id| Some((id, self.get(id)?)))
     }
 
-    pub(super) fn iter_redundant_peers(&self) -> impl Iterator<Item = UpstreamId> {
-        self.redundant_peers.into_iter().flatten()
-    }
-
-    /// Returns a local and a remote peer that also supply every live part, if this is a shield far
-    /// from its origin. There, detecting a fault and then fetching through TCP slow start takes
-    /// longer than players can wait. The remote peer is outside the origin's region if possible.
-    fn select_redundant_peers(&self) -> [Option<UpstreamId>; 2] {
-        let Some((_, origin)) = self
-            .iter_ranked()
-            .find(|(_, upstream)| !upstream.spec.is_peer && upstream.min_round_trip.is_some())
-            .filter(|(_, origin)| origin.is_distant())
-        else {
-            return [None; 2];
-        };
-        [false, true].map(|is_remote| {
-            let peers = self.iter_ranked().skip(1).filter(|(_, upstream)| {
-                upstream.spec.is_peer
-                    && upstream.spec.is_remote == is_remote
-                    && !upstream.is_impaired()
-            });
-            let best = peers.min_by_key(|(_, peer)| peer.spec.region == origin.spec.region);
-            best.map(|(id, _)| id)
-        })
-    }
-
     /// Whether the upstream at `rank` is followed and probed at the full rate while nothing fails.
     fn is_primary(&self, rank: usize) -> bool {
-        let [_, remote_peer] = self.redundant_peers;
-        rank < FOLLOWED_COUNT || remote_peer == Some(self.ranking[rank])
-    }
-
-    /// When failures have left an edge's region with one shield, returns the remote shield from which
-    /// to fetch live parts as well. An idle long path would need about 1 s of TCP slow start.
-    pub(super) fn find_standby(&self, environment: &Environment) -> Option<UpstreamId> {
-        if environment.is_shield() {
-            return None;
-        }
-        let mut ranked = self.iter_ranked();
-        let ((_, best), (id, second)) = (ranked.next()?, ranked.next()?);
-        let has_local_failure = ranked
-            .any(|(_, upstream)| !upstream.spec.is_remote && upstream.is_down(environment.now));
-        // Shields that return together become healthy at slightly different times.
-        let is_best_stable = environment.now >= best.answering_since? + STANDBY_DELAY;
-        let is_needed = has_local_failure && is_best_stable && !best.spec.is_remote;
-        (is_needed && second.spec.is_remote && !second.is_impaired()).then_some(id)
+        rank < FOLLOWED_COUNT || self.further_feeds.contains(&Some(self.ranking[rank]))
     }
 
     /// Returns the round trip to the best upstream. Within an edge's region it is the lowest
     /// measurement, because a higher one there means a queue.
-    pub(super) fn estimate_round_trip(&self, environment: &Environment) -> Duration {
+    pub(super) fn estimate_round_trip(&self) -> Duration {
         match self.iter_ranked().next() {
-            Some((_, best)) if best.spec.is_remote || environment.is_shield() => {
-                best.get_link_round_trip()
-            }
+            Some((_, best)) if best.spec.is_remote || best.is_origin => best.get_link_round_trip(),
             Some((_, best)) => best.min_round_trip.unwrap_or_default(),
             None => Duration::ZERO,
         }
@@ -166,10 +108,12 @@ impl Upstreams {
             }
             let id = UpstreamId(self.next_upstream_id);
             self.next_upstream_id += 1;
-            let delay = DIAL_INTERVAL * (preference + 1).saturating_sub(FOLLOWED_COUNT) as u32;
+            // Spreads the handshakes of nodes that start together, after the preferred upstreams.
+            let delay = MARGIN * (preference + 1).saturating_sub(FOLLOWED_COUNT) as u32;
             environment.push_action(Action::AddUpstream(id, spec.name.clone(), delay));
-            self.upstreams
-                .insert(id, Upstream::new(spec, preference, environment.now));
+            let is_origin = environment.policy.is_origin(&spec);
+            let upstream = Upstream::new(spec, is_origin, preference, environment.now);
+            self.upstreams.insert(id, upstream);
         }
         self.ranking = self.upstreams.keys().copied().collect();
         self.is_ranking_stale = true;
@@ -235,12 +179,12 @@ impl Upstreams {
             .map(|cursor| follower.handle_answer(Confirmation { sent_at, cursor }, is_direct));
         let health = match outcome {
             Ok(AnswerOutcome::Accepted | AnswerOutcome::ClusterChanged) => Health::Healthy,
-            Err(ProbeError::NoLeader) => Health::Leaderless,
+            Err(ProbeError::NoLeader | ProbeError::NoLeaderAtMajority) => Health::Leaderless,
             Ok(AnswerOutcome::OtherCluster) | Err(ProbeError::NoPath | ProbeError::LostRecords) => {
                 Health::Failing
             }
         };
-        upstream.set_answered_health(answer.id, health, now);
+        upstream.set_answered_health(answer.id, health, outcome.err(), now);
         if outcome == Ok(AnswerOutcome::ClusterChanged) {
             self.reopen_feeds(None, environment);
         }
@@ -267,9 +211,6 @@ impl Upstreams {
         self.ranking.sort_by_key(|id| {
             let upstream = &upstreams[id];
             let spec = &upstream.spec;
-            let distance = spec
-                .is_remote
-                .then(|| upstream.get_link_round_trip().as_millis() / ROUND_TRIP_BUCKET_MS);
             let usability = upstream.health.max(Health::Unknown);
             // Without a quorum, only an upstream that has had a timeline can serve the window.
             let may_lack_timeline =
@@ -277,11 +218,12 @@ impl Upstreams {
             (
                 may_lack_timeline,
                 usability,
-                upstream.is_penalized,
+                upstream.is_media_silent,
                 spec.is_peer,
+                upstream.estimate_class,
+                upstream.is_slow,
                 spec.is_remote,
                 upstream.health,
-                distance,
                 upstream.preference,
             )
         });
@@ -306,16 +248,19 @@ impl Upstreams {
         environment: &mut Environment,
     ) {
         if is_warm && !(is_fresh && self.has_healthy_top_rank()) {
-            self.follows_all_until = environment.now + MIN_WIDE_DURATION;
+            self.follows_all_until = environment.now + MAX_CONFIRMATION_AGE;
         }
         let follows_all = environment.now < self.follows_all_until;
-        self.redundant_peers = self.select_redundant_peers();
+        self.further_feeds = environment.policy.list_further_feeds(self);
         for rank in 0..self.ranking.len() {
             let (id, is_primary) = (self.ranking[rank], self.is_primary(rank));
             let Some(upstream) = self.get_mut(id) else {
                 continue;
             };
-            let is_followed = upstream.is_connected() && (follows_all || is_primary);
+            // A large tail delays the probe answers behind it, and would never arrive if that closed its feed.
+            let may_send_tail = cursor.is_none() && upstream.is_followed;
+            let is_followed =
+                upstream.is_connected() && (follows_all || is_primary || may_send_tail);
             match (
                 std::mem::replace(&mut upstream.is_followed, is_followed),
                 is_followed,
@@ -332,19 +277,11 @@ impl Upstreams {
         }
     }
 
-    /// A shield probes its followed upstreams on every tick, because its edges' probes wait for
-    /// that. An edge alternates between them.
     pub(super) fn send_periodic_probes(&mut self, tick_count: u64, environment: &mut Environment) {
         for rank in 0..self.ranking.len() {
             let upstream = &self.upstreams[&self.ranking[rank]];
-            let period = match upstream.is_followed {
-                true if !self.is_primary(rank) => TICKS_PER_WIDE_PROBE,
-                true if environment.is_shield() => 1,
-                true => FOLLOWED_COUNT as u64,
-                false if self.load_report.is_none() => TICKS_PER_IDLE_PROBE,
-                false if upstream.spec.is_remote => TICKS_PER_REMOTE_REPORT,
-                false => TICKS_PER_WIDE_PROBE,
-            };
+            let is_primary = upstream.is_followed && self.is_primary(rank);
+            let period = environment.policy.get_probe_period(upstream, is_primary);
             if (tick_count + rank as u64).is_multiple_of(period) {
                 self.send_probe(rank, false, environment);
             }
@@ -378,10 +315,25 @@ impl Upstreams {
             .upstreams
             .values()
             .filter(|upstream| includes_peers || !upstream.spec.is_peer);
-        upstreams
-            .map(Upstream::get_path_state)
-            .min()
-            .unwrap_or_default()
+        let state = upstreams.clone().map(Upstream::get_path_state).min();
+        let origins = upstreams.clone().filter(|upstream| upstream.is_origin);
+        let leaderless_origins =
+            (origins.clone()).filter(|origin| origin.answered_error == Some(ProbeError::NoLeader));
+        let is_majority_leaderless = 2 * leaderless_origins.count() > origins.count()
+            || (upstreams.clone())
+                .any(|upstream| upstream.answered_error == Some(ProbeError::NoLeaderAtMajority));
+        match state.unwrap_or_default() {
+            PathState::NoLeader | PathState::NoPath if is_majority_leaderless => {
+                PathState::NoLeaderAtMajority
+            }
+            state => state,
+        }
+    }
+
+    /// Whether this node has origins among its upstreams, and reaches none.
+    pub(super) fn lacks_origin(&self) -> bool {
+        self.upstreams.values().any(|upstream| upstream.is_origin)
+            && self.get_path_state(false) == PathState::NoPath
     }
 
     pub(super) fn is_media_silent(&self) -> bool {
@@ -396,7 +348,8 @@ impl Upstreams {
         let silences = self
             .upstreams
             .values()
-            .filter_map(Upstream::get_silence_deadline);
+            .flat_map(Upstream::list_deadlines)
+            .flatten();
         let urgent_probe = self
             .is_urgent_probe_requested
             .then_some(self.next_urgent_probe_at);
@@ -413,19 +366,19 @@ impl Upstreams {
     }
 
     fn update_health(&mut self, environment: &mut Environment) {
-        let mut has_parent_failed = false;
+        let mut has_origin_failed = false;
         for (&id, upstream) in &mut self.upstreams {
             if upstream.update_health(environment.now) {
                 self.is_ranking_stale = true;
-                has_parent_failed |= !upstream.spec.is_peer && upstream.health == Health::Failing;
-                tracing::debug!(name = &*upstream.spec.name, health = ?upstream.health, upstream.is_penalized, "upstream changed");
+                has_origin_failed |= upstream.is_origin && upstream.health == Health::Failing;
+                tracing::debug!(name = &*upstream.spec.name, health = ?upstream.health, upstream.is_answer_late, upstream.is_slow, "upstream changed");
             }
             if upstream.needs_reconnect(environment.now) != upstream.is_reconnecting {
                 upstream.is_reconnecting = !upstream.is_reconnecting;
                 environment.push_action(Action::SetReconnecting(id, upstream.is_reconnecting));
             }
         }
-        if has_parent_failed && environment.is_shield() {
+        if has_origin_failed {
             self.probe_peers(environment);
         }
     }

@@ -8,7 +8,7 @@ use livetier_timeline::{PartKey, Record};
 
 use crate::{
     network::{Connection, Network},
-    schedule::{Audience, EDGES, END_MS, ORIGINS, SHIELDS, Schedule},
+    schedule::{Audience, EDGES, END_MS, ORIGINS, PART_INTERVAL_MS, SHIELDS, Schedule},
 };
 
 /// A player needs a part this long after its commit, not counting the propagation delay.
@@ -111,8 +111,10 @@ impl Checker {
 
     pub fn record_action(&mut self, node: usize, action: &Action, now_ms: u64) {
         let is_live_fetch = matches!(action, Action::StartFetch(_, _, request) if request.priority == Priority::Live);
+        // Jitter decides whether the prefetches after the last publication start before the end.
+        let is_counted = (WARM_UP_MS..END_MS - PART_INTERVAL_MS / 2).contains(&now_ms);
         self.outcome.edge_live_fetch_count +=
-            u64::from(is_live_fetch && EDGES.contains(&node) && now_ms >= WARM_UP_MS);
+            u64::from(is_live_fetch && EDGES.contains(&node) && is_counted);
     }
 
     /// Like a cut transfer, a corrupted one permits one more fetch.

@@ -359,6 +359,7 @@ fn get_shield_commit(
         {
             None
         }
+        (None, PathState::NoLeaderAtMajority) => Some(Err(ProbeError::NoLeaderAtMajority)),
         (None, PathState::NoLeader) => Some(Err(ProbeError::NoLeader)),
         (None, _) => Some(Err(ProbeError::NoPath)),
     }

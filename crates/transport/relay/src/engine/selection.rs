@@ -16,12 +16,12 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_STREAM_COUNT: usize = 4;
 
 #[derive(Default)]
-pub(super) struct Demand {
+pub(super) struct StreamSelection {
     /// The selected streams, each with the time of its last request or renewal.
     renewal_times: BTreeMap<Epoch, Instant>,
 }
 
-impl Demand {
+impl StreamSelection {
     pub(super) fn contains_stream(&self, epoch: Epoch) -> bool {
         self.renewal_times.contains_key(&epoch)
     }
@@ -38,7 +38,7 @@ impl Demand {
     /// Handles a new record of `epoch`, and returns whether it is newly selected. A shield selects
     /// every stream that is being published, so that an edge's first request for it is a hit.
     pub(super) fn record_publication(&mut self, epoch: Epoch, environment: &Environment) -> bool {
-        match environment.is_shield() {
+        match environment.policy.has_followers() {
             true => self.record_request(epoch, environment.now),
             false => self.offer_stream(epoch, environment.now),
         }
@@ -58,7 +58,7 @@ impl Demand {
     /// A shield keeps its streams: cancelling a fetch that is held at an origin could race with
     /// its bytes, and the part would then be fetched twice.
     pub(super) fn remove_idle_streams(&mut self, environment: &Environment) -> Vec<Epoch> {
-        if environment.is_shield() {
+        if environment.policy.has_followers() {
             return Vec::new();
         }
         self.renewal_times

@@ -1,0 +1,153 @@
+//! An edge keeps one fetch for each part. Its shields are near, so moving a fetch costs little.
+
+use std::time::{Duration, Instant};
+
+use livetier_wire::Priority;
+
+use super::{Policy, choose_candidate};
+use crate::engine::{
+    Environment, MAX_CONFIRMATION_AGE, TICKS_PER_SWEEP, UpstreamId, UpstreamSpec,
+    job::{Job, MAX_ATTEMPTS},
+    upstream::{Health, Upstream},
+    upstreams::{FOLLOWED_COUNT, Upstreams},
+};
+
+/// Probes carry the edge's load report. Any shield may supply the region's table, and viewers are
+/// steered off an edge whose report there is 800 ms old.
+const TICKS_PER_REMOTE_PROBE: u64 = 9;
+
+pub(super) struct EdgePolicy;
+
+impl Policy for EdgePolicy {
+    fn has_followers(&self) -> bool {
+        false
+    }
+
+    fn is_origin(&self, _: &UpstreamSpec) -> bool {
+        false
+    }
+
+    fn list_further_feeds(&self, _: &Upstreams) -> [Option<UpstreamId>; 2] {
+        [None; 2]
+    }
+
+    fn get_probe_period(&self, upstream: &Upstream, is_primary: bool) -> u64 {
+        match is_primary {
+            true => FOLLOWED_COUNT as u64,
+            false if upstream.spec.is_remote && !upstream.is_followed => TICKS_PER_REMOTE_PROBE,
+            false => TICKS_PER_SWEEP,
+        }
+    }
+
+    fn choose_upstream(
+        &self,
+        job: &Job,
+        upstreams: &Upstreams,
+        environment: &Environment,
+    ) -> Option<UpstreamId> {
+        let now = environment.now;
+        // A region's overload must not spread to the others. Without one, a shield that refuses may
+        // have no origin, and its peers fetch a part a second time only for an edge.
+        let is_spread = is_rewind_in_overload(job, upstreams, now);
+        let has_refused =
+            |id| !is_spread && job.attempts.is_empty() && job.tried_upstreams.contains(&id);
+        let may_use_remote = job.priority != Priority::Rewind
+            || upstreams.iter_ranked().all(|(id, upstream)| {
+                upstream.spec.is_remote || upstream.is_impaired() || has_refused(id)
+            });
+        choose_candidate(
+            job,
+            upstreams,
+            |upstream| may_use_remote || !upstream.spec.is_remote,
+            |upstream| {
+                (
+                    is_spread.then(|| upstream.count_rewinds()),
+                    (job.priority != Priority::Live).then(|| upstream.refuses_until.max(now)),
+                )
+            },
+        )
+    }
+
+    /// A record outruns its part by a round trip to the origins if one packet is lost, and the
+    /// region's other shields may then lack the part too.
+    ///
+    /// In an overload, a hedge would only move a rewind between queues, and a live part can wait
+    /// behind the previous key frames on the link of any overloaded shield.
+    fn get_min_hedge_wait(
+        &self,
+        job: &Job,
+        target: &Upstream,
+        upstreams: &Upstreams,
+        now: Instant,
+    ) -> Option<Duration> {
+        let answering = (job.iter_attempts(upstreams))
+            .filter(|(_, upstream)| upstream.health <= Health::Leaderless)
+            .map(|(_, upstream)| upstream.get_origin_round_trip());
+        let Some(origin_round_trip) = answering.max() else {
+            return Some(Duration::ZERO);
+        };
+        let is_target_no_faster =
+            now < target.overloaded_until && now < job.last_progress_at + MAX_CONFIRMATION_AGE;
+        (!is_target_no_faster && !is_rewind_in_overload(job, upstreams, now))
+            .then_some(origin_round_trip)
+    }
+
+    /// A hedge resumes from the offset of the fetch that it replaces, so a mistaken one transfers
+    /// nothing twice. Hedges after the first run beside fetches from failing shields.
+    fn choose_replaced_attempt(&self, job: &Job, upstreams: &Upstreams) -> Option<usize> {
+        let answering_index = job.attempts.iter().rposition(|attempt| {
+            (upstreams.get(attempt.upstream)).is_some_and(|used| used.health <= Health::Unknown)
+        });
+        match job.hedge_count {
+            0 => (!job.attempts.is_empty()).then_some(0),
+            _ => answering_index.or((job.attempts.len() >= MAX_ATTEMPTS).then_some(0)),
+        }
+    }
+
+    fn start_parallel_attempts(
+        &self,
+        job: &mut Job,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        if let Some(standby) = find_standby(upstreams, environment.now) {
+            job.start_attempt(standby, upstreams, environment);
+        }
+    }
+
+    fn close_parallel_attempts(
+        &self,
+        job: &mut Job,
+        upstreams: &Upstreams,
+        environment: &mut Environment,
+    ) {
+        if job.attempts.len() > 1 && find_standby(upstreams, environment.now).is_none() {
+            let index = usize::from(!upstreams.is_impaired(job.attempts[0].upstream));
+            job.close_attempt(index, environment);
+        }
+    }
+
+    /// The limit keeps general slowness from multiplying the requests.
+    fn may_move_held_job(&self, job: &Job, _: &Upstreams) -> bool {
+        job.move_count + 1 < MAX_ATTEMPTS
+    }
+}
+
+/// While a shield sheds load, rewinds are spread over the region's shields, also over those whose
+/// live parts are slow.
+fn is_rewind_in_overload(job: &Job, upstreams: &Upstreams, now: Instant) -> bool {
+    job.priority == Priority::Rewind
+        && (upstreams.iter_ranked()).any(|(_, upstream)| now < upstream.overloaded_until)
+}
+
+/// When failures have left the region with one shield, returns the remote shield from which to fetch
+/// live parts as well. An idle long path would need about 1 s of TCP slow start.
+fn find_standby(upstreams: &Upstreams, now: Instant) -> Option<UpstreamId> {
+    let mut ranked = upstreams.iter_ranked();
+    let ((_, best), (id, second)) = (ranked.next()?, ranked.next()?);
+    let has_local_failure =
+        ranked.any(|(_, upstream)| !upstream.spec.is_remote && upstream.is_down(now));
+    // Shields that return together become healthy at slightly different times.
+    let is_needed = has_local_failure && best.is_stable(now) && !best.spec.is_remote;
+    (is_needed && second.spec.is_remote && !second.is_impaired()).then_some(id)
+}

@@ -1,0 +1,88 @@
+//! Repairs a bandwidth estimate that packet loss has made far too low.
+//!
+//! On a connection that is mostly idle, BBR can take the retransmission of a small packet for the
+//! path's capacity. It then needs up to 20 s to return to the stream's bitrate. So a socket that is
+//! full measures its path again. `journal/packet-loss.md` has the measurements.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use livetier_node::restart_congestion_control;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+    time::Instant,
+};
+use tokio_rustls::server::TlsStream;
+
+/// Longer than a measurement takes at a round trip of 160 ms.
+const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The server's end of a connection.
+pub(crate) struct RestartingTransport {
+    stream: TlsStream<TcpStream>,
+    started_at: Instant,
+}
+
+impl RestartingTransport {
+    pub(crate) fn new(stream: TlsStream<TcpStream>) -> Self {
+        Self {
+            stream,
+            started_at: Instant::now(),
+        }
+    }
+
+    fn inspect_write<T>(&mut self, result: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        if result.is_pending() && self.started_at.elapsed() >= MIN_RESTART_INTERVAL {
+            self.started_at = Instant::now();
+            restart_congestion_control(self.stream.get_ref().0)?;
+        }
+        result
+    }
+}
+
+impl AsyncRead for RestartingTransport {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for RestartingTransport {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.inspect_write(result)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let result = Pin::new(&mut self.stream).poll_flush(context);
+        self.inspect_write(result)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
