@@ -63,8 +63,8 @@ pub async fn run(arguments: Arguments) -> Result<Outcome> {
         print_line(scenario.describe_schedule())?;
         return Ok(Outcome::Success);
     }
-    if scenario.topology.packets.is_some() {
-        enter_private_network()?;
+    if let Some(packets) = &scenario.topology.packets {
+        enter_private_network(packets)?;
     }
     let program = std::env::current_exe()?;
     let default_directory =

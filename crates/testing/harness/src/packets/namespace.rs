@@ -8,7 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use nix::unistd::Uid;
+use nix::{libc, unistd::Uid};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+    SeccompRule,
+};
+
+use crate::scenario::PacketSpec;
 
 /// Names the network namespace that the program has left.
 const PARENT_VARIABLE: &str = "LIVETIER_PARENT_NETWORK";
@@ -16,12 +22,15 @@ const NAMESPACE_PATH: &str = "/proc/self/ns/net";
 
 /// Starts the program again, with its arguments, in a new network namespace. Returns if it
 /// already runs there.
-pub fn enter_private_network() -> Result<()> {
+pub fn enter_private_network(spec: &PacketSpec) -> Result<()> {
     if is_private() {
         return Ok(());
     }
     // nftables changes no packet in a user namespace.
     ensure!(Uid::effective().is_root(), "topology.packets needs root");
+    if spec.old_kernel {
+        refuse_min_retransmission_timeout().context("cannot apply topology.packets.old_kernel")?;
+    }
     let error = Command::new("unshare")
         .arg("--net")
         .arg(env::current_exe()?)
@@ -29,6 +38,25 @@ pub fn enter_private_network() -> Result<()> {
         .env(PARENT_VARIABLE, fs::read_link(NAMESPACE_PATH)?)
         .exec();
     Err(error).context("cannot start unshare, which topology.packets needs")
+}
+
+/// Makes `setsockopt` fail for `TCP_RTO_MIN_US`, in this thread and in every program that it starts.
+fn refuse_min_retransmission_timeout() -> Result<()> {
+    const TCP_RTO_MIN_US: u64 = 45;
+    let require_argument = |index, value| {
+        SeccompCondition::new(index, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, value)
+    };
+    let rule = SeccompRule::new(vec![
+        require_argument(1, libc::IPPROTO_TCP as u64)?,
+        require_argument(2, TCP_RTO_MIN_US)?,
+    ])?;
+    let filter = SeccompFilter::new(
+        [(libc::SYS_setsockopt, vec![rule])].into(),
+        SeccompAction::Allow,
+        SeccompAction::Errno(libc::ENOPROTOOPT as u32),
+        env::consts::ARCH.try_into()?,
+    )?;
+    Ok(seccompiler::apply_filter(&BpfProgram::try_from(filter)?)?)
 }
 
 pub(super) fn is_private() -> bool {

@@ -47,6 +47,8 @@ pub struct PacketSpec {
     pub jitter_ms: f64,
     /// Settings of the scenario's network namespace, such as `net.ipv4.tcp_congestion_control`.
     pub sysctls: BTreeMap<String, String>,
+    /// The kernel refuses `TCP_RTO_MIN_US`, as it does before Linux 6.15.
+    pub old_kernel: bool,
 }
 
 /// Shields and edges with no delay between them.
