@@ -103,7 +103,7 @@ mod linux {
 
     #[allow(unsafe_code)]
     pub(super) fn is_in_bbr_startup(socket: &SockRef) -> io::Result<bool> {
-        // `struct tcp_bbr_info`, whose gains are in units of 1/256.
+        // `struct tcp_bbr_info`, whose gains are in units of 1/256, and 0 until the first acknowledgement.
         let mut info = [0u32; 5];
         let mut length = size_of_val(&info) as libc::socklen_t;
         // SAFETY: the kernel writes at most `length` bytes to `info`, for which any bytes are valid.
@@ -118,7 +118,7 @@ mod linux {
         };
         let [_, _, _, pacing_gain, _] = info;
         (result == 0)
-            .then_some(pacing_gain > 2 * 256)
+            .then_some(pacing_gain == 0 || pacing_gain > 2 * 256)
             .ok_or_else(io::Error::last_os_error)
     }
 
