@@ -165,7 +165,13 @@ fn may_repeat_origin_fetch(
     let Some((due_at, answering_since)) = job.due_at.zip(other.answering_since) else {
         return false;
     };
-    if now < answering_since.max(attempt.started_at) + MARGIN || other.is_answer_late {
+    let is_starved = now < environment.starved_until;
+    // After an outage of this shield, its long connections resume at different times.
+    let is_distant = origin.min_round_trip >= Some(MIN_DISTANT_ROUND_TRIP);
+    let answering_wait = extend_wait(MARGIN, [is_starved && is_distant]);
+    if now < (answering_since + answering_wait).max(attempt.started_at + MARGIN)
+        || other.is_answer_late
+    {
         return false;
     }
     let has_peer = job.attempts.iter().any(|attempt| {
@@ -173,7 +179,6 @@ fn may_repeat_origin_fetch(
             .get(attempt.upstream)
             .is_some_and(|peer| peer.spec.is_peer && is_answering(peer))
     });
-    let is_starved = now < environment.starved_until;
     let is_in_slow_start = origin.is_in_slow_start(attempt.started_at);
     let is_live = attempt.priority == Priority::Live;
     let has_failed = match origin.is_answer_late {
