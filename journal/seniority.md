@@ -66,8 +66,8 @@ TCP's reaction to the losses had left the data in the sockets, so the queue was 
 
 ## Results
 
-`docs/resilience-edge.md` has the table. Its rows with three seeds, and the long queue, are from c9f3c25, with the
-changes that were undone. Those concern only refused clients. The short queue is from 11616c9. The other rows are from 7650109, which kept answering all shed viewers.
+The first table of results, which `docs/resilience-edge.md` had at 08f3c1c, started at about 73% of a core. Its rows with three seeds, and the long queue, were from c9f3c25, with the
+changes that were undone. Those concern only refused clients. The short queue was from 11616c9. The other rows were from 7650109, which kept answering all shed viewers.
 
 **The capacity on `match` fell.** Five audiences ran side by side, alternately with e4783e0:
 
@@ -86,10 +86,37 @@ against 22% at e4783e0, and none when steering had opened their connections. The
 **Retries bound the audience of a surge.** 7,300 refused clients took 12% of the thread, so it served about 85% of its capacity, not 95%.
 Only a longer `Retry-After` or cheaper refusals can raise that.
 
+## Second design round
+
+The first design broke P3a and P3b in four cases, held 9% fewer viewers than e4783e0, and missed a full link behind a proxy. The runs' records showed these causes.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Plain reloads took 1,003 to 1,010 ms | The wait for the probe and for a second turn restarted the deadline. | The response keeps its request's deadline, and such connections are read after 400 ms. Without that the simulation exceeds 1 s. |
+| Named media got no response in a surge | A further connection's ClientHello was dropped, or waited behind thousands. | None is dropped, and an admitted address goes first. Without that, 2 of 20 such clients stall in the simulation. |
+| Media started after 1.6 s on a proxy's connection | A head behind a full socket began a new wait. | It keeps its deadline. |
+| Senior viewers with slow links stalled | Input after a large body waited for the next round, so without idle time a late viewer never caught up. | The handler announces a viewer that is behind. Serving its request at once, instead of in the latest round, raised the stalls in a simulated surge from 8 to 49. |
+| 3,070 sheddings in a 25 s surge | A saturated thread postpones work, which lowered the measured cost and raised the limit. | During an overload the limit counts all admitted work. With a smaller share for late arrivals, simulated sheddings fell from 363 to 34. |
+| Slow joins and refusals on `match` | Joins ran only at the start of a round, and the next round overtook the last viewers' part requests. | Arrivals use the slack of an even pace, an early round yields to reactions, and the limit is 95%. Only their sum was measured: 2,260 viewers pass on three seeds instead of none. |
+| A join refused after an overload, among about 10 connections | Probably the mean cost of few unequal connections. It was not reproduced. | Under 32 connections, only a full thread refuses. The browser test then passed 9 of 9. |
+| A full link behind a proxy | No probe saw it. | Closed receive windows give its rate, which pacing verifies. That alone kept 1 to 91% playing, because retries filled the link with minimal turns, and waits counted for the last writer. Without those it is 100%. |
+| Behind a short queue the rate swung between 1,400 and 2,200 Mbit/s | Each overflow cut it twice. | One cut, and a plateau below the last overflow: 96 to 99% instead of 90 to 98%. |
+
+**BBR or Reno for viewers,** behind the 12 ms queue, alternately: BBR kept 98.5, 99.5 and 100% playing with no violation. Reno kept 91.3, 97.5 and 98.3%, with 23, 0 and 7.
+BBR took 561 to 584 µs per viewer and second, and Reno 510 to 600. So viewers use BBR. CUBIC was not available, and long paths were not compared.
+
+**Wrong guesses.**
+
+- Other preemption delays lost in the simulation. Steps of 0.2 and 0.3 intervals instead of 0.15 stalled 12 and 31 of the oldest 400 at half CPU, instead of 0.2. Delays of 70% and 40% during an overload stalled 5 and 6.
+- Limiting the readmission of shed viewers by their catching up kept them refused for over 5 s after the overload, which broke P3b 65 times.
+- A crowd that fits cannot be told from a surge by its first second. Only a thread with a steady audience now extrapolates.
+
 ## Open
 
-- One run behind the short queue collapsed at 160% of the link. Its log fits two overflows in a row being taken for losses of another cause,
-  which ended the pacing for a minute. That now takes five at the lowest rate. That run kept 6% playing, with 624 violations; one after the change (11616c9) kept 99.3%, with 4.
-- A link behind a proxy that terminates TCP is not detected. The deleted `measure_link` did detect it.
+- **Answering every shed viewer probably costs the oldest half.** It keeps stock players alive, at 28 µs a turn. At 80% the oldest half kept 74 to 76% playing. On the Xeon VM, single runs kept
+  95% with the first design and 95 and 90% with answers limited to 15%, against 84% with all answered. Those runs were noisy, and no controlled comparison exists. At about 67% of a core
+  (one seed, shortly before 8f806c4d) the oldest half kept 100%, the spare-edge case 100 and 96%, and both TLS surges 100%. Cheaper answers, or a limit by measured cost, are the next step.
+- **Cleartext surges fail,** also at 67% (69% kept playing), where the first design passed one lighter run. A viewer has four connections, and each needs its own late turns. The cause was not isolated.
+- **A failover that saturates the thread starves handshakes.** They get 2% of it, newest first, so the last viewers resume after 5 to 10 s. The share should be larger for a crowd that resumes.
 - With 0.14 of a core for 1,100 or 1,500 viewers, even minimal turns do not fit, and the oldest stall (E1, E14).
 - No rendition is lowered on a full link.
