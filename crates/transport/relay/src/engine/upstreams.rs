@@ -304,8 +304,9 @@ impl Upstreams {
         self.is_urgent_probe_requested = false;
         self.next_urgent_probe_at = environment.now + MIN_URGENT_INTERVAL;
         for rank in 0..self.ranking.len() {
+            // Redundant peers follow each other, and would pass an urgent probe around for ever.
             if self.is_primary(rank) {
-                self.send_probe(rank, true, environment);
+                self.send_probe(rank, rank < FOLLOWED_COUNT, environment);
             }
         }
     }
@@ -316,6 +317,9 @@ impl Upstreams {
             .values()
             .filter(|upstream| includes_peers || !upstream.spec.is_peer);
         let state = upstreams.clone().map(Upstream::get_path_state).min();
+        if state == Some(PathState::Available) {
+            return PathState::Available;
+        }
         let origins = upstreams.clone().filter(|upstream| upstream.is_origin);
         let leaderless_origins =
             (origins.clone()).filter(|origin| origin.answered_error == Some(ProbeError::NoLeader));

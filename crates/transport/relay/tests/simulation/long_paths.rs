@@ -62,6 +62,24 @@ fn slow_start_of_new_connections_causes_no_second_origin_fetch() {
     }
 }
 
+#[test]
+fn redundant_peers_do_not_echo_urgent_probes() {
+    let count_messages = |remote_delay_ms| {
+        let schedule = Schedule {
+            seed: 1,
+            remote_delay_ms,
+            faults: Vec::new(),
+            audience: Audience::None,
+        };
+        World::new(schedule, None).run_to_end().message_count
+    };
+    let (near_count, distant_count) = (count_messages(2), count_messages(40));
+    assert!(
+        distant_count < 2 * near_count,
+        "{distant_count} messages against {near_count}"
+    );
+}
+
 /// Stalls the media of `nodes` for `duration_ms` at every third publication.
 fn build_stalls(nodes: Range<usize>, duration_ms: u64) -> Vec<Fault> {
     let build_fault = |start_ms| Fault {
