@@ -11,7 +11,7 @@ none of 12 pauses caused a refusal. At 150 ms, all four did, with 48 refusals.
 so no other edge has more. The same four pauses then caused no refusal.
 
 **Cost:** An edge that reaches only an origin outside the quorum gets the same answer, and refuses 1.3 s later than before. Its
-readiness, and so steering, still changes after 1.2 s. An election of over 2.5 s still causes refusals.
+readiness, and so steering, still changes after 1.2 s. A slower election is covered by [a later change](upstream-choice.md#bugs).
 
 **Test:** `reload_is_held_longer_during_an_election_than_without_a_path` and `leader_and_shield_pause_together.py`,
-whose argument `slow` shows the open case.
+whose argument `slow` shows the slower election.
