@@ -97,14 +97,28 @@ The failing seeds were sorted by cause. Almost every fix changed the timing of a
 
 | Stage | New seeds | Failed | Of those, properties 1 to 3 with unique names |
 |---|---|---|---|
-| Before | 100,000 | 106 | 43 or fewer; not all were sorted by name |
+| Before | 100,000 | 106 | At most 43; not all were sorted by name |
 | Most fixes above | 98,000 | 11 | 0 |
 | Commit 9cbf30d | 48,000 | 3 | 1 |
+| Commit 692917e, from 10,000,000 | 100,000 | **9** | 3 |
+
+So the target of none is still missed. A part of the fall comes from the changes to the checker below. A review then made two of its exceptions stricter
+again, and the first 28,000 of those seeds had the same three failures as before. No seed lost a confirmed sample or broke a chain.
+
+| Property | Seeds | Notes |
+|---|---|---|
+| 3, order of two encoders | 10004944 | An origin's wall clock is an hour ahead, and a recovery leaves an empty log, so the cluster clock steps. A standby repeats 6 s. |
+| 3, order of two encoders | 10008406, 10048998 | Two unlocked encoders share a gateway, and one run is short. 0.3 s and 1.2 s of capture time are repeated. |
+| 3, order within a run | 10056814 | A reused name with the random planner. Not analysed. |
+| 4 | 10045435, 10098333 | One encoder on two gateways. Not analysed. |
+| 5 | 10013103, 10047448 | Not analysed |
+| 6 | 10099621 | Not analysed |
 
 ## Mutations
 
 `bench/origin/mutate_ingest.py` removes 22 rules of the gateway, the log and the planner, and 3 of the origin's server. Each
-made a test fail. The 250 default seeds catch 17 of the 22. The other five need up to seed 1,810.
+made a test fail. The 250 default seeds catch 17 of the 22. The other five need up to seed 1,810. That run preceded the fixes of the
+previous section. All 25 mutations still apply to the code, but were not run again.
 
 ## Changes to the checker
 
