@@ -49,8 +49,8 @@ had 47% without a stall. With 10 ms of jitter between a shield and its edge, `ss
 the window by that minimum, so one connection carried 18 to 26 Mbit/s, and the key frames of the ladder took 600 ms. The experiment above missed this,
 because its connections never left BBR's startup. Several connections lose there, and are the largest gain here.
 
-At 2eaab884 the targets are **not met** for steady loss: 94 and 97.5% never stall at 2%, against 99.5%, and 82.5% at 5%, against 99%.
-Bursts pass. [Shield resilience](../docs/resilience-shield.md#packet-loss) has the table. Earlier traces showed two causes: a key frame of 666 kB that one local connection
+At 2eaab884 the targets are **not met** for steady loss: as few as 87.5% never stall at 2%, against 99.5%, and 82.5% at 5%, against 99%.
+Bursts passed on two seeds of three. [Shield resilience](../docs/resilience-shield.md#packet-loss) has the table. Earlier traces showed two causes: a key frame of 666 kB that one local connection
 delivered in 600 to 800 ms while it counted as keeping up, and an edge that fetched from another region although its own shields had the part. The second has been changed since,
 and was not traced again. All rows of the table above had the [echo of urgent probes](upstream-choice.md), which cost CPU time.
 
