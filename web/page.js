@@ -1,4 +1,4 @@
-// The player page. Query parameters: stream, token, dvr, steering and embed.
+// The player page. Query parameters: stream, token, dvr, start, end, steering and embed.
 
 import { createPathwayLoader, Pathways } from "./pathway-loader.js";
 
@@ -11,6 +11,8 @@ const OFFLINE_INSTRUCTIONS =
   "in livetier.toml to that file, and restart the edge.";
 const RETRY_DELAY_MS = 2000;
 const REFRESH_INTERVAL_MS = 250;
+const REWIND_STEP_S = 30;
+const TIME_PARAMETERS = ["start", "end"];
 
 const parameters = new URLSearchParams(location.search);
 const streamName = parameters.get("stream") ?? "demo";
@@ -19,8 +21,12 @@ const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 const pathways = new Pathways();
 let stallCount = 0;
 let isStalled = false;
-/** The date in milliseconds at which a restart with `dvr` continues. */
+/** The date in milliseconds at which a restart continues, unless the viewer is at the live edge. */
 let resumeDateMs = Number.NaN;
+/** @type {Hls | undefined} Absent where the browser plays HLS itself, and before a retry. */
+let player;
+/** Loads the playlist that `parameters` select. */
+let restartPlayback = () => {};
 
 document.body.classList.toggle("embed", isEnabled("embed"));
 showText("stream", streamName);
@@ -30,8 +36,36 @@ video.addEventListener("playing", () => {
 });
 video.addEventListener("waiting", () => {
   if (!video.seeking) recordStall();
+  if (video.played.length > 0) showText("message", "Waiting for the stream…");
 });
+document.getElementById("back")?.addEventListener("click", rewind);
+document.getElementById("live")?.addEventListener("click", returnToLiveEdge);
 loadLibrary().then(startPlayback, (error) => showText("message", error.message));
+
+/** `master.m3u8` may not reach back far enough. The page then changes to `dvr.m3u8`. */
+function rewind() {
+  const position = video.currentTime - REWIND_STEP_S;
+  const firstPosition = player?.latestLevelDetails?.fragmentStart ?? 0;
+  const date = player?.playingDate;
+  if (position >= firstPosition || isTimeShifted() || !date) {
+    video.currentTime = Math.max(position, firstPosition);
+    return;
+  }
+  parameters.set("dvr", "true");
+  resumeDateMs = date.getTime() - 1000 * REWIND_STEP_S;
+  restartPlayback();
+}
+
+function returnToLiveEdge() {
+  resumeDateMs = Number.NaN;
+  if (player?.liveSyncPosition && !hasTimeRange()) {
+    video.currentTime = player.liveSyncPosition;
+    video.play();
+    return;
+  }
+  for (const name of TIME_PARAMETERS) parameters.delete(name);
+  restartPlayback();
+}
 
 /** @returns {Promise<typeof Hls>} */
 function loadLibrary() {
@@ -51,6 +85,7 @@ function loadLibrary() {
 function startPlayback(HlsClass) {
   if (!HlsClass.isSupported()) {
     video.src = buildPlaylistUrl();
+    restartPlayback = () => startPlayback(HlsClass);
     return;
   }
   const hls = new HlsClass({
@@ -58,14 +93,28 @@ function startPlayback(HlsClass) {
     maxLiveSyncPlaybackRate: 1.1,
     backBufferLength: 60,
   });
+  player = hls;
   hls.once(HlsClass.Events.LEVEL_UPDATED, (_event, { details }) => {
+    if (Number.isNaN(resumeDateMs)) return;
     const fragment = details.fragments.findLast(
       ({ programDateTime }) => Number(programDateTime) <= resumeDateMs,
     );
-    if (fragment)
-      hls.startLoad(fragment.start + (resumeDateMs - Number(fragment.programDateTime)) / 1000);
+    hls.startLoad(
+      fragment
+        ? fragment.start + (resumeDateMs - Number(fragment.programDateTime)) / 1000
+        : details.fragmentStart,
+    );
   });
-  const timer = setInterval(() => showStatistics(hls), REFRESH_INTERVAL_MS);
+  let timer = setInterval(() => showStatistics(hls), REFRESH_INTERVAL_MS);
+  const stopPlayback = () => {
+    clearInterval(timer);
+    player?.destroy();
+    player = undefined;
+  };
+  restartPlayback = () => {
+    stopPlayback();
+    startPlayback(HlsClass);
+  };
   hls.on(HlsClass.Events.ERROR, (_event, { fatal, details, response }) => {
     if (!fatal) return;
     recordStall();
@@ -73,11 +122,10 @@ function startPlayback(HlsClass) {
       "message",
       `${describeStatus(response?.code) ?? `Playback failed: ${details}.`} Retrying…`,
     );
-    if (isEnabled("dvr") && video.currentTime > 0)
+    if (isTimeShifted() && video.currentTime > 0)
       resumeDateMs = hls.playingDate?.getTime() ?? resumeDateMs;
-    clearInterval(timer);
-    hls.destroy();
-    setTimeout(startPlayback, RETRY_DELAY_MS, HlsClass);
+    stopPlayback();
+    timer = setTimeout(startPlayback, RETRY_DELAY_MS, HlsClass);
   });
   hls.loadSource(buildPlaylistUrl());
   hls.attachMedia(video);
@@ -93,9 +141,20 @@ function buildPlaylistUrl() {
   const name = isEnabled("dvr") ? "dvr" : "master";
   const url = new URL(`../live/${encodeURIComponent(streamName)}/${name}.m3u8`, import.meta.url);
   if (isEnabled("steering")) url.searchParams.set("steering", "true");
-  const token = parameters.get("token");
-  if (token) url.searchParams.set("token", token);
+  for (const parameter of ["token", ...TIME_PARAMETERS]) {
+    // `URLSearchParams` decodes the plus sign of a time zone offset as a space.
+    const value = parameters.get(parameter)?.replace(" ", "+");
+    if (value) url.searchParams.set(parameter, value);
+  }
   return url.href;
+}
+
+function hasTimeRange() {
+  return TIME_PARAMETERS.some((name) => parameters.has(name));
+}
+
+function isTimeShifted() {
+  return isEnabled("dvr") || hasTimeRange();
 }
 
 /** @param {string} name */
@@ -105,7 +164,10 @@ function isEnabled(name) {
 
 /** @param {number | undefined} status */
 function describeStatus(status) {
+  if (status === 400 && hasTimeRange()) return "The start or the end is not a valid time.";
+  if (status === 404 && hasTimeRange()) return "The stream has no media at that time.";
   if (status === 404) return "The stream does not exist.";
+  if (status === 503) return "The edge is busy, or the stream is interrupted.";
   if (status === 401 || status === 403) return "The playback token is missing, invalid or expired.";
   return undefined;
 }

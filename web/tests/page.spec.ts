@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { expect } from "@playwright/test";
 import { WEB_DIRECTORY } from "./support/cluster";
 import { test } from "./support/fixtures";
+import { stopProcess } from "./support/processes";
 
 const packageFile = createRequire(import.meta.url)("../package.json");
 const LIBRARY_URL = `https://cdn.jsdelivr.net/npm/hls.js@${packageFile.devDependencies["hls.js"]}/dist/hls.min.js`;
@@ -62,4 +63,39 @@ test("the page keeps a rewound position across a fatal error", async ({
   await page.locator("#latency").evaluate((element) => element.replaceChildren());
   await expect.poll(readLatencySeconds).not.toBeNaN();
   expect(await readLatencySeconds()).toBeGreaterThan(800);
+});
+
+test("the page rewinds, returns to the live edge, and says when it waits", async ({
+  cluster,
+  processes,
+  page,
+}) => {
+  // The live playlist then starts at segment 256, about 40 s before the live edge.
+  const publisher = cluster.startCommand(processes, "publish --stream steps --demo --prefill 550");
+  await cluster.waitForSegment("steps", 276);
+  await cluster.configureEdges("hls_js_path", LIBRARY_PATH);
+  const url = `${cluster.getNode("edge-1").http_url}/player?stream=steps`;
+  const pollLatency = () =>
+    expect.poll(async () => Number.parseFloat(await page.locator("#latency").innerText()));
+  const waitForPlayback = () =>
+    page.waitForFunction(() => document.querySelector("video")?.played.length, null, {
+      timeout: 0,
+    });
+  await page.goto(url);
+  for (const minimumSeconds of [29, 59, 89]) {
+    await waitForPlayback();
+    await page.getByRole("button", { name: "Back 30 s" }).click();
+    await pollLatency().toBeGreaterThan(minimumSeconds);
+    await pollLatency().toBeLessThan(minimumSeconds + 25);
+  }
+  await page.getByRole("button", { name: "Live" }).click();
+  await pollLatency().toBeLessThan(20);
+
+  await page.goto(`${url}&start=${Math.round(Date.now() / 1000) - 300}`);
+  await pollLatency().toBeGreaterThan(295);
+  await page.getByRole("button", { name: "Live" }).click();
+  await pollLatency().toBeLessThan(20);
+  await waitForPlayback();
+  await stopProcess(publisher, "SIGKILL");
+  await expect(page.getByRole("status")).toContainText("Waiting");
 });

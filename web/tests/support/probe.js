@@ -55,6 +55,7 @@ export class PlaybackProbe {
       ...this.#state,
       ongoingStallMs: this.#getStallMs(),
       hasEnded: this.#video.ended,
+      durationSeconds: this.#video.duration,
       videoHeight: this.#video.videoHeight,
       videoFrames: this.#video.getVideoPlaybackQuality().totalVideoFrames,
       audioBytes: Number(Reflect.get(this.#video, "webkitAudioDecodedByteCount")),

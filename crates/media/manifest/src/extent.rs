@@ -5,7 +5,7 @@ use std::ops::Range;
 use livetier_timeline::{Position, TrackId};
 
 use crate::{
-    StreamListing,
+    Clip, StreamListing,
     listing::{BLOCK_LENGTH, GROUP_LENGTH},
 };
 
@@ -28,6 +28,8 @@ pub enum Span {
     From(u64),
     /// At the start of the rewind window.
     Dvr,
+    /// At the clip's first segment, until that leaves the rewind window. Players start there too.
+    Clip(Clip),
 }
 
 /// What a request for a media playlist states.
@@ -52,7 +54,7 @@ pub struct Extent {
 }
 
 /// The segment numbers from which every [`Extent`] of one track follows in constant time.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Boundaries {
     /// The loaded segments of the rewind window.
     pub window: Range<u64>,
@@ -85,14 +87,26 @@ impl StreamListing {
     #[inline]
     pub fn find_extent(&self, track: TrackId, request: PlaylistRequest) -> Option<Extent> {
         let listing = self.tracks.get(usize::from(track))?;
-        let (boundaries, has_ended) = (self.get_boundaries(track), self.has_track_ended(track));
+        let boundaries = self.get_boundaries(track);
+        let has_ended = self.has_playlist_ended(track, request.span);
         let start_msn = request.span.get_start_msn();
         let is_loading = listing.is_missing_history && start_msn < boundaries.window.start;
         if is_loading || !(listing.has_begun() || has_ended) {
             return None;
         }
-        let first_msn = start_msn.clamp(boundaries.window.start, boundaries.max_first_msn);
+        let mut first_msn = start_msn.clamp(boundaries.window.start, boundaries.max_first_msn);
         let mut first_msn_with_parts = boundaries.first_msn_with_parts;
+        if let Span::Clip(clip) = request.span {
+            let msns = self.find_clip_msns(track, clip);
+            first_msn = msns.start;
+            if !has_ended && listing.next_position()?.msn <= clip.first_msn {
+                return None;
+            }
+            // The tracks of a clip need not end together. See `has_unplayable_last_part`.
+            if has_ended {
+                first_msn_with_parts = msns.end;
+            }
+        }
         let mut skip_end_msn = if has_ended { 0 } else { request.skip_end_msn };
         if let Some(next) = request.next_position {
             // A viewer inside a segment must not load it whole, and hls.js loads parts only if their
@@ -114,10 +128,28 @@ impl StreamListing {
         })
     }
 
+    /// Whether the playlist of `track` with `span` has `EXT-X-ENDLIST`.
+    #[inline]
+    pub fn has_playlist_ended(&self, track: TrackId, span: Span) -> bool {
+        match span {
+            Span::Clip(clip) => self.find_clip_end(track, clip).is_some(),
+            _ => self.has_track_ended(track),
+        }
+    }
+
+    /// Returns the number after the last segment of the playlist of `extent`.
+    #[inline]
+    pub(crate) fn find_end_msn(&self, extent: Extent) -> u64 {
+        match extent.span {
+            Span::Clip(clip) => self.find_clip_msns(extent.track, clip).end,
+            _ => self.get_boundaries(extent.track).window.end,
+        }
+    }
+
     /// Whether most of the playlist is text that is compressed only once.
     #[inline]
     pub fn is_long_playlist(&self, extent: Extent) -> bool {
-        let written_count = self.get_boundaries(extent.track).window.end - extent.first_written_msn;
+        let written_count = self.find_end_msn(extent) - extent.first_written_msn;
         written_count >= (GROUP_LENGTH * BLOCK_LENGTH) as u64
     }
 
@@ -177,6 +209,7 @@ impl Span {
         match self {
             Self::From(msn) => msn,
             Self::Dvr => 0,
+            Self::Clip(clip) => clip.first_msn,
         }
     }
 }

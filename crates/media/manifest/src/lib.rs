@@ -12,6 +12,7 @@ macro_rules! append {
     }};
 }
 
+mod clip;
 mod dash;
 mod document;
 mod extent;
@@ -23,6 +24,7 @@ mod paths;
 mod renditions;
 mod steering;
 
+pub use clip::{Clip, ClipEnd, ClipError, TimeRange};
 pub use dash::{DASH_DURATION_PARAMETER, DashOptions, get_dash_version, render_dash_manifest};
 pub use document::{Document, Encoding};
 pub use extent::{Extent, PlaylistRequest, SKIP_BOUNDARY, Span};

@@ -13,7 +13,7 @@ use livetier_timeline::{
 use parking_lot::Mutex;
 
 use crate::{
-    Document, Extent,
+    Clip, Document, Extent,
     dash::RenderedPeriods,
     document::{Fragment, RecentFragments},
     extent::Boundaries,
@@ -45,6 +45,9 @@ pub struct StreamListing {
     playlists: Mutex<HashMap<Extent, Arc<OnceLock<Arc<Document>>>>>,
     /// By the manifest's kind of presentation, and by how it prepares for a failure.
     pub(crate) dash_periods: [[OnceLock<Option<RenderedPeriods>>; 3]; 3],
+    /// The segments to which [`Self::get_clip_listing`] has restricted the DASH manifest.
+    pub(crate) clip: Option<Clip>,
+    pub(crate) clip_listings: Mutex<HashMap<Clip, Arc<Self>>>,
 }
 
 /// The listed segments of one track. A clone shares them.
@@ -103,7 +106,28 @@ impl StreamListing {
             boundaries: tracks.iter().map(|_| OnceLock::new()).collect(),
             playlists: Mutex::default(),
             dash_periods: Default::default(),
+            clip: None,
+            clip_listings: Mutex::default(),
             tracks,
+        }
+    }
+
+    /// Returns a copy without rendered documents, whose DASH manifest has only the segments of `clip`.
+    pub(crate) fn restrict_to_clip(&self, clip: Clip) -> Self {
+        Self {
+            epoch: self.epoch,
+            name: self.name.clone(),
+            definition: self.definition.clone(),
+            superseded_tracks: self.superseded_tracks.clone(),
+            tracks: self.tracks.clone(),
+            incarnations: self.incarnations.clone(),
+            ended: self.has_clip_ended(clip),
+            ended_tracks: self.ended_tracks.clone(),
+            boundaries: self.boundaries.clone(),
+            playlists: Mutex::default(),
+            dash_periods: Default::default(),
+            clip: Some(clip),
+            clip_listings: Mutex::default(),
         }
     }
 
@@ -280,20 +304,25 @@ impl TrackListing {
 
     /// Returns the numbers of the segments that overlap the last `duration_us` of media.
     pub(crate) fn find_window(&self, duration_us: u64) -> Range<u64> {
+        let start_us = self.end_us().saturating_sub(duration_us);
+        let end_msn = self.msns.as_ref().map_or(0, |msns| msns.end);
+        self.partition_msns(|entry| entry.end_us <= start_us)..end_msn
+    }
+
+    /// Returns the number of the first segment for which `is_before` is false, or else of the next one.
+    pub(crate) fn partition_msns(&self, is_before: impl Fn(Entry) -> bool) -> u64 {
         let Range {
             start: mut low,
-            end,
+            end: mut high,
         } = self.msns.clone().unwrap_or_default();
-        let start_us = self.end_us().saturating_sub(duration_us);
-        let mut high = end;
         while low < high {
             let middle = low.midpoint(high);
             match self.get_entry(middle) {
-                Some(entry) if entry.end_us <= start_us => low = middle + 1,
+                Some(entry) if is_before(entry) => low = middle + 1,
                 _ => high = middle,
             }
         }
-        low..end
+        low
     }
 
     /// The DASH presentation time at which the listed media ends. `None` if it ends with a gap.

@@ -39,13 +39,18 @@ impl StreamListing {
         let discontinuity_sequence = first.map_or(0, |header| header.discontinuity_sequence);
         let mut text = String::with_capacity(4096);
         write_header(&mut text, definition, first_msn, discontinuity_sequence);
+        if matches!(span, Span::Clip(_)) {
+            // Shaka ignores an offset of 0.
+            text.push_str("#EXT-X-START:TIME-OFFSET=0.001\n");
+        }
         if next_msn > first_msn {
             writer.write_skip(&mut text, next_msn);
         }
 
-        let end_msn = self.get_boundaries(track).window.end;
-        let block_index = (listing.history).partition_point(|block| block.msns().end <= next_msn);
-        let blocks @ [first, .., last] = &listing.history[block_index..] else {
+        let end_msn = self.find_end_msn(extent);
+        let [block_index, block_end] = [next_msn, end_msn]
+            .map(|msn| (listing.history).partition_point(|block| block.msns().end <= msn));
+        let blocks @ [first, .., last] = &listing.history[block_index..block_end] else {
             writer.write_segments(&mut text, next_msn..end_msn);
             write_trailer(&mut text, self, track, span);
             return text.into();
@@ -83,7 +88,7 @@ fn write_header(
 }
 
 fn write_trailer(text: &mut String, stream: &StreamListing, track: TrackId, span: Span) {
-    if stream.has_track_ended(track) {
+    if stream.has_playlist_ended(track, span) {
         return text.push_str("#EXT-X-ENDLIST\n");
     }
     let listing = &stream.tracks[usize::from(track)];

@@ -6,7 +6,7 @@ use livetier_timeline::{
     Epoch, Incarnation, IncarnationEnd, Incarnations, InitId, Stream, TrackId,
 };
 
-use crate::Span;
+use crate::{Clip, Span};
 
 /// Returns the playback path of a part, which is the same on every edge.
 pub fn format_part_path(stream: &Stream, track: TrackId, index: u64) -> String {
@@ -115,6 +115,10 @@ impl TrackFile {
                 let msn = parse_decimal(rest.strip_suffix(b".m3u8")?)?;
                 return Some(Self::Playlist(Span::From(msn)));
             }
+            [b'c', ..] => {
+                let clip = Clip::parse(name.strip_suffix(b".m3u8")?)?;
+                return Some(Self::Playlist(Span::Clip(clip)));
+            }
             [b'p', rest @ ..] => MediaFile::Part(parse_decimal(rest.strip_suffix(b".m4s")?)?),
             [b's', rest @ ..] => MediaFile::Segment(parse_decimal(rest.strip_suffix(b".m4s")?)?),
             [b'i', rest @ ..] => {
@@ -132,6 +136,7 @@ impl fmt::Display for TrackFile {
             Self::Playlist(Span::From(0)) => formatter.write_str("live.m3u8"),
             Self::Playlist(Span::From(msn)) => write!(formatter, "live-{msn}.m3u8"),
             Self::Playlist(Span::Dvr) => formatter.write_str("dvr.m3u8"),
+            Self::Playlist(Span::Clip(clip)) => write!(formatter, "{clip}.m3u8"),
             Self::Media(name) => name.fmt(formatter),
         }
     }

@@ -43,14 +43,21 @@ pub(crate) fn find_default_track<'a>(
 /// play it. Variants keep their video even if it is all dead, because a player never adds it later.
 pub(crate) fn list_offered_tracks(stream: &StreamListing, span: Span) -> Vec<OfferedTrack<'_>> {
     let definition = &*stream.definition;
-    let is_dead = |id: TrackId| stream.tracks[usize::from(id)].is_dead();
+    let is_dead = |id: TrackId| match span {
+        Span::Clip(clip) => stream.is_dead_in_clip(id, clip),
+        _ => stream.tracks[usize::from(id)].is_dead(),
+    };
+    let is_playable = |id| match span {
+        Span::Clip(clip) => stream.has_media_in_clip(id, clip),
+        _ => !is_dead(id) || span == Span::Dvr || stream.ended,
+    };
     let has_video = iter_tracks(definition, TrackKind::Video).next().is_some();
     let variant_kind = if has_video {
         TrackKind::Video
     } else {
         TrackKind::Audio
     };
-    let has_variant = iter_tracks(definition, variant_kind).any(|(id, _)| !is_dead(id));
+    let has_variant = iter_tracks(definition, variant_kind).any(|(id, _)| is_playable(id));
     let tracks = definition.track_ids().zip(&definition.tracks);
     tracks
         .map(|(id, track)| OfferedTrack {
@@ -59,10 +66,7 @@ pub(crate) fn list_offered_tracks(stream: &StreamListing, span: Span) -> Vec<Off
             is_dead: is_dead(id),
         })
         .filter(|offered| {
-            !offered.is_dead
-                || span == Span::Dvr
-                || stream.ended
-                || (offered.track.kind == variant_kind && !has_variant)
+            is_playable(offered.id) || (offered.track.kind == variant_kind && !has_variant)
         })
         .collect()
 }

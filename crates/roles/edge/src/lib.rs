@@ -24,6 +24,7 @@ mod steering;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod ticket_key;
+mod time_range;
 mod token;
 mod traffic;
 mod worker;

@@ -7,9 +7,11 @@ use livetier_http::StatusCode;
 #[strum(serialize_all = "snake_case")]
 pub enum Refusal {
     InvalidDirective,
+    InvalidTime,
     TooFarAhead,
     InvalidToken,
     NotFound,
+    OutsideWindow,
     MethodNotAllowed,
     RangeNotSatisfiable,
     Stale,
@@ -29,6 +31,10 @@ impl Refusal {
                 StatusCode::BAD_REQUEST,
                 "_HLS_msn and _HLS_part must be decimal integers, and _HLS_part requires _HLS_msn\n",
             ),
+            Self::InvalidTime => (
+                StatusCode::BAD_REQUEST,
+                "start and end must be RFC 3339 dates or Unix seconds, and end must be after start\n",
+            ),
             Self::TooFarAhead => (
                 StatusCode::BAD_REQUEST,
                 "_HLS_msn or _HLS_part is too far ahead of the live edge\n",
@@ -38,6 +44,10 @@ impl Refusal {
                 "the playback token is missing, invalid or expired\n",
             ),
             Self::NotFound => (StatusCode::NOT_FOUND, "no such stream, track or file\n"),
+            Self::OutsideWindow => (
+                StatusCode::NOT_FOUND,
+                "the rewind window has no media between start and end\n",
+            ),
             Self::MethodNotAllowed => (
                 StatusCode::METHOD_NOT_ALLOWED,
                 "the method must be GET, HEAD or OPTIONS\n",

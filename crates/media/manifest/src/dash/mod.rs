@@ -94,6 +94,9 @@ pub fn render_dash_manifest(stream: &StreamListing, options: DashOptions<'_>) ->
     writer.write_base_urls(&mut root);
     if !writer.is_static {
         writer.write_locations(&mut root);
+    }
+    // A latency target would bring a viewer who has started over back to the live edge.
+    if !writer.is_static && stream.clip.is_none() {
         writer.write_service_description(&mut root);
     }
     Some(Document::from_fragments(vec![
@@ -184,8 +187,7 @@ impl ManifestWriter<'_> {
                  timeShiftBufferDepth=\"PT{}S\" suggestedPresentationDelay=\"PT{}S\"",
                 Date(self.get_publish_time_us()),
                 Seconds(self.stream.definition.window_us()),
-                // Shaka counts this from the end of the growing segment plus the availability offset.
-                Seconds(self.get_latency_us() + 2 * self.segment_duration_us),
+                Seconds(self.get_presentation_delay_us()),
             );
         }
         // With a duration in a dynamic manifest, a stalled dash.js seeks to the end and back for ever.
@@ -204,6 +206,17 @@ impl ManifestWriter<'_> {
             );
         }
         text.push_str(">\n");
+    }
+
+    /// The first manifest of a clip has the age of its start, which is where players then begin.
+    fn get_presentation_delay_us(&self) -> u64 {
+        let clip = self.stream.clip.filter(|_| !self.options.is_reload);
+        let latency_us = match clip.and_then(|clip| self.stream.find_clip_start_us(clip)) {
+            Some(start_us) => (self.options.clock_us - start_us).max(0) as u64,
+            None => self.get_latency_us(),
+        };
+        // Shaka counts this from the end of the growing segment plus the availability offset.
+        latency_us + 2 * self.segment_duration_us
     }
 
     fn get_publish_time_us(&self) -> i64 {

@@ -258,10 +258,11 @@ fn has_media(track: &TrackListing, msn: u64) -> bool {
 
 fn find_run(stream: &StreamListing, id: TrackId, period_msns: Range<u64>) -> Option<TrackRun<'_>> {
     let listing = &*stream.tracks[usize::from(id)];
-    let window = intersect_ranges(
-        listing.find_window(stream.definition.window_us()),
-        period_msns,
-    );
+    let listed_msns = match stream.clip {
+        Some(clip) => stream.find_clip_msns(id, clip),
+        None => listing.find_window(stream.definition.window_us()),
+    };
+    let window = intersect_ranges(listed_msns, period_msns);
     let mut runs = listing
         .iter_runs_from(window.start)
         .take_while(|(start, _)| start.msn < window.end)

@@ -1,5 +1,6 @@
 //! Documents rendered from timelines that the real sequencer produces.
 
+mod clips;
 mod dash;
 mod dash_parser;
 mod dead_tracks;

@@ -9,7 +9,7 @@ mod reachability;
 use std::borrow::Cow;
 
 use livetier_manifest::{
-    Delivery, Pathway, PathwayClone, Span, SteeringManifest, parse_decimal, parse_identifier,
+    Clip, Delivery, Pathway, PathwayClone, Span, SteeringManifest, parse_decimal, parse_identifier,
 };
 
 use self::{
@@ -234,6 +234,7 @@ impl<'a> Assignment<'a> {
         let span = match span {
             Span::From(msn) => msn.to_string(),
             Span::Dvr => "dvr".into(),
+            Span::Clip(clip) => clip.to_string(),
         };
         let attempts = if self.has_two_attempts {
             "&attempts=2"
@@ -321,6 +322,7 @@ pub fn select_probe_url(
 pub fn parse_span(query: &str) -> Span {
     match find_parameter(query, "span").unwrap_or_default() {
         "dvr" => Span::Dvr,
+        text if let Some(clip) = Clip::parse(text.as_bytes()) => Span::Clip(clip),
         digits => Span::From(parse_decimal(digits.as_bytes()).unwrap_or(0)),
     }
 }

@@ -250,7 +250,7 @@ fn parse_track_request(
                 true => stream.find_skip_end(track, context.arrived_at),
                 false => 0,
             };
-            let directive = if stream.listing.has_track_ended(track) {
+            let directive = if stream.listing.has_playlist_ended(track, span) {
                 None
             } else {
                 directive?

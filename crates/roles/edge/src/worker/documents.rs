@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use livetier_http::Request;
 use livetier_manifest::{
-    DASH_DURATION_PARAMETER, DashOptions, Date, Delivery, Document, Encoding, Span, StreamListing,
-    get_dash_version, parse_identifier, render_dash_manifest, render_multivariant_playlist,
+    Clip, ClipError, DASH_DURATION_PARAMETER, DashOptions, Date, Delivery, Document, Encoding,
+    Span, StreamListing, get_dash_version, parse_identifier, render_dash_manifest,
+    render_multivariant_playlist,
 };
 
 use crate::{
@@ -14,11 +15,13 @@ use crate::{
     refusal::Refusal,
     route::{DASH_RELOAD_PREFIX, DocumentKind, Entry, find_parameter},
     steering::{Assignment, Directory, UrlContext, parse_span, select_probe_url},
+    time_range::parse_time_range,
 };
 
 /// The path of the edge's own clock.
 pub const TIME_PATH: &str = "/time";
 
+#[derive(Clone, Copy)]
 pub struct DocumentRequest<'a> {
     pub stream: &'a StreamListing,
     /// The DASH presentation time of the live edge. `None` while the stream lists no part.
@@ -35,14 +38,38 @@ pub struct DocumentRequest<'a> {
 impl DocumentRequest<'_> {
     /// Returns `None` if the request has to wait for the stream to change.
     pub fn create_response(&self, kind: DocumentKind) -> Result<Option<Response>, Refusal> {
-        if kind == DocumentKind::Dash {
-            self.stream
-                .definition
-                .segment_duration_us
-                .ok_or(Refusal::NotFound)?;
-            if self.should_hold_dash() {
-                return Ok(None);
+        if kind == DocumentKind::Dash && self.stream.definition.segment_duration_us.is_none() {
+            return Err(Refusal::NotFound);
+        }
+        let clip = match (kind, parse_span(get_parameters(self.request))) {
+            (DocumentKind::Time, _) => None,
+            (DocumentKind::Dash | DocumentKind::Steering, Span::Clip(clip)) => Some(clip),
+            (DocumentKind::Steering, _) => None,
+            _ => match parse_time_range(self.request.query)?
+                .map(|range| self.stream.resolve_clip(range))
+                .transpose()
+            {
+                Ok(clip) => clip,
+                Err(ClipError::Pending) => return Ok(None),
+                Err(ClipError::NoMedia) => return Err(Refusal::OutsideWindow),
+            },
+        };
+        match clip {
+            Some(clip) if kind == DocumentKind::Dash => {
+                let stream = &self.stream.get_clip_listing(clip);
+                DocumentRequest { stream, ..*self }.render_response(kind, Some(clip))
             }
+            _ => self.render_response(kind, clip),
+        }
+    }
+
+    fn render_response(
+        &self,
+        kind: DocumentKind,
+        clip: Option<Clip>,
+    ) -> Result<Option<Response>, Refusal> {
+        if kind == DocumentKind::Dash && self.should_hold_dash() {
+            return Ok(None);
         }
         let stream_path = match self.token {
             Some(token) => format!("/t/{token}/live/{}/", self.stream.name),
@@ -52,22 +79,25 @@ impl DocumentRequest<'_> {
             stream_path: &stream_path,
             is_tls: self.is_tls,
             span,
-            has_ended: self.stream.ended,
+            has_ended: self.stream.ended
+                || clip.is_some_and(|clip| self.stream.has_clip_ended(clip)),
             is_dash_reload: kind == DocumentKind::Dash && is_dash_reload(self.request),
         };
         Ok(match kind {
             DocumentKind::Multivariant(entry) => {
-                let span = match entry {
-                    Entry::Live => self.stream.select_live_span(),
-                    Entry::Dvr => Span::Dvr,
+                let span = match (clip, entry) {
+                    (Some(clip), _) => Span::Clip(clip),
+                    (None, Entry::Live) => self.stream.select_live_span(),
+                    (None, Entry::Dvr) => Span::Dvr,
                 };
                 let delivery =
                     self.select_delivery(self.assign_pathways().as_ref(), create_context(span));
                 let text = render_multivariant_playlist(self.stream, span, &delivery);
                 Some(self.encode_document(&text.into(), PLAYLIST_TYPE))
             }
-            DocumentKind::Dash => (self.render_dash(create_context(Span::Dvr))?)
-                .map(|document| self.encode_document(&document, "application/dash+xml")),
+            DocumentKind::Dash => (self
+                .render_dash(create_context(clip.map_or(Span::Dvr, Span::Clip)))?)
+            .map(|document| self.encode_document(&document, "application/dash+xml")),
             DocumentKind::Time => self.read_clock_us().map(create_date_response),
             DocumentKind::Steering => {
                 let span = parse_span(self.request.query);
@@ -130,6 +160,9 @@ impl DocumentRequest<'_> {
             Some(assignment) => {
                 let query = assignment.to_query(context.span);
                 format!("{DASH_RELOAD_PREFIX}{reload}&steering=true&{query}")
+            }
+            None if let Span::Clip(clip) = context.span => {
+                format!("manifest.mpd?{reload}&span={clip}&hold=true")
             }
             None => format!("manifest.mpd?{reload}&hold=true"),
         };

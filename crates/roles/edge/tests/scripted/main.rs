@@ -17,6 +17,7 @@ macro_rules! test_both_versions {
     )*};
 }
 
+mod clips;
 mod dash;
 mod fills;
 mod fixture;

@@ -1,0 +1,168 @@
+use livetier_manifest::{
+    Clip, ClipEnd, ClipError, Delivery, Span, StreamListing, TimeRange, TrackFile,
+    render_multivariant_playlist,
+};
+use proptest::{prelude::*, test_runner::RngSeed};
+
+use crate::{
+    dash_parser::{parse_periods, render_manifest},
+    fixture::{Fixture, render_playlist},
+};
+
+const DIRECT: Delivery = Delivery::Direct {
+    base_url: String::new(),
+};
+
+/// Times are in seconds from the date of segment 100.
+fn resolve_clip(
+    listing: &StreamListing,
+    start_s: f64,
+    end_s: Option<f64>,
+) -> Result<Clip, ClipError> {
+    let convert_time = |seconds: f64| 1_800_000_000_000_000 + (seconds * 1e6) as i64;
+    listing.resolve_clip(TimeRange {
+        start_us: convert_time(start_s),
+        end_us: end_s.map(convert_time),
+    })
+}
+
+fn list_segment_names(playlist: &str) -> Vec<&str> {
+    Vec::from_iter(playlist.lines().filter(|line| !line.starts_with('#')))
+}
+
+/// Returns the numbers of each representation's segments.
+fn list_dash_msns(listing: &StreamListing, clip: Clip) -> Vec<Vec<u64>> {
+    let periods = parse_periods(&listing.get_clip_listing(clip), false).unwrap();
+    let representations = periods.iter().flat_map(|period| &period.representations);
+    let list_msns = |segments: &[crate::dash_parser::Segment]| {
+        Vec::from_iter(segments.iter().map(|segment| segment.msn))
+    };
+    Vec::from_iter(representations.map(|representation| list_msns(&representation.segments)))
+}
+
+#[test]
+fn times_select_the_segments_that_overlap_them() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 40);
+    fixture.publish_segments(&["v0", "a0"], 30);
+    let listing = fixture.extend_listing(0);
+    for (start_s, end_s, expected) in [
+        (30.0, None, Ok("clip-115")),
+        (29.9996, Some(34.0004), Ok("clip-115-117")),
+        (29.9, Some(34.1), Ok("clip-114-118")),
+        (-1000.0, Some(60.0), Ok("clip-110-130")),
+        (59.0, Some(61.0), Ok("clip-129-t1800000061000")),
+        (60.0, None, Err(ClipError::Pending)),
+        (66.0, None, Err(ClipError::NoMedia)),
+        (0.0, Some(20.0), Err(ClipError::NoMedia)),
+    ] {
+        let clip = resolve_clip(&listing, start_s, end_s);
+        let expected = expected.map(|text| Clip::parse(text.as_bytes()).unwrap());
+        assert_eq!(clip, expected, "{start_s} to {end_s:?}");
+    }
+    fixture.end_stream();
+    let listing = fixture.extend_listing(0);
+    assert_eq!(resolve_clip(&listing, 60.0, None), Err(ClipError::NoMedia));
+    let clip = resolve_clip(&listing, 59.0, Some(61.0)).unwrap();
+    assert_eq!(clip.end, ClipEnd::Msn(130));
+}
+
+#[test]
+fn outage_is_left_out_of_a_clip() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_segments(&["v0"], 5);
+    fixture.insert_discontinuity();
+    fixture.received_at_us += 100_000_000;
+    fixture.publish_segments(&["v0"], 5);
+    let listing = fixture.extend_listing(0);
+    let resolve_name =
+        |start_s, end_s| resolve_clip(&listing, start_s, Some(end_s)).map(|clip| clip.to_string());
+    assert_eq!(resolve_name(6.0, 50.0).unwrap(), "clip-103-105");
+    assert_eq!(resolve_name(50.0, 102.0).unwrap(), "clip-105-106");
+    assert_eq!(resolve_name(20.0, 50.0), Err(ClipError::NoMedia));
+
+    let clip = resolve_clip(&listing, 6.0, Some(104.0)).unwrap();
+    let periods = parse_periods(&listing.get_clip_listing(clip), false).unwrap();
+    let starts_s = Vec::from_iter(periods.iter().map(|period| period.start_s));
+    assert_eq!(starts_s, [0.0, 4.0]);
+    assert_eq!(periods[0].representations[0].time_offset_us, 6_000_000);
+    assert_eq!(list_dash_msns(&listing, clip), [[103, 104], [105, 106]]);
+}
+
+#[test]
+fn scheduled_clip_is_live_until_its_last_segment_is_complete() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 30);
+    let clip = resolve_clip(&fixture.extend_listing(0), 56.0, Some(64.0)).unwrap();
+    for has_ended in [false, false, false, true, true, true] {
+        fixture.publish_parts("v0", 1);
+        fixture.publish_parts("a0", 1);
+        let listing = fixture.extend_listing(0);
+        let playlist = render_playlist(&listing, Span::Clip(clip), false).unwrap();
+        assert!(playlist.contains("#EXT-X-MEDIA-SEQUENCE:128\n"));
+        assert!(playlist.contains("#EXT-X-START:TIME-OFFSET=0.001\n"));
+        assert_eq!(playlist.ends_with("s131.m4s\n#EXT-X-ENDLIST\n"), has_ended);
+        assert_eq!(playlist.contains("../a0/clip-128-t"), !has_ended);
+        let manifest = render_manifest(&listing.get_clip_listing(clip), &DIRECT, false).unwrap();
+        assert_eq!(manifest.contains("Duration=\"PT8.000S\""), has_ended);
+        assert!(!manifest.contains("<Latency"));
+    }
+}
+
+#[test]
+fn clip_offers_only_tracks_with_media_in_it() {
+    let mut fixture = Fixture::new(&["v0", "a0"], 7200);
+    fixture.publish_segments(&["v0", "a0"], 10);
+    fixture.add_track("v1");
+    fixture.publish_segments(&["v0", "a0", "v1"], 10);
+    let listing = fixture.extend_listing(0);
+    for (end_s, has_added_track) in [(10.0, false), (30.0, true)] {
+        let span = Span::Clip(resolve_clip(&listing, 0.0, Some(end_s)).unwrap());
+        let text = render_multivariant_playlist(&listing, span, &DIRECT);
+        assert!(text.contains("/v0/clip-100-") && text.contains("/a0/clip-100-"));
+        assert_eq!(text.contains("/v1/"), has_added_track);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 8, ..Default::default() })]
+
+    /// The window has segments 200 to 899, in blocks whose text the playlists share.
+    #[test]
+    fn any_clip_is_a_slice_of_the_whole_window(limits in prop::collection::vec((0..1000u64, 1..800u64), 20)) {
+        let mut fixture = Fixture::new(&["v0"], 1400);
+        fixture.publish_parts("v0", 1600);
+        let listing = fixture.extend_listing(0);
+        for (first_msn, count) in limits {
+            let clip = Clip { first_msn, end: ClipEnd::Msn(first_msn + count) };
+            let file = TrackFile::Playlist(Span::Clip(clip));
+            prop_assert_eq!(TrackFile::parse(file.to_string().as_bytes()), Some(file));
+            let Some(playlist) = render_playlist(&listing, Span::Clip(clip), false) else {
+                prop_assert!(first_msn >= 900);
+                continue;
+            };
+            let msns = Vec::from_iter(first_msn.max(200)..(first_msn + count).min(900));
+            let expected = Vec::from_iter(msns.iter().map(|msn| format!("s{msn}.m4s")));
+            prop_assert_eq!(list_segment_names(&playlist), expected);
+            prop_assert_eq!(playlist.contains("#EXT-X-ENDLIST"), first_msn + count <= 900);
+            if !msns.is_empty() {
+                prop_assert_eq!(list_dash_msns(&listing, clip), [msns]);
+            }
+        }
+        let cold_listing = fixture.create_listing(fixture.stream());
+        prop_assert_eq!(render_playlist(&listing, Span::Dvr, false), render_playlist(&cold_listing, Span::Dvr, false));
+    }
+}
+
+#[test]
+fn listing_retains_a_bounded_number_of_clip_manifests() {
+    let mut fixture = Fixture::new(&["v0"], 7200);
+    fixture.publish_parts("v0", 2);
+    let listing = fixture.extend_listing(0);
+    let create_reference = |first_msn| {
+        let end = ClipEnd::Open;
+        std::sync::Arc::downgrade(&listing.get_clip_listing(Clip { first_msn, end }))
+    };
+    let references = Vec::from_iter((0..1000).map(create_reference));
+    let retained_count = references.iter().filter_map(|weak| weak.upgrade()).count();
+    assert!((1..=32).contains(&retained_count), "{retained_count}");
+}

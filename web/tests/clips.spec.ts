@@ -1,0 +1,87 @@
+// Start-over and clips in unmodified players.
+
+import { expect } from "@playwright/test";
+import type { Cluster } from "./support/cluster";
+import { test } from "./support/fixtures";
+import type { Player } from "./support/player";
+import { type ProcessSet, runProgram } from "./support/processes";
+
+const PLAYERS = [
+  { kind: "hls.js", file: "master.m3u8" },
+  { kind: "Shaka", file: "master.m3u8" },
+  { kind: "Shaka", file: "manifest.mpd" },
+  { kind: "dash.js", file: "manifest.mpd" },
+] as const;
+
+/** Publishes 120 s of history and continues. Returns the Unix time in the middle of a segment. */
+async function publishHistory(cluster: Cluster, processes: ProcessSet, stream: string) {
+  cluster.startCommand(processes, `publish --stream ${stream} --demo --prefill 120`);
+  await cluster.waitForSegment(stream, 61);
+  const url = `${cluster.getNode("edge-1").http_url}/live/${stream}/dvr.m3u8`;
+  const variantUri = (await (await fetch(url)).text()).trim().split("\n").at(-1) ?? "";
+  const playlist = await (await fetch(new URL(variantUri, url))).text();
+  const startSeconds = Date.parse(/DATE-TIME:(.*)/.exec(playlist)?.[1] ?? "") / 1000;
+  const firstMsn = Number(/MEDIA-SEQUENCE:(\d+)/.exec(playlist)?.[1]);
+  return (msn: number) => startSeconds + 2 * (msn - firstMsn) + 1;
+}
+
+/** Returns the numbers of the whole segments that `player` has requested, in ascending order. */
+async function listSegments(player: Player) {
+  const { urls } = await player.getState();
+  const msns = urls.flatMap((url) => /s(\d+)\.m4s/.exec(url)?.[1] ?? []).map(Number);
+  return [...new Set(msns)].sort((first, second) => first - second);
+}
+
+for (const [index, { kind, file }] of PLAYERS.entries()) {
+  test(`${kind} starts over and plays clips from ${file}`, async ({
+    cluster,
+    processes,
+    openPlayer,
+  }) => {
+    const stream = `clip-${index}`;
+    const getTime = await publishHistory(cluster, processes, stream);
+    const openRange = (query: string) =>
+      openPlayer(kind, cluster.buildPlaybackUrl(stream, `${file}?${query}`));
+
+    await test.step("start-over", async () => {
+      const date = new Date(1000 * getTime(20)).toISOString();
+      const player = await openRange(`start=${date}&steering=true`);
+      await player.playFor(6);
+      expect((await listSegments(player)).slice(0, 3)).toEqual([20, 21, 22]);
+      expect((await player.getState()).latencies.at(-1)).toBeGreaterThan(75);
+      await player.page.close();
+    });
+    await test.step("finished clip", async () => {
+      const player = await openRange(`start=${getTime(30)}&end=${getTime(32)}`);
+      await player.waitUntil(({ hasEnded }) => hasEnded);
+      expect(await listSegments(player)).toEqual([30, 31, 32]);
+      expect((await player.getState()).durationSeconds).toBeCloseTo(6, 0);
+      await player.page.close();
+    });
+    await test.step("scheduled end", async () => {
+      const nowSeconds = Date.now() / 1000;
+      const player = await openRange(`start=${nowSeconds - 8}&end=${nowSeconds + 6}`);
+      await player.waitUntil(({ hasEnded }) => hasEnded);
+      expect((await player.getState()).playedSeconds).toBeGreaterThan(10);
+    });
+  });
+}
+
+test("ffmpeg copies a protected clip in both formats", async ({ cluster, processes }) => {
+  const getTime = await publishHistory(cluster, processes, "goal");
+  await cluster.runCommand("playback-token add-key");
+  await cluster.configureEdges("protected_streams", ["goal"]);
+  const token = await cluster.runCommand("playback-token create --stream goal");
+  const baseUrl = `${cluster.getNode("edge-1").http_url}/live/goal`;
+  const decodeVideo = async (path: string, inputFlags = "") => {
+    const flags = `-nostdin -loglevel error ${inputFlags}-i ${baseUrl}/${path}&token=${token} -map 0:v:0 -t 10 -f framecrc -`;
+    const { stdout } = await runProgram("ffmpeg", flags.split(" "));
+    return stdout.match(/0x[0-9a-f]{8}$/gm) ?? [];
+  };
+  const range = `start=${getTime(10)}&end=${getTime(13)}`;
+  const frames = await decodeVideo(`master.m3u8?${range}`);
+  expect(frames).toHaveLength(240);
+  expect(await decodeVideo(`manifest.mpd?${range}`)).toEqual(frames);
+  const startOver = await decodeVideo(`master.m3u8?start=${getTime(10)}`, "-live_start_index 0 ");
+  expect(startOver.slice(0, 240)).toEqual(frames);
+});
