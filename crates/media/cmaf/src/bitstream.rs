@@ -2,7 +2,7 @@
 
 use bytes::Buf;
 
-use crate::boxes::find_box;
+use crate::{Sample, boxes::find_box};
 
 /// How the samples of a track are coded, as far as delivery has to look into them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,12 +56,22 @@ impl Bitstream {
 }
 
 impl NalFormat {
-    /// Returns the nonempty NAL units of the sample `data`, or `None` if their lengths do not add up.
-    pub fn split_units(self, mut data: &[u8]) -> Option<Vec<&[u8]>> {
-        let mut units = Vec::new();
+    /// Returns the nonempty NAL units of `sample`, each up to its first encrypted byte. Returns `None`
+    /// if their lengths do not add up, or if a length or a unit's first byte is encrypted.
+    pub fn split_units(self, sample: &Sample) -> Option<Vec<&[u8]>> {
+        let (mut data, mut units) = (&sample.data[..], Vec::new());
+        let mut protected_ranges = (sample.get_protection().into_iter())
+            .flat_map(|encryption| encryption.iter_protected_ranges())
+            .peekable();
         while !data.is_empty() {
-            let length = data.try_get_uint(self.length_bytes).ok()?;
-            units.extend(Some(data.split_off(..length as usize)?).filter(|unit| !unit.is_empty()));
+            let offset = sample.data.len() - data.len();
+            while (protected_ranges.next_if(|range| range.end <= offset)).is_some() {}
+            let clear_end = (protected_ranges.peek()).map_or(usize::MAX, |range| range.start);
+            let clear_bytes = (clear_end.checked_sub(offset + self.length_bytes))
+                .filter(|&count| count > 0)?;
+            let length = data.try_get_uint(self.length_bytes).ok()? as usize;
+            let unit = &data.split_off(..length)?[..length.min(clear_bytes)];
+            units.extend(Some(unit).filter(|unit| !unit.is_empty()));
         }
         Some(units)
     }

@@ -1,6 +1,6 @@
 //! Finds the closed captions that H.264 and HEVC samples carry.
 
-use crate::bitstream::Bitstream;
+use crate::{Sample, bitstream::Bitstream};
 
 /// Starts `cc_data` in an SEI message (ATSC A/53, part 4).
 const CAPTION_PREFIX: &[u8] = b"\xb5\x00\x31GA94\x03";
@@ -12,17 +12,14 @@ pub struct CaptionServices(pub u16);
 
 impl CaptionServices {
     /// Returns the services in the SEI messages of `samples`.
-    pub(crate) fn find_in_samples<'a>(
-        bitstream: Bitstream,
-        samples: impl Iterator<Item = &'a [u8]>,
-    ) -> Self {
+    pub(crate) fn find_in_samples(bitstream: Bitstream, samples: &[Sample]) -> Self {
         let (format, is_sei): (_, fn(u8) -> bool) = match bitstream {
             Bitstream::H264(format) => (format, |header| header & 0x1f == 6),
             Bitstream::Hevc(format) => (format, |header| header >> 1 == 39),
             _ => return Self(0),
         };
-        let units = samples
-            .filter_map(|data| format.split_units(data))
+        let units = samples.iter()
+            .filter_map(|sample| format.split_units(sample))
             .flatten();
         let messages = units.filter(|unit| is_sei(unit[0]));
         Self(
@@ -79,7 +76,7 @@ mod tests {
             .concat();
             let services = CaptionServices::find_in_samples(
                 Bitstream::from_sample_entry(b"avc1", &[], "avc1.64001e"),
-                [&sample[..]].into_iter(),
+                &[Sample { data: sample.into(), ..Sample::default() }],
             );
             assert_eq!(Vec::from_iter(services.list_names()), expected);
         }

@@ -6,6 +6,7 @@ use crate::{
     CmafError, Fragment, InitSection, Result,
     boxes::{filter_boxes, find_box, find_box_offset, get_offset},
     movie_fragment::{TrackRun, find_decode_time, read_time_field},
+    sample_encryption::list_auxiliary_offset_fields,
 };
 
 /// A wrapped 32-bit decode time is recognized within this distance of the expected time.
@@ -31,6 +32,12 @@ pub fn shift_decode_time(bytes: &[u8], ticks: u64) -> Result<Vec<u8>> {
     for trun in filter_boxes(traf, "trun") {
         if TrackRun::parse(trun)?.data_offset.is_some() {
             add_field_growth(&mut output[get_offset(bytes, trun) + 8..])?;
+        }
+    }
+    let moof_offset = find_box_offset(bytes, "moof")?;
+    for field in list_auxiliary_offset_fields(traf)? {
+        if read_time_field(field) > (offset - moof_offset) as i64 {
+            add_field_growth(&mut output[get_offset(bytes, field) + field.len() - 4..])?;
         }
     }
     let version_offset = offset - 4;

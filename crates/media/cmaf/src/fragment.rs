@@ -8,6 +8,7 @@ use crate::{
     CaptionServices, CmafError, InitSection, Item, Result, Splitter,
     boxes::{find_box, find_full_box},
     movie_fragment::MovieFragment,
+    sample_encryption::SampleEncryption,
     writer::write_fragment,
 };
 
@@ -37,8 +38,7 @@ pub struct Fragment {
     pub samples: Vec<Sample>,
 }
 
-/// One video or audio frame. It holds everything that must follow it into a rewritten fragment, so
-/// data for each sample, such as that of encryption, belongs here.
+/// One video or audio frame. It holds everything that must follow it into a rewritten fragment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sample {
     /// In the track's timescale, as are `duration` and `composition_offset`.
@@ -50,6 +50,8 @@ pub struct Sample {
     pub data: Bytes,
     pub(crate) flags: u32,
     pub(crate) description_index: Option<u32>,
+    /// Present if the sample entry is an encrypted one.
+    pub(crate) encryption: Option<Box<SampleEncryption>>,
 }
 
 impl Fragment {
@@ -137,8 +139,7 @@ impl Fragment {
 
     /// Returns the caption services that the samples carry.
     pub fn find_captions(&self, init: &InitSection) -> CaptionServices {
-        let samples = self.samples.iter().map(|sample| &sample.data[..]);
-        CaptionServices::find_in_samples(init.bitstream, samples)
+        CaptionServices::find_in_samples(init.bitstream, &self.samples)
     }
 }
 

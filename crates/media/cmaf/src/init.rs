@@ -3,10 +3,11 @@
 use bytes::{Buf, Bytes};
 
 use crate::{
-    CmafError, Result,
+    CmafError, Encryption, Result,
     bitstream::Bitstream,
     boxes::{filter_boxes, find_box, find_full_box, iterate_boxes, skip_bytes},
     codecs,
+    encryption::find_original_format,
     movie_fragment::SampleDefaults,
 };
 
@@ -35,6 +36,7 @@ pub struct InitSection {
     pub transfer_characteristics: Option<u8>,
     /// Values of `urn:mpeg:dash:role:2011`.
     pub roles: Vec<String>,
+    pub encryption: Option<Encryption>,
     pub(crate) bitstream: Bitstream,
     pub(crate) sample_defaults: SampleDefaults,
 }
@@ -71,12 +73,16 @@ impl InitSection {
             Some(b"soun") => {
                 let children = skip_bytes(entry, AUDIO_ENTRY_BYTES)?;
                 let declared_channels = skip_bytes(entry, 16)?.try_get_u16()?;
+                let kind = find_original_format(kind, children)?;
                 let channels =
                     codecs::count_channels(&kind, children)?.unwrap_or(declared_channels);
                 (MediaFormat::Audio { channels }, children)
             }
             _ => return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string())),
         };
+        let fixed_bytes = entry.len() - children.len();
+        let encryption = Encryption::parse(moov, entries, fixed_bytes)?;
+        let kind = find_original_format(kind, children)?;
         let codecs = codecs::format_codecs(&kind, children)?;
         Ok(Self {
             // The copy keeps a long-lived section from retaining its whole receive buffer.
@@ -89,6 +95,7 @@ impl InitSection {
             bitrate: parse_bitrate(children).ok().filter(|&bitrate| bitrate > 0),
             transfer_characteristics: find_transfer_characteristics(children),
             roles: parse_roles(moov),
+            encryption,
             sample_defaults: SampleDefaults {
                 duration: skip_bytes(trex, 12)?.try_get_u32()?,
                 size: skip_bytes(trex, 16)?.try_get_u32()?,
@@ -114,6 +121,7 @@ impl InitSection {
             .into_iter()
             .all(has_equal_box)
             && has_equal_defaults
+            && self.encryption == other.encryption
             && (self.timescale, &self.language, &self.roles)
                 == (other.timescale, &other.language, &other.roles)
     }

@@ -7,19 +7,23 @@ mod boxes;
 mod captions;
 mod codecs;
 mod decode_time;
+mod encryption;
 mod fragment;
 mod init;
 mod movie_fragment;
 mod random_access;
 mod reader;
+mod sample_encryption;
 mod splitter;
 mod writer;
 
 pub use captions::CaptionServices;
 pub use decode_time::shift_decode_time;
+pub use encryption::{Encryption, EncryptionScheme, KeyId, MAX_PSSH_BYTES, Pssh};
 pub use fragment::{Fragment, Sample};
 pub use init::{InitSection, MediaFormat};
 pub use reader::FragmentReader;
+pub use sample_encryption::FragmentKey;
 pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
 
 /// The reason for which input is not a usable CMAF track.
@@ -37,6 +41,10 @@ pub enum CmafError {
     TrackCount(usize),
     #[error("sample entry {0:?} is not a supported audio or video codec")]
     UnsupportedCodec(String),
+    #[error("encryption scheme {0:?} is not supported; use cenc or cbcs")]
+    UnsupportedEncryptionScheme(String),
+    #[error("the encryption data in the {0} box is truncated or inconsistent")]
+    InvalidEncryptionBox(&'static str),
     #[error("the codec configuration is empty; with ffmpeg, add -movflags +delay_moov")]
     EmptyCodecConfiguration,
     #[error(

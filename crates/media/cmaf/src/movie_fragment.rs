@@ -5,7 +5,9 @@ use bytes::{Buf, Bytes};
 use crate::{
     CmafError, InitSection, Result, Sample,
     boxes::{filter_boxes, find_box, find_box_offset, find_full_box, get_offset},
+    encryption::collect_pssh_boxes,
     random_access::is_independent,
+    sample_encryption::read_sample_encryption,
 };
 
 /// Above 30 s at 1,000 frames a second.
@@ -89,6 +91,9 @@ impl MovieFragment {
             };
             parser.read_track_fragment(traf, &header, base_offset)?;
         }
+        if init.encryption.is_some() {
+            collect_pssh_boxes(moof)?;
+        }
         let mut samples = parser.samples;
         // A single sample that declares no size gets the whole `mdat` box, so that no byte is lost.
         if let [sample] = &mut samples[..]
@@ -97,7 +102,7 @@ impl MovieFragment {
             sample.data = bytes.slice_ref(mdat);
         }
         for sample in &mut samples {
-            sample.is_independent = is_independent(init.bitstream, sample.flags, &sample.data);
+            sample.is_independent = is_independent(init.bitstream, sample);
         }
         Ok(Self {
             track_id,
@@ -141,6 +146,10 @@ impl Parser<'_> {
                 sample.flags |= u32::from(dependency) << 20;
             }
         }
+        if let Some(encryption) = &self.init.encryption {
+            let samples = &mut self.samples[first_index..];
+            read_sample_encryption(self.bytes, (traf, base_offset), encryption, samples)?;
+        }
         Ok(())
     }
 
@@ -169,6 +178,7 @@ impl Parser<'_> {
             data: self.bytes.slice(data_range),
             flags,
             description_index: header.description_index,
+            encryption: None,
         });
         Ok(())
     }

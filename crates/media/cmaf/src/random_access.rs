@@ -1,8 +1,8 @@
 //! Decides whether a decoder can start at a sample.
 //!
 //! Muxers omit the sample flags, set only some of them, or mark frames that merely begin a gradual
-//! refresh. The coded frame therefore decides, and the flags only where it is unreadable or
-//! leaves the question open.
+//! refresh. The coded frame therefore decides, and the flags only where it is unreadable, is
+//! encrypted or leaves the question open.
 
 use bytes::Buf;
 
@@ -16,19 +16,22 @@ const DEPENDS_ON_MASK: u32 = 0x300_0000;
 const DEPENDS_ON_OTHERS: u32 = 0x100_0000;
 const DEPENDS_ON_NONE: u32 = 0x200_0000;
 const RECOVERY_POINT_PAYLOAD: usize = 6;
+/// Covers the NAL unit header and the slice type of a picture's first slice.
+const SLICE_TYPE_END_BYTES: usize = 2;
 const VP9_SYNC_CODE: u32 = 0x49_8342;
 
-/// Whether the sample with `flags` and `data` decodes with the initialization section alone.
-pub(crate) fn is_independent(bitstream: Bitstream, flags: u32, data: &[u8]) -> bool {
+/// Whether `sample` decodes with the initialization section alone.
+pub(crate) fn is_independent(bitstream: Bitstream, sample: &Sample) -> bool {
     let is_key_frame = match bitstream {
-        Bitstream::H264(format) => inspect_h264(format, flags, data),
-        Bitstream::Hevc(format) => inspect_hevc(format, data),
-        Bitstream::Av1 => inspect_av1(data),
-        Bitstream::Vp9 => inspect_vp9(data),
+        Bitstream::H264(format) => inspect_h264(format, sample),
+        Bitstream::Hevc(format) => inspect_hevc(format, sample),
+        Bitstream::Av1 | Bitstream::Vp9 if sample.get_protection().is_some() => None,
+        Bitstream::Av1 => inspect_av1(&sample.data),
+        Bitstream::Vp9 => inspect_vp9(&sample.data),
         Bitstream::PredictiveAudio => None,
         Bitstream::IndependentAudio => Some(true),
     };
-    is_key_frame.unwrap_or(is_declared_independent(flags))
+    is_key_frame.unwrap_or(is_declared_independent(sample.flags))
 }
 
 /// Makes the flags agree with `is_independent`, because players start and seek by them.
@@ -47,8 +50,8 @@ fn is_declared_independent(flags: u32) -> bool {
 
 /// An IDR picture is a key frame. So is the intra picture that starts an open GOP, but later pictures
 /// may refer past any other intra picture.
-fn inspect_h264(format: NalFormat, flags: u32, data: &[u8]) -> Option<bool> {
-    let units = format.split_units(data)?;
+fn inspect_h264(format: NalFormat, sample: &Sample) -> Option<bool> {
+    let (units, flags) = (format.split_units(sample)?, sample.flags);
     let filter_units = |kind| units.iter().filter(move |unit| unit[0] & 0x1f == kind);
     let has_parameter_sets = !format.needs_parameter_sets || filter_units(7).next().is_some();
     if filter_units(5).next().is_some() {
@@ -63,6 +66,9 @@ fn inspect_h264(format: NalFormat, flags: u32, data: &[u8]) -> Option<bool> {
     // together with the others that start further down the same field.
     let mut slices = filter_units(1);
     let first_slice = slices.next()?;
+    if sample.get_protection().is_some() && first_slice.len() < SLICE_TYPE_END_BYTES {
+        return None;
+    }
     let continues_picture = |unit: &&&[u8]| unit.get(1).is_some_and(|byte| byte & 0x80 == 0);
     let is_intra =
         is_intra_slice(first_slice) && slices.take_while(continues_picture).all(is_intra_slice);
@@ -97,8 +103,8 @@ fn has_recovery_point(mut messages: &[u8]) -> bool {
 }
 
 /// The NAL unit types 16 to 23 are intra random access points, and those below 32 are slices.
-fn inspect_hevc(format: NalFormat, data: &[u8]) -> Option<bool> {
-    let units = format.split_units(data)?;
+fn inspect_hevc(format: NalFormat, sample: &Sample) -> Option<bool> {
+    let units = format.split_units(sample)?;
     let mut kinds = units.iter().map(|unit| unit[0] >> 1 & 0x3f);
     let has_parameter_sets = !format.needs_parameter_sets || kinds.clone().any(|kind| kind == 33);
     let slice_kind = kinds.find(|&kind| kind < 32)?;

@@ -74,6 +74,7 @@ impl FragmentReader {
         let groups = samples.chunk_by(|sample, next| {
             sample.end_time() == next.decode_time
                 && sample.description_index == next.description_index
+                && sample.has_subsamples() == next.has_subsamples()
         });
         let fragments = groups
             .enumerate()

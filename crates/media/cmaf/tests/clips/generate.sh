@@ -16,3 +16,14 @@ encode_clip h264-intra-refresh "${X264[@]}" -intra-refresh 1
 encode_clip hevc -c:v libx265 -crf 45 -x265-params log-level=none:info=0:scenecut=0
 encode_clip av1 -c:v libaom-av1 -crf 60 -cpu-used 8 -keyint_min 10
 encode_clip vp9 -c:v libvpx-vp9 -crf 60 -keyint_min 10
+
+# Needs Shaka Packager: `npm install shaka-packager`. The first second is a clear lead.
+encrypt_clip() { # NAME SOURCE PACKAGER_OPTION...
+    "${PACKAGER:-packager}" "in=$2,stream=0,output=$1.mp4" --quiet --segment_duration 1 --clear_lead 1 \
+        --enable_raw_key_encryption --protection_systems CommonSystem,Widevine,PlayReady \
+        --keys label=:key_id=0123456789abcdef0123456789abcdef:key=00112233445566778899aabbccddeeff "${@:3}"
+}
+
+encrypt_clip h264-cbcs h264.mp4 --protection_scheme cbcs
+encrypt_clip h264-cenc-rotation h264-open-gop.mp4 --protection_scheme cenc --crypto_period_duration 1
+encrypt_clip hevc-cenc hevc.mp4 --protection_scheme cenc
