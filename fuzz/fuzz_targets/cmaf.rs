@@ -1,10 +1,11 @@
-//! The gateway's parsers of an encoder's upload. Seed the corpus with any fragmented MP4 file.
+//! The gateway's parsers of an encoder's upload. Seed the corpus with `crates/media/cmaf/tests/clips`.
 #![no_main]
 
-use livetier_cmaf::{Fragment, InitSection, Item, Splitter, shift_decode_time};
+use livetier_cmaf::{Fragment, FragmentReader, InitSection, Item, Splitter, shift_decode_time};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (mut splitter, mut init_section) = (Splitter::default(), None);
+    let mut reader = FragmentReader::default();
     for piece in input.chunks(input.len() % 251 + 1) {
         splitter.push_bytes(piece);
         while let Some(item) = splitter.poll_item().transpose() {
@@ -12,9 +13,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 Ok(Item::Init(bytes)) => init_section = InitSection::parse(&bytes).ok(),
                 Ok(Item::Fragment(bytes)) => {
                     let _ = shift_decode_time(&bytes, 1 << (input.len() % 64));
-                    if let Some(init_section) = &init_section {
-                        let _ = Fragment::parse(bytes, init_section)
-                            .map(|fragment| fragment.duration_us());
+                    if let Some(init) = &init_section {
+                        let _ = Fragment::parse(bytes.clone(), init);
+                        for fragment in reader.read_fragments(bytes, init).unwrap_or_default() {
+                            check_fragment(&fragment, init, input.len());
+                        }
                     }
                 }
                 Err(_) => return,
@@ -22,3 +25,19 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     }
 });
+
+/// The samples after a cut keep their data and their encryption data.
+fn check_fragment(fragment: &Fragment, init: &InitSection, seed: usize) {
+    fragment.find_captions(init);
+    if let Some(encryption) = &init.encryption {
+        fragment.find_key(encryption);
+    }
+    let indices = seed % fragment.samples.len()..fragment.samples.len();
+    let samples = &fragment.samples[indices.clone()];
+    if init.convert_to_us(fragment.end_ticks()) > init.convert_to_us(samples[0].decode_time) {
+        assert_eq!(
+            fragment.slice_samples(indices, init).unwrap().samples,
+            samples
+        );
+    }
+}

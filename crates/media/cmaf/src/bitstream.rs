@@ -67,8 +67,8 @@ impl NalFormat {
             let offset = sample.data.len() - data.len();
             while (protected_ranges.next_if(|range| range.end <= offset)).is_some() {}
             let clear_end = (protected_ranges.peek()).map_or(usize::MAX, |range| range.start);
-            let clear_bytes = (clear_end.checked_sub(offset + self.length_bytes))
-                .filter(|&count| count > 0)?;
+            let clear_bytes =
+                (clear_end.checked_sub(offset + self.length_bytes)).filter(|&count| count > 0)?;
             let length = data.try_get_uint(self.length_bytes).ok()? as usize;
             let unit = &data.split_off(..length)?[..length.min(clear_bytes)];
             units.extend(Some(unit).filter(|unit| !unit.is_empty()));

@@ -18,7 +18,8 @@ impl CaptionServices {
             Bitstream::Hevc(format) => (format, |header| header >> 1 == 39),
             _ => return Self(0),
         };
-        let units = samples.iter()
+        let units = samples
+            .iter()
             .filter_map(|sample| format.split_units(sample))
             .flatten();
         let messages = units.filter(|unit| is_sei(unit[0]));
@@ -76,7 +77,10 @@ mod tests {
             .concat();
             let services = CaptionServices::find_in_samples(
                 Bitstream::from_sample_entry(b"avc1", &[], "avc1.64001e"),
-                &[Sample { data: sample.into(), ..Sample::default() }],
+                &[Sample {
+                    data: sample.into(),
+                    ..Sample::default()
+                }],
             );
             assert_eq!(Vec::from_iter(services.list_names()), expected);
         }

@@ -82,6 +82,10 @@ impl InitSection {
         };
         let fixed_bytes = entry.len() - children.len();
         let encryption = Encryption::parse(moov, entries, fixed_bytes)?;
+        // No manifest signals the keys yet.
+        if encryption.is_some() {
+            return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string()));
+        }
         let kind = find_original_format(kind, children)?;
         let codecs = codecs::format_codecs(&kind, children)?;
         Ok(Self {

@@ -126,9 +126,8 @@ pub(crate) fn read_sample_encryption(
 /// Returns the boxes of a `traf` box that describe the encryption of `samples`, or none if they are clear.
 /// They are to be written at `offset` from the start of the `moof` box.
 pub(crate) fn build_encryption_boxes(samples: &[Sample], offset: usize) -> Vec<u8> {
-    let samples = Vec::from_iter(
-        (samples.iter()).filter_map(|sample| sample.encryption.as_deref()),
-    );
+    let samples =
+        Vec::from_iter((samples.iter()).filter_map(|sample| sample.encryption.as_deref()));
     let Some(first) = samples.first() else {
         return Vec::new();
     };
@@ -142,7 +141,10 @@ pub(crate) fn build_encryption_boxes(samples: &[Sample], offset: usize) -> Vec<u
     if let Some(sizes) = sizes.filter(|sizes| sizes.iter().any(|&size| size > 0)) {
         boxes.extend(build_box(b"saiz", &[&[0; 5], &count, &sizes]));
         let build_saio = |offset: usize| {
-            build_box(b"saio", &[&1_u64.to_be_bytes(), &(offset as u32).to_be_bytes()])
+            build_box(
+                b"saio",
+                &[&1_u64.to_be_bytes(), &(offset as u32).to_be_bytes()],
+            )
         };
         let senc_offset = offset + boxes.len() + build_saio(0).len();
         boxes.extend(build_saio(senc_offset + SENC_PREFIX_BYTES));
@@ -304,7 +306,10 @@ fn build_group_boxes(samples: &[&SampleEncryption]) -> Vec<u8> {
     }
     let run_count = (runs.len() as u32).to_be_bytes();
     [
-        build_box(b"sbgp", &[&[0; 4], KEY_GROUPING_TYPE, &run_count, &assignments]),
+        build_box(
+            b"sbgp",
+            &[&[0; 4], KEY_GROUPING_TYPE, &run_count, &assignments],
+        ),
         build_box(b"sgpd", &[&[1, 0, 0, 0], KEY_GROUPING_TYPE, &descriptions]),
     ]
     .concat()

@@ -60,6 +60,9 @@ pub struct TrackDefinition {
     /// The closed captions that the video carries.
     #[serde(default)]
     pub captions: Vec<CaptionService>,
+    /// The URI of the FairPlay `EXT-X-KEY` tag, if the track is encrypted with `cbcs`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fairplay_key_uri: Option<String>,
 }
 
 /// An earlier description of a track. It applies to the runs that begin before segment `end_msn`.
@@ -186,6 +189,7 @@ impl TrackDefinition {
         if let Some(bandwidth) = self.average_bandwidth {
             validate_range("average_bandwidth", bandwidth, 1..=10_000_000_000)?;
         }
+        (self.fairplay_key_uri.as_deref()).map_or(Ok(()), crate::validate_key_uri)?;
         validate_range("the number of roles", self.roles.len(), 0..=8)?;
         validate_range("the number of captions", self.captions.len(), 0..=67)?;
         self.captions
@@ -245,7 +249,7 @@ fn get_default_window_s() -> u32 {
     7200
 }
 
-fn validate_text(
+pub(crate) fn validate_text(
     field: &str,
     text: &str,
     max_length: usize,

@@ -8,6 +8,7 @@ mod dead_tracks;
 mod definition;
 mod identifiers;
 mod incarnations;
+mod keys;
 mod paged_deque;
 mod record;
 mod signalling;
@@ -24,6 +25,7 @@ pub use identifiers::{
     Checksum, ChecksumHasher, Epoch, Incarnation, InitId, PartKey, Position, TrackId,
 };
 pub use incarnations::{IncarnationEnd, IncarnationStart, Incarnations};
+pub use keys::{KEY_ID_PLACEHOLDER, KeyChange, MediaKey, STREAM_PLACEHOLDER, validate_key_uri};
 pub use paged_deque::PagedDeque;
 pub use record::{Part, Record, SegmentHeader, TrackChange};
 pub use signalling::{CaptionService, Role, VideoRange};

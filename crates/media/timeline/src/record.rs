@@ -9,7 +9,8 @@ use livetier_encoding::is_default;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, Epoch, InitId, PartKey, SteeringPolicy, StreamDefinition, SupersededTrack, TrackId,
+    Checksum, Epoch, InitId, KeyChange, PartKey, SteeringPolicy, StreamDefinition, SupersededTrack,
+    TrackId,
 };
 
 /// One committed change. The cluster's records are numbered contiguously from 1; that number is
@@ -52,6 +53,8 @@ pub enum Record {
 pub enum TrackChange {
     /// Adds an initialization section, just before the first segment that refers to it.
     InitAdded(Bytes),
+    /// Sets the key, just before the first segment that uses it.
+    KeyChanged(Box<KeyChange>),
     /// Appends a part. With `header`, it closes the open segment and is part 0 of a new one.
     #[serde(rename = "P")]
     PartAdded {

@@ -1,13 +1,13 @@
 //! The segments of one track.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApplyError, Incarnation, IncarnationStart, Incarnations, InitId, PagedDeque, Part, Position,
-    SegmentHeader, Substitute, TrackChange,
+    ApplyError, Incarnation, IncarnationStart, Incarnations, InitId, KeyChange, PagedDeque, Part,
+    Position, SegmentHeader, Substitute, TrackChange,
 };
 
 /// Whether a run of media begins a DASH period depends on the two runs before it, and that period
@@ -33,6 +33,8 @@ pub struct Track {
     pub(crate) period_starts: Vec<SegmentHeader>,
     #[serde(default, skip_serializing_if = "Incarnations::is_empty")]
     pub(crate) incarnations: Incarnations,
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub(crate) key_changes: Arc<[KeyChange]>,
 }
 
 /// One segment, complete or growing.
@@ -144,6 +146,11 @@ impl Track {
     /// The incarnations in the names of the retained files, loaded or not.
     pub fn incarnations(&self) -> &Incarnations {
         &self.incarnations
+    }
+
+    /// The key changes that apply to a retained segment, loaded or not, oldest first.
+    pub fn key_changes(&self) -> &Arc<[KeyChange]> {
+        &self.key_changes
     }
 
     /// The newest segment, if it can still grow.
@@ -269,6 +276,7 @@ impl Track {
             inits: self.inits.clone(),
             period_starts: self.period_starts.clone(),
             incarnations: self.incarnations.clone(),
+            key_changes: self.key_changes.clone(),
         }
     }
 
@@ -281,6 +289,14 @@ impl Track {
                     last_msn: u64::MAX,
                 };
                 self.inits.insert(InitId::compute(bytes), init);
+            }
+            TrackChange::KeyChanged(change) => {
+                self.key_changes = self
+                    .key_changes
+                    .iter()
+                    .chain([&**change])
+                    .cloned()
+                    .collect();
             }
             TrackChange::PartAdded {
                 index,
@@ -424,6 +440,10 @@ impl Track {
             .count();
         self.period_starts.drain(..begun_count - retained_count);
         self.inits.retain(|_, init| init.last_msn >= first_msn);
+        let begun_count = (self.key_changes).partition_point(|change| change.msn <= first_msn);
+        if begun_count > 1 {
+            self.key_changes = self.key_changes[begun_count - 1..].into();
+        }
         self.incarnations.expire_before(first_msn);
         self.first_msn = Some(first_msn);
         self.part_indices.start = first_part_index;

@@ -140,6 +140,10 @@ fn estimate_size(record: &Record) -> usize {
             change: TrackChange::InitAdded(bytes),
             ..
         } => size_of::<Record>() + bytes.len(),
+        Record::TrackChanged {
+            change: TrackChange::KeyChanged(change),
+            ..
+        } => size_of::<Record>() + change.key.pssh.len(),
         _ => size_of::<Record>(),
     }
 }
