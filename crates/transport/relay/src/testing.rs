@@ -19,7 +19,7 @@ use livetier_timeline::{
 };
 use livetier_wire::{
     Backlog, Caller, CallerRole, ClusterId, Commit, Cursor, FetchError, FetchRequest,
-    HistoryRequest, PartBody, ProbeError, Server, Source, Tier, wait_for_record,
+    HistoryRequest, PartBody, Priority, ProbeError, Server, Source, Tier, wait_for_record,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -210,6 +210,13 @@ impl ScriptedUpstream {
             .push_back(Err(error));
     }
 
+    /// Makes every request that includes the committed part `key` fail as a whole.
+    pub fn remove_bytes(&self, key: PartKey) {
+        let request = FetchRequest::new(key, Priority::Rewind);
+        let checksum = request.find_parts(self.sequencer.read().timeline())[0].checksum;
+        self.parts.lock().remove(&checksum);
+    }
+
     /// Returns every fetch received so far, held ones included, with the `part_count` of its answer.
     pub fn get_fetches(&self) -> Vec<FetchRequest> {
         self.fetches.lock().clone()
@@ -320,12 +327,13 @@ impl Source for ScriptedUpstream {
             ..request
         });
         let part = wait_for_record(self, request.key).await?;
-        let get_bytes = |part: &Part| Ok(self.parts.lock()[&part.checksum].clone());
-        let chunks = Vec::from_iter([&part].into_iter().chain(&following).map(get_bytes));
+        let get_bytes = |part: &Part| self.parts.lock().get(&part.checksum).cloned();
+        let chunks = [&part].into_iter().chain(&following).map(get_bytes);
+        let chunks = (chunks.collect::<Option<Vec<_>>>()).ok_or(FetchError::UNAVAILABLE)?;
         let mut body = PartBody {
             header: (&part).into(),
             following_headers: following.iter().map(Into::into).collect(),
-            chunks: futures::stream::iter(chunks).boxed(),
+            chunks: futures::stream::iter(chunks).map(Ok).boxed(),
         };
         if let Some(script) = self
             .scripts

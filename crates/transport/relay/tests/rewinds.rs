@@ -86,6 +86,30 @@ async fn cut_segment_resumes_with_one_request_on_another_upstream() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unreadable_part_fails_no_other_part_of_its_segment() {
+    for role in [RelayRole::Edge, RelayRole::Shield] {
+        for running_count in [1, 2] {
+            let fixture = Fixture::start(role, 100).await;
+            fixture.upstreams[1].set_running(running_count == 2);
+            // The 60 segments exceed the budget for retries.
+            for msn in 0..60 {
+                let unreadable_index = msn % 6;
+                for upstream in &fixture.upstreams {
+                    upstream.remove_bytes(fixture.get_key(6 * msn + unreadable_index));
+                }
+                let mut fills = fixture.request_segment(msn);
+                let unreadable = fills.remove(unreadable_index as usize);
+                assert_complete(fills).await;
+                assert_eq!(
+                    unreadable.wait_for_result().await,
+                    Err(FillError::Unavailable)
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn edge_refuses_no_rewind_of_a_surge_itself_and_delays_no_live_part() {
     let fixture = Fixture::start(RelayRole::Edge, 2100).await;
     let requests = Vec::from_iter((0..2000).map(|msn| {

@@ -24,7 +24,8 @@ pub(super) struct Job {
     pub(super) priority: Priority,
     /// From the record, or else from the first response.
     pub(super) header: Option<PartHeader>,
-    /// The record is known, and is not the first of its segment.
+    /// The record is known and is not the first of its segment, and no request for several parts
+    /// has been refused.
     pub(super) continues_segment: bool,
     pub(super) received_bytes: u32,
     /// When the part was first known to be committed. Until then, no timeout runs.
@@ -389,6 +390,19 @@ impl Job {
                 && (now - start.instant) * length.saturating_sub(attempt.offset)
                     < MARGIN * (attempt.offset - start.offset)
         })
+    }
+
+    /// Logs at debug level that the attempt at `index` has completed the fill.
+    pub(super) fn log_completion(&self, index: usize, upstreams: &Upstreams, now: Instant) {
+        let upstream = upstreams.get(self.attempts[index].upstream);
+        tracing::debug!(
+            key = %self.fill.key(),
+            length = self.received_bytes,
+            upstream = upstream.map(|upstream| &*upstream.spec.name),
+            duration_ms = self.due_at.map(|due_at| (now - due_at).as_millis()),
+            hedge_count = self.hedge_count,
+            "completed a live part"
+        );
     }
 
     /// Returns a shield's newest open fetch from an origin.

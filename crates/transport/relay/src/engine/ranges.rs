@@ -14,22 +14,35 @@ use super::{Action, AttemptId, Environment, UpstreamId};
 /// The request for the preceding part is among this many of the newest actions, or is not joined.
 const MAX_ACTION_DISTANCE: usize = 8;
 
-/// The time of a request's start or of its newest chunk. An attempt that waits behind earlier parts
-/// of its request is not slow while those arrive.
+/// The state that the attempts of one request share.
 #[derive(Clone)]
-pub(super) struct RangeProgress(Arc<Mutex<Instant>>);
+pub(super) struct RangeProgress(Arc<Mutex<RangeState>>);
+
+struct RangeState {
+    /// The time of the request's start or of its newest chunk. An attempt that waits behind earlier
+    /// parts of its request is not slow while those arrive.
+    progressed_at: Instant,
+    has_several_parts: bool,
+}
 
 impl RangeProgress {
     pub(super) fn new(now: Instant) -> Self {
-        Self(Arc::new(Mutex::new(now)))
+        Self(Arc::new(Mutex::new(RangeState {
+            progressed_at: now,
+            has_several_parts: false,
+        })))
     }
 
     pub(super) fn record_chunk(&self, now: Instant) {
-        *self.0.lock() = now;
+        self.0.lock().progressed_at = now;
     }
 
     pub(super) fn get_time(&self) -> Instant {
-        *self.0.lock()
+        self.0.lock().progressed_at
+    }
+
+    pub(super) fn has_several_parts(&self) -> bool {
+        self.0.lock().has_several_parts
     }
 }
 
@@ -69,7 +82,10 @@ impl Environment {
         let may_extend = continues_segment && request.offset == 0;
         let (key, serial) = (request.key, self.attempt_count + 1);
         match self.find_preceding_request(key, request.priority) {
-            Some((id, preceding)) if may_extend && id == upstream => preceding.part_count += 1,
+            Some((id, preceding)) if may_extend && id == upstream => {
+                preceding.part_count += 1;
+                self.range_progress.0.lock().has_several_parts = true;
+            }
             _ => {
                 self.range_progress = RangeProgress::new(self.now);
                 self.push_action(Action::StartFetch(

@@ -290,6 +290,9 @@ impl Transfers {
         match job.fill.get_result() {
             None => self.store_job(job, upstreams, now),
             Some(Ok(bytes)) => {
+                if job.priority == Priority::Live {
+                    job.log_completion(index, upstreams, now);
+                }
                 self.hedger.record_success(&job, index, upstreams, now);
                 if environment.policy.has_followers() {
                     environment.push_action(Action::WriteDisk(header, bytes));
@@ -432,6 +435,10 @@ impl Transfers {
         upstreams: &mut Upstreams,
         environment: &mut Environment,
     ) {
+        // One unreadable part causes the refusal of its whole request, so each part is retried alone.
+        let is_shared_refusal = matches!(error, Some(FetchError::Unavailable { .. }))
+            && job.attempts[index].range_progress.has_several_parts();
+        job.continues_segment &= !is_shared_refusal;
         let upstream = upstreams.get_mut(job.close_attempt(index, environment));
         // That peer has probably lost the part too, so its refusal is no sign of an overload.
         let is_peer_miss = job.is_lost
@@ -440,6 +447,7 @@ impl Transfers {
                 .is_some_and(|upstream| upstream.spec.is_peer);
         // Nor is that of an origin without a leader, which cannot obtain the parts that it has missed.
         let is_miss = is_peer_miss
+            || is_shared_refusal
             || upstream.as_ref().is_some_and(|upstream| {
                 upstream.is_origin && upstream.health == Health::Leaderless
             });
@@ -464,7 +472,7 @@ impl Transfers {
             let target = environment
                 .policy
                 .choose_upstream(&job, upstreams, environment)
-                .filter(|id| !job.tried_upstreams.contains(id))
+                .filter(|id| is_shared_refusal || !job.tried_upstreams.contains(id))
                 .filter(|id| {
                     !(is_shed
                         && upstreams
