@@ -1,5 +1,7 @@
 //! Reads a track's properties from its initialization section.
 
+use std::sync::Arc;
+
 use bytes::{Buf, Bytes};
 
 use crate::{
@@ -36,7 +38,7 @@ pub struct InitSection {
     pub transfer_characteristics: Option<u8>,
     /// Values of `urn:mpeg:dash:role:2011`.
     pub roles: Vec<String>,
-    pub encryption: Option<Encryption>,
+    pub encryption: Option<Arc<Encryption>>,
     pub(crate) bitstream: Bitstream,
     pub(crate) sample_defaults: SampleDefaults,
 }
@@ -81,7 +83,7 @@ impl InitSection {
             _ => return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string())),
         };
         let fixed_bytes = entry.len() - children.len();
-        let encryption = Encryption::parse(moov, entries, fixed_bytes)?;
+        let encryption = Encryption::parse(moov, entries, fixed_bytes)?.map(Arc::new);
         // No manifest signals the keys yet.
         if encryption.is_some() {
             return Err(CmafError::UnsupportedCodec(kind.escape_ascii().to_string()));
