@@ -28,3 +28,6 @@ A live request gains one comparison of the span's variant.
 - `EXT-X-START:TIME-OFFSET=0` started Shaka 5.3.8 at the live edge, because it tests the value for truth. The offset is 0.001.
 - A `suggestedPresentationDelay` of exactly the first segment's age started Shaka one segment late. It counts from the end of the growing
   segment plus the availability offset. With two segment durations more, Shaka and dash.js both begin at the first segment.
+- Shaka did not end a finished HLS clip of the demo stream: it stopped at 5.94 of 6.006 s. By its source, that happens if the track that
+  starts earlier is also the longer one. One more segment of the other track would avoid it, but every other client would then play
+  2 s without picture or sound. Leaving the dates out breaks the rule that all playlists have them. It stays a documented limit.

@@ -39,6 +39,8 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
     openPlayer,
   }) => {
     const stream = `clip-${index}`;
+    // See the limit of Shaka in docs/start-over.md.
+    const canEnd = kind !== "Shaka" || file === "manifest.mpd";
     const getTime = await publishHistory(cluster, processes, stream);
     const openRange = (query: string) =>
       openPlayer(kind, cluster.buildPlaybackUrl(stream, `${file}?${query}`));
@@ -53,7 +55,9 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
     });
     await test.step("finished clip", async () => {
       const player = await openRange(`start=${getTime(30)}&end=${getTime(32)}`);
-      await player.waitUntil(({ hasEnded }) => hasEnded);
+      await player.waitUntil(({ playedSeconds, hasEnded }) =>
+        canEnd ? hasEnded : playedSeconds > 5,
+      );
       expect(await listSegments(player)).toEqual([30, 31, 32]);
       expect((await player.getState()).durationSeconds).toBeCloseTo(6, 0);
       await player.page.close();
@@ -61,8 +65,9 @@ for (const [index, { kind, file }] of PLAYERS.entries()) {
     await test.step("scheduled end", async () => {
       const nowSeconds = Date.now() / 1000;
       const player = await openRange(`start=${nowSeconds - 8}&end=${nowSeconds + 6}`);
-      await player.waitUntil(({ hasEnded }) => hasEnded);
-      expect((await player.getState()).playedSeconds).toBeGreaterThan(10);
+      await player.waitUntil(
+        ({ playedSeconds, hasEnded }) => playedSeconds > 10 && (hasEnded || !canEnd),
+      );
     });
   });
 }
