@@ -5,6 +5,7 @@ use std::mem;
 use anyhow::{Context, ensure};
 use livetier_history::Position;
 
+use super::tags::{ActiveKeys, DateRange};
 use super::{Attributes, parse_duration_us, parse_integer, parse_lines};
 use crate::site::{ByteRange, Resolver, Resource};
 
@@ -33,6 +34,7 @@ pub struct MediaPlaylist {
     pub hint: Option<Resource>,
     /// The playlist and last part of each rendition report.
     pub reports: Vec<(Resource, Position)>,
+    pub date_ranges: Vec<DateRange>,
 }
 
 /// A segment, closed or open.
@@ -44,6 +46,8 @@ pub struct Segment {
     pub parts: Vec<MediaEntry>,
     /// `None` also if a delta skipped the tag.
     pub init: Option<Resource>,
+    /// A hash of the EXT-X-KEY tags that apply to a closed segment. `None` if a delta skipped them.
+    pub keys: Option<u64>,
     /// `None` in a delta, which hides the tags of skipped segments.
     pub discontinuity: Option<u64>,
     /// Whether EXT-X-DISCONTINUITY precedes the segment.
@@ -139,6 +143,7 @@ struct Parser {
     duration_us: Option<u64>,
     range: Option<ByteRange>,
     is_gap: bool,
+    keys: ActiveKeys,
     skipped_count: u64,
     /// Where a byte range without an offset starts.
     segment_offset: u64,
@@ -164,6 +169,8 @@ impl Parser {
             "#EXT-X-PROGRAM-DATE-TIME" => {
                 self.segment.date_us = Some(value.parse::<jiff::Timestamp>()?.as_microsecond());
             }
+            "#EXT-X-KEY" => self.keys.apply_tag(attributes)?,
+            "#EXT-X-DATERANGE" => playlist.date_ranges.push(DateRange::parse(attributes)?),
             "#EXT-X-MAP" => self.segment.init = Some(parse_resource(attributes, &mut 0, resolver)?),
             "#EXT-X-PART" => self.segment.parts.push(MediaEntry {
                 resource: parse_resource(attributes, &mut self.part_offset, resolver)?,
@@ -220,6 +227,8 @@ impl Parser {
             is_independent: true,
             is_gap: mem::take(&mut self.is_gap),
         });
+        self.segment.keys =
+            (self.skipped_count == 0 || self.keys.is_stated).then(|| self.keys.compute_hash());
         self.part_offset = self.segment_offset;
         let next = Segment {
             init: self.segment.init.clone(),

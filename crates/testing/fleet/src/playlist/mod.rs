@@ -4,6 +4,7 @@ mod media;
 mod multivariant;
 mod overlap;
 mod steering;
+mod tags;
 #[cfg(test)]
 pub mod tests;
 
@@ -46,18 +47,21 @@ struct Attributes<'a>(&'a str);
 
 impl<'a> Attributes<'a> {
     fn get_text(self, name: &str) -> Option<&'a str> {
+        (self.iter_pairs()).find_map(|(key, value)| (key == name).then_some(value))
+    }
+
+    /// Yields the name and value of each attribute, up to the first malformed one.
+    fn iter_pairs(self) -> impl Iterator<Item = (&'a str, &'a str)> {
         let mut rest = self.0;
-        loop {
+        std::iter::from_fn(move || {
             let (key, tail) = rest.split_once('=')?;
             let (value, tail) = match tail.strip_prefix('"') {
                 Some(quoted) => quoted.split_once('"')?,
                 None => tail.split_once(',').unwrap_or((tail, "")),
             };
-            if key.trim_matches([',', ' ']) == name {
-                return Some(value);
-            }
             rest = tail;
-        }
+            Some((key.trim_matches([',', ' ']), value))
+        })
     }
 
     fn require_text(self, name: &str) -> anyhow::Result<&'a str> {

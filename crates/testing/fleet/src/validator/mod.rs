@@ -1,6 +1,7 @@
 //! Judges every response before its player sees it, and records one thread's history.
 
 mod archive;
+mod date_ranges;
 mod document;
 mod failures;
 mod freshness;
@@ -70,6 +71,7 @@ struct Track {
     schedule: BTreeMap<Position, (u64, u64)>,
     target_duration_us: Option<u64>,
     listed: archive::ListedRange,
+    date_ranges: date_ranges::KnownDateRanges,
     /// By edge, the highest segment number of a rewind that got 404 or 410, with that request.
     denied_rewinds: BTreeMap<EdgeId, (u64, RequestRecord)>,
 }
@@ -101,6 +103,7 @@ impl Track {
             schedule: BTreeMap::new(),
             target_duration_us: None,
             listed: archive::ListedRange::default(),
+            date_ranges: date_ranges::KnownDateRanges::default(),
             denied_rewinds: BTreeMap::new(),
         }
     }

@@ -58,6 +58,7 @@ impl Validator {
             },
         };
         recorder.record_playlist(playlist);
+        recorder.record_date_ranges(playlist);
         if let Some(conflict) = recorder.conflict {
             let message = format!("{}: {conflict}", recorder.track.id);
             self.report_violation(Predicate::P2b, message, exchange);
@@ -147,6 +148,20 @@ impl ListingRecorder<'_> {
         }
     }
 
+    fn record_date_ranges(&mut self, playlist: &MediaPlaylist) {
+        let Track {
+            segments,
+            date_ranges,
+            ..
+        } = &mut *self.track;
+        let first_date_us = (segments.get(&playlist.first_msn)).and_then(|first| first.date_us);
+        let conflict = date_ranges.merge_playlist(playlist, first_date_us, &self.listing.edge);
+        self.conflict = self.conflict.take().or(conflict);
+        if let Some(date_us) = segments.values().next().and_then(|oldest| oldest.date_us) {
+            date_ranges.remove_ranges_before(date_us);
+        }
+    }
+
     fn record_segment(&mut self, msn: u64, segment: &Segment) {
         let get_part_key = |index: usize| ObjectKey::Part(Position::new(msn, index as u32));
         let parts = segment
@@ -185,6 +200,12 @@ impl ListingRecorder<'_> {
             parts: Vec::new(),
             ..segment.clone()
         });
+        known.keys = known.keys.or(segment.keys);
+        if segment.keys.is_some() && segment.keys != known.keys {
+            self.conflict.get_or_insert_with(|| {
+                format!("segment {msn} has other EXT-X-KEY tags than in an earlier playlist")
+            });
+        }
         let was_compared = known.has_derived_date && known.date_us.is_some();
         known.date_us = known.date_us.or(segment.date_us);
         known.has_derived_date |= segment.has_derived_date;
