@@ -42,6 +42,7 @@ fn create_random_action(sequencer: &Sequencer, random: &mut SmallRng) -> Option<
         splits_long_segments: random.random(),
         awaits_video: random.random(),
         follows_scene_cuts: random.random(),
+        aligns_renditions: msn % 2 == 0,
     };
     Some(match random.random_range(0..13) {
         0 | 1 => Action::Select {

@@ -12,7 +12,11 @@ use super::{
     publication::{Boundary, Publication, get_next_msn},
     publisher::Publisher,
 };
-use crate::{Rejection, editor::StreamEditor, parts::validate_size};
+use crate::{
+    Rejection,
+    editor::{StreamEditor, StreamState},
+    parts::validate_size,
+};
 
 /// The sources of one stream, and the time after which they must have begun.
 pub(super) struct Candidates<'a> {
@@ -223,6 +227,11 @@ impl<'a> StreamEditor<'a> {
         validate_rules(rules)?;
         let source = candidates.get_source(id)?;
         let publication = match self.get_publication() {
+            None if let Some(deselected) = self.state.find_deselected(id) => Some(Publication {
+                is_active: true,
+                rules,
+                ..deselected.clone()
+            }),
             Some(current) => (candidates.sources.get(&current.source))
                 .filter(|selected| continuation::find_overlap(selected, source).is_some())
                 .map(|_| Publication {
@@ -245,6 +254,18 @@ impl<'a> StreamEditor<'a> {
     fn take_lease(&mut self, id: &str) {
         self.state.lease.writer = Some(format_writer(id));
         self.state.lease.explicit_gaps = true;
+    }
+}
+
+impl StreamState {
+    /// Returns the publication of the source `id`, if [`Action::Deselect`] has stopped it, and no
+    /// operator or direct writer has closed its segments since.
+    pub(super) fn find_deselected(&self, id: &str) -> Option<&Publication> {
+        (self.publication.as_ref()).filter(|publication| {
+            !publication.is_active
+                && publication.source == id
+                && self.lease.writer == Some(format_writer(id))
+        })
     }
 }
 

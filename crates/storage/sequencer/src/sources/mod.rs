@@ -5,6 +5,7 @@
 //! planner, a pure function that the leader calls, and that stored logs do not depend on.
 
 mod actions;
+mod alignment;
 mod append;
 mod clock;
 mod continuation;

@@ -67,12 +67,13 @@ pub enum Action {
         rules: SegmentRules,
     },
     /// Replaces the selected source by an interchangeable one, within the period. Without a selected
-    /// source, `source` continues what its run has published through the parts API.
+    /// source, `source` continues what its run has published through the parts API, or what it had
+    /// published before [`Self::Deselect`].
     Continue {
         source: String,
         rules: SegmentRules,
     },
-    /// Stops all tracks, until the next [`Self::Select`].
+    /// Stops all tracks, until the next [`Self::Select`] or [`Self::Continue`].
     Deselect,
     /// Publishes `source_track` from its part at `start_us`, which begins segment `msn`. The
     /// segments before that become gaps.
@@ -141,4 +142,8 @@ pub struct SegmentRules {
     /// A key frame that all renditions have starts a segment if the next one might not fit.
     #[serde(default)]
     pub follows_scene_cuts: bool,
+    /// A rendition ends each segment where another one has, even if the limits or these rules have
+    /// changed in between.
+    #[serde(default)]
+    pub aligns_renditions: bool,
 }

@@ -181,6 +181,8 @@ impl<'a> Grid<'a> {
             Step::StopAtLongPart
         } else if segment.is_none_or(|open| self.is_boundary(track, open, start_us, part)) {
             Step::BeginSegment
+        } else if segment.is_some_and(|open| self.awaits_boundary(track, open, part)) {
+            Step::StopAtBoundary
         } else if !is_full && self.is_last_fitting_key_frame(track, start_us, part) {
             match self.is_common_key_frame(source, part) {
                 Some(true) => Step::BeginSegment,
@@ -310,6 +312,9 @@ impl<'a> Grid<'a> {
         }
         // One number means one media time in all renditions, so the first of them decides.
         if let Some(boundary_us) = self.find_video_boundary(next_msn) {
+            if self.is_split(next_msn) {
+                return part.start_us.midpoint(part.end_us) >= boundary_us;
+            }
             let delay_us = match part.independent {
                 true => -FRAME_TOLERANCE_US,
                 false => i64::from(rules.duration_us) / 2,
@@ -346,6 +351,9 @@ impl<'a> Grid<'a> {
             return part.end_us + distance_us >= self.get_boundary(msn + 1)
                 && !self.awaits_video(track, msn + 1);
         }
+        if self.is_continued_after(msn, part) {
+            return false;
+        }
         let duration_us = i64::from(self.publication.rules.duration_us);
         let is_regular = |start_us: i64, end_us: i64| {
             (end_us - start_us - duration_us).abs() <= 2 * ROUNDING_TOLERANCE_US
@@ -374,7 +382,7 @@ pub(super) fn get_start_us(segment: &Segment) -> Option<i64> {
     i64::try_from(segment.header.decode_time_us?).ok()
 }
 
-fn starts_with_key_frame(segment: &Segment) -> bool {
+pub(super) fn starts_with_key_frame(segment: &Segment) -> bool {
     segment.parts.first().is_some_and(|part| part.independent)
 }
 

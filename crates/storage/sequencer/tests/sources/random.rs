@@ -130,6 +130,7 @@ fn create_action(random: &mut TestRng, sequencer: &Sequencer) -> Option<Action> 
         splits_long_segments: random.random(),
         awaits_video: random.random(),
         follows_scene_cuts: random.random(),
+        aligns_renditions: msn % 2 == 0,
     };
     let start = PeriodStart {
         start_us,

@@ -1,7 +1,7 @@
 //! One encoder: the stream's definition, and its segment boundaries.
 
 use crate::{
-    encoder::{SECOND, create_encoder, create_track},
+    encoder::{Encoder, SECOND, create_encoder, create_track},
     fixture::{Fixture, ORIGIN_US, run_encoders},
 };
 
@@ -83,6 +83,31 @@ fn longer_segments_of_a_later_run_raise_the_target_duration() {
         "{description}"
     );
     assert_eq!(fixture.get_stream().definition.target_duration_s, 4);
+}
+
+#[test]
+fn trailing_rendition_is_split_where_the_first_one_was() {
+    for (interval_s, delay_ms) in [4, 6]
+        .into_iter()
+        .flat_map(|interval_s| (0..5).map(move |index| (interval_s, index * 1200)))
+    {
+        let edit_run = |encoder: Encoder, interval_s: i64| {
+            encoder
+                .edit_tracks("v", |track| {
+                    track.key_frame_intervals_us = vec![interval_s * SECOND]
+                })
+                .edit_tracks("v1", |track| track.delay_us = delay_ms * 1000)
+        };
+        let first = create_encoder("A", "g1", 0..12_000);
+        let second = edit_run(create_encoder("B", "g1", 13_000..49_000), interval_s);
+        let fixture = run_encoders(&[first, second], 56);
+        assert_eq!(
+            fixture.describe_track("v1"),
+            fixture.describe_track("v0"),
+            "interval_s {interval_s}, delay_ms {delay_ms}"
+        );
+        assert_eq!(fixture.count_unpublished(), 0);
+    }
 }
 
 #[test]

@@ -462,3 +462,54 @@ fn late_run_does_not_interrupt_its_stalled_successor() {
         "B0-20 B20-40 B40-60 B60-80 B80-100 B100-120 B120-140"
     );
 }
+
+#[test]
+fn track_that_returns_before_the_switch_loses_nothing() {
+    let standby = create_encoder("B", "g2", 1700..20_000).edit_tracks("v", |track| {
+        track.fragment_us = 2 * SECOND;
+    });
+    let first = create_encoder("A", "g1", 0..20_000).edit_tracks("v", |track| {
+        track.fragment_us = 2 * SECOND;
+    });
+    let mut fixture = Fixture::new(&[first, standby]);
+    fixture.delay_uploads(|upload| {
+        match (
+            upload.encoder.id,
+            &*upload.description.name,
+            upload.part.arrived_at_us - ORIGIN_US,
+        ) {
+            ("A", "a0", time_us @ 8_000_000..12_500_000) => 12_500_000 - time_us,
+            _ => 0,
+        }
+    });
+    fixture.run_until(21 * SECOND);
+    assert!(!fixture.describe_track("v0").contains('|'));
+    assert_eq!(measure_skip_us(&fixture, "a0"), 0);
+}
+
+#[test]
+fn late_requests_of_the_previous_run_do_not_delay_its_restart() {
+    let [first, second] = [("A", 0..14_000), ("B", 15_000..25_000)].map(|(id, times_ms)| {
+        let mut encoder = create_encoder(id, "g1", times_ms);
+        encoder.tracks.truncate(1);
+        encoder.edit_tracks("v", |track| track.fragment_us = 2 * SECOND)
+    });
+    let mut overtaken = first.list_uploads(ORIGIN_US).swap_remove(3);
+    overtaken.part.arrived_at_us = ORIGIN_US + 17 * SECOND;
+    let first = first.edit_tracks("v", |track| track.holes.push(6 * SECOND..8 * SECOND));
+    let mut fixture = Fixture::new(&[first, second]);
+    fixture.delay_uploads(
+        |upload| match (upload.encoder.id, upload.part.end_us / SECOND) {
+            ("A", end_s @ (12 | 14)) => (17 - end_s) * SECOND,
+            _ => 0,
+        },
+    );
+    fixture.run_until(17 * SECOND);
+    fixture.send_upload(&overtaken);
+    fixture.run_until(21 * SECOND);
+    let description = fixture.describe_track("v0");
+    assert!(
+        description.ends_with("| B0-20 B20-40 B40-60"),
+        "{description}"
+    );
+}

@@ -35,6 +35,8 @@ pub struct Output {
     pub published_at_us: SampleTable<Option<i64>>,
     /// When a recording first had the sample.
     pub recorded_at_us: SampleTable<Option<i64>>,
+    /// The index of that part in [`History::appends`].
+    pub append_index: SampleTable<Option<usize>>,
     pub expired_at_us: SampleTable<Option<i64>>,
     /// Whether a recovery has removed the sample.
     pub is_lost: SampleTable<bool>,
@@ -59,6 +61,7 @@ impl Output {
             tracks: Vec::new(),
             published_at_us: SampleTable::new(scenario),
             recorded_at_us: SampleTable::new(scenario),
+            append_index: SampleTable::new(scenario),
             expired_at_us: SampleTable::new(scenario),
             is_lost: SampleTable::new(scenario),
             is_retrievable: SampleTable::new(scenario),
@@ -82,9 +85,10 @@ impl Output {
             output.tracks.push(samples);
         }
         let kind = "1: recorded with another section";
-        for part in &history.appends {
+        for (index, part) in history.appends.iter().enumerate() {
             for id in decoder.decode_part(&part.section, &part.bytes, kind)? {
                 output.recorded_at_us[id].get_or_insert(part.time_us);
+                output.append_index[id].get_or_insert(index);
                 let expiry_us = part.time_us + i64::from(scenario.window_s) * SECOND_US;
                 output.expired_at_us[id] = part.removed_at_us.filter(|&at_us| at_us >= expiry_us);
                 output.is_retrievable[id] |= part.removed_at_us >= Some(expiry_us);

@@ -79,15 +79,30 @@ impl Checker<'_> {
         for samples in &self.output.tracks {
             let mut newest = std::collections::BTreeMap::new();
             for sample in samples {
-                let previous = newest.insert((sample.id.run, sample.id.track), sample.id.index);
+                let previous = newest.insert((sample.id.run, sample.id.track), sample.id);
                 require!(
-                    previous < Some(sample.id.index) || self.scenario.has_unrelated_copies(),
+                    previous.is_none_or(|previous| {
+                        previous.index < sample.id.index
+                            || self.may_be_reordered(previous, sample.id)
+                    }),
                     "3: out of order",
-                    "{sample:?} follows index {previous:?}"
+                    "{sample:?} follows {previous:?}"
                 );
             }
         }
         Ok(())
+    }
+
+    /// Whether the log may take two samples of one run for those of two runs. A reused name can divide a
+    /// run between two sources, which equal an encoder that has restarted with its clock set back. The
+    /// log must be able to publish that, so only the real planner keeps their order.
+    fn may_be_reordered(&self, previous: SampleId, id: SampleId) -> bool {
+        let get_source =
+            |id| (self.output.append_index[id]).map(|index| &self.history.appends[index].source);
+        self.scenario.has_unrelated_copies()
+            || (self.scenario.has_random_planner
+                && self.scenario.reuses_run_names
+                && get_source(previous) != get_source(id))
     }
 
     /// Property 3: after a deletion, no run is published of which a gateway had confirmed media or the
@@ -167,7 +182,8 @@ impl Checker<'_> {
 
     /// Whether the input up to the switch to `next` equals that of one encoder that has restarted while
     /// the requests of its old run were late. Property 4 then demands all of the new run. That needs a
-    /// shared gateway, an old run that began first, and no punctual uploads that show an overlap.
+    /// shared gateway, no punctual uploads that show an overlap, and an old run that began first or was
+    /// published before the new one had a section.
     fn may_be_restart(&self, previous: SampleId, next: &PublishedSample) -> bool {
         let [old, new] = [previous, next.id].map(|id| &self.scenario.runs[id.run]);
         let find_start_us = |run: usize| {
@@ -186,8 +202,15 @@ impl Checker<'_> {
         }
         let end_us = previous.capture_time_us + old.settings.input_delay_us;
         let tolerance_us = CLOCK_TOLERANCE_US + self.get_clock_error_us();
+        // Media without its section cannot be forwarded, so nothing shows the origins its early start.
+        let mut sections = self.input.tracks[next.id.run]
+            .iter()
+            .flat_map(|track| &track.section);
+        let is_start_hidden =
+            sections.all(|section| Some(section.time_us) > self.output.published_at_us[previous]);
         old.settings.gateways == new.settings.gateways
-            && find_start_us(previous.run) <= find_start_us(next.id.run) + CLOCK_TOLERANCE_US
+            && (is_start_hidden
+                || find_start_us(previous.run) <= find_start_us(next.id.run) + CLOCK_TOLERANCE_US)
             && (!is_old_steady || end_us <= latest_start_us + tolerance_us)
     }
 

@@ -304,6 +304,7 @@ fn create_rules(source: &Source, duration_us: i64) -> SegmentRules {
         splits_long_segments: false,
         awaits_video: intervals_us.is_empty(),
         follows_scene_cuts: true,
+        aligns_renditions: true,
     }
 }
 

@@ -101,6 +101,11 @@ impl<'a> Planner<'a> {
         {
             start = rest;
         }
+        // A source whose missing track has returned before the switch loses nothing.
+        if let Some(deselected) = self.state.find_deselected(start.id) {
+            let (source, rules) = (start.id.into(), deselected.rules);
+            return Some(Action::Continue { source, rules }.into());
+        }
         let locked = selected.filter(|(grid, _)| {
             grid.publication.source != start.id && start.relation == Relation::SameTimeline
         });

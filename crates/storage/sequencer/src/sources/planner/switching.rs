@@ -141,7 +141,9 @@ impl<'a> Planner<'a> {
         let silence_us =
             inputs.get_watermark_us(selected) - selected.get_last_arrival_us().unwrap_or(0);
         // A gateway that forwards both runs reports the backlog of the earlier one.
-        let append_timeout_us = match selected.gateways.is_subset(&successor.gateways) {
+        let is_forwarded_together = selected.gateways.is_subset(&successor.gateways)
+            && (inputs.has_reporting_gateway(selected) || !inputs.has_reporting_gateway(successor));
+        let append_timeout_us = match is_forwarded_together {
             true => STUCK_BACKLOG_US,
             false => timeout_us,
         };

@@ -54,6 +54,12 @@ impl Inputs<'_> {
         lowest_us.max(highest_us - STUCK_BACKLOG_US)
     }
 
+    /// Whether a gateway of `source` still sends requests.
+    pub(super) fn has_reporting_gateway(&self, source: &Source) -> bool {
+        let mut reports = (source.gateways.iter()).filter_map(|name| self.entry.gateways.get(name));
+        reports.any(|report| self.clocks.now_us - report.received_at_us <= REPORT_TIMEOUT_US)
+    }
+
     /// Whether the origins have only just become reachable for the stream's gateways.
     pub(super) fn is_reconnecting(&self) -> bool {
         self.clocks.now_us - self.entry.reachable_at_us <= RECONNECTION_US
@@ -113,6 +119,8 @@ impl Inputs<'_> {
                     part.duration_us(),
                 )
             })
+            // A late request that has filled a hole is no burst.
+            .take_while(|(pause_us, _)| *pause_us >= -CLOCK_TOLERANCE_US)
             .filter_map(|(pause_us, duration_us)| (2 * pause_us > duration_us).then_some(pause_us));
         let pauses_us = Vec::from_iter(pauses_us.take(2));
         let steady_us = pauses_us
@@ -281,6 +289,8 @@ impl Recording {
             .filter(|start_us| {
                 !(MAX_FIRST_SAMPLE_US..MIN_EPOCH_TIME_US).contains(start_us)
                     && self.get_removed_us().is_none()
+                    // A gateway that has crashed without the cluster time knows only a lower bound.
+                    && self.estimate_start_capture(0) - started_at_us <= STUCK_BACKLOG_US
             });
         let arrivals = (self.parts.iter().rev())
             .map(|part| (part.arrived_at_us, part.end_us))
