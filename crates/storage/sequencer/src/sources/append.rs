@@ -44,7 +44,10 @@ impl Sequencer {
             is_complete &= is_accepted || append.parts.is_empty();
         }
         if let Some(source) = entry.sources.get_mut(&request.source) {
-            if request.tracks.iter().any(|append| !append.parts.is_empty()) {
+            // Another gateway may have stored the sender's samples first, with a later start.
+            let has_samples =
+                |append: &TrackAppend| !append.parts.is_empty() || append.pending_from_us.is_some();
+            if request.tracks.iter().any(has_samples) {
                 source.started_at_us = source.started_at_us.min(request.started_at_us);
             }
             // A gateway that loses its disk must still learn that the run was deleted.
