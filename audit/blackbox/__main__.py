@@ -55,7 +55,8 @@ def main() -> int:
     parser.add_argument(
         "--untimed",
         action="store_true",
-        help="run only what a busy machine cannot fail: judge no time limit, and repeat requests that get 503",
+        help="run only what a busy machine cannot fail: judge no time limit, repeat requests that get 503, "
+        "and disable the padding of silent tracks",
     )
     parser.add_argument(
         "--jobs",

@@ -67,6 +67,8 @@ class Case:
         self.expect_status(await stream.put_definition(), 201)
         for track in tracks.split():
             self.expect_status(await stream.put_init(track), 200, 201)
+        if stream.has_explicit_gaps:
+            await stream.insert_discontinuity()
         return stream
 
 
@@ -77,6 +79,8 @@ class Stream:
         self.name = name or f"stream-{next(_stream_numbers)}"
         self.origins = [case.cluster.connect(node, case.protocol) for node in case.cluster.origins]
         self.edges = [case.cluster.connect(node, case.protocol) for node in case.cluster.edges]
+        # A case uploads one track at a time. On a busy machine, the others then count as silent and get gaps.
+        self.has_explicit_gaps = case.cluster.is_untimed and len(definition["tracks"]) > 1
         self.bodies: dict[Key, bytes] = {}
         self.locations: dict[Key, str] = {}
         # The revision of the latest reply, once an origin has asked for a precondition.
@@ -147,7 +151,7 @@ class Stream:
         return [(track["next_msn"], track["next_part"]) for track in tracks]
 
     async def insert_discontinuity(self) -> int:
-        response = await self.send_ingest("POST", "/discontinuity")
+        response = await self.send_ingest("POST", "/discontinuity" + "?explicit_gaps=true" * self.has_explicit_gaps)
         self.case.expect_status(response, 200)
         return int(json.loads(response.body)["next_msn"])
 
