@@ -60,7 +60,7 @@ The target of 6,500 lines was missed. Assigning requests without a run name take
 - **Timestamps that go back in a named run.** I took every earlier decode time for late media or for a reused name. A model
   tester stepped a run back by 900 s: every request got 200, and the channel froze. A higher segment number, the next `mfhd`
   number or the same request shows that the media is newer, and the run then continues as a new source. An encoder that
-  offers none of the three still has this fault.
+  offers none of the three [is refused](#reused-names-steps-back-and-estimated-starts).
 - **Fragments inside a stored part** were dropped unchecked, because only a part's last sample has a hash. Under a reused
   name that lost confirmed media in 4 of 100,000 simulated seeds. The fragment that completes the part must now match first,
   which fixed 3 of them. The rest needed the comparison below.
@@ -82,8 +82,7 @@ status has one hash for each part. Seeds 6001134 and 6089838 lost a fragment tha
 | Each spooled fragment keeps the hash of the sample before it in its request | One more hash for each fragment | Chosen for the chain |
 
 With both, 4,001 new seeds that reuse a name (every 16th from 7,000,014) passed. Seed 6114270 had another cause: a fragment
-at deleted decode times was discarded although it had arrived after the deletion. The first fragment of a request has no
-predecessor, so only the name identifies it. Nothing compares the end of a filled hole with the part after it.
+at deleted decode times was discarded although it had arrived after the deletion.
 
 ## State that a restart had lost
 
@@ -94,6 +93,30 @@ predecessor, so only the name identifies it. Nothing compares the end of a fille
   deletion. The wall clock cannot correct it, since a step of that clock would publish a deleted run. Linux's boot clock
   continues across processes and never steps. Its reading is in the same file as the start, so a crash between two writes
   cannot apply a correction twice.
+
+## Reused names, steps back and estimated starts
+
+| Problem | Option | Result |
+|---|---|---|
+| G81: a filled hole joined two encoders | A hash of the preceding sample in every part | Not built: 16 more bytes for each part |
+| | The log keeps that hash only for a part after a hole, and rejects an append that ends otherwise | Chosen. The gateway needs no new path, because repeated rejections already mean other samples. |
+| G81: a request begins between key frames | Require the same connection, or the next `mfhd` number | Not built. Valid runs open a connection for each request and restart their numbers, and two encoders with equal settings have equal numbers. |
+| | Never publish such a request before the next key frame | Not built: an encoder that sends each part in a request would lose five of six |
+| | Store that the track has had a conflict, and then refuse such requests | Chosen. Before, a restart forgot the conflict. |
+| G80: a step back across a restart | Store the highest segment number | Rejected earlier: an old value makes a delayed request look like a step back. |
+| | Store one fragment's time together with its numbers | Chosen. An earlier time with a higher number proves the step, however old the pair is. It costs one synced write every 2 s, and no request waits for it or fails with it. |
+| T7: a step back without a rising number | Publish once the earlier media has continued for a while | Not built: a retry queue sends the same requests, and viewers would get old media. |
+| | Record it, and answer 409 `time_passed` once the recording's end is overdue | Chosen. The requests of the first 2.5 s still get 200, as late media does. |
+| G80: a run without a name, after a deletion and a restart | Share the boot clock's correction with the named runs | Chosen |
+
+Two cases that failed by chance had causes in the gateway:
+
+- **G33.** At 256 streams, one was replaced only if nothing held a reference to its driver. The timer holds all of them during each
+  tick, and after a restart every stream has a call to the origins in progress. ffmpeg's section then got 503, and ffmpeg never resends.
+  Now only a request keeps a stream, and a removed stream's later actions are discarded.
+- **G66.** Two runs on one gateway had a hole at the same time, and both waited for the same open request. If the standby's append
+  was committed first, the planner replaced the selected run, whose earlier media was still in the spool. A standby's
+  fragments now follow the selected run's in the order of arrival.
 
 ## Bugs that the design removes
 

@@ -112,3 +112,32 @@ async fn discontinuity_inside_a_segment_takes_effect_at_the_next_one() {
     assert_timeline(&renditions, &[0, 2, 4, 6], &[3]);
     assert!(renditions[0].segments[2].bytes == encoder.create_parts(0, 2).concat());
 }
+
+#[tokio::test]
+async fn restarted_gateway_at_its_stream_limit_replaces_the_least_recently_used_stream() {
+    let fixture = Fixture::start().await;
+    let section = ScriptedEncoder::new(&fixture, GATEWAY).get_init(0);
+    let upload_section = async |stream: &str| {
+        let url = fixture.build_cmaf_url(GATEWAY, stream) + "/run=a/video/init.mp4";
+        let request = fixture.client().put(url).body(section.clone());
+        let request = request.bearer_auth(fixture.read_token(TokenScope::Ingest));
+        assert_eq!(request.send().await.unwrap().status(), 200);
+    };
+    upload_section("template").await;
+    let directory = fixture.node(GATEWAY).data_dir.join("streams");
+    let clock_path = directory.join("template/cluster.clock");
+    wait_until("the clock is stored", async || clock_path.exists()).await;
+    fixture.kill_node(GATEWAY).await.unwrap();
+    // Each of these streams has no run, and reports to the origins after a start.
+    for index in 0..255 {
+        let copy = directory.join(format!("unused-{index}"));
+        fs::create_dir(&copy).unwrap();
+        fs::copy(&clock_path, copy.join("cluster.clock")).unwrap();
+    }
+    signal_two_origins(&fixture, Signal::STOP);
+    fixture.restart_node(GATEWAY).await;
+    upload_section("new").await;
+    assert!(clock_path.exists());
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 256);
+    signal_two_origins(&fixture, Signal::CONT);
+}

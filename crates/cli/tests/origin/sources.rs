@@ -67,6 +67,7 @@ fn create_append(indices: Range<u64>, previous_end_s: Option<i64>) -> (AppendReq
             parts: parts.collect(),
             pending_from_us: Some(0),
             include_part: false,
+            previous_sample: None,
         }],
         ..AppendRequest::default()
     };

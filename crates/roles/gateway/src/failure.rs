@@ -31,6 +31,8 @@ pub enum FailureReason {
     AmbiguousRun,
     /// The run began before the stream's deletion.
     StreamDeleted,
+    /// A named run keeps sending media before the end of its recording.
+    TimePassed,
     /// A segment has no key frame at its start.
     MissingKeyFrame,
     OriginUnavailable,
@@ -59,6 +61,7 @@ impl FailureReason {
             | Self::RunReused
             | Self::AmbiguousRun
             | Self::StreamDeleted
+            | Self::TimePassed
             | Self::SilentTrack
             | Self::MissingKeyFrame => 409,
             Self::MissingInit => 412,

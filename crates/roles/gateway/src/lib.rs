@@ -10,5 +10,6 @@ mod failure;
 mod fixed_url;
 mod paths;
 mod server;
+mod start_estimates;
 
 pub use server::run;

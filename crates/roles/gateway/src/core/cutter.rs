@@ -14,6 +14,8 @@ use super::spool::{FragmentInfo, Media};
 
 /// Shorter fragments are joined, since players stall with a hold-back of three such parts.
 pub(crate) const MIN_FRAGMENT_US: i64 = 150_000;
+/// A segment is shorter than the target duration and this.
+pub(crate) const TARGET_MARGIN_US: i64 = 500_000;
 /// The limit on joined fragments while the stream has no part target.
 const DEFAULT_PART_TARGET_US: i64 = 334_000;
 /// HLS requires this share of the part target, except of independent and last parts.
@@ -252,7 +254,7 @@ impl Grid {
             let duration_us = i64::from(limits.segment_duration_us);
             let end_us = time_us - (boundary_us - duration_us) + interval_us.min(duration_us);
             end_us + ROUNDING_TOLERANCE_US / 2
-                >= i64::from(limits.target_duration_s) * 1_000_000 + 500_000
+                >= i64::from(limits.target_duration_s) * 1_000_000 + TARGET_MARGIN_US
         })
     }
 

@@ -69,17 +69,10 @@ impl Forwarder {
         may_fill_hole: &dyn Fn(Range<i64>, &FragmentInfo) -> bool,
         context: &Context,
     ) -> Vec<Action> {
-        let tracks = sources
-            .sources
-            .values()
-            .flat_map(|source| source.tracks.values());
-        let heads = tracks.filter_map(|(track, uploader)| {
-            let head = sources.spool.get_fragment(track.get_head()?);
-            (!uploader.is_refused).then_some(head.info.arrived_at_us)
-        });
-        let max_arrival_us = heads
-            .min()
-            .map_or(i64::MAX, |time_us| time_us + MAX_SKEW_US);
+        let max_arrival_us = find_oldest_head_us(sources, |_| true).saturating_add(MAX_SKEW_US);
+        // A standby that overtook the selected source would replace it, although its media is here.
+        let max_standby_arrival_us =
+            find_oldest_head_us(sources, |source| source.state == SourceState::Selected);
         let mut uploads = Vec::new();
         for (id, source) in &mut sources.sources {
             for (name, (track, uploader)) in &mut source.tracks {
@@ -93,7 +86,10 @@ impl Forwarder {
                     declaration: (runs.get_declarations(id)).and_then(|tracks| tracks.get(name)),
                     published_section: self.published_sections.get(name).copied(),
                     is_selected: source.state == SourceState::Selected,
-                    max_arrival_us,
+                    max_arrival_us: match source.state {
+                        SourceState::Standby => max_arrival_us.min(max_standby_arrival_us),
+                        _ => max_arrival_us,
+                    },
                     may_fill_hole,
                 };
                 let upload = uploader.start_upload(track, &mut sources.spool, &upload_context);
@@ -235,6 +231,18 @@ fn create_request(
         settings: context.settings.source,
         ..AppendRequest::default()
     }
+}
+
+/// Returns the oldest arrival among the next uploads of the sources that `is_included` accepts, or
+/// `i64::MAX`.
+fn find_oldest_head_us(sources: &Sources, is_included: impl Fn(&Source) -> bool) -> i64 {
+    let included = (sources.sources.values()).filter(|source| is_included(source));
+    let tracks = included.flat_map(|source| source.tracks.values());
+    let heads = tracks.filter_map(|(track, uploader)| {
+        let head = sources.spool.get_fragment(track.get_head()?);
+        (!uploader.is_refused).then_some(head.info.arrived_at_us)
+    });
+    heads.min().unwrap_or(i64::MAX)
 }
 
 /// Returns the oldest arrival among the fragments that are neither stored nor in `request`. Those

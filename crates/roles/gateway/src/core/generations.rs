@@ -25,6 +25,8 @@ pub(crate) struct Generations {
     /// The running time at which the newest generation began, and its latest decode time.
     #[serde(skip)]
     progress_us: Option<(i64, i64)>,
+    #[serde(skip)]
+    is_changed: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -34,10 +36,26 @@ struct TrackGeneration {
     previous: u32,
     /// A segment with a lower number belongs to the previous generation.
     first_segment_number: Option<u64>,
-    /// The number of the newest fragment's segment. It is not stored with each one, and an older value
-    /// would make a delayed request look like a step back, so a restart forgets it.
+    /// The number of the newest fragment's segment. An older value would make a delayed request look
+    /// like a step back, so after a restart `position` replaces it.
     #[serde(skip)]
     max_segment_number: Option<u64>,
+    /// The fragment of `current` with the highest decode time. The stored one can be an earlier fragment.
+    position: Option<Position>,
+    /// A later fragment has had a lower `mfhd` number.
+    has_unordered_sequence_numbers: bool,
+}
+
+/// The numbers of one fragment. A fragment with an earlier time and a higher number follows a step back.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Position {
+    start_us: i64,
+    segment_number: Option<u64>,
+    sequence_number: u32,
+    /// False if it comes from an earlier process, after which any number of requests can be lost.
+    #[serde(skip)]
+    is_live: bool,
 }
 
 /// What a fragment and its request say about its order.
@@ -112,9 +130,22 @@ impl Generations {
         if order.segment_number.is_some() && order.segment_number < track.first_segment_number {
             return track.previous;
         }
-        let has_new_number = (order.segment_number.zip(track.max_segment_number))
+        let stored = track.position.filter(|stored| {
+            !stored.is_live
+                && order.start_us < stored.start_us
+                && placement != Placement::Repetition
+        });
+        let max_segment_number =
+            (track.max_segment_number).max(stored.and_then(|stored| stored.segment_number));
+        let has_new_number = (order.segment_number.zip(max_segment_number))
             .is_some_and(|(number, max_number)| number > max_number);
+        let follows_stored = stored.is_some_and(|stored| {
+            has_new_number
+                || (!track.has_unordered_sequence_numbers
+                    && order.sequence_number > stored.sequence_number)
+        });
         let steps_back = match placement {
+            _ if follows_stored => true,
             Placement::Behind {
                 newest_sequence_number,
             } => {
@@ -138,8 +169,10 @@ impl Generations {
         if changes_generation {
             (track.previous, track.current) = (track.current, self.newest);
             track.first_segment_number = order.segment_number.filter(|_| has_new_number);
-            track.max_segment_number = None;
+            (track.max_segment_number, track.position) = (None, None);
         }
+        self.is_changed |= changes_generation;
+        self.is_changed |= track.advance_position(order);
         if placement == Placement::Newest || changes_generation {
             track.max_segment_number = track.max_segment_number.max(order.segment_number);
         }
@@ -151,6 +184,28 @@ impl Generations {
             *time_us = order.start_us;
         }
         track.current
+    }
+
+    /// Returns whether the value must be stored again.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.is_changed)
+    }
+}
+
+impl TrackGeneration {
+    /// Returns whether the fragment is the first to show that the `mfhd` numbers have no order.
+    fn advance_position(&mut self, order: &Order) -> bool {
+        if (self.position).is_some_and(|position| order.start_us <= position.start_us) {
+            return false;
+        }
+        let previous = self.position.replace(Position {
+            start_us: order.start_us,
+            segment_number: order.segment_number,
+            sequence_number: order.sequence_number,
+            is_live: true,
+        });
+        previous.is_some_and(|previous| order.sequence_number < previous.sequence_number)
+            && !std::mem::replace(&mut self.has_unordered_sequence_numbers, true)
     }
 }
 

@@ -13,13 +13,14 @@ use super::{
     generations::{Generations, Order, Placement, format_source},
     sources::Sources,
     spool::FragmentInfo,
-    types::{BootClock, Context},
+    types::Context,
 };
 use crate::{
     declarations::Declarations,
     failure::{Failure, FailureReason},
     fixed_url::Assignment,
     paths::{self, SectionFile},
+    start_estimates::{StartEstimates, Starts},
 };
 
 /// Beyond these limits, the least recently used run is forgotten. The origins keep its sections.
@@ -30,16 +31,18 @@ const MAX_SECTION_BYTES: usize = 16 << 20;
 #[serde(default)]
 pub(crate) struct NamedRuns {
     runs: BTreeMap<String, NamedRun>,
+    start_estimates: StartEstimates,
     #[serde(skip)]
     is_changed: bool,
+    /// A track has advanced since the latest write.
+    #[serde(skip)]
+    has_progress: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 struct NamedRun {
     started_at_us: i64,
-    /// While `started_at_us` is an estimate, the time at which its clock was 0.
-    clock_zero: Option<BootClock>,
     used_at_us: i64,
     /// By track.
     sections: BTreeMap<String, Section>,
@@ -57,6 +60,8 @@ struct Section {
     location: SectionFile,
     /// The track has had another section too, so a segment without its own may need either.
     is_ambiguous: bool,
+    /// The track has had two samples for one decode time.
+    has_conflict: bool,
 }
 
 impl NamedRuns {
@@ -106,7 +111,7 @@ impl NamedRuns {
         let section = Section {
             bytes: init.bytes.clone(),
             location: SectionFile::new(file, init),
-            is_ambiguous: false,
+            ..Section::default()
         };
         sections.insert(track.into(), section);
         self.is_changed = true;
@@ -190,7 +195,8 @@ impl NamedRuns {
         let placement = track.map_or(Placement::Newest, |track| track.place_fragment(info));
         let generations = &mut self.get_run(name, context.now_us).generations;
         let generation = generations.assign_fragment(&info.track, order, placement, context);
-        self.is_changed |= self.get_source(name, &info.track) != current;
+        self.is_changed |= generations.take_change();
+        self.has_progress = true;
         format_source(name, generation)
     }
 
@@ -216,6 +222,22 @@ impl NamedRuns {
         }
     }
 
+    /// Remembers that two encoders have sent `track` of `source`, if that belongs to a named run.
+    pub fn record_conflict(&mut self, source: &str, track: &str) {
+        for (name, run) in &mut self.runs {
+            if format_source(name, run.generations.get_current(track)) == source
+                && let Some(section) = run.sections.get_mut(track)
+            {
+                self.is_changed |= !std::mem::replace(&mut section.has_conflict, true);
+            }
+        }
+    }
+
+    pub fn has_conflict(&self, name: &str, track: &str) -> bool {
+        let section = self.runs.get(name).and_then(|run| run.sections.get(track));
+        section.is_some_and(|section| section.has_conflict)
+    }
+
     pub fn has_ambiguous_section(&self) -> bool {
         let mut sections = self.runs.values().flat_map(|run| run.sections.values());
         sections.any(|section| section.is_ambiguous)
@@ -230,32 +252,17 @@ impl NamedRuns {
         paths::describe_unknown_track(file, &Vec::from_iter(tracks.map(String::as_str)))
     }
 
-    /// Keeps `zero` with each start from `estimated_from_us` on, so that a later process can correct it.
-    pub fn record_estimates(&mut self, estimated_from_us: i64, zero: &BootClock) {
-        for run in (self.runs.values_mut()).filter(|run| run.started_at_us >= estimated_from_us) {
-            run.clock_zero.get_or_insert_with(|| zero.clone());
+    pub fn borrow_starts(&mut self) -> Starts<'_> {
+        Starts {
+            times_us: (self.runs.values_mut().map(|run| &mut run.started_at_us)).collect(),
+            estimates: &mut self.start_estimates,
+            is_changed: &mut self.is_changed,
         }
-    }
-
-    /// Corrects the starts that earlier processes have estimated since the same boot, by the `zero` of
-    /// the synchronized clock. Returns each old value and its replacement.
-    pub fn correct_estimates(&mut self, zero: &BootClock) -> Vec<(i64, i64)> {
-        let mut corrections = Vec::new();
-        for run in self.runs.values_mut() {
-            if let Some(old) = (run.clock_zero.take()).filter(|old| old.boot_id == zero.boot_id) {
-                let started_at_us = run.started_at_us + (old.time_us - zero.time_us).max(0);
-                corrections.push((run.started_at_us, started_at_us));
-                (run.started_at_us, self.is_changed) = (started_at_us, true);
-            }
-        }
-        corrections
     }
 
     pub fn shift_times(&mut self, shift: TimeShift) {
         for run in self.runs.values_mut() {
             self.is_changed |= run.started_at_us >= shift.from_us;
-            run.clock_zero
-                .take_if(|_| run.started_at_us >= shift.from_us);
             shift.apply_to(&mut run.started_at_us);
             shift.apply_to(&mut run.used_at_us);
         }
@@ -269,6 +276,11 @@ impl NamedRuns {
     /// Returns whether the value must be stored again.
     pub fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.is_changed)
+    }
+
+    /// Returns whether the stored positions of the tracks are out of date.
+    pub fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_progress)
     }
 
     fn get_run(&mut self, name: &str, now_us: i64) -> &mut NamedRun {

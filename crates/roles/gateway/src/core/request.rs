@@ -184,7 +184,7 @@ impl Request {
         }
         let binding = self.binding.as_ref().filter(|_| self.has_fragment);
         Some(binding.map_or(Ok(()), |binding| {
-            target.sources.check_track(&binding.source, &binding.track)
+            binding.check_publication(self.run.is_some(), target.sources)
         }))
     }
 
@@ -407,6 +407,7 @@ impl Request {
                 .filter(|_| was_continuous),
             ..FragmentInfo::describe_media(&media)
         };
+        let mut may_follow_other_encoder = false;
         if let Some(run) = &self.run {
             let is_adjacent =
                 (binding.latest_us).is_some_and(|(_, end_us)| end_us == info.start_us);
@@ -422,10 +423,17 @@ impl Request {
             };
             let named = &mut target.runs.named;
             binding.source = named.assign_source(run, (&info, &order), target.sources, &context);
+            // Only the name says whose frames such a fragment needs.
+            may_follow_other_encoder = binding.latest_us.is_none()
+                && media.init.is_video()
+                && !media.fragment.independent
+                && named.has_conflict(run, &info.track);
         }
         info.source.clone_from(&binding.source);
         binding.latest_us = Some((info.last_sample_us, info.end_us));
-        let id = target.sources.accept_fragment(info, media, &context)?;
+        let id = target
+            .sources
+            .accept_fragment(info, media, may_follow_other_encoder, &context)?;
         (binding.is_continuous, self.has_fragment) = (true, true);
         let spool = &mut target.sources.spool;
         while (self
@@ -434,7 +442,7 @@ impl Request {
         .is_some()
         {}
         self.fragments.push_back(id);
-        target.sources.check_track(&binding.source, &binding.track)
+        binding.check_publication(self.run.is_some(), target.sources)
     }
 
     /// Ends a request that cannot succeed. Otherwise it reports the failure now and reads on: later
@@ -491,6 +499,14 @@ impl Request {
 }
 
 impl Binding {
+    /// Returns why the latest fragment is only recorded.
+    fn check_publication(&self, has_run_name: bool, sources: &Sources) -> Result<(), Failure> {
+        sources.check_track(&self.source, &self.track)?;
+        (self.latest_us.filter(|_| has_run_name)).map_or(Ok(()), |(_, end_us)| {
+            sources.check_progress(&self.source, &self.track, end_us)
+        })
+    }
+
     fn read_fragments(
         &mut self,
         bytes: &Bytes,

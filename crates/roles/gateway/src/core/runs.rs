@@ -16,10 +16,13 @@ use crate::{
     failure::{Failure, FailureReason},
     fixed_url::{self, FixedUrlRuns},
     paths,
+    start_estimates::Starts,
 };
 
 pub(crate) const FIXED_URL_FILE: &str = "runs.fixed";
 const NAMED_FILE: &str = "runs.named";
+/// How often the positions of the named runs' tracks are stored.
+const REFRESH_INTERVAL_US: i64 = 2_000_000;
 
 pub(crate) struct Runs {
     pub named: NamedRuns,
@@ -28,6 +31,8 @@ pub(crate) struct Runs {
     section_failures: BTreeMap<String, Failure>,
     named_file: StateFile,
     fixed_file: StateFile,
+    /// In running time.
+    refresh_at_us: i64,
 }
 
 /// A state of one of the two files that a request waits for.
@@ -47,6 +52,7 @@ impl Runs {
             section_failures: BTreeMap::new(),
             named_file,
             fixed_file,
+            refresh_at_us: i64::MIN,
         })
     }
 
@@ -112,6 +118,10 @@ impl Runs {
 
     pub fn start_writes(&mut self, running_us: i64) -> impl Iterator<Item = DiskRequest> + use<> {
         self.record_changes();
+        if running_us >= self.refresh_at_us && self.named.take_progress() {
+            self.refresh_at_us = running_us + REFRESH_INTERVAL_US;
+            self.named_file.request_refresh();
+        }
         let named = self.named_file.start_write(&self.named, running_us);
         (named.into_iter()).chain(self.fixed_file.start_write(&self.fixed, running_us))
     }
@@ -124,6 +134,10 @@ impl Runs {
     pub fn find_file(&mut self, name: &str) -> Option<&mut StateFile> {
         let files = [&mut self.named_file, &mut self.fixed_file];
         files.into_iter().find(|file| file.name == name)
+    }
+
+    pub fn borrow_starts(&mut self) -> [Starts<'_>; 2] {
+        [self.named.borrow_starts(), self.fixed.borrow_starts()]
     }
 
     pub fn shift_times(&mut self, shift: TimeShift) {

@@ -6,7 +6,7 @@ use livetier_sequencer::sources::{SourceState, format_derived_prefix};
 
 use super::{
     clock::TimeShift,
-    cutter::{Grid, MIN_FRAGMENT_US},
+    cutter::{Grid, MIN_FRAGMENT_US, TARGET_MARGIN_US},
     disk::{Disk, compute_hash},
     spool::{FragmentId, FragmentInfo, Media, Spool, SpooledFragment, WRITE_DELAY_US},
     track::{Relation, Track},
@@ -20,8 +20,6 @@ const MAX_SOURCES: usize = 1024;
 const MAX_IDLE_SOURCES: usize = 32;
 /// An incomplete part is sent once the next fragment is overdue by this much.
 const FLUSH_DELAY_US: i64 = 700_000;
-/// A segment is shorter than the target duration and this.
-const TARGET_MARGIN_US: i64 = 500_000;
 
 #[derive(Default)]
 pub(crate) struct Sources {
@@ -31,6 +29,8 @@ pub(crate) struct Sources {
     pub losses: Vec<(FragmentId, Failure)>,
     /// Faults of accepted media.
     pub warnings: Vec<Failure>,
+    /// The source and the track of each fragment that has proved to be another encoder's.
+    pub conflicts: Vec<(String, String)>,
 }
 
 #[derive(Default)]
@@ -75,11 +75,12 @@ impl Sources {
     }
 
     /// Spools a fragment from an encoder, unless it repeats a known one. Returns the identifier of
-    /// either.
+    /// either. A new fragment is refused if it `may_follow_other_encoder`.
     pub fn accept_fragment(
         &mut self,
         mut info: FragmentInfo,
         media: Media,
+        may_follow_other_encoder: bool,
         context: &Context,
     ) -> Result<FragmentId, Failure> {
         self.check_capacity(&info)?;
@@ -94,7 +95,14 @@ impl Sources {
             Relation::Repeats(id) => return Ok(id),
             Relation::Conflicts => {
                 track.record_conflict(&info);
+                (self.conflicts).push((info.source.clone(), info.track.clone()));
                 return Err(describe_conflict(&info));
+            }
+            Relation::New if may_follow_other_encoder => {
+                return Err(FailureReason::RunReused.with_message(format!(
+                    "run {:?} has had media of two encoders in track {:?}, and this request begins between key frames, at decode time {} µs; give each start of an encoder a new run name",
+                    info.source, info.track, info.start_us
+                )));
             }
             Relation::New => {}
         }
@@ -148,6 +156,19 @@ impl Sources {
                 "the stream has ended, so the media is only recorded; delete the stream and restart the encoder, or use another name",
             )),
             (_, Some(refusal)) => Err(FailureReason::Incompatible.with_message(refusal)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the track's media up to `end_us` is among that which stays behind its recording's end.
+    pub fn check_progress(&self, source: &str, track: &str, end_us: i64) -> Result<(), Failure> {
+        let entry = (self.sources.get(source)).and_then(|source| source.tracks.get(track));
+        match entry.and_then(|(_, uploader)| uploader.find_passed_time_us()) {
+            Some(passed_us) if end_us < passed_us => {
+                Err(FailureReason::TimePassed.with_message(format!(
+                    "track {track:?} of run {source:?} had reached decode time {passed_us} µs, and has since sent only earlier media, which is recorded as late; if its timestamps went back, restart the encoder with a new run name"
+                )))
+            }
             _ => Ok(()),
         }
     }
@@ -257,6 +278,9 @@ impl Sources {
             return;
         };
         let (info, settings) = (&mut fragment.info, context.settings);
+        if mismatch == Mismatch::OtherSamples {
+            (self.conflicts).push((info.source.clone(), info.track.clone()));
+        }
         let window_us = i64::from(settings.source.window_s) * 1_000_000;
         let is_deleted = deleted_at_us.is_some();
         let is_obsolete = match mismatch {
@@ -339,7 +363,7 @@ pub(crate) fn derive_source_id(source: &str, suffix: &str) -> String {
 
 fn describe_deletion() -> Failure {
     FailureReason::StreamDeleted.with_message(
-        "the stream was deleted after this encoder run began; restart the encoder as a new run",
+        "the stream was deleted after this encoder run began, or may have begun; restart the encoder as a new run",
     )
 }
 

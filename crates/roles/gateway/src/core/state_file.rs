@@ -15,6 +15,8 @@ pub(crate) struct StateFile {
     version: u64,
     /// The latest version whose write has ended, and the result.
     written: (u64, Result<(), Failure>),
+    /// The value has changed in a way that no request waits for.
+    needs_refresh: bool,
     operation: Option<Operation>,
     /// In running time.
     retry_at_us: i64,
@@ -22,6 +24,8 @@ pub(crate) struct StateFile {
 
 enum Operation {
     Write(u64),
+    /// A write of a stored version, which stays valid if the write fails.
+    Refresh,
     Remove,
 }
 
@@ -37,6 +41,7 @@ impl StateFile {
             name,
             version: 0,
             written: (0, Ok(())),
+            needs_refresh: false,
             operation: None,
             retry_at_us: i64::MIN,
         };
@@ -46,6 +51,11 @@ impl StateFile {
 
     pub fn record_change(&mut self) {
         self.version += 1;
+    }
+
+    /// Causes one attempt to write the value, although the stored one is still true.
+    pub fn request_refresh(&mut self) {
+        self.needs_refresh = true;
     }
 
     /// Returns a version for [`Self::get_result`] that has all changes so far, and no result from
@@ -68,10 +78,17 @@ impl StateFile {
     /// Starts to write `value`, if it is not stored and no operation is in progress.
     pub fn start_write(&mut self, value: &impl Serialize, running_us: i64) -> Option<DiskRequest> {
         let is_stored = !self.is_pending() && self.written.1.is_ok();
-        if is_stored || self.operation.is_some() || running_us < self.retry_at_us {
+        if (is_stored && !self.needs_refresh)
+            || self.operation.is_some()
+            || running_us < self.retry_at_us
+        {
             return None;
         }
-        self.operation = Some(Operation::Write(self.version));
+        self.needs_refresh = false;
+        self.operation = Some(match is_stored {
+            true => Operation::Refresh,
+            false => Operation::Write(self.version),
+        });
         Some(self.create_request(DiskOperation::Write(disk::encode_file(value, Vec::new()))))
     }
 

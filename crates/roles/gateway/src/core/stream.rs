@@ -244,6 +244,11 @@ impl Stream {
         }
     }
 
+    /// Returns the cluster time of the latest known request, which may precede a restart.
+    pub fn find_latest_use_us(&self) -> Option<i64> {
+        self.runs.find_latest_time_us()
+    }
+
     /// Whether a crash now would lose no accepted section or fragment.
     pub fn is_durable(&self) -> bool {
         self.sources.spool.count_unwritten_bytes() == 0 && !self.runs.has_pending_write()
@@ -321,7 +326,9 @@ impl Stream {
         if let Some(from_us) = self.clock.get_estimated_from_us()
             && let Some(zero) = self.clock.find_zero_time(&self.settings, time)
         {
-            self.runs.named.record_estimates(from_us, &zero);
+            for starts in self.runs.borrow_starts() {
+                starts.record_estimates(from_us, &zero.boot_id, zero.time_us);
+            }
         }
         let stored_clock = self.clock.to_stored(time);
         if is_idle && !self.forwarder.is_registered {
@@ -329,6 +336,9 @@ impl Stream {
         } else if running_us >= self.clock_write_at_us {
             self.clock_write_at_us = running_us + CLOCK_WRITE_INTERVAL_US;
             self.clock_file.record_change();
+        }
+        for (source, track) in self.sources.conflicts.drain(..) {
+            self.runs.named.record_conflict(&source, &track);
         }
         self.sources.spool.start_write(running_us);
         let writes = (self.runs.start_writes(running_us))
@@ -361,7 +371,9 @@ impl Stream {
         self.runs.shift_times(shift);
         self.sources.shift_times(shift);
         if let Some(zero) = self.clock.find_zero_time(&self.settings, time) {
-            for (old_us, new_us) in self.runs.named.correct_estimates(&zero) {
+            let corrections = (self.runs.borrow_starts())
+                .map(|starts| starts.correct_estimates(shift.from_us, &zero.boot_id, zero.time_us));
+            for (old_us, new_us) in corrections.concat() {
                 self.sources.replace_start(old_us, new_us);
             }
         }

@@ -12,7 +12,7 @@ use livetier_sequencer::sources::{Fingerprint, TrackAppend, TrackStatus};
 use livetier_timeline::{InitId, MAX_PART_BYTES};
 
 use super::{
-    cutter::{Cutter, Grid, Part},
+    cutter::{Cutter, Grid, Part, TARGET_MARGIN_US},
     description::Describer,
     spool::{FragmentId, FragmentInfo, Media, Spool, SpooledFragment},
     track::Track,
@@ -54,6 +54,18 @@ pub(crate) struct Uploader {
     /// The start and the last sample of each part of the latest append.
     sent_parts: Vec<(i64, Fingerprint)>,
     describer: Describer,
+    /// Present if the latest append lay before the recording's end.
+    backfill: Option<Backfill>,
+}
+
+/// Consecutive appends before the end of a recording that has not grown meanwhile.
+#[derive(Clone, Copy)]
+struct Backfill {
+    recording_end_us: i64,
+    /// The reachable time of the first append.
+    started_at_us: i64,
+    /// The next segment after `recording_end_us` was overdue at the latest append.
+    is_overdue: bool,
 }
 
 /// What an append depends on, apart from its track.
@@ -98,6 +110,13 @@ pub(crate) struct Upload {
 impl Uploader {
     pub fn is_calling(&self) -> bool {
         self.call_from_us.is_some()
+    }
+
+    /// Returns the recording's end if the track has only had earlier media for longer than a segment.
+    /// Its timestamps have then probably gone back, although nothing shows that it is not late.
+    pub fn find_passed_time_us(&self) -> Option<i64> {
+        let backfill = self.backfill.filter(|backfill| backfill.is_overdue)?;
+        Some(backfill.recording_end_us)
     }
 
     pub fn handle_reply(&mut self, result: Result<TrackStatus, CallError>, running_us: i64) {
@@ -245,6 +264,8 @@ impl Uploader {
         if follows_hole && until_us == i64::MAX && !is_hole_final(hole_us, head, track, context) {
             return None;
         }
+        let previous_sample =
+            (head.info.previous_sample).filter(|_| follows_hole && start_us == head.info.start_us);
         let parts = cut_parts(track, spool, until_us, context);
         let (append, (status, _)) = (&mut upload.append, self.status.as_ref()?);
         let mut byte_count = 0;
@@ -267,7 +288,10 @@ impl Uploader {
             upload.bodies.push(bytes);
         }
         append.parts.first()?;
-        append.previous_end_us = previous_end_us;
+        (append.previous_end_us, append.previous_sample) = (previous_end_us, previous_sample);
+        let recording_end_us = status.ranges.last().map(|range| range.end);
+        self.backfill = (recording_end_us.filter(|_| until_us < i64::MAX))
+            .map(|end_us| Backfill::record_append(self.backfill, end_us, &context.context));
         self.sent_parts =
             Vec::from_iter((append.parts.iter()).map(|part| (part.start_us, part.last_sample)));
         let stored = Some(&status.description).filter(|_| !status.ranges.is_empty());
@@ -281,6 +305,20 @@ impl Uploader {
             0
         };
         Some(())
+    }
+}
+
+impl Backfill {
+    fn record_append(previous: Option<Self>, recording_end_us: i64, context: &Context) -> Self {
+        let previous = previous.filter(|previous| previous.recording_end_us == recording_end_us);
+        let started_at_us =
+            previous.map_or(context.reachable_us, |previous| previous.started_at_us);
+        Self {
+            recording_end_us,
+            started_at_us,
+            is_overdue: context.reachable_us - started_at_us
+                > context.get_target_duration_us() + TARGET_MARGIN_US,
+        }
     }
 }
 

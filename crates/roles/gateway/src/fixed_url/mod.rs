@@ -33,6 +33,7 @@ use crate::{
     declarations::Declarations,
     failure::{Failure, FailureReason},
     paths::{self, SectionFile},
+    start_estimates::{StartEstimates, Starts},
 };
 
 const MAX_RUNS: usize = 8;
@@ -47,6 +48,7 @@ pub(crate) struct FixedUrlRuns {
     state: State,
     /// Where each track's latest section was uploaded.
     files: BTreeMap<String, SectionFile>,
+    start_estimates: StartEstimates,
     /// The requests that are open, or can still contest another.
     #[serde(skip)]
     requests: BTreeMap<u64, Request>,
@@ -309,6 +311,18 @@ impl FixedUrlRuns {
             .map(|track| track.timeline.latest_at_us)
             .chain(sections)
             .max()
+    }
+
+    /// Returns the starts of the runs, and of those that a section may still open.
+    pub fn borrow_starts(&mut self) -> Starts<'_> {
+        let State { runs, sections, .. } = &mut self.state;
+        let arrivals_us = (sections.iter_mut()).map(|section| &mut section.arrived_at_us);
+        let starts_us = runs.iter_mut().map(|run| &mut run.began_at_us);
+        Starts {
+            times_us: starts_us.chain(arrivals_us).collect(),
+            estimates: &mut self.start_estimates,
+            is_changed: &mut self.is_changed,
+        }
     }
 
     /// Adds `delta_us` to the readings of the cluster clock from `from_us` on.

@@ -3,8 +3,8 @@
 use std::{collections::HashMap, io, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, oneshot};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
     directory::Directory,
@@ -13,7 +13,7 @@ use super::{
 use crate::core::{Action, Counts, Failure, FailureReason, RequestId, Stream, StreamStatus, Time};
 
 /// A quarter of the server's connections, so that one stream's backlog leaves some for the others.
-pub(crate) const MAX_OPEN_REQUESTS: usize = 512;
+const MAX_OPEN_REQUESTS: usize = 512;
 const BUFFER_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_BUFFER_ATTEMPTS: u32 = 100;
 
@@ -22,9 +22,10 @@ pub(crate) type Reply = Result<(), Failure>;
 pub(crate) struct Driver {
     name: String,
     services: Arc<Services>,
-    directory: Directory,
+    /// `None` once the stream is removed.
+    directory: RwLock<Option<Directory>>,
     /// One permit for each open request.
-    pub request_permits: Semaphore,
+    request_permits: Arc<Semaphore>,
     state: Mutex<State>,
 }
 
@@ -48,8 +49,8 @@ impl Driver {
         let driver = Arc::new(Self {
             name: name.into(),
             services,
-            directory,
-            request_permits: Semaphore::new(MAX_OPEN_REQUESTS),
+            directory: RwLock::new(Some(directory)),
+            request_permits: Arc::new(Semaphore::new(MAX_OPEN_REQUESTS)),
             state: Mutex::new(State {
                 stream,
                 replies: HashMap::new(),
@@ -60,6 +61,25 @@ impl Driver {
         });
         driver.handle_timeout();
         Ok(driver)
+    }
+
+    /// Returns the permit that a request must hold until its reply.
+    pub fn acquire_permit(&self) -> Result<OwnedSemaphorePermit, Failure> {
+        (self.request_permits.clone().try_acquire_owned()).map_err(|_| {
+            FailureReason::Overloaded
+                .with_message(format!("the stream has {MAX_OPEN_REQUESTS} open requests"))
+        })
+    }
+
+    pub fn has_acquired_permit(&self) -> bool {
+        self.request_permits.available_permits() < MAX_OPEN_REQUESTS
+    }
+
+    /// Deletes the stream's files, and discards its later actions. Blocks while a disk operation runs.
+    pub fn remove_stream(&self) {
+        if let Some(directory) = self.directory.write().take() {
+            std::fs::remove_dir_all(directory.0).ok();
+        }
     }
 
     /// The request must be finished, unless its reply comes first.
@@ -103,6 +123,10 @@ impl Driver {
         self.state.lock().status
     }
 
+    pub fn find_latest_use_us(&self) -> Option<i64> {
+        self.state.lock().stream.find_latest_use_us()
+    }
+
     pub fn is_durable(&self) -> bool {
         self.state.lock().stream.is_durable()
     }
@@ -124,6 +148,7 @@ impl Driver {
             Action::Reply(id, reply) => {
                 (state.replies.remove(&id)).and_then(|sender| sender.send(reply).ok());
             }
+            Action::CallOrigin(..) if self.directory.read().is_none() => {}
             Action::CallOrigin(id, request, bodies) => {
                 tokio::spawn(async move {
                     let result = driver.services.call_origins(&request, &bodies).await;
@@ -134,8 +159,13 @@ impl Driver {
             }
             Action::Disk(request) => {
                 tokio::task::spawn_blocking(move || {
-                    let reply = request.execute(&driver.directory);
-                    driver.update_state(|state, time| state.stream.handle_disk_reply(reply, time));
+                    let reply =
+                        (driver.directory.read().as_ref()).map(|disk| request.execute(disk));
+                    if let Some(reply) = reply {
+                        driver.update_state(|state, time| {
+                            state.stream.handle_disk_reply(reply, time)
+                        });
+                    }
                 });
             }
             Action::Report(failure) => self.services.health.report_failure(&self.name, &failure),

@@ -6,7 +6,7 @@ use anyhow::Context;
 use livetier_node::{NodeContext, status::NodeStatus};
 use livetier_timeline::validate_name;
 use parking_lot::Mutex;
-use tokio::time::MissedTickBehavior;
+use tokio::{sync::OwnedSemaphorePermit, time::MissedTickBehavior};
 use tokio_util::task::TaskTracker;
 
 use super::{clock::TICK_INTERVAL, directory::lock_directory, driver::Driver, services::Services};
@@ -46,29 +46,34 @@ impl Registry {
         Ok(registry)
     }
 
-    /// Returns the stream called `name`, which must be a valid name. Creates it if needed.
-    pub fn open_stream(&self, name: &str) -> Result<Arc<Driver>, Failure> {
+    /// Returns the stream called `name`, which must be a valid name, and the permit for one request.
+    /// Creates the stream if needed. It is not removed while the permit exists.
+    pub fn open_stream(&self, name: &str) -> Result<(Arc<Driver>, OwnedSemaphorePermit), Failure> {
         let mut streams = self.streams.lock();
         if let Some(driver) = streams.get(name) {
-            return Ok(driver.clone());
+            return Ok((driver.clone(), driver.acquire_permit()?));
         }
         if streams.len() >= MAX_STREAMS {
-            // Requests, calls and disk operations each hold a reference.
-            let is_unused = |_: &_, driver: &mut Arc<Driver>| {
-                Arc::strong_count(driver) == 1 && is_abandoned(&driver.get_status())
-            };
-            let Some((name, _)) = streams.extract_if(.., is_unused).next() else {
+            // After a restart, a running encoder's stream is abandoned too until its next request.
+            let unused = streams.iter().filter(|(_, driver)| {
+                !driver.has_acquired_permit() && is_abandoned(&driver.get_status())
+            });
+            let Some((name, driver)) = unused.min_by_key(|(_, driver)| driver.find_latest_use_us())
+            else {
                 return Err(FailureReason::Overloaded.with_message(format!(
                     "the gateway has reached its limit of {MAX_STREAMS} streams"
                 )));
             };
-            std::fs::remove_dir_all(self.directory.join(name)).ok();
+            driver.remove_stream();
+            let name = name.clone();
+            streams.remove(&name);
         }
         let driver = Driver::load(name, self.directory.join(name), self.services.clone());
         let driver = driver
             .map_err(|error| FailureReason::Storage.with_message(format!("{name}: {error}")))?;
         streams.insert(name.into(), driver.clone());
-        Ok(driver)
+        let permit = driver.acquire_permit()?;
+        Ok((driver, permit))
     }
 
     /// Advances the running time, and the timeouts of every stream.
@@ -102,7 +107,7 @@ impl Registry {
         for entry in std::fs::read_dir(&self.directory)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             if validate_name("stream", &name).is_ok() {
-                self.open_stream(&name)?;
+                drop(self.open_stream(&name)?);
             }
         }
         Ok(())

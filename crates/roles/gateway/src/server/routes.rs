@@ -11,7 +11,7 @@ use axum::{
 use livetier_node::{InvalidToken, Permission, build_error_response};
 use livetier_timeline::validate_name;
 
-use super::{body::BodyReader, driver::MAX_OPEN_REQUESTS, registry::Registry};
+use super::{body::BodyReader, registry::Registry};
 use crate::core::{Failure, FailureReason};
 
 /// Stands for the stream in failures of requests that name no valid one.
@@ -125,11 +125,7 @@ async fn forward_body(
     mut body: BodyReader,
     authorize: impl Fn() -> Result<(), Failure>,
 ) -> Result<(), Failure> {
-    let driver = registry.open_stream(stream)?;
-    let _permit = driver.request_permits.try_acquire().map_err(|_| {
-        FailureReason::Overloaded
-            .with_message(format!("the stream has {MAX_OPEN_REQUESTS} open requests"))
-    })?;
+    let (driver, _permit) = registry.open_stream(stream)?;
     let (id, mut reply) = driver.open_request(path);
     let read_body = async {
         while let Some(chunk) = body.read_chunk().await? {

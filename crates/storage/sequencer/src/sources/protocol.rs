@@ -64,6 +64,10 @@ pub struct TrackAppend {
     /// The end of the stored range that precedes `parts`, or `None` if none does. The append is
     /// accepted only if that is so, and `parts` end before the next stored range.
     pub previous_end_us: Option<i64>,
+    /// If `parts` follow a hole, the sample that preceded them in the encoder's request. An append
+    /// that ends with another sample at that time is not accepted.
+    #[serde(skip_serializing_if = "is_default")]
+    pub previous_sample: Option<Fingerprint>,
     /// In decode order.
     pub parts: Vec<SourcePart>,
     /// The decode time of the oldest sample that the sender still holds. It selects

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use livetier_timeline::{InitId, PagedDeque, TrackDefinition, TrackKind};
 use serde::{Deserialize, Serialize};
 
-use super::{SourcePart, SourceSettings, TrackAppend, TrackStatus};
+use super::{Fingerprint, SourcePart, SourceSettings, TrackAppend, TrackStatus};
 
 /// Two decode times within this distance are equal but for rounding.
 pub(super) const ROUNDING_TOLERANCE_US: i64 = 1000;
@@ -50,6 +50,8 @@ pub struct Recording {
     sections: BTreeMap<InitId, Section>,
     /// The start of each part that has `follows_hole`.
     range_starts_us: BTreeSet<i64>,
+    /// The [`TrackAppend::previous_sample`] of such parts, by their start.
+    missing_samples: BTreeMap<i64, Fingerprint>,
     /// The newest part that has expired or was deleted.
     last_removed: Option<SourcePart>,
     /// The holes before `last_removed`, oldest first. The oldest may span several.
@@ -128,7 +130,8 @@ impl Recording {
     }
 
     /// Stores the parts of `append`, of which there is at least one. Returns false, and changes
-    /// nothing, if the compare-and-swap fails or a section is missing.
+    /// nothing, if the compare-and-swap fails, a section is missing, or the next stored part continues
+    /// another encoder's sample.
     pub(super) fn insert_parts(
         &mut self,
         append: &TrackAppend,
@@ -142,14 +145,22 @@ impl Recording {
             (append.sections.iter()).map(|bytes| (InitId::compute(bytes), bytes)),
         );
         let has_section = |id| self.sections.contains_key(id) || sent_sections.contains_key(id);
+        let expected_sample = (next.and_then(|next| self.missing_samples.get(&next.start_us)))
+            .filter(|sample| sample.time_us <= last.last_sample.time_us);
         if previous.map(|part| part.end_us) != append.previous_end_us
             || previous.is_some_and(|previous| !is_in_order(previous, first))
             || next.is_some_and(|next| !next.follows_hole || !is_in_order(last, next))
+            || expected_sample.is_some_and(|sample| *sample != last.last_sample)
             || !append.parts.iter().all(|part| has_section(&part.section))
         {
             return false;
         }
 
+        (self.missing_samples).extend(
+            append
+                .previous_sample
+                .map(|sample| (first.start_us, sample)),
+        );
         let later_parts = Vec::from_iter(self.parts.range(index..).copied());
         self.parts.truncate(index);
         for part in append.parts.iter().chain(&later_parts) {
@@ -188,6 +199,7 @@ impl Recording {
             self.range_starts_us.insert(part.start_us);
         } else {
             self.range_starts_us.remove(&part.start_us);
+            self.missing_samples.remove(&part.start_us);
         }
         self.parts.push_back(part);
     }
@@ -205,6 +217,7 @@ impl Recording {
             self.parts.remove_front(count);
             let first_us = self.parts.front().map_or(i64::MAX, |part| part.start_us);
             self.range_starts_us = self.range_starts_us.split_off(&first_us);
+            self.missing_samples = self.missing_samples.split_off(&first_us);
             // A paused encoder continues with the newest section.
             let newest = self.last_removed.map(|part| part.section);
             (self.sections)

@@ -136,6 +136,7 @@ impl Fixture {
                 pending_from_us: Some(part.start_us),
                 parts: vec![part],
                 previous_end_us: None,
+                previous_sample: None,
             }],
             ..self.create_request(encoder.gateway, encoder.id)
         };

@@ -83,9 +83,6 @@ fn second_encoder_does_not_continue_the_first_between_key_frames_after_a_restart
     let mut fixture = Fixture::start();
     fixture.send_video(0..30).unwrap();
     fixture.is_reachable = false;
-    // The gateway refuses the fragments that overlap the first encoder's, and spools the next.
-    let reply = fixture.send_file("run=a/video/1.m4s", build_video(1, 0..30, 10));
-    assert_eq!(reply, Err(FailureReason::RunReused));
     fixture.restart_gateway();
     let fragments = build_video(1, 20..40, 10);
     let id = fixture.open_request("run=a/video/1.m4s", [fragments[0].clone()]);
@@ -158,14 +155,9 @@ fn timestamps_that_go_back_across_a_restart_open_a_new_source() {
     let mut fixture = Fixture::start();
     fixture.is_reachable = false;
     for (number, second) in [(1u32, 900), (2, 10)] {
-        let mut fragment = build_video(0, 30 * second..30 * second + 10, 10)[0].to_vec();
-        let offset = 8 + fragment
-            .windows(4)
-            .position(|name| name == b"mfhd")
-            .unwrap();
-        fragment[offset..offset + 4].copy_from_slice(&number.to_be_bytes());
+        let fragment = build_numbered_fragment(second, number);
         let path = format!("run=a/video/{number}.m4s");
-        fixture.send_file(&path, [fragment.into()]).unwrap();
+        fixture.send_file(&path, [fragment]).unwrap();
         fixture.restart_gateway();
     }
     fixture.is_reachable = true;
@@ -202,4 +194,111 @@ fn refused_segment_beyond_the_recording_is_refused_again_in_any_order() {
         assert_eq!(reply, Err(FailureReason::RunReused));
     }
     assert_eq!(fixture.list_video_parts().len(), 6);
+}
+
+#[test]
+fn hole_is_not_filled_before_a_part_that_continues_another_encoder() {
+    for (run, expected_reply) in [(0, Ok(())), (1, Err(FailureReason::RunReused))] {
+        let mut fixture = Fixture::start();
+        fixture.send_video(0..60).unwrap();
+        // The spool is full for the key frame, so the recording resumes at frame 70.
+        fixture.stream.settings.spool_limit_bytes = 0;
+        let id = fixture.open_request("run=a/video/1.m4s", build_video(0, 60..70, 10));
+        fixture.stream.settings.spool_limit_bytes = usize::MAX;
+        fixture.send_bytes(id, build_video(0, 70..80, 10).remove(0));
+        fixture.advance_time(4_000_000);
+        fixture.restart_gateway();
+        fixture.origins.restart_origin();
+        let reply = fixture.send_file("run=a/video/1.m4s", build_video(run, 60..70, 10));
+        assert_eq!(reply, expected_reply);
+        assert_eq!(fixture.list_video_parts().contains(&(60..70)), run == 0);
+    }
+}
+
+#[test]
+fn request_between_key_frames_is_refused_once_the_name_has_had_two_encoders() {
+    // The first conflict shows in the gateway's memory, or only in the recording.
+    for is_restarted_early in [false, true] {
+        let mut fixture = Fixture::start();
+        fixture.send_video(0..20).unwrap();
+        fixture.send_video(20..30).unwrap();
+        if is_restarted_early {
+            fixture.restart_gateway();
+        }
+        for frames in [0..10, 30..40] {
+            let reply = fixture.send_file("run=a/video/1.m4s", build_video(1, frames, 10));
+            assert_eq!(reply, Err(FailureReason::RunReused));
+            fixture.restart_gateway();
+        }
+        assert_eq!(fixture.send_video(60..70), Ok(()));
+        fixture.advance_time(4_000_000);
+        assert_eq!(fixture.list_video_parts(), [0..10, 10..20, 20..30, 60..70]);
+    }
+}
+
+/// Returns 10 frames from `second` on, with `sequence_number` in their `mfhd` box.
+fn build_numbered_fragment(second: usize, sequence_number: u32) -> Bytes {
+    let mut fragment = build_video(0, 30 * second..30 * second + 10, 10)[0].to_vec();
+    let mut names = fragment.windows(4);
+    let offset = 8 + names.position(|name| name == b"mfhd").unwrap();
+    fragment[offset..offset + 4].copy_from_slice(&sequence_number.to_be_bytes());
+    fragment.into()
+}
+
+/// Sends a fragment for each segment number, `mfhd` number and second, with a restart before the last.
+/// Returns the start times in each source.
+fn send_with_restart(requests: &[(u64, u32, usize)]) -> Vec<Vec<i64>> {
+    let mut fixture = Fixture::start();
+    for (index, &(segment_number, sequence_number, second)) in requests.iter().enumerate() {
+        if index == requests.len() - 1 {
+            fixture.restart_gateway();
+        }
+        let path = format!("run=a/video/{segment_number}.m4s");
+        let fragment = build_numbered_fragment(second, sequence_number);
+        fixture.send_file(&path, [fragment]).unwrap();
+        fixture.advance_time(4_000_000);
+    }
+    let mut start_times = list_start_times(&fixture, "video");
+    start_times.sort();
+    start_times
+}
+
+#[test]
+fn either_number_shows_a_step_back_across_a_restart_with_an_empty_spool() {
+    for request in [(5, 1, 10), (1, 30, 10)] {
+        let start_times = send_with_restart(&[(1, 1, 900), (2, 7, 902), request]);
+        assert_eq!(start_times, [vec![10], vec![900, 902]]);
+    }
+}
+
+#[test]
+fn late_request_after_a_restart_is_no_step_back() {
+    let ordered = [(1, 1, 900), (3, 13, 904), (2, 7, 902)];
+    // The encoder's `mfhd` numbers have restarted with its third segment.
+    let unordered = [(1, 50, 900), (3, 1, 904), (2, 56, 902)];
+    for requests in [ordered, unordered] {
+        assert_eq!(send_with_restart(&requests), [[900, 902, 904]]);
+    }
+}
+
+#[test]
+fn run_that_stays_behind_its_recording_is_refused_with_the_cause() {
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::start();
+        let seconds = [900, 10, 12, 14, 16, 902, 18];
+        let replies = seconds.map(|second| {
+            // Both numbers follow from the time, so the requests equal late ones.
+            let path = format!("run=a/video/{}.m4s", second / 2);
+            let fragments = build_video(0, 30 * second..30 * second + 60, 10);
+            let reply = fixture.send_file(&path, fragments);
+            fixture.advance_time(2_000_000);
+            if is_restarted && second == 900 {
+                fixture.restart_gateway();
+            }
+            reply.err()
+        });
+        let passed = Some(FailureReason::TimePassed);
+        assert_eq!(replies, [None, None, None, passed, passed, None, None]);
+        assert_eq!(fixture.list_video_parts().len(), 6 * seconds.len());
+    }
 }

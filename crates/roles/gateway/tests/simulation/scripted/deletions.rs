@@ -8,9 +8,14 @@ use livetier_sequencer::{
 use super::*;
 use crate::history::OperationKind;
 
-/// Creates the stream from what is recorded, and deletes it.
-pub fn delete_stream(fixture: &mut Fixture) {
+/// Creates the stream from what is recorded.
+pub fn create_stream(fixture: &mut Fixture) {
     fixture.advance_time(6_000_000);
+    apply_plan(fixture);
+}
+
+/// Applies the planner's next plan, which must exist.
+pub fn apply_plan(fixture: &mut Fixture) {
     let (origins, now_us) = (&mut fixture.origins, fixture.time.monotonic_us);
     let input = origins.create_planner_input(now_us, 1).unwrap();
     let plan = plan_stream(&origins.sequencer, STREAM_NAME, &input).unwrap();
@@ -19,7 +24,13 @@ pub fn delete_stream(fixture: &mut Fixture) {
         &mut History::default(),
     );
     origins.commit_command(&command, now_us, history).unwrap();
-    assert!(origins.commit_operation(OperationKind::Delete, now_us, history));
+}
+
+/// Creates the stream from what is recorded, and deletes it.
+pub fn delete_stream(fixture: &mut Fixture) {
+    create_stream(fixture);
+    let (now_us, history) = (fixture.time.monotonic_us, &mut History::default());
+    assert!((fixture.origins).commit_operation(OperationKind::Delete, now_us, history));
 }
 
 fn list_states(fixture: &Fixture) -> Vec<SourceState> {

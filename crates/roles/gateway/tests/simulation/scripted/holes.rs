@@ -1,6 +1,9 @@
 //! Requests that overtake others, and media that is lost or late.
 
-use super::*;
+use super::{
+    deletions::{apply_plan, create_stream},
+    *,
+};
 
 fn list_hole_flags(fixture: &Fixture) -> Vec<bool> {
     let parts = fixture.list_parts("a", "video").into_iter();
@@ -91,4 +94,22 @@ fn watermark_stays_before_media_that_waits_behind_a_hole() {
     let last = fixture.calls.last().unwrap();
     assert!(last.is_idle && last.complete_at_us == last.sent_at_us);
     assert_eq!(fixture.calls.iter().filter(|call| call.is_idle).count(), 1);
+}
+
+#[test]
+fn standby_does_not_overtake_the_selected_run_that_waits_at_a_hole() {
+    let mut fixture = Fixture::start();
+    fixture.send_video(0..180).unwrap();
+    create_stream(&mut fixture);
+    apply_plan(&mut fixture);
+    (fixture.send_file("run=b/video/init.mp4", [build_section(true, 0)])).unwrap();
+    fixture.advance_time(300_000);
+    fixture.open_request("run=a/video/5.m4s", build_video(0, 240..250, 10));
+    fixture.advance_time(100_000);
+    fixture.calls.clear();
+    fixture.open_request("run=b/video/1.m4s", build_video(1, 0..10, 10));
+    fixture.advance_time(1_000_000);
+    let appends = (fixture.calls.iter())
+        .filter(|call| call.tracks.iter().any(|track| !track.parts.is_empty()));
+    assert_eq!(Vec::from_iter(appends.map(|call| &call.source)), ["a", "b"]);
 }
