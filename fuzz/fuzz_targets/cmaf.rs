@@ -1,9 +1,12 @@
 //! The gateway's parsers of an encoder's upload. Seed the corpus with `crates/media/cmaf/tests/clips`.
 #![no_main]
 
-use livetier_cmaf::{Fragment, FragmentReader, InitSection, Item, Splitter, shift_decode_time};
+use livetier_cmaf::{
+    Fragment, FragmentReader, InitSection, Item, Splice, Splitter, shift_decode_time,
+};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let _ = Splice::parse(input);
     let (mut splitter, mut init_section) = (Splitter::default(), None);
     let mut reader = FragmentReader::default();
     for piece in input.chunks(input.len() % 251 + 1) {
@@ -29,6 +32,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 /// The samples after a cut keep their data and their encryption data.
 fn check_fragment(fragment: &Fragment, init: &InitSection, seed: usize) {
     fragment.find_captions(init);
+    let events = (fragment.iter_events(init)).chain(fragment.iter_sample_events(init));
+    for event in events.flatten() {
+        let _ = Splice::parse(&event.data);
+    }
+    let _ = (fragment.clone()).shift_time(init, seed as i64 * 1_000_003);
     if let Some(encryption) = &init.encryption {
         fragment.find_key(encryption);
     }

@@ -5,6 +5,7 @@ use bytes::Buf;
 use crate::{
     CmafError, Fragment, InitSection, Result,
     boxes::{filter_boxes, find_box, find_box_offset, get_offset},
+    events::shift_event_times,
     movie_fragment::{TrackRun, find_decode_time, read_time_field},
     sample_encryption::list_auxiliary_offset_fields,
 };
@@ -47,9 +48,16 @@ pub fn shift_decode_time(bytes: &[u8], ticks: u64) -> Result<Vec<u8>> {
 }
 
 impl Fragment {
-    /// Adds `offset_us`, rounded to the timescale of `init`, to the decode time.
+    /// Adds `offset_us`, rounded to the timescale of `init`, to the decode time and to the times of
+    /// the `emsg` boxes.
     pub fn shift_time(self, init: &InitSection, offset_us: i64) -> Result<Self> {
-        self.add_ticks(init, init.convert_to_ticks(offset_us).into())
+        let mut fragment = self.add_ticks(init, init.convert_to_ticks(offset_us).into())?;
+        if offset_us != 0 && find_box(&fragment.bytes, "emsg").is_ok() {
+            let mut bytes = fragment.bytes.to_vec();
+            shift_event_times(&mut bytes, offset_us);
+            fragment = Self::parse(bytes.into(), init)?;
+        }
+        Ok(fragment)
     }
 
     /// Restores the high bits of a 32-bit decode time that has wrapped near `expected_us`.

@@ -8,22 +8,26 @@ mod captions;
 mod codecs;
 mod decode_time;
 mod encryption;
+mod events;
 mod fragment;
 mod init;
 mod movie_fragment;
 mod random_access;
 mod reader;
 mod sample_encryption;
+mod scte35;
 mod splitter;
 mod writer;
 
 pub use captions::CaptionServices;
 pub use decode_time::shift_decode_time;
 pub use encryption::{Encryption, EncryptionScheme, KeyId, MAX_PSSH_BYTES, Pssh};
+pub use events::{EventMessage, SCTE35_SCHEME};
 pub use fragment::{Fragment, Sample};
 pub use init::{InitSection, MediaFormat};
 pub use reader::FragmentReader;
 pub use sample_encryption::FragmentKey;
+pub use scte35::{Splice, SpliceError};
 pub use splitter::{Item, MAX_FRAGMENT_BYTES, MAX_INIT_BYTES, Splitter};
 
 /// The reason for which input is not a usable CMAF track.
@@ -45,6 +49,8 @@ pub enum CmafError {
     UnsupportedEncryptionScheme(String),
     #[error("the encryption data in the {0} box is truncated or inconsistent")]
     InvalidEncryptionBox(&'static str),
+    #[error("the {0} box is truncated, or has an invalid version, timescale, time or string")]
+    InvalidEventBox(&'static str),
     #[error("the codec configuration is empty; with ffmpeg, add -movflags +delay_moov")]
     EmptyCodecConfiguration,
     #[error(

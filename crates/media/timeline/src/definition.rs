@@ -4,7 +4,9 @@ use std::{fmt::Display, ops::RangeInclusive};
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-use crate::{CaptionService, Role, TrackId, VideoRange};
+use crate::{
+    CaptionService, InbandEventStream, MAX_INBAND_EVENT_STREAMS, Role, TrackId, VideoRange,
+};
 
 /// The longest name, in bytes, that [`validate_name`] accepts.
 pub const MAX_NAME_LENGTH: usize = 64;
@@ -63,6 +65,9 @@ pub struct TrackDefinition {
     /// The URI of the FairPlay `EXT-X-KEY` tag, if the track is encrypted with `cbcs`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fairplay_key_uri: Option<String>,
+    /// The kinds of `emsg` boxes that the media carries.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inband_events: Vec<InbandEventStream>,
 }
 
 /// An earlier description of a track. It applies to the runs that begin before segment `end_msn`.
@@ -87,7 +92,7 @@ pub enum TrackKind {
 /// Names the invalid field, its value and the rule that it breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct DefinitionError(String);
+pub struct DefinitionError(pub(crate) String);
 
 impl StreamDefinition {
     /// Checks every limit. All text in a valid definition is safe without escaping in a URI path, a
@@ -190,6 +195,13 @@ impl TrackDefinition {
             validate_range("average_bandwidth", bandwidth, 1..=10_000_000_000)?;
         }
         (self.fairplay_key_uri.as_deref()).map_or(Ok(()), crate::validate_key_uri)?;
+        let range = 0..=MAX_INBAND_EVENT_STREAMS;
+        validate_range(
+            "the number of inband_events",
+            self.inband_events.len(),
+            range,
+        )?;
+        (self.inband_events.iter()).try_for_each(InbandEventStream::validate)?;
         validate_range("the number of roles", self.roles.len(), 0..=8)?;
         validate_range("the number of captions", self.captions.len(), 0..=67)?;
         self.captions
@@ -270,7 +282,7 @@ pub(crate) fn validate_text(
     )))
 }
 
-fn validate_range<T: PartialOrd + Display>(
+pub(crate) fn validate_range<T: PartialOrd + Display>(
     field: &str,
     value: T,
     range: RangeInclusive<T>,

@@ -6,6 +6,7 @@
 
 mod dead_tracks;
 mod definition;
+mod events;
 mod identifiers;
 mod incarnations;
 mod keys;
@@ -20,6 +21,10 @@ pub use dead_tracks::{DEAD_TRACK_GAP_COUNT, Substitute, is_dead_at};
 pub use definition::{
     DefinitionError, MAX_NAME_LENGTH, MAX_TRACKS, StreamDefinition, SupersededTrack,
     TrackDefinition, TrackKind, validate_name,
+};
+pub use events::{
+    Event, EventContent, InbandEventStream, ListedEvent, MAX_INBAND_EVENT_STREAMS, Scte35Message,
+    SpliceSignal,
 };
 pub use identifiers::{
     Checksum, ChecksumHasher, Epoch, Incarnation, InitId, PartKey, Position, TrackId,

@@ -9,8 +9,8 @@ use livetier_encoding::is_default;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, Epoch, InitId, KeyChange, PartKey, SteeringPolicy, StreamDefinition, SupersededTrack,
-    TrackId,
+    Checksum, Epoch, Event, InitId, KeyChange, PartKey, SteeringPolicy, StreamDefinition,
+    SupersededTrack, TrackId,
 };
 
 /// One committed change. The cluster's records are numbered contiguously from 1; that number is
@@ -45,6 +45,15 @@ pub enum Record {
         epoch: Epoch,
         definition: Arc<StreamDefinition>,
         superseded_tracks: Arc<[SupersededTrack]>,
+    },
+    EventAdded {
+        epoch: Epoch,
+        event: Arc<Event>,
+    },
+    /// Removes every event that ends before `first_date_us`.
+    EventsExpired {
+        epoch: Epoch,
+        first_date_us: i64,
     },
 }
 
@@ -137,6 +146,8 @@ impl Record {
         match self {
             Self::StreamCreated { epoch, .. }
             | Self::DefinitionChanged { epoch, .. }
+            | Self::EventAdded { epoch, .. }
+            | Self::EventsExpired { epoch, .. }
             | Self::StreamEnded { epoch }
             | Self::StreamDeleted { epoch }
             | Self::TrackChanged { epoch, .. } => Some(*epoch),

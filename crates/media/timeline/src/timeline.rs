@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Incarnation, Incarnations, Part, PartKey, PartLookup, Record, SteeringPolicy,
-    StreamDefinition, SupersededTrack, Track, TrackChange, TrackId, TrackKind,
+    Epoch, Incarnation, Incarnations, ListedEvent, Part, PartKey, PartLookup, Record,
+    SteeringPolicy, StreamDefinition, SupersededTrack, Track, TrackChange, TrackId, TrackKind,
     track::infer_decode_time,
 };
 
@@ -42,6 +42,9 @@ pub struct Stream {
     pub ended: bool,
     /// Oldest first.
     pub superseded_tracks: Arc<[SupersededTrack]>,
+    /// In the order of their records.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub events: Arc<[ListedEvent]>,
 }
 
 /// A record that does not follow from the timeline's state. The timeline is left unchanged.
@@ -169,6 +172,7 @@ impl Timeline {
                     tracks: vec![Track::default(); definition.tracks.len()],
                     ended: false,
                     superseded_tracks: Arc::default(),
+                    events: Arc::default(),
                 };
                 self.epochs.insert(name.clone(), *epoch);
                 self.streams.insert(*epoch, stream);
@@ -200,6 +204,15 @@ impl Timeline {
                     .ok_or(ApplyError::UnknownTarget(*epoch))?
                     .apply_track_change(*track, change)?;
             }
+            Record::EventAdded { epoch, event } => (self.streams.get_mut(epoch))
+                .ok_or(ApplyError::UnknownTarget(*epoch))?
+                .add_event(event.clone()),
+            Record::EventsExpired {
+                epoch,
+                first_date_us,
+            } => (self.streams.get_mut(epoch))
+                .ok_or(ApplyError::UnknownTarget(*epoch))?
+                .expire_events(*first_date_us),
             Record::SteeringChanged(policy) => self.steering = policy.clone(),
             Record::DefinitionChanged {
                 epoch,
@@ -334,6 +347,7 @@ impl Stream {
                 .collect(),
             ended: self.ended,
             superseded_tracks: self.superseded_tracks.clone(),
+            events: self.events.clone(),
         }
     }
 }

@@ -299,6 +299,7 @@ mod tests {
         now: Instant,
     ) {
         let stream = Stream {
+            events: Arc::default(),
             epoch: EPOCH,
             name: "final".into(),
             definition: build_definition(track_count).into(),

@@ -9,7 +9,7 @@ use livetier_timeline::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::sources::SourceCommand;
+use crate::{EventRequest, sources::SourceCommand};
 
 /// One entry of the replicated log. The proposer supplies every random number and clock reading.
 ///
@@ -99,6 +99,10 @@ pub enum Command {
         time_us: i64,
     },
     Source(Box<SourceCommand>),
+    AddEvent {
+        stream: String,
+        request: Box<EventRequest>,
+    },
 }
 
 impl Command {
@@ -108,6 +112,7 @@ impl Command {
             Self::CreateStream { stream, .. }
             | Self::PutInit { stream, .. }
             | Self::PutTrack { stream, .. }
+            | Self::AddEvent { stream, .. }
             | Self::PutPart { stream, .. }
             | Self::Discontinuity { stream, .. }
             | Self::EndStream { stream }
@@ -166,6 +171,8 @@ pub enum Rejection {
     UnknownTrack(String),
     #[error("stream {0:?} exists with another definition")]
     DefinitionConflict(String),
+    #[error("event {0:?} exists with another start_date or other fields")]
+    EventConflict(String),
     #[error("stream {0:?} does not exist: it {1}")]
     DeletedStream(String, Tombstone),
     #[error("stream {0:?} has been deleted and created again, with epoch {1}")]

@@ -138,6 +138,7 @@ pub(crate) fn differs_only_in_measurements(old: &TrackDefinition, new: &TrackDef
         bandwidth: old.bandwidth,
         average_bandwidth: old.average_bandwidth,
         frame_rate: old.frame_rate,
+        inband_events: old.inband_events.clone(),
         ..new.clone()
     }
 }

@@ -47,6 +47,9 @@ pub(crate) struct StreamState {
     /// `None` until a source has been selected.
     #[serde(default)]
     pub publication: Option<Publication>,
+    /// The number of the latest event.
+    #[serde(default, skip_serializing_if = "livetier_encoding::is_default")]
+    pub event_count: u32,
 }
 
 /// The segments between two discontinuities. All tracks begin it at one number and one date.

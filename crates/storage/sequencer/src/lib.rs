@@ -8,6 +8,7 @@ mod dates;
 mod definitions;
 mod deletions;
 mod editor;
+mod events;
 mod expiry;
 mod gaps;
 mod identity;
@@ -23,6 +24,7 @@ use std::collections::BTreeMap;
 pub use command::{Command, Conflict, Outcome, PartUpload, Predecessor, Rejection, Tombstone};
 pub use deletions::DeletionTimes;
 use editor::{Recorder, StreamEditor, StreamState};
+pub use events::EventRequest;
 pub use gaps::is_in_final_gap;
 pub use identity::Precondition;
 use livetier_timeline::{
@@ -182,6 +184,9 @@ impl Sequencer {
             } => self
                 .edit_stream(stream, records)?
                 .put_track(description, *from_msn, writer),
+            Command::AddEvent { stream, request } => self
+                .edit_stream(stream, records)?
+                .add_requested_event(request),
             Command::Source(command) => self.apply_source_command(command, records),
             Command::ReportFullDisks => {
                 self.full_disks_until_ms = self.clock_ms + FULL_DISKS_DURATION_MS;
@@ -325,6 +330,7 @@ impl Sequencer {
             let mut editor = self.edit_epoch(epoch, records);
             editor.pad_silent_tracks(elapsed_ms, max_gap_count);
             editor.expire_segments(is_disk_full);
+            editor.expire_events();
             if editor.has_expired() {
                 expired_epochs.push(epoch);
             }

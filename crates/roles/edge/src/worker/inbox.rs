@@ -84,6 +84,7 @@ mod tests {
 
     fn create_change(epoch: Epoch) -> Publication {
         let stream = Stream {
+            events: Arc::default(),
             epoch,
             name: "final".into(),
             definition: build_definition(1).into(),

@@ -57,6 +57,7 @@ impl IngestError {
             ) => StatusCode::NOT_FOUND,
             Self::Rejected(
                 Rejection::DefinitionConflict(_)
+                | Rejection::EventConflict(_)
                 | Rejection::Conflict { .. }
                 | Rejection::OtherEpoch(..),
             ) => StatusCode::CONFLICT,
@@ -85,6 +86,7 @@ impl IntoResponse for IngestError {
             Self::Rejected(Rejection::DefinitionConflict(_)) => {
                 body["reason"] = json!("other_definition")
             }
+            Self::Rejected(Rejection::EventConflict(_)) => body["reason"] = json!("other_event"),
             Self::Rejected(Rejection::Conflict { conflict, next }) => {
                 body["reason"] = json!(conflict);
                 body["next_msn"] = json!(next.msn);

@@ -1,6 +1,7 @@
 //! The ingest rules, as seen through commands.
 
 mod definitions;
+mod events;
 mod expiry;
 mod limits;
 mod preconditions;

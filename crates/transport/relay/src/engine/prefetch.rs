@@ -101,7 +101,9 @@ impl Prefetcher {
                 self.selection.remove_stream(*epoch);
                 self.mark_stream_changed(*epoch);
             }
-            Record::SteeringChanged(_) => {}
+            Record::SteeringChanged(_)
+            | Record::EventAdded { .. }
+            | Record::EventsExpired { .. } => {}
         }
     }
 

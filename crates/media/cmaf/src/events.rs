@@ -1,0 +1,128 @@
+//! Reads event messages: `emsg` boxes (ISO/IEC 23009-1), and the samples of event tracks (23001-18).
+
+use bytes::{Buf, Bytes};
+
+use crate::{
+    CmafError, Fragment, InitSection, Result,
+    boxes::{filter_boxes, get_offset, iterate_boxes},
+};
+
+/// The scheme of an event message whose data is a binary SCTE-35 message.
+pub const SCTE35_SCHEME: &str = "urn:scte:scte35:2013:bin";
+const UNKNOWN_DURATION: u32 = u32::MAX;
+
+/// One timed event.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EventMessage {
+    pub scheme: String,
+    pub value: String,
+    /// The presentation time, on the track's timeline.
+    pub time_us: i64,
+    pub duration_us: Option<u64>,
+    pub data: Bytes,
+}
+
+impl Fragment {
+    /// Yields the `emsg` boxes before the fragment's `moof` box.
+    pub fn iter_events(&self, init: &InitSection) -> impl Iterator<Item = Result<EventMessage>> {
+        filter_boxes(&self.bytes, "emsg").map(|content| {
+            let times = (self.samples.iter())
+                .map(|sample| sample.decode_time + i64::from(sample.composition_offset));
+            let start_us = init.convert_to_us(times.min().unwrap_or(0));
+            EventMessage::parse_emsg(content, start_us)
+        })
+    }
+
+    /// Yields the events in the samples of a fragment of an event track.
+    pub fn iter_sample_events(
+        &self,
+        init: &InitSection,
+    ) -> impl Iterator<Item = Result<EventMessage>> {
+        self.samples.iter().flat_map(move |sample| {
+            iterate_boxes(&sample.data).filter_map(move |(kind, content)| match &kind {
+                b"emsg" => Some(EventMessage::parse_emsg(
+                    content,
+                    init.convert_to_us(sample.decode_time),
+                )),
+                b"emib" => Some(
+                    EventMessage::read_emib(content, sample.decode_time, init)
+                        .ok_or(CmafError::InvalidEventBox("emib")),
+                ),
+                _ => None,
+            })
+        })
+    }
+}
+
+impl EventMessage {
+    /// The time in a box of version 0 counts from `start_us`.
+    fn parse_emsg(content: &[u8], start_us: i64) -> Result<Self> {
+        Self::read_emsg(content, start_us).ok_or(CmafError::InvalidEventBox("emsg"))
+    }
+
+    fn read_emsg(mut fields: &[u8], start_us: i64) -> Option<Self> {
+        let version = fields.try_get_u32().ok()? >> 24;
+        let leading_names = match version {
+            0 => Some((read_string(&mut fields)?, read_string(&mut fields)?)),
+            1 => None,
+            _ => return None,
+        };
+        let timescale = fields.try_get_u32().ok()?;
+        let ticks = fields.try_get_uint(if version == 0 { 4 } else { 8 }).ok()?;
+        let (duration, _id) = (fields.try_get_u32().ok()?, fields.try_get_u32().ok()?);
+        let (scheme, value) = match leading_names {
+            Some(names) => names,
+            None => (read_string(&mut fields)?, read_string(&mut fields)?),
+        };
+        let origin_us = if version == 0 { start_us } else { 0 };
+        Some(Self {
+            scheme,
+            value,
+            time_us: origin_us.checked_add_unsigned(convert_to_us(ticks, timescale)?)?,
+            duration_us: convert_duration(duration, timescale),
+            data: Bytes::copy_from_slice(fields),
+        })
+    }
+
+    fn read_emib(mut fields: &[u8], sample_time: i64, init: &InitSection) -> Option<Self> {
+        let _version_and_reserved = fields.try_get_u64().ok()?;
+        let time = sample_time.checked_add(fields.try_get_i64().ok()?)?;
+        let (duration, _id) = (fields.try_get_u32().ok()?, fields.try_get_u32().ok()?);
+        Some(Self {
+            scheme: read_string(&mut fields)?,
+            value: read_string(&mut fields)?,
+            time_us: init.convert_to_us(time),
+            duration_us: convert_duration(duration, init.timescale),
+            data: Bytes::copy_from_slice(fields),
+        })
+    }
+}
+
+/// Adds `offset_us` to the absolute times of the `emsg` boxes in the fragment `bytes`.
+pub(crate) fn shift_event_times(bytes: &mut [u8], offset_us: i64) {
+    let updates = filter_boxes(bytes, "emsg").filter_map(|content| {
+        let mut fields = content.strip_prefix(&[1, 0, 0, 0])?;
+        let ticks = i128::from(offset_us) * i128::from(fields.try_get_u32().ok()?) / 1_000_000;
+        let offset = get_offset(bytes, fields);
+        let time = fields.try_get_u64().ok()?;
+        Some((offset, time.saturating_add_signed(ticks.try_into().ok()?)))
+    });
+    for (offset, time) in Vec::from_iter(updates) {
+        bytes[offset..][..8].copy_from_slice(&time.to_be_bytes());
+    }
+}
+
+fn read_string(fields: &mut &[u8]) -> Option<String> {
+    let length = fields.iter().position(|&byte| byte == 0)?;
+    let text = str::from_utf8(&fields.split_off(..=length)?[..length]).ok()?;
+    Some(text.into())
+}
+
+fn convert_to_us(ticks: u64, timescale: u32) -> Option<u64> {
+    let time_us = (u128::from(ticks) * 1_000_000).checked_div(timescale.into())?;
+    time_us.try_into().ok()
+}
+
+fn convert_duration(ticks: u32, timescale: u32) -> Option<u64> {
+    convert_to_us(ticks.into(), timescale).filter(|_| ticks != UNKNOWN_DURATION && ticks != 0)
+}
