@@ -46,6 +46,8 @@ pub(crate) enum LogRecord {
         index: u64,
         entry: Entry,
     },
+    /// Raises [`Log::quorum_index`].
+    QuorumIndex(u64),
 }
 
 /// Returns the term and the log as of the first torn or corrupt record.
@@ -62,13 +64,14 @@ pub(crate) fn decode_log(mut encoded: &[u8]) -> (u64, Log) {
     decoded
 }
 
-/// Whether `stored` has the term and all entries of `replacement`, and nothing after them.
+/// Whether `stored` has the term, the quorum index and all entries of `replacement`, and nothing after them.
 pub(crate) fn is_log_equivalent(mut stored: &[u8], replacement: &[u8]) -> bool {
     let (term, log) = decode_records(&mut stored);
     let (expected_term, expected_log) = decode_log(replacement);
     stored.is_empty()
         && (term, log.last()) == (expected_term, expected_log.last())
         && log.base() <= expected_log.base()
+        && log.quorum_index() >= expected_log.quorum_index()
 }
 
 /// Advances `input` past the records that it accepts.
@@ -78,6 +81,7 @@ fn decode_records(input: &mut &[u8]) -> (u64, Log) {
         match record {
             LogRecord::Base(base) => log = Log::new(base),
             LogRecord::Term(stored_term) => term = stored_term,
+            LogRecord::QuorumIndex(index) => log.raise_quorum_index(index),
             LogRecord::Entry { index, entry } => {
                 if index <= log.base().index || index > log.last().index + 1 {
                     break;

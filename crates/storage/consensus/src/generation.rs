@@ -9,11 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::ReplicaId;
 
 const GENERATION_SHIFT: u32 = 32;
-const CAUSE_BIT_COUNT: u32 = 6;
+const CAUSE_BIT_COUNT: u32 = 4;
 /// The highest bit, so that evidence of a loss prevails between concurrent recoveries.
-const LOSS_BIT: u32 = 32;
-const LOST_DISK_SHIFT: u32 = 3;
-const LOST_DISK_MASK: u32 = 3;
+const LOSS_BIT: u32 = 8;
 const FORCE_BIT: u32 = 4;
 const EXCLUSION_MASK: u32 = 3;
 
@@ -22,9 +20,6 @@ const EXCLUSION_MASK: u32 = 3;
 pub struct RecoveryCause {
     /// Positions or copied files are evidence that committed entries are lost.
     pub has_lost_entries: bool,
-    /// The number of replicas that were left out, or whose disks were evidently empty or old.
-    #[serde(default)]
-    pub lost_disk_count: u32,
     /// See [`crate::Replica::force_recovery`].
     pub is_forced: bool,
     /// The replica without which the recovery was forced.
@@ -37,7 +32,6 @@ impl RecoveryCause {
         let excluded_index = (generation & EXCLUSION_MASK).checked_sub(1);
         Self {
             has_lost_entries: generation & LOSS_BIT != 0,
-            lost_disk_count: generation >> LOST_DISK_SHIFT & LOST_DISK_MASK,
             is_forced: generation & FORCE_BIT != 0,
             excluded: excluded_index.map(|index| ReplicaId::ALL[index as usize]),
         }
@@ -45,7 +39,6 @@ impl RecoveryCause {
 
     fn to_bits(self) -> u32 {
         (u32::from(self.has_lost_entries) * LOSS_BIT)
-            | (self.lost_disk_count << LOST_DISK_SHIFT)
             | (u32::from(self.is_forced) * FORCE_BIT)
             | self.excluded.map_or(0, |id| id.index() as u32 + 1)
     }
@@ -74,7 +67,6 @@ pub(crate) fn begin_generation(
     };
     let cause = RecoveryCause {
         has_lost_entries: cause.has_lost_entries || pending.has_lost_entries,
-        lost_disk_count: cause.lost_disk_count.max(pending.lost_disk_count),
         is_forced: cause.is_forced || pending.is_forced,
         excluded: cause.excluded.or(pending.excluded),
     };

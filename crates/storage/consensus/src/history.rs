@@ -21,14 +21,11 @@ pub struct Branch {
     /// The entry before the branch's first. With the earlier branches, it identifies the whole prefix.
     pub fork: LogId,
     pub cause: RecoveryCause,
-    /// The number of entries up to `fork` that no replica knew to be committed. A history that is lost
-    /// may have committed other entries at their indices.
+    /// The number of entries up to `fork` that no disk shows to have reached a quorum. A history that
+    /// is lost may have committed other entries at their indices. No replica applies them without the
+    /// branch's first entry.
     #[serde(default)]
     pub unproven_count: u64,
-    /// The number of the last of those that no client can have seen, unless two disks are lost. No
-    /// replica applies them without the branch's first entry.
-    #[serde(default)]
-    pub unpublished_count: u64,
 }
 
 /// What a peer needs in order to compare its log with this replica's.
@@ -39,6 +36,8 @@ pub(crate) struct History {
     pub branches: Arc<[Branch]>,
     /// The last entry that the replica knows to be committed.
     pub committed: LogId,
+    /// The entry at the replica's [`crate::log::Log::quorum_index`].
+    pub on_quorum: LogId,
     pub last: LogId,
 }
 
@@ -49,6 +48,7 @@ pub(crate) struct HistorySummary {
     /// Omitted if the recipient has reported the same last branch.
     pub branches: Option<Arc<[Branch]>>,
     pub committed: LogId,
+    pub on_quorum: LogId,
     pub last: LogId,
 }
 
@@ -79,6 +79,7 @@ impl History {
             last_branch_id,
             branches: (!is_known).then(|| self.branches.clone()),
             committed: self.committed,
+            on_quorum: self.on_quorum,
             last: self.last,
         }
     }
@@ -98,6 +99,7 @@ impl History {
             replica,
             branches,
             committed: summary.committed,
+            on_quorum: summary.on_quorum,
             last: summary.last,
         })
     }

@@ -37,6 +37,8 @@ pub(crate) struct Log {
     entries: VecDeque<(Entry, u64)>,
     /// Those of the compacted entries too, once [`Self::prepend_branches`] has supplied them.
     branches: Arc<[Branch]>,
+    /// See [`Self::quorum_index`].
+    quorum_index: u64,
 }
 
 impl Log {
@@ -83,6 +85,16 @@ impl Log {
         let offset = (self.entries.iter()).rposition(|(entry, _)| !entry.payload.is_empty());
         let index = self.base.index + offset.map_or(0, |offset| offset as u64 + 1);
         self.find_branch(index).map_or(0, Branch::first_index)
+    }
+
+    /// The index of the last entry that a quorum is known to have synced, so that no leader can
+    /// replace it. The log file stores it: see `replica::tail`.
+    pub fn quorum_index(&self) -> u64 {
+        self.quorum_index
+    }
+
+    pub fn raise_quorum_index(&mut self, index: u64) {
+        self.quorum_index = self.quorum_index.max(index.min(self.last().index));
     }
 
     /// The last compacted entry.
@@ -153,6 +165,7 @@ impl Log {
     /// Removes the entries after `index`, which must not precede the base.
     pub fn truncate_after(&mut self, index: u64) {
         self.entries.truncate((index - self.base.index) as usize);
+        self.quorum_index = self.quorum_index.min(index);
         let count = (self.branches).partition_point(|branch| branch.first_index() <= index);
         if count < self.branches.len() {
             self.branches = self.branches[..count].into();

@@ -143,8 +143,6 @@ pub(crate) struct LogSummary {
     pub lost_commit: Option<LogId>,
     /// Another program has written the disk's files, and `term` does not account for that yet.
     pub is_copy: bool,
-    /// The disk was empty, a copy or behind its position, and the replica has not caught up yet.
-    pub is_disk_lost: bool,
     pub proof: ProofState,
 }
 
@@ -169,9 +167,12 @@ pub(crate) struct Append {
     pub previous: LogId,
     pub entries: Vec<Entry>,
     pub commit_index: u64,
-    /// An entry of this term that the leader has synced, or 0. The entries up to it are committed
-    /// once the follower has synced it too.
+    /// An entry of this term that the leader has synced, or 0. A follower that syncs it too
+    /// completes a quorum.
     pub synced_index: u64,
+    /// The follower may commit up to this index on its own stored quorum index. It equals
+    /// `synced_index` while a peer is distant.
+    pub early_commit_index: u64,
     /// The leader's latest read.
     pub read_id: u64,
 }
@@ -183,7 +184,9 @@ pub(crate) struct Acceptance {
     pub received_index: u64,
     /// The part of that prefix that is on stable storage.
     pub durable_index: u64,
+    /// The part of that prefix that the follower's stored quorum index covers.
+    pub quorum_index: u64,
     pub read_id: u64,
-    /// The `synced_index` of the first append that had `read_id`.
+    /// The `early_commit_index` of the first append that had `read_id`.
     pub read_index: u64,
 }

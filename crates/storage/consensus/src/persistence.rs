@@ -17,11 +17,12 @@ pub enum LogWrite {
     Replace(Vec<u8>),
 }
 
-/// A term, and a prefix of the log in memory.
+/// A term, a prefix of the log in memory, and the part of it that a quorum has synced.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Watermark {
     pub term: u64,
     pub index: u64,
+    pub quorum_index: u64,
 }
 
 #[derive(Debug, Default)]
@@ -57,8 +58,10 @@ impl Persistence {
 
     /// Notes that the entries after `index` have been replaced in memory.
     pub fn invalidate_after(&mut self, index: u64) {
-        self.durable.index = self.durable.index.min(index);
-        self.submitted.index = self.submitted.index.min(index);
+        for watermark in [&mut self.durable, &mut self.submitted] {
+            watermark.index = watermark.index.min(index);
+            watermark.quorum_index = watermark.quorum_index.min(index);
+        }
     }
 
     /// Notes that the base of the log has changed.
@@ -77,6 +80,7 @@ impl Persistence {
         let target = Watermark {
             term,
             index: log.last().index,
+            quorum_index: log.quorum_index(),
         };
         let is_backing_off = self
             .failed_at
@@ -94,8 +98,8 @@ impl Persistence {
             encode_frame(&LogRecord::Base(base), &mut encoded);
             encode_changes(
                 Watermark {
-                    term: 0,
                     index: base.index,
+                    ..Watermark::default()
                 },
                 term,
                 log,
@@ -128,5 +132,8 @@ fn encode_changes(stored: Watermark, term: u64, log: &Log, output: &mut Vec<u8>)
     }
     for (index, entry) in (stored.index + 1..).zip(log.copy_entries_after(stored.index, u64::MAX)) {
         encode_frame(&LogRecord::Entry { index, entry }, output);
+    }
+    if log.quorum_index() > stored.quorum_index {
+        encode_frame(&LogRecord::QuorumIndex(log.quorum_index()), output);
     }
 }

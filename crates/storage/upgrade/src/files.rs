@@ -15,7 +15,13 @@ pub(crate) struct LogId {
 enum LogRecord {
     Base(LogId),
     Term(u64),
-    Entry { index: u64, entry: Entry },
+    Entry {
+        index: u64,
+        entry: Entry,
+    },
+    /// Only version 3 has it.
+    #[serde(skip_deserializing)]
+    QuorumIndex(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +64,10 @@ pub fn convert_file(stem: &str, version: u8, encoded: &[u8]) -> Vec<u8> {
                 entry.payload = add_version(&entry.payload);
             }
             encode_frame(&record, output);
+            // Any entry of an old log may have been acknowledged, so its files keep their names.
+            if let LogRecord::Entry { index, .. } = record {
+                encode_frame(&LogRecord::QuorumIndex(index), output);
+            }
         }),
         "snapshot" => convert_frames(encoded, |snapshot: Snapshot, output| {
             encode_frame(&snapshot, output);

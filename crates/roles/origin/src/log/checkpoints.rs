@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use livetier_consensus::Branch;
 use livetier_sequencer::Sequencer;
 use livetier_timeline::{
-    Epoch, Incarnation, IncarnationEnd, IncarnationStart, Record, Stream, Timeline, Track, TrackId,
+    Epoch, Incarnation, IncarnationStart, Record, Stream, Timeline, Track, TrackId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,8 +30,6 @@ struct TrackCheckpoints {
     committed: FirstFiles,
     /// Those after each later entry that has changed them, oldest first.
     recent: VecDeque<(LogPosition, FirstFiles)>,
-    /// Where incarnations would have begun, had their recoveries had evidence of two lost disks.
-    unproven_starts: Vec<IncarnationStart>,
 }
 
 /// A track's next part and its first incomplete segment.
@@ -72,39 +70,21 @@ impl Checkpoints {
     /// committed up to `committed_clock_ms`.
     pub fn expire_checkpoints(&mut self, committed_clock_ms: u64, timeline: &Timeline) {
         self.0.retain(|&(epoch, id), checkpoints| {
-            let Some(track) = timeline.get_track(epoch, id) else {
-                return false;
-            };
             while let Some((_, files)) =
                 (checkpoints.recent).pop_front_if(|(entry, _)| entry.clock_ms < committed_clock_ms)
             {
                 checkpoints.committed = files;
             }
-            checkpoints.unproven_starts.retain(|start| {
-                track.incarnations().find_end(Some(start.id)) != IncarnationEnd::Unknown
-            });
-            true
+            timeline.get_track(epoch, id).is_some()
         });
     }
 
-    /// Moves the files of the unpublished entries before `branch` to its incarnation, and remembers
-    /// those of the unproven ones for [`Self::rename_unproven_files`].
-    pub fn rename_unpublished_files(&mut self, branch: &Branch, sequencer: &mut Sequencer) {
-        for (&(epoch, track), checkpoints) in &mut self.0 {
-            let [unpublished, unproven] = [branch.unpublished_count, branch.unproven_count]
-                .map(|count| branch.fork.index.saturating_sub(count))
-                .map(|index| checkpoints.find_start_after(index, Incarnation(branch.id)));
-            if let Some(start) = unpublished {
-                sequencer.rename_files(epoch, track, start);
-            }
-            checkpoints.unproven_starts.extend(unproven);
-        }
-    }
-
-    /// Cancels the names that earlier branches have kept for lack of evidence of a loss.
-    pub fn rename_unproven_files(&mut self, sequencer: &mut Sequencer) {
-        for (&(epoch, track), checkpoints) in &mut self.0 {
-            for start in checkpoints.unproven_starts.drain(..) {
+    /// Moves the files of the unproven entries before `branch` to its incarnation.
+    pub fn rename_unproven_files(&self, branch: &Branch, sequencer: &mut Sequencer) {
+        let proven_index = branch.fork.index.saturating_sub(branch.unproven_count);
+        for (&(epoch, track), checkpoints) in &self.0 {
+            if let Some(start) = checkpoints.find_start_after(proven_index, Incarnation(branch.id))
+            {
                 sequencer.rename_files(epoch, track, start);
             }
         }

@@ -150,10 +150,10 @@ impl ReplicatedState {
     fn begin_branch(&mut self, branch: Branch) {
         self.branches.push(branch);
         self.identity.get_or_insert(branch.id);
-        (self.checkpoints).rename_unpublished_files(&branch, &mut self.sequencer);
+        (self.checkpoints).rename_unproven_files(&branch, &mut self.sequencer);
         match self.cluster.replace(ClusterId(branch.id)) {
             None => {}
-            Some(_) if branch.cause.has_lost_entries => self.renew_epochs(branch.id),
+            Some(_) if branch.cause.has_lost_entries => self.sequencer.renew_epochs(branch.id),
             Some(ClusterId(previous)) => {
                 let is_forced = branch.cause.is_forced;
                 (self.sequencer).begin_incarnation(Incarnation(branch.id), previous, is_forced)
@@ -166,14 +166,9 @@ impl ReplicatedState {
         if let Some(ClusterId(previous)) = self.cluster {
             let cluster = derive_identifier(previous, seed);
             self.cluster = Some(ClusterId(cluster));
-            self.renew_epochs(cluster);
+            self.sequencer.renew_epochs(cluster);
             self.record_all_tracks();
         }
-    }
-
-    fn renew_epochs(&mut self, seed: u64) {
-        self.checkpoints.rename_unproven_files(&mut self.sequencer);
-        self.sequencer.renew_epochs(seed);
     }
 
     /// An upgrade and new epochs add tracks without records.

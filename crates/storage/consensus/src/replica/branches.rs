@@ -26,6 +26,7 @@ impl Replica {
             replica: self.id,
             branches: self.log.branches().clone(),
             committed: self.get_committed_id(),
+            on_quorum: (self.log.get_id(self.log.quorum_index())).unwrap_or_default(),
             last: self.log.last(),
         }
     }
@@ -43,14 +44,11 @@ impl Replica {
             // The process identifier is random, and a process leads a term at most once.
             let mut hasher = DefaultHasher::new();
             (self.process_id, self.term).hash(&mut hasher);
-            let cause = RecoveryCause::from_term(self.term);
-            let proven_index = self.find_proven_index();
             Branch {
                 id: hasher.finish(),
                 fork,
-                cause,
-                unproven_count: fork.index - proven_index,
-                unpublished_count: fork.index - self.find_published_index(proven_index, cause),
+                cause: RecoveryCause::from_term(self.term),
+                unproven_count: fork.index - self.find_proven_index(),
             }
         })
     }

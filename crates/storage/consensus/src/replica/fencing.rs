@@ -54,6 +54,7 @@ impl Replica {
             replica: self.kept_peer.unwrap_or(self.id.peers()[0]),
             branches: branches.into(),
             committed: last,
+            on_quorum: last,
             last,
         }
     }

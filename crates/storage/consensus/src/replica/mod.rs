@@ -207,7 +207,7 @@ impl Replica {
             applied: snapshot,
             snapshot_index: snapshot.index,
             persistence: Persistence::default(),
-            recovery: Some(Recovery::for_start(term)),
+            recovery: Some(Recovery::default()),
             lineages: Default::default(),
             start_time_s: 0,
             is_fenced: false,
@@ -361,7 +361,7 @@ impl Replica {
         }
         self.resume_election();
         self.advance_commit_index();
-        self.commit_synced_entries();
+        self.commit_entries_early();
     }
 
     /// Returns the next committed entry.

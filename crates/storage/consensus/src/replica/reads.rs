@@ -85,7 +85,7 @@ impl Replica {
         if let Role::Leader(leadership) = &self.role
             && self.has_committed_as_leader()
         {
-            let commit_index = self.commit_index.max(leadership.synced_index);
+            let commit_index = self.commit_index.max(leadership.early_commit_index);
             self.send_message(
                 from,
                 Message::ReadResponse {

@@ -35,19 +35,10 @@ pub(super) struct Recovery {
     is_validated: bool,
     has_begun_generation: bool,
     is_copy: bool,
-    was_empty: bool,
     pub proof: DiskProof,
 }
 
 impl Recovery {
-    /// Returns the recovery of a replica that has started with `term` on its disk.
-    pub fn for_start(term: u64) -> Self {
-        Self {
-            was_empty: term == 0,
-            ..Self::default()
-        }
-    }
-
     /// Returns the recovery of a replica that has taken over the state of a peer.
     pub fn for_copy() -> Self {
         Self {
@@ -117,19 +108,17 @@ impl Replica {
 
     /// Commits the entries that `peer` knows to be committed. The stored commit lags after a power cut.
     pub(super) fn adopt_peer_commit(&mut self, peer: ReplicaId) {
-        if let Some(index) = self.find_peer_commit(peer) {
-            self.commit_index = self.commit_index.max(index);
+        if let Some(history) = &self.identities[peer.index()].history
+            && self.has_peer_entry(history, history.committed)
+        {
+            self.commit_index = self.commit_index.max(history.committed.index);
         }
     }
 
-    /// Returns the index of the last entry that `peer` knows to be committed, if this log has it.
-    pub(super) fn find_peer_commit(&self, peer: ReplicaId) -> Option<u64> {
-        let history = self.identities[peer.index()].history.as_ref()?;
-        let (committed, mut branches) = (history.committed, history.branches.iter());
-        let branch = branches.rfind(|branch| branch.first_index() <= committed.index);
-        let has_entry = branch == self.log.find_branch(committed.index)
-            && self.log.get_id(committed.index) == Some(committed);
-        has_entry.then_some(committed.index)
+    /// Whether this log has the entry that `id` names in the log of `peer`.
+    pub(super) fn has_peer_entry(&self, peer: &History, id: LogId) -> bool {
+        let branch = (peer.branches.iter()).rfind(|branch| branch.first_index() <= id.index);
+        branch == self.log.find_branch(id.index) && self.log.get_id(id.index) == Some(id)
     }
 
     pub(super) fn are_all_disks_old(&self) -> bool {
@@ -145,9 +134,6 @@ impl Replica {
             lost: recovery.and_then(|recovery| recovery.proof.lost_entry),
             lost_commit: recovery.and_then(|recovery| recovery.proof.lost_commit),
             is_copy: recovery.is_some_and(|recovery| recovery.is_copy && !recovery.is_validated),
-            is_disk_lost: recovery.is_some_and(|recovery| {
-                recovery.was_empty || recovery.is_copy || recovery.proof.lost_entry.is_some()
-            }),
             proof: self.get_proof_state(),
         }
     }
@@ -223,9 +209,7 @@ impl Replica {
     }
 
     fn validate_in_new_generation(&mut self, is_forced: bool) {
-        let intact_count = self.iter_logs().filter(|log| !log.is_disk_lost).count();
         let cause = RecoveryCause {
-            lost_disk_count: 3 - intact_count as u32,
             has_lost_entries: self.has_evidence_of_loss(),
             is_forced,
             excluded: (self.id.peers().into_iter()).find(|&peer| !self.has_report(peer)),

@@ -27,7 +27,9 @@ pub(super) struct Leadership {
     /// The index of the term's first entry.
     first_index: u64,
     /// See [`Append::synced_index`].
-    pub synced_index: u64,
+    synced_index: u64,
+    /// See [`Append::early_commit_index`].
+    pub early_commit_index: u64,
     followers: Box<[Progress; 3]>,
 }
 
@@ -36,6 +38,7 @@ pub(super) struct Leadership {
 struct Progress {
     sent_index: u64,
     durable_index: u64,
+    quorum_index: u64,
     attempt: u64,
     /// The last index of each message that the follower has not received yet.
     in_flight: VecDeque<u64>,
@@ -49,8 +52,8 @@ pub(super) struct Following {
     pub leader: ReplicaId,
     pub leader_base: LogId,
     acceptance: Acceptance,
-    /// The latest [`Append::synced_index`] of which this replica has the entry.
-    synced_index: u64,
+    /// The latest [`Append::early_commit_index`] of which this replica has the entry.
+    early_commit_index: u64,
     is_response_due: bool,
 }
 
@@ -77,6 +80,7 @@ impl Replica {
         self.role = Role::Leader(Leadership {
             first_index: sent_index + 1,
             synced_index: 0,
+            early_commit_index: 0,
             followers: Box::new(ReplicaId::ALL.map(create_progress)),
         });
         self.last_contact_at = self.now;
@@ -153,6 +157,7 @@ impl Replica {
             .in_flight
             .retain(|&index| index > acceptance.received_index);
         progress.durable_index = acceptance.durable_index;
+        progress.quorum_index = acceptance.quorum_index;
         self.advance_commit_index();
         if self.has_committed_as_leader() {
             let read_index = self.commit_index.max(acceptance.read_index);
@@ -175,24 +180,30 @@ impl Replica {
 
     /// The quorum always includes the leader. Otherwise an entry could commit on an acceptance from
     /// a disk that has since been lost, without being in a log that was reported to its replica.
+    ///
+    /// The first round stores an entry on two disks. The second stores that fact on two disks.
     pub(super) fn advance_commit_index(&mut self) {
-        let announces_syncs = self.has_committed_as_leader() && self.has_distant_peer();
+        let allows_early_commit = self.has_committed_as_leader() && self.has_distant_peer();
         let Role::Leader(leadership) = &mut self.role else {
             return;
         };
-        let [first, second] = self
-            .id
-            .peers()
-            .map(|peer| leadership.get_durable_index(peer));
-        let index = self.persistence.durable().index.min(first.max(second));
-        if index >= leadership.first_index && index > self.commit_index {
-            self.commit_index = index;
+        let durable = self.persistence.durable();
+        let [first, second] = self.id.peers().map(|id| &leadership.followers[id.index()]);
+        let quorum_index = (durable.index).min(first.durable_index.max(second.durable_index));
+        let commit_index = (durable.quorum_index).min(first.quorum_index.max(second.quorum_index));
+        if quorum_index >= leadership.first_index {
+            self.log.raise_quorum_index(quorum_index);
+        }
+        if commit_index >= leadership.first_index && commit_index > self.commit_index {
+            self.commit_index = commit_index;
             leadership.schedule_heartbeats();
         }
-        let durable_index = self.persistence.durable().index;
-        if announces_syncs && durable_index > leadership.synced_index.max(self.commit_index) {
-            leadership.synced_index = durable_index;
+        if durable.index >= leadership.first_index && durable.index > leadership.synced_index {
+            leadership.synced_index = durable.index;
             leadership.schedule_heartbeats();
+        }
+        if allows_early_commit {
+            leadership.early_commit_index = leadership.synced_index;
         }
     }
 
@@ -229,6 +240,7 @@ impl Replica {
             entries,
             commit_index: self.commit_index,
             synced_index: leadership.synced_index,
+            early_commit_index: leadership.early_commit_index,
             read_id: self.reads.requested_id,
         })
     }
@@ -239,12 +251,13 @@ impl Replica {
     pub(super) fn handle_append(&mut self, leader: ReplicaId, append: Append) {
         self.last_contact_at = self.now;
         self.truncate_foreign_branches(leader);
-        let (mut acceptance, mut synced_index) = match &self.role {
-            Role::Follower(following) => (following.acceptance, following.synced_index),
+        let (mut acceptance, mut early_commit_index) = match &self.role {
+            Role::Follower(following) => (following.acceptance, following.early_commit_index),
             _ => Default::default(),
         };
         if append.read_id > acceptance.read_id {
-            (acceptance.read_id, acceptance.read_index) = (append.read_id, append.synced_index);
+            (acceptance.read_id, acceptance.read_index) =
+                (append.read_id, append.early_commit_index);
         }
         let is_inconclusive = self.check_committed_prefix(&append, acceptance.received_index);
         if self.is_fenced {
@@ -255,12 +268,18 @@ impl Replica {
             let last_index = append.previous.index + append.entries.len() as u64;
             self.merge_entries(append.previous.index + 1, append.entries);
             acceptance.received_index = acceptance.received_index.max(last_index);
-            if append.synced_index <= acceptance.received_index {
-                synced_index = synced_index.max(append.synced_index);
+            // The file stores this index after the entry. An entry of an earlier term is safe only
+            // with one of the leader's.
+            let quorum_index = append.synced_index.min(acceptance.received_index);
+            if self.is_entry_of_current_term(quorum_index) {
+                self.log.raise_quorum_index(quorum_index);
+            }
+            if append.early_commit_index <= acceptance.received_index {
+                early_commit_index = early_commit_index.max(append.early_commit_index);
             }
             let commit_index = append.commit_index.min(acceptance.received_index);
             self.commit_index =
-                (self.commit_index).max(self.exclude_unpublished_tail(leader, commit_index));
+                (self.commit_index).max(self.exclude_unproven_tail(leader, commit_index));
         } else if self.log.contains(append.base) {
             self.reject_append(leader, &append);
         }
@@ -268,22 +287,18 @@ impl Replica {
             leader,
             leader_base: append.base,
             acceptance,
-            synced_index,
+            early_commit_index,
             is_response_due: true,
         });
-        self.commit_synced_entries();
+        self.commit_entries_early();
     }
 
     /// The leader and this follower are a quorum, so it need not wait a round trip for the commit index.
-    /// An entry of an earlier term commits only with one of the leader's.
-    pub(super) fn commit_synced_entries(&mut self) {
+    /// Until its acceptance has reached the leader, its disk may be the only proof of that.
+    pub(super) fn commit_entries_early(&mut self) {
         if let Role::Follower(following) = &self.role {
-            let index = following.synced_index.min(self.persistence.durable().index);
-            let is_current = self
-                .log
-                .get_id(index)
-                .is_some_and(|id| id.term == self.term);
-            if is_current && !self.is_fenced {
+            let index = (following.early_commit_index).min(self.persistence.durable().quorum_index);
+            if self.is_entry_of_current_term(index) && !self.is_fenced {
                 self.commit_index = self.commit_index.max(index);
             }
         }
@@ -293,16 +308,21 @@ impl Replica {
         let Role::Follower(following) = &mut self.role else {
             return;
         };
-        let acceptance = &mut following.acceptance;
-        let durable_index = acceptance
-            .received_index
-            .min(self.persistence.durable().index);
-        let has_changed =
-            mem::replace(&mut acceptance.durable_index, durable_index) != durable_index;
-        if mem::take(&mut following.is_response_due) || has_changed {
-            let (leader, message) = (following.leader, Message::AppendAccepted(*acceptance));
+        let (previous, durable) = (following.acceptance, self.persistence.durable());
+        following.acceptance = Acceptance {
+            durable_index: previous.received_index.min(durable.index),
+            quorum_index: previous.received_index.min(durable.quorum_index),
+            ..previous
+        };
+        if mem::take(&mut following.is_response_due) || following.acceptance != previous {
+            let message = Message::AppendAccepted(following.acceptance);
+            let leader = following.leader;
             self.send_message(leader, message);
         }
+    }
+
+    fn is_entry_of_current_term(&self, index: u64) -> bool {
+        (self.log.get_id(index)).is_some_and(|id| id.term == self.term)
     }
 
     fn merge_entries(&mut self, first_index: u64, entries: Vec<Entry>) {

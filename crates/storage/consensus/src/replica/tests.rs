@@ -87,6 +87,7 @@ fn create_first_append(term: u64) -> Message {
             branch: None,
         }],
         synced_index: 0,
+        early_commit_index: 0,
         commit_index: 0,
         read_id: 0,
     })
@@ -124,6 +125,7 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
             read_index: 0,
             received_index: index,
             durable_index: index,
+            quorum_index: index,
             read_id: 0,
         };
         exchange_message(&mut replica, Second, 3, Message::AppendAccepted(acceptance));
@@ -151,6 +153,7 @@ fn snapshot_comes_from_the_third_replica_while_the_link_to_the_leader_is_down() 
     let base = LogId { term: 1, index: 9 };
     let heartbeat = Append {
         synced_index: 0,
+        early_commit_index: 0,
         attempt: 0,
         base,
         last_index: 9,
@@ -202,7 +205,6 @@ fn uncommitted_branch_is_replaced_by_one_with_the_same_term() {
             fork: LogId::default(),
             cause: Default::default(),
             unproven_count: 0,
-            unpublished_count: 0,
         }));
         exchange_message(&mut replica, Second, 1, Message::Append(append));
         assert_eq!(
@@ -224,6 +226,7 @@ fn leader_appends_no_payload_before_its_branch_is_committed() {
             read_index: 0,
             received_index: 1,
             durable_index: 1,
+            quorum_index: 1,
             read_id: 0,
         };
         exchange_message(
@@ -253,8 +256,8 @@ fn append_of_a_process_that_has_answered_no_request_is_dropped() {
 
 /// Otherwise the follower would publish that entry's effects under names that the branch cancels.
 #[test]
-fn follower_applies_no_unpublished_entry_before_it_has_received_the_branch() {
-    for (unpublished_count, is_applied) in [(0, true), (1, false)] {
+fn follower_applies_no_unproven_entry_before_it_has_received_the_branch() {
+    for (unproven_count, is_applied) in [(0, true), (1, false)] {
         let mut replica = create_recovered_replica([1, 1]);
         let Message::Append(mut append) = create_first_append(1) else {
             unreachable!();
@@ -264,8 +267,7 @@ fn follower_applies_no_unpublished_entry_before_it_has_received_the_branch() {
             id: 1,
             fork: LogId { term: 1, index: 1 },
             cause: Default::default(),
-            unproven_count: 1,
-            unpublished_count,
+            unproven_count,
         };
         replica.handle_message(Envelope {
             from: Second,

@@ -37,7 +37,7 @@ use super::{
     schedule::run_in_virtual_time,
 };
 use crate::{Origin, log::Operation};
-use tails::{EVIDENT_FAULTS, list_rival_faults};
+use tails::{DISK_FAULTS, list_rival_faults};
 
 const STREAM: &str = "first";
 const PARTS_PER_SEGMENT: u32 = 3;
@@ -326,7 +326,7 @@ impl Run {
                 first = self.lose_rival_part(faults, should_reboot).await?;
             }
             Event::LoseAcknowledgingDisk => {
-                let fault = *EVIDENT_FAULTS.choose(&mut self.random).unwrap();
+                let fault = *DISK_FAULTS.choose(&mut self.random).unwrap();
                 let is_leader = self.random.random();
                 first = self.lose_acknowledging_disk(Some(fault), is_leader).await?;
             }

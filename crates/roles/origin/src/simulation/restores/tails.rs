@@ -5,22 +5,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use http::Method;
 use rayon::prelude::*;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::{ALL, RestoreKind, Run, SETTLING_TIME, run_scenario};
-use crate::{
-    log::Operation,
-    simulation::{disk::Image, network::Route},
-};
+use super::{ALL, RestoreKind, Run, run_scenario};
+use crate::simulation::{disk::Image, network::Route};
 
-/// The losses of a disk that the origins can see.
-pub const EVIDENT_FAULTS: [DiskFault; 4] = [
+/// The origins can see each of these losses but the last.
+pub const DISK_FAULTS: [DiskFault; 5] = [
     DiskFault::Empty,
     DiskFault::Absent,
     DiskFault::Restore(RestoreKind::CopyAfterReboot),
     DiskFault::Restore(RestoreKind::CopyWithoutReboot),
+    DiskFault::Restore(RestoreKind::VolumeSnapshot),
 ];
-const VOLUME_SNAPSHOT: DiskFault = DiskFault::Restore(RestoreKind::VolumeSnapshot);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DiskFault {
@@ -31,12 +28,11 @@ pub enum DiskFault {
     Restore(RestoreKind),
 }
 
-/// Returns the losses of two disks after which no path gets a second body, even without a witness.
+/// Returns all losses of two disks after which the origins can continue.
 pub fn list_rival_faults() -> Vec<[DiskFault; 2]> {
-    let pairs = EVIDENT_FAULTS.map(|first| EVIDENT_FAULTS.map(|second| [first, second]));
+    let pairs = DISK_FAULTS.map(|first| DISK_FAULTS.map(|second| [first, second]));
     let mut pairs = pairs.concat();
     pairs.retain(|&pair| pair != [DiskFault::Absent; 2]);
-    pairs.push([VOLUME_SNAPSHOT; 2]);
     pairs
 }
 
@@ -60,7 +56,7 @@ impl Run {
     }
 
     /// Two origins acknowledge a part that the third has not received, and all three lose power before
-    /// a disk shows the commit. One of the two then suffers `fault`. Returns the other.
+    /// a commit file shows it. One of the two then suffers `fault`. Returns the other.
     pub(super) async fn lose_acknowledging_disk(
         &mut self,
         fault: Option<DiskFault>,
@@ -175,7 +171,7 @@ fn uncommitted_record_is_kept_but_does_not_get_the_path_of_its_lost_rival() {
 
 #[test]
 fn part_that_two_origins_have_just_acknowledged_keeps_its_path_with_at_most_one_disk_lost() {
-    let mut faults = EVIDENT_FAULTS.map(Some).to_vec();
+    let mut faults = DISK_FAULTS.map(Some).to_vec();
     faults.push(None);
     run_variants(&faults, async |run, fault, is_leader| {
         let expected_epoch = run.read_epoch().await?;
@@ -185,30 +181,6 @@ fn part_that_two_origins_have_just_acknowledged_keeps_its_path_with_at_most_one_
             run.read_epoch().await? == expected_epoch,
             "the epoch has changed"
         );
-        run.publish_and_check().await
-    });
-}
-
-/// The disks are those of the previous test, so only a cache or the operator can reveal the rival.
-#[test]
-fn late_evidence_of_a_volume_snapshot_beside_a_lost_disk_cancels_the_path() {
-    run_variants(&[DiskFault::Empty], async |run, fault, should_reboot| {
-        let survivor = run
-            .lose_rival_part([fault, VOLUME_SNAPSHOT], should_reboot)
-            .await?;
-        for index in ALL {
-            run.cluster.start_origin(index).await?;
-        }
-        sleep(SETTLING_TIME).await;
-        ensure!(
-            run.record_timelines().is_err(),
-            "the path was cancelled without evidence"
-        );
-        let log = &run.get_origin(survivor).log;
-        let cluster = log.read_state().cluster.context("no cluster")?;
-        log.commit_operation(Operation::RenewTimeline(cluster))
-            .await?;
-        sleep(SETTLING_TIME).await;
         run.publish_and_check().await
     });
 }
