@@ -30,12 +30,12 @@ Of the 24 ordered pairs of losses that the simulation can inject (empty, left ou
 | Option | Verdict |
 |---|---|
 | Always rename the tail | No second body at all. But with one disk lost, an acknowledged `Location` gets 503, and a segment changes its URI in a playlist. As a mutation it loses an acknowledged path in the simulation. |
-| Decide by the number of visibly lost disks (chosen) | Nothing changes with at most one disk lost. It leaves the 8 pairs with one unreported snapshot. |
+| Decide by the number of visibly lost disks (the first design, at commit 660879bb) | Nothing changes with at most one disk lost. It leaves the 8 pairs with one unreported snapshot. |
 | Something random of the leader's term in the name | The name of part 24 is published as a hint before the election, and both rivals must answer that hint. So each election would have to cancel all hints. The players' stalls for a cancelled hint were 0.7 to 1.5 s, against none for an election now. Not built. |
-| Publish only once two disks show the commit | This closes the 8 pairs too, since any two disks then prove every published entry. It adds a round trip and an fsync to each acknowledgement unless the third origin has answered, which doubles it between sites. Not built. |
+| Publish only once two disks show the commit | This closes the 8 pairs too, since any two disks then prove every published entry. It adds a round trip and an fsync to each acknowledgement unless the third origin has answered, which doubles it between sites. The second design, below, avoids that round trip. |
 | Drop the tail | With two disks lost it discards acknowledged parts that have survived. Not built. |
 
-**How it works.** The recovery puts the count of lost disks in its generation. The first leader states in its branch how many entries
+**How the first design worked.** The recovery puts the count of lost disks in its generation. The first leader states in its branch how many entries
 before the fork are unproven, and how many of those no client can have seen. The origins keep a checkpoint of each track for each entry since the
 last tick that is known to be committed, and move the incarnation's start back to the checkpoint before those entries. If a cache or the
 operator shows a loss later, the start moves back over all unproven entries, in the superseded epoch.
@@ -46,8 +46,25 @@ operator shows a loss later, the start moves back over all unproven entries, in 
 - A cache's probe across a fork compared only sequences, so it missed a rival of the same length. It now compares the newest part too. I found this by reading.
 - My first test with a survivor that kept running proved nothing: the simulated network delivered the dead peers' messages after the cut, so the survivor learned the rival.
 
-**What remains,** all only with a snapshot that nobody reports: the 8 pairs above; one snapshot beside a reboot, which counts as no loss and can so rename an acknowledged part;
+**What remained,** all only with a snapshot that nobody reports: the 8 pairs above; one snapshot beside a reboot, which counts as no loss and can so rename an acknowledged part;
 and an entry that two disks have although it was overwritten, as in figure 8 of the Raft paper. For the second I chose 503 over a second body, since it cannot be told from two snapshots.
+
+### The second design: a quorum index on two disks
+
+The estimate of a further round trip was wrong. A follower knows that an entry has a quorum as soon as the leader has announced its own fsync,
+and that announcement travels right behind the entry. So each log stores a *quorum index*, and the leader commits up to the index that its own
+disk and one follower's have stored. After the loss of any one disk, the other proves the entry. Every entry that no disk proves can be renamed, without a count of lost disks.
+That count, the second length in each branch, and the late cancellation of names are deleted.
+
+| Option | Cost | Hole |
+|---|---|---|
+| Only the leader commits | One fsync. Across sites the receiving origin is a follower, so an upload takes two round trips, 160 ms instead of 80 (calculated). | None |
+| A distant follower commits on its own stored index, as it did before (chosen) | One fsync | If that follower then loses its disk and its acceptance, the third origin lacks the entry, and a survivor reboots before the next commit, the part gets a new name. No byte is lost or wrong. |
+| Store the index, but do not wait for it | None | That renaming in one site too, after a power cut with one dead disk, which is a likely pair of faults. Not built. |
+| Skip the second fsync if all three have the entry | Usually none in one site | "On two disks" must then count as a proof, which is false for an entry of an earlier term, as in figure 8. Not built. |
+
+One round trip, an unchanged name and no second body cannot all hold across sites: after one round trip, the leader's disk is the same whether or not the follower has received the entry.
+The chosen option gives up the name, in the rarest case.
 
 ## O54
 
@@ -68,8 +85,8 @@ works later, for a machine that has started its origin by itself. The default st
 
 ## Tests
 
-`crates/roles/origin/src/simulation/restores/tails.rs` runs the 16 other pairs with and without a reboot of the survivor, and each single loss but a volume snapshot just after an acknowledgement.
+`crates/roles/origin/src/simulation/restores/tails.rs` runs all 24 pairs with and without a reboot of the survivor, and each single loss just after an acknowledgement.
 The seeded schedules have both as events. `bench/origin/mutate_incarnations.py` has the mutations, and `crates/cli/tests/origin/restarts.rs` the marker on real processes.
 
-All 16 mutations of the paths' rules were detected, through an environment switch in one build, and so were the two new ones of the log.
+With the first design, all 16 mutations of the paths' rules were detected, through an environment switch in one build, and so were the two new ones of the log.
 In 200 further schedules no path got a second body. Four of them did not finish, because the test's operator kept an old disk that fitted both of two diverged histories.

@@ -51,20 +51,20 @@ SAFETY_MUTATIONS = [
     Mutation(
         "confirm entries before their fsync",
         "replica/replication.rs",
-        ".min(self.persistence.durable().index)",
+        ".min(durable.index)",
         "",
     ),
     Mutation(
         "commit without the leader's fsync",
         "replica/replication.rs",
-        "self.persistence.durable().index.min(first.max(second))",
-        "first.max(second)",
+        "(durable.quorum_index).min(first.quorum_index.max(second.quorum_index))",
+        "first.quorum_index.max(second.quorum_index)",
     ),
     Mutation(
         "commit entries of earlier terms by count",
         "replica/replication.rs",
-        "if index >= leadership.first_index && ",
-        "if ",
+        "_index >= leadership.first_index",
+        "_index > 0",
     ),
     Mutation(
         "read before the term's first commit",
@@ -90,8 +90,8 @@ SITE_MUTATIONS = [
     Mutation(
         "a follower commits before its own fsync",
         "replica/replication.rs",
-        "following.synced_index.min(self.persistence.durable().index)",
-        "following.synced_index",
+        "(following.early_commit_index).min(self.persistence.durable().quorum_index)",
+        "following.early_commit_index",
     ),
     Mutation(
         "a leader's read omits a follower's commits",
@@ -102,8 +102,8 @@ SITE_MUTATIONS = [
     Mutation(
         "a follower's read omits the other's commits",
         "replica/reads.rs",
-        "self.commit_index.max(leadership.synced_index)",
-        "self.commit_index.max(0 * leadership.synced_index)",
+        "self.commit_index.max(leadership.early_commit_index)",
+        "self.commit_index.max(0 * leadership.early_commit_index)",
     ),
     Mutation(
         "no handover",
@@ -247,9 +247,9 @@ BRANCH_MUTATIONS = [
         "lost_entry.map_or(0, |_| 0)",
     ),
     Mutation(
-        "apply an unpublished entry without its branch",
+        "apply an unproven entry without its branch",
         "replica/replication.rs",
-        "self.exclude_unpublished_tail(leader, commit_index)",
+        "self.exclude_unproven_tail(leader, commit_index)",
         "commit_index",
     ),
     Mutation(

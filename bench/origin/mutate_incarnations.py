@@ -5,8 +5,7 @@ import sys
 
 from mutations import Mutation, Suite, run_suites
 
-TAIL = "storage/consensus/src/replica/tail.rs"
-RECOVERY = "storage/consensus/src/replica/recovery.rs"
+REPLICATION = "storage/consensus/src/replica/replication.rs"
 CHECKPOINTS = "roles/origin/src/log/checkpoints.rs"
 
 MUTATIONS = [
@@ -53,41 +52,28 @@ MUTATIONS = [
         "(self.verify_history(envelope) | true)",
     ),
     Mutation(
-        "keep the names of the tail although all disks are intact",
-        TAIL,
-        "self.may_hold_entry(peer, id)",
-        "(self.may_hold_entry(peer, id) | true)",
-    ),
-    Mutation(
-        "rename a replicated tail although all disks are intact",
-        TAIL,
-        "self.may_hold_entry(peer, id)",
-        "(self.may_hold_entry(peer, id) & false)",
-    ),
-    Mutation(
-        "keep the names of the tail after the loss of two disks",
-        TAIL,
-        "cause.lost_disk_count",
-        "cause.lost_disk_count.min(1)",
-    ),
-    Mutation(
-        "rename the tail after the loss of one disk",
-        TAIL,
-        "cause.lost_disk_count",
-        "(cause.lost_disk_count * 2)",
-    ),
-    Mutation("ignore an empty disk", RECOVERY, "recovery.was_empty", "false"),
-    Mutation(
-        "ignore a disk that is behind its position",
-        RECOVERY,
-        "recovery.proof.lost_entry.is_some()\n",
-        "false\n",
-    ),
-    Mutation(
-        "keep the names of the tail after late evidence",
+        "keep the names of the tail",
         "roles/origin/src/log/state.rs",
-        "self.checkpoints.rename_unproven_files(&mut self.sequencer)",
-        "()",
+        "(self.checkpoints).rename_unproven_files(&branch, &mut self.sequencer);",
+        "",
+    ),
+    Mutation(
+        "ignore the stored quorum indices",
+        "storage/consensus/src/format.rs",
+        "log.raise_quorum_index(index)",
+        "log.raise_quorum_index(index.min(1))",
+    ),
+    Mutation(
+        "commit before the leader has stored the quorum index",
+        REPLICATION,
+        "(durable.quorum_index).min(",
+        "(durable.index).min(",
+    ),
+    Mutation(
+        "commit before a follower has stored the quorum index",
+        REPLICATION,
+        "first.quorum_index.max(second.quorum_index)",
+        "quorum_index",
     ),
     Mutation(
         "forget the checkpoints of uncommitted entries",
@@ -107,7 +93,10 @@ if __name__ == "__main__":
     sys.exit(
         run_suites(
             Suite(
-                MUTATIONS, "crates", "-p livetier-origin --lib restores::", ("0..24",)
+                MUTATIONS,
+                "crates",
+                "-p livetier-consensus -p livetier-origin --lib -- restores:: quorum_index",
+                ("0..24",),
             )
         )
     )

@@ -133,6 +133,36 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
     }
 }
 
+/// After the loss of either disk, the other must show that the entry cannot have been replaced.
+#[test]
+fn entry_commits_only_once_the_leader_and_a_follower_have_stored_the_quorum_index() {
+    for is_leader_first in [false, true] {
+        let mut replica = create_recovered_replica([1, 1]);
+        replica.adopt_term(3);
+        replica.begin_leadership();
+        let finish_write = |replica: &mut Replica| {
+            replica.take_write().unwrap();
+            replica.finish_write(true);
+        };
+        let accept_entry = |replica: &mut Replica, quorum_index| {
+            let acceptance = Acceptance {
+                received_index: 1,
+                durable_index: 1,
+                quorum_index,
+                ..Acceptance::default()
+            };
+            replica.handle_acceptance(Second, acceptance);
+        };
+        finish_write(&mut replica);
+        accept_entry(&mut replica, u64::from(!is_leader_first));
+        assert_eq!(replica.commit_index, 0);
+        finish_write(&mut replica);
+        assert_eq!(replica.commit_index, u64::from(!is_leader_first));
+        accept_entry(&mut replica, 1);
+        assert_eq!(replica.commit_index, 1);
+    }
+}
+
 #[test]
 fn recovery_ends_although_the_peers_stay_ahead_of_the_disk() {
     let mut replica = Replica::new(First, PROCESS_ID, &[], LogId::default(), &[]);
