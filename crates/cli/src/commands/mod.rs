@@ -1,6 +1,7 @@
 //! One module per command.
 
 mod audit;
+mod bridge;
 mod check;
 mod drain;
 mod fleet;
@@ -39,6 +40,7 @@ pub enum Command {
     PlaybackToken(playback_token::Arguments),
     Node(node::Arguments),
     Publish(publish::Arguments),
+    Bridge(bridge::Arguments),
     Fleet(fleet::Arguments),
     Check(check::Arguments),
     Scenario(scenario::Arguments),
@@ -62,6 +64,7 @@ impl Command {
             Self::PlaybackToken(arguments) => playback_token::run(arguments),
             Self::Node(arguments) => node::run(arguments),
             Self::Publish(arguments) => block_on(publish::run(arguments)),
+            Self::Bridge(arguments) => block_on(bridge::run(arguments)),
             Self::Fleet(arguments) => block_on(fleet::run(arguments)),
             Self::Check(arguments) => check::run(arguments),
             Self::Scenario(arguments) => block_on(scenario::run(arguments)),

@@ -24,7 +24,7 @@ pub use files::{lock_configuration, write_private_file};
 pub use hosts::parse_host_list;
 pub use local::LocalCluster;
 pub use ports::{PortAllocator, check_listeners};
-pub use process::{Process, ProcessSpec};
+pub use process::{Process, ProcessSpec, configure_child};
 pub use provision::{generate_token, inherit_settings, provision_directory};
 pub use rustix::process::Signal;
 pub use topology::{NodeSpec, Topology, build_config};

@@ -159,8 +159,9 @@ impl Drop for Process {
     }
 }
 
+/// Has the child of `command` run on `cpus`, if there are any, and die with the thread that spawns it.
 #[allow(unsafe_code)]
-fn configure_child(command: &mut Command, cpus: &[usize]) -> Result<()> {
+pub fn configure_child(command: &mut Command, cpus: &[usize]) -> Result<()> {
     let mut cpu_set = CpuSet::new();
     for &cpu in cpus {
         ensure!(

@@ -1,0 +1,195 @@
+//! Chooses the published tracks of an input, and ffmpeg's options for each.
+
+use anyhow::{Result, bail, ensure};
+
+use crate::probe::InputTrack;
+
+/// The height and the kbit/s of each rendition of `--ladder`.
+const LADDER: [(u32, u32); 5] = [
+    (1080, 6000),
+    (720, 3000),
+    (540, 1600),
+    (360, 800),
+    (234, 300),
+];
+/// A stream has up to 64 tracks.
+const MAX_AUDIO_TRACK_COUNT: usize = 32;
+/// The offset keeps the decode times of reordered frames positive, and is the same in all tracks.
+const MUXER_OPTIONS: &str = "-f mp4 -frag_duration 333000 -flush_packets 1 -use_editlist 0 \
+    -avoid_negative_ts disabled -output_ts_offset 2 \
+    -movflags +cmaf+empty_moov+delay_moov+default_base_moof+frag_discont+skip_trailer";
+
+/// One track of the run.
+#[derive(Debug)]
+pub(crate) struct Output {
+    pub name: String,
+    /// What happens to the track, for the log.
+    pub description: String,
+    /// Separated by spaces. No option has text of the sender.
+    pub options: String,
+}
+
+/// Returns the outputs for the first video track and each audio track that has media.
+pub(crate) fn plan_outputs(tracks: &[InputTrack], encodes_ladder: bool) -> Result<Vec<Output>> {
+    let mut outputs = match tracks.iter().find(|track| track.codec_type == "video") {
+        Some(video) if video.codec_name.is_empty() => bail!("ffmpeg does not know its video codec"),
+        Some(video) if video.height == 0 => bail!(
+            "its {} video began with no key frame for 12 s",
+            video.codec_name
+        ),
+        Some(video) if encodes_ladder => plan_ladder(video),
+        Some(video) => vec![plan_video_copy(video)?],
+        None => Vec::new(),
+    };
+    let audio_tracks = tracks.iter().filter(|track| track.codec_type == "audio");
+    for (index, audio) in audio_tracks.enumerate() {
+        ensure!(
+            index < MAX_AUDIO_TRACK_COUNT,
+            "it has over {MAX_AUDIO_TRACK_COUNT} audio tracks"
+        );
+        if audio.channels == 0 {
+            tracing::warn!(
+                "track {} is left out, because it began without usable audio",
+                audio.index
+            );
+        } else {
+            outputs.push(plan_audio(audio, index, &outputs));
+        }
+    }
+    for track in tracks
+        .iter()
+        .filter(|track| !["video", "audio"].contains(&&*track.codec_type))
+    {
+        tracing::warn!(
+            "track {} ({}) is left out, because it is neither video nor audio",
+            track.index,
+            track.codec_name
+        );
+    }
+    ensure!(!outputs.is_empty(), "it has neither video nor audio");
+    Ok(outputs)
+}
+
+fn plan_video_copy(video: &InputTrack) -> Result<Output> {
+    let tag = match &*video.codec_name {
+        "h264" => "avc1",
+        "hevc" => "hvc1",
+        "av1" => "av01",
+        "vp9" => "vp09",
+        codec => bail!("browsers cannot play its {codec} video; send H.264, or add --ladder"),
+    };
+    Ok(Output {
+        name: "video".into(),
+        description: format!("{} {}p, copied", video.codec_name, video.height),
+        options: format!(
+            "-map 0:{} -c copy -tag:v {tag} {MUXER_OPTIONS}+frag_keyframe",
+            video.index
+        ),
+    })
+}
+
+/// The highest rendition has the input's height, up to that of the ladder.
+fn plan_ladder(video: &InputTrack) -> Vec<Output> {
+    let top_index = LADDER
+        .iter()
+        .rposition(|&(height, _)| height >= video.height);
+    let plan_rendition = |&(height, kbit_per_s): &(u32, u32)| {
+        let height = height.min(video.height) & !1;
+        Output {
+            name: format!("{height}p"),
+            description: format!("{} to h264 at {kbit_per_s} kbit/s", video.codec_name),
+            options: format!(
+                "-map 0:{} -vf yadif=deint=interlaced,scale=-2:{height},format=yuv420p -vsync vfr \
+                 -c:v libx264 -preset veryfast -tune zerolatency -b:v {kbit_per_s}k \
+                 -maxrate {kbit_per_s}k -bufsize {kbit_per_s}k -g 1000 -sc_threshold 0 \
+                 -force_key_frames expr:gte(t,if(n_forced,prev_forced_t+1.999,0)) {MUXER_OPTIONS}+frag_keyframe",
+                video.index
+            ),
+        }
+    };
+    LADDER[top_index.unwrap_or(0)..]
+        .iter()
+        .map(plan_rendition)
+        .collect()
+}
+
+/// A language names a track, so that the name survives a change of the tracks' order.
+fn plan_audio(audio: &InputTrack, audio_index: usize, outputs: &[Output]) -> Output {
+    let language = &audio.tags.language;
+    let is_language = language.len() == 3 && language.bytes().all(|byte| byte.is_ascii_lowercase());
+    let mut name = if is_language {
+        format!("audio-{language}")
+    } else {
+        "audio".into()
+    };
+    if outputs.iter().any(|output| output.name == name) {
+        name += &format!("{}", audio_index + 1);
+    }
+    let (treatment, codec_options) = match &*audio.codec_name {
+        "aac" => ("copied", "-c copy -tag:a mp4a -bsf:a aac_adtstoasc".into()),
+        _ => (
+            "converted to aac",
+            format!("-c:a aac -b:a {}k", 64 * audio.channels.min(8)),
+        ),
+    };
+    Output {
+        name,
+        description: format!("{}, {treatment}", audio.codec_name),
+        options: format!("-map 0:{} {codec_options} {MUXER_OPTIONS}", audio.index),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn list_names(tracks: Value, encodes_ladder: bool) -> Result<Vec<String>> {
+        let tracks: Vec<InputTrack> = serde_json::from_value(tracks).unwrap();
+        let outputs = plan_outputs(&tracks, encodes_ladder)?;
+        Ok(outputs.into_iter().map(|output| output.name).collect())
+    }
+
+    #[test]
+    fn ladder_begins_at_the_height_of_the_input() {
+        for (height, expected_names) in [
+            (2160, "1080p 720p 540p 360p 234p"),
+            (720, "720p 540p 360p 234p"),
+            (577, "576p 540p 360p 234p"),
+            (96, "96p"),
+        ] {
+            let tracks =
+                json!([{"codec_type": "video", "codec_name": "mpeg2video", "height": height}]);
+            assert_eq!(list_names(tracks, true).unwrap().join(" "), expected_names);
+        }
+    }
+
+    #[test]
+    fn audio_tracks_have_distinct_names_without_text_of_the_sender() {
+        let tracks = ["eng", "eng", "a/b", "", "spa"]
+            .map(|language| json!({"codec_type": "audio", "channels": 2, "tags": {"language": language}}));
+        assert_eq!(
+            list_names(json!(tracks), false).unwrap().join(" "),
+            "audio-eng audio-eng2 audio audio4 audio-spa"
+        );
+    }
+
+    #[test]
+    fn unusable_input_names_its_cause() {
+        for (tracks, expected_error) in [
+            (json!([{"codec_type": "data"}]), "neither video nor audio"),
+            (
+                json!([{"codec_type": "video", "codec_name": "h264"}]),
+                "no key frame",
+            ),
+            (
+                json!([{"codec_type": "video", "codec_name": "mpeg2video", "height": 576}]),
+                "add --ladder",
+            ),
+        ] {
+            let error = list_names(tracks, false).unwrap_err().to_string();
+            assert!(error.contains(expected_error), "{error}");
+        }
+    }
+}
